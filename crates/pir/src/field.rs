@@ -75,7 +75,6 @@ impl<const WORD_COUNT: usize> Add for Vector<WORD_COUNT> {
     type Output = Self;
 
     #[inline]
-    #[expect(clippy::suspicious_arithmetic_impl, reason = "addition in characteristic 2 is XOR")]
     fn add(self, other: Self) -> Self {
         Self(array::from_fn(|plane| array::from_fn(|word| self.0[plane][word] ^ other.0[plane][word])))
     }
