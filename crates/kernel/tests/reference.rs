@@ -1,0 +1,148 @@
+//! Compares every supported kernel with a symbol-by-symbol reference.
+
+use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
+use tpir_kernel::{BAND_ROW_COUNT, Kernel, Matrix, Scratch};
+
+const BLOCK_BYTES: usize = 192;
+
+fn generate_bytes(rng: &mut StdRng, byte_count: usize) -> Vec<u8> {
+    let mut bytes = vec![0; byte_count];
+    rng.fill_bytes(&mut bytes);
+    bytes
+}
+
+/// Multiplies in GF(2)[z] / (z^3 + z + 1).
+fn multiply_symbols(left: u8, right: u8) -> u8 {
+    let product = (0..3).fold(0, |sum, bit| sum ^ ((left >> bit & 1) * (right << bit)));
+    (product ^ (product >> 3) ^ (product >> 3 << 1)) & 7
+}
+
+/// Decodes groups of three bit planes of `plane_bytes` each into one symbol per byte.
+fn decode_symbols(bytes: &[u8], plane_bytes: usize) -> Vec<u8> {
+    let get_symbol = |group: &[u8], index: usize| {
+        (0..3).map(|plane| (group[plane * plane_bytes + index / 8] >> (index % 8) & 1) << plane).sum::<u8>()
+    };
+    bytes
+        .chunks(3 * plane_bytes)
+        .flat_map(|group| (0..8 * plane_bytes).map(move |index| get_symbol(group, index)))
+        .collect()
+}
+
+/// One matrix per supported kernel, and the same contents as plain symbols.
+struct Fixture {
+    rng: StdRng,
+    matrices: Vec<(Kernel, Matrix)>,
+    symbol_rows: Vec<Vec<u8>>,
+    block_count: usize,
+    scratch: Scratch,
+}
+
+impl Fixture {
+    fn new(seed: u64, row_count: usize, block_count: usize) -> Self {
+        let create_matrix = |kernel| (kernel, Matrix::new(kernel, row_count, block_count));
+        let mut fixture = Self {
+            rng: StdRng::seed_from_u64(seed),
+            matrices: Kernel::supported().into_iter().map(create_matrix).collect(),
+            symbol_rows: vec![vec![0; block_count * 512]; row_count],
+            block_count,
+            scratch: Scratch::default(),
+        };
+        fixture.xor_random_rows(0, row_count);
+        fixture
+    }
+
+    fn xor_random_rows(&mut self, first_row_index: usize, row_count: usize) {
+        let row_bytes = self.block_count * BLOCK_BYTES;
+        let rows = generate_bytes(&mut self.rng, row_count * row_bytes);
+        self.matrices.iter_mut().for_each(|(_, matrix)| matrix.xor_rows(first_row_index, &rows));
+        for (index, target) in self.symbol_rows[first_row_index..][..row_count].iter_mut().enumerate() {
+            let symbols = decode_symbols(&rows[index * row_bytes..][..row_bytes], 64);
+            target.iter_mut().zip(symbols).for_each(|(target, symbol)| *target ^= symbol);
+        }
+    }
+
+    fn grow(&mut self, row_count: usize, block_count: usize) {
+        self.matrices.iter_mut().for_each(|(_, matrix)| matrix.grow(row_count, block_count));
+        self.symbol_rows.resize(row_count, Vec::new());
+        self.symbol_rows.iter_mut().for_each(|row| row.resize(block_count * 512, 0));
+        self.block_count = block_count;
+    }
+
+    /// Uses random initial answers, and random share bits past the last row.
+    fn check_batch(&mut self, batch_size: usize) {
+        let (row_count, block_count) = (self.symbol_rows.len(), self.block_count);
+        let mut generate_batch =
+            |byte_count| (0..batch_size).map(|_| generate_bytes(&mut self.rng, byte_count)).collect::<Vec<_>>();
+        let shares = generate_batch(row_count.div_ceil(64) * 24);
+        let initial_answers = generate_batch(block_count * BLOCK_BYTES);
+        let mut expected: Vec<_> = initial_answers.iter().map(|answer| decode_symbols(answer, 64)).collect();
+        for (share, sums) in shares.iter().zip(&mut expected) {
+            for (factor, row) in decode_symbols(share, 8).into_iter().zip(&self.symbol_rows) {
+                sums.iter_mut().zip(row).for_each(|(sum, &symbol)| *sum ^= multiply_symbols(factor, symbol));
+            }
+        }
+        for (kernel, matrix) in &self.matrices {
+            let mut answers = initial_answers.clone();
+            matrix.accumulate(
+                &shares.iter().map(Vec::as_slice).collect::<Vec<_>>(),
+                &mut answers.iter_mut().map(Vec::as_mut_slice).collect::<Vec<_>>(),
+                &mut self.scratch,
+            );
+            for (index, (answer, expected)) in answers.iter().zip(&expected).enumerate() {
+                assert!(
+                    decode_symbols(answer, 64) == *expected,
+                    "{kernel}: answer {index} of {batch_size} differs for {row_count} rows x {block_count} blocks"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn every_small_batch_size_matches_the_reference() {
+    let mut fixture = Fixture::new(1, 130, 2);
+    (0..=140).for_each(|batch_size| fixture.check_batch(batch_size));
+}
+
+#[test]
+fn every_small_row_count_matches_the_reference() {
+    (0..=200).for_each(|row_count| Fixture::new(2, row_count, 1).check_batch(41));
+}
+
+#[test]
+fn full_bands_match_the_reference() {
+    let mut fixture = Fixture::new(3, BAND_ROW_COUNT, 3);
+    [1, 9, 33, 64, 100, 150, 256, 351, 700].into_iter().for_each(|batch_size| fixture.check_batch(batch_size));
+    Fixture::new(4, BAND_ROW_COUNT, 1).check_batch(2100);
+    Fixture::new(5, BAND_ROW_COUNT, 23).check_batch(20);
+}
+
+#[test]
+fn matrices_taller_than_a_band_match_the_reference() {
+    Fixture::new(6, 2 * BAND_ROW_COUNT + 77, 2).check_batch(140);
+}
+
+#[test]
+fn random_shapes_match_the_reference() {
+    let mut rng = StdRng::seed_from_u64(7);
+    for seed in 0..30 {
+        let mut fixture = Fixture::new(seed, rng.random_range(1..2500), rng.random_range(1..6));
+        fixture.check_batch(rng.random_range(1..400));
+    }
+}
+
+#[test]
+fn updates_and_growth_match_the_reference() {
+    let mut rng = StdRng::seed_from_u64(8);
+    let (mut row_count, mut block_count) = (0, 1);
+    let mut fixture = Fixture::new(9, row_count, block_count);
+    for _ in 0..40 {
+        row_count += rng.random_range(1..130);
+        block_count += usize::from(rng.random_bool(0.2));
+        fixture.grow(row_count, block_count);
+        let first_row_index = rng.random_range(0..row_count);
+        fixture.xor_random_rows(first_row_index, rng.random_range(0..=row_count - first_row_index));
+        fixture.xor_random_rows(rng.random_range(0..row_count), 1);
+        fixture.check_batch(3);
+    }
+}
