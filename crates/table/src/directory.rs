@@ -1,0 +1,180 @@
+//! The public map from keys to rows, by separator hashing (Larson and Kajla, 1984).
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
+
+use crate::probe::is_less;
+use crate::{Hash, KeyHash, MAX_ROW_COUNT, PROBE_COUNT, Probe, TableError};
+
+/// The separator of a row that accepts every signature.
+pub const OPEN_SEPARATOR: u8 = u8::MAX;
+
+const HASH_DOMAIN: &[u8; 32] = b"tpir 1 directory                ";
+/// The constant-time probe first selects a chunk of this size, then a byte of that chunk.
+const CHUNK_BYTES: usize = 512;
+
+/// A hash seed and one separator per row. A key belongs to the first row of its probe sequence that accepts it.
+///
+/// The directory may cover fewer rows than the matrix has, so that a table can grow row by row. Other rows are empty.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Directory {
+    seed: Hash,
+    separators: Vec<u8>,
+}
+
+/// The changes that turn one directory into another of the same table, older or newer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryDiff {
+    row_count: u32,
+    /// Pairs of (unchanged rows to skip, new separator). Added rows start at [`OPEN_SEPARATOR`].
+    changes: Vec<(u32, u8)>,
+}
+
+impl Directory {
+    pub fn new(seed: Hash, separators: Vec<u8>) -> Result<Self, TableError> {
+        validate_row_count(separators.len())?;
+        Ok(Self { seed, separators })
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, TableError> {
+        let (seed, separators) = bytes.split_first_chunk().ok_or(TableError::MalformedDirectory("truncated seed"))?;
+        Self::new(*seed, separators.to_vec())
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.seed[..], &self.separators].concat()
+    }
+
+    pub fn compute_hash(&self) -> Hash {
+        blake3::keyed_hash(HASH_DOMAIN, &self.to_bytes()).into()
+    }
+
+    pub fn seed(&self) -> &Hash {
+        &self.seed
+    }
+
+    pub fn separators(&self) -> &[u8] {
+        &self.separators
+    }
+
+    pub fn row_count(&self) -> u32 {
+        self.separators.len() as u32
+    }
+
+    /// Returns the index of the only row that can hold `key`: its first probe's row if no row accepts it.
+    ///
+    /// Branches and memory addresses depend only on the directory's size and on `key.len()`.
+    pub fn locate(&self, key: &[u8]) -> u32 {
+        let key_hash = KeyHash::new(&self.seed, key);
+        let probes: [Probe; PROBE_COUNT] = std::array::from_fn(|index| key_hash.compute_probe(index, self.row_count()));
+        let mut row_index = probes[0].row_index;
+        for (probe, chunk) in probes.iter().zip(&mut self.select_chunks(&probes)).rev() {
+            let separator = select_byte(chunk, probe.row_index);
+            row_index.conditional_assign(&probe.row_index, is_less(probe.signature.into(), separator.into()));
+        }
+        row_index
+    }
+
+    /// Returns the same row as [`Self::locate`], much faster. Only for keys that are not secret.
+    pub fn locate_variable_time(&self, key: &[u8]) -> u32 {
+        let key_hash = KeyHash::new(&self.seed, key);
+        (0..PROBE_COUNT)
+            .map(|index| key_hash.compute_probe(index, self.row_count()))
+            .find(|probe| probe.signature < self.separators[probe.row_index as usize])
+            .unwrap_or_else(|| key_hash.compute_probe(0, self.row_count()))
+            .row_index
+    }
+
+    /// Returns the diff that turns this directory into `target`, which must have the same seed.
+    pub fn diff(&self, target: &Directory) -> DirectoryDiff {
+        let mut changes = Vec::new();
+        let mut next_index = 0;
+        for (index, &separator) in target.separators.iter().enumerate() {
+            if separator != self.separators.get(index).copied().unwrap_or(OPEN_SEPARATOR) {
+                changes.push(((index - next_index) as u32, separator));
+                next_index = index + 1;
+            }
+        }
+        DirectoryDiff { row_count: target.row_count(), changes }
+    }
+
+    /// Applies `diff`. On error, the directory is unchanged.
+    pub fn apply(&mut self, diff: &DirectoryDiff) -> Result<(), TableError> {
+        validate_row_count(diff.row_count as usize)?;
+        let end_index: u64 = diff.changes.iter().map(|&(skip_count, _)| u64::from(skip_count) + 1).sum();
+        if end_index > u64::from(diff.row_count) {
+            return Err(TableError::MalformedDirectory("diff changes a row past row_count"));
+        }
+        self.separators.resize(diff.row_count as usize, OPEN_SEPARATOR);
+        let mut next_index = 0;
+        for &(skip_count, separator) in &diff.changes {
+            next_index += skip_count as usize + 1;
+            self.separators[next_index - 1] = separator;
+        }
+        Ok(())
+    }
+
+    /// Copies out the chunk that holds each probe's separator, reading every chunk for every probe.
+    fn select_chunks(&self, probes: &[Probe; PROBE_COUNT]) -> [[u8; CHUNK_BYTES]; PROBE_COUNT] {
+        let mut selected_chunks = [[0; CHUNK_BYTES]; PROBE_COUNT];
+        let (chunks, remainder) = self.separators.as_chunks::<CHUNK_BYTES>();
+        let mut last_chunk = [0; CHUNK_BYTES];
+        last_chunk[..remainder.len()].copy_from_slice(remainder);
+        for (chunk_index, chunk) in (0u32..).zip(chunks.iter().chain([&last_chunk])) {
+            for (probe, selected_chunk) in probes.iter().zip(&mut selected_chunks) {
+                assign_bytes(selected_chunk, chunk, chunk_index.ct_eq(&(probe.row_index / CHUNK_BYTES as u32)));
+            }
+        }
+        selected_chunks
+    }
+}
+
+impl DirectoryDiff {
+    /// The number of changed separators. Each takes about two bytes on the wire.
+    pub fn change_count(&self) -> usize {
+        self.changes.len()
+    }
+}
+
+/// Returns `chunk[row_index % CHUNK_BYTES]` in constant time, by halving `chunk` in place once per index bit.
+fn select_byte(chunk: &mut [u8; CHUNK_BYTES], row_index: u32) -> u8 {
+    for bit in (0..CHUNK_BYTES.ilog2()).rev() {
+        let (lower_half, upper_half) = chunk.split_at_mut(1 << bit);
+        assign_bytes(lower_half, upper_half, Choice::from((row_index >> bit & 1) as u8));
+    }
+    chunk[0]
+}
+
+#[inline]
+fn assign_bytes(target: &mut [u8], source: &[u8], condition: Choice) {
+    for (target_byte, source_byte) in target.iter_mut().zip(source) {
+        target_byte.conditional_assign(source_byte, condition);
+    }
+}
+
+fn validate_row_count(row_count: usize) -> Result<(), TableError> {
+    if !(1..=MAX_ROW_COUNT as usize).contains(&row_count) {
+        return Err(TableError::MalformedDirectory("row_count is out of range"));
+    }
+    Ok(())
+}
+
+impl fmt::Debug for Directory {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Directory").field("row_count", &self.row_count()).finish_non_exhaustive()
+    }
+}
+
+impl Serialize for Directory {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.to_bytes())
+    }
+}
+
+impl<'de> Deserialize<'de> for Directory {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_bytes(&serde_bytes::ByteBuf::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

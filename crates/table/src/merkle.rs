@@ -1,0 +1,130 @@
+//! The sparse, fixed-depth Merkle tree over one half's rows.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use subtle::{Choice, ConditionallySelectable};
+
+use crate::row::is_zero;
+use crate::{BLOCK_BYTES, Hash, ZERO_HASH};
+
+/// A tier is the part of a Merkle path that fills one block.
+pub const LEVELS_PER_TIER: usize = 6;
+pub const TIER_COUNT: usize = 3;
+pub const TREE_DEPTH: usize = TIER_COUNT * LEVELS_PER_TIER;
+/// The size of a Merkle path.
+pub const PROOF_BYTES: usize = TIER_COUNT * BLOCK_BYTES;
+
+const PARENT_DOMAIN: &[u8; 32] = b"tpir 1 merkle parent            ";
+
+/// Leaves are at level 0, indexed by pair. Absent nodes are zero, so the tree needs no resizing when the table grows.
+#[derive(Clone, Debug, Default)]
+pub struct MerkleTree {
+    levels: [Vec<Hash>; TREE_DEPTH + 1],
+}
+
+/// A changed node. Applying a change twice restores the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeChange {
+    pub level: u8,
+    pub index: u32,
+    /// The old hash XOR the new hash.
+    pub delta: Hash,
+}
+
+impl MerkleTree {
+    /// Builds the tree over at most 2^[`TREE_DEPTH`] leaves.
+    pub fn from_leaves(leaves: Vec<Hash>) -> Self {
+        let mut tree = Self::default();
+        tree.levels[0] = leaves;
+        for level in 0..TREE_DEPTH {
+            let siblings = tree.levels[level].chunks(2);
+            tree.levels[level + 1] =
+                siblings.map(|pair| hash_parent(&pair[0], pair.get(1).unwrap_or(&ZERO_HASH))).collect();
+        }
+        tree
+    }
+
+    /// Builds the trees of both halves from leaves in row order.
+    pub fn from_row_leaves(leaves: &[Hash]) -> [Self; 2] {
+        [0, 1].map(|half| Self::from_leaves(leaves.iter().skip(half).step_by(2).copied().collect()))
+    }
+
+    pub fn root(&self) -> Hash {
+        self.get_node(TREE_DEPTH, 0)
+    }
+
+    pub fn get_node(&self, level: usize, index: u32) -> Hash {
+        self.levels[level].get(index as usize).copied().unwrap_or(ZERO_HASH)
+    }
+
+    /// Returns the siblings of node `node_index` of level `6 * tier` and of its next five ancestors.
+    pub fn get_tier_block(&self, tier: usize, node_index: u32) -> [u8; BLOCK_BYTES] {
+        let mut block = [0; BLOCK_BYTES];
+        for (offset, sibling) in block.as_chunks_mut().0.iter_mut().enumerate() {
+            *sibling = self.get_node(tier * LEVELS_PER_TIER + offset, (node_index >> offset) ^ 1);
+        }
+        block
+    }
+
+    /// Sets `leaves`, given as (pair index, hash), and returns the changed nodes by level and index, root included.
+    pub fn update(&mut self, leaves: impl IntoIterator<Item = (u32, Hash)>) -> Vec<NodeChange> {
+        let (_, changes) = self.prepare_update(leaves);
+        self.apply_changes(&changes);
+        changes
+    }
+
+    /// Returns the root and the changes that [`Self::update`] would produce.
+    pub fn prepare_update(&self, leaves: impl IntoIterator<Item = (u32, Hash)>) -> (Hash, Vec<NodeChange>) {
+        let mut nodes: BTreeMap<u32, Hash> = leaves.into_iter().collect();
+        nodes.retain(|&index, leaf| *leaf != self.get_node(0, index));
+        let mut changes = Vec::new();
+        for level in 0..=TREE_DEPTH {
+            for (&index, node) in &nodes {
+                changes.push(NodeChange {
+                    level: level as u8,
+                    index,
+                    delta: xor_hashes(node, &self.get_node(level, index)),
+                });
+            }
+            if level < TREE_DEPTH {
+                nodes = self.compute_parents(level, &nodes);
+            }
+        }
+        (nodes.remove(&0).unwrap_or_else(|| self.root()), changes)
+    }
+
+    /// Applies, or reverts, the output of [`Self::prepare_update`].
+    pub fn apply_changes(&mut self, changes: &[NodeChange]) {
+        for change in changes {
+            let (nodes, index) = (&mut self.levels[usize::from(change.level)], change.index as usize);
+            nodes.resize(nodes.len().max(index + 1), ZERO_HASH);
+            nodes[index] = xor_hashes(&nodes[index], &change.delta);
+        }
+    }
+
+    fn compute_parents(&self, level: usize, changed_nodes: &BTreeMap<u32, Hash>) -> BTreeMap<u32, Hash> {
+        let get_child = |index| changed_nodes.get(&index).copied().unwrap_or_else(|| self.get_node(level, index));
+        let mut parents = BTreeMap::new();
+        for index in changed_nodes.keys() {
+            parents.entry(index / 2).or_insert_with(|| hash_parent(&get_child(index & !1), &get_child(index | 1)));
+        }
+        parents
+    }
+}
+
+/// Hashes two sibling nodes in constant time. The parent of two zero nodes is zero.
+pub(crate) fn hash_parent(left: &Hash, right: &Hash) -> Hash {
+    select_hash(&hash_pair(PARENT_DOMAIN, left, right), &ZERO_HASH, is_zero(left) & is_zero(right))
+}
+
+pub(crate) fn hash_pair(domain: &[u8; 32], left: &Hash, right: &Hash) -> Hash {
+    blake3::keyed_hash(domain, [*left, *right].as_flattened()).into()
+}
+
+pub(crate) fn select_hash(if_false: &Hash, if_true: &Hash, condition: Choice) -> Hash {
+    std::array::from_fn(|index| u8::conditional_select(&if_false[index], &if_true[index], condition))
+}
+
+fn xor_hashes(left: &Hash, right: &Hash) -> Hash {
+    std::array::from_fn(|index| left[index] ^ right[index])
+}

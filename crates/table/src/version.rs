@@ -1,0 +1,128 @@
+//! The replicated description of one version: what changed since the previous one.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DirectoryDiff, Geometry, Hash, MAX_VALUE_BYTES, PublisherKey, Record, RecordRef, SignedManifest, TableError,
+    decode_row, encode_row,
+};
+
+const CHANGES_DOMAIN: &[u8; 32] = b"tpir 1 changes                  ";
+const REQUESTS_DOMAIN: &[u8; 32] = b"tpir 1 requests                 ";
+
+/// One entry of the version log. [`crate::TableState::verify_version`] checks all of it against the manifest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRecord {
+    pub manifest: SignedManifest,
+    pub directory_diff: DirectoryDiff,
+    /// In strictly ascending row order.
+    pub row_patches: Vec<RowPatch>,
+    pub requests: Vec<RequestRecord>,
+}
+
+/// The output of placement: the content of a version that has no manifest yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableChange {
+    pub geometry: Geometry,
+    pub max_value_bytes: u32,
+    pub directory_diff: DirectoryDiff,
+    /// In strictly ascending row order.
+    pub row_patches: Vec<RowPatch>,
+}
+
+/// An edit request that a version applied. It makes a retry of the request idempotent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestRecord {
+    pub id: Hash,
+    pub body_hash: Hash,
+}
+
+/// The change to one row. Each removed key must be present. An inserted record replaces one with the same key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowPatch {
+    pub row_index: u32,
+    pub removed_keys: Vec<Vec<u8>>,
+    pub inserted_records: Vec<Record>,
+}
+
+impl VersionRecord {
+    /// Encodes everything except the manifest.
+    pub fn encode_changes(&self) -> Vec<u8> {
+        encode_changes(&self.directory_diff, &self.row_patches, &self.requests)
+    }
+
+    /// Decodes the output of [`Self::encode_changes`] from an untrusted source: it is authenticated before parsing.
+    pub fn decode(manifest: SignedManifest, changes: &[u8], publisher_key: &PublisherKey) -> Result<Self, TableError> {
+        let verified_manifest = manifest.verify(publisher_key)?;
+        let version = verified_manifest.version;
+        if hash_changes(changes) != verified_manifest.changes_hash {
+            return Err(TableError::ManifestMismatch { version });
+        }
+        match postcard::take_from_bytes(changes) {
+            Ok(((directory_diff, row_patches, requests), [])) => {
+                Ok(Self { manifest, directory_diff, row_patches, requests })
+            }
+            _ => Err(TableError::MalformedChanges { version }),
+        }
+    }
+}
+
+impl RowPatch {
+    /// Returns the patch that turns `old_row` into `new_row`.
+    pub fn from_rows(row_index: u32, old_row: &[u8], new_row: &[u8]) -> Result<Self, TableError> {
+        let mut old_records = index_records(old_row)?;
+        let mut new_records = decode_row(new_row)?;
+        new_records.retain(|record| old_records.remove(record.key) != Some(*record));
+        Ok(Self {
+            row_index,
+            removed_keys: old_records.into_keys().map(<[u8]>::to_vec).collect(),
+            inserted_records: new_records.iter().map(RecordRef::to_record).collect(),
+        })
+    }
+
+    /// Returns the patched `row`, without padding.
+    pub fn apply(&self, row: &[u8]) -> Result<Vec<u8>, TableError> {
+        let mut records = index_records(row)?;
+        for key in &self.removed_keys {
+            if records.remove(key.as_slice()).is_none() {
+                return Err(TableError::InvalidPatch { row_index: self.row_index, reason: "a removed key is absent" });
+            }
+        }
+        for record in &self.inserted_records {
+            record.validate(MAX_VALUE_BYTES)?;
+            records.insert(&record.key, record.to_ref());
+        }
+        Ok(encode_row(records.into_values()))
+    }
+}
+
+/// Extends a manifest's `requests_hash` with the `requests` of `version`. A version without requests leaves it as is.
+pub fn chain_requests(previous_requests_hash: Hash, version: u64, requests: &[RequestRecord]) -> Hash {
+    if requests.is_empty() {
+        return previous_requests_hash;
+    }
+    let mut hasher = blake3::Hasher::new_keyed(REQUESTS_DOMAIN);
+    hasher.update(&previous_requests_hash).update(&version.to_le_bytes());
+    for request in requests {
+        hasher.update(&request.id).update(&request.body_hash);
+    }
+    hasher.finalize().into()
+}
+
+pub(crate) fn encode_changes(
+    directory_diff: &DirectoryDiff,
+    row_patches: &[RowPatch],
+    requests: &[RequestRecord],
+) -> Vec<u8> {
+    postcard::to_stdvec(&(directory_diff, row_patches, requests)).expect("sequences of known length always serialise")
+}
+
+pub(crate) fn hash_changes(changes: &[u8]) -> Hash {
+    blake3::keyed_hash(CHANGES_DOMAIN, changes).into()
+}
+
+fn index_records(row: &[u8]) -> Result<BTreeMap<&[u8], RecordRef<'_>>, TableError> {
+    Ok(decode_row(row)?.into_iter().map(|record| (record.key, record)).collect())
+}
