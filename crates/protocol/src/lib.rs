@@ -1,1 +1,7 @@
+//! Messages that tpir processes exchange, and their binary encoding. No I/O.
 
+mod codec;
+pub mod feed;
+pub mod lookup;
+
+pub use codec::{DecodeError, WIRE_FORMAT_VERSION, decode, encode};

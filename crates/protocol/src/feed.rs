@@ -1,0 +1,106 @@
+//! Messages from a mirror to its own operator's scan servers, which authenticate with mutual TLS.
+//!
+//! Row data in the feed is already combined for the operator: `a + x_j b` for each pair.
+
+use serde::{Deserialize, Serialize};
+use tpir_table::{Directory, DirectoryDiff, Hash, SignedManifest};
+
+/// `POST` [`LoadRequest`], answered with a stream of length-delimited frames from one consistent view: one
+/// [`LoadHeader`], then [`LoadChunk`]s in pair order until every pair is covered. Status 503 without a table.
+pub const LOAD_PATH: &str = "/v1/feed/load";
+/// `POST` [`PollRequest`], answered with [`PollReply`].
+pub const POLL_PATH: &str = "/v1/feed/poll";
+
+/// Pairs in each [`LoadChunk`].
+pub const CHUNK_PAIR_COUNT: usize = 64;
+
+/// The columns of one shard: the row blocks whose index is congruent to `index` modulo `count`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shard {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Shard {
+    /// The only shard of an unsharded matrix.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    pub fn is_valid(self) -> bool {
+        self.index < self.count
+    }
+
+    /// Returns this shard's block indices in a row of `row_block_count` blocks.
+    pub fn get_block_indices(self, row_block_count: usize) -> impl ExactSizeIterator<Item = usize> + Clone {
+        (self.index as usize..row_block_count).step_by(self.count as usize)
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoadRequest {
+    pub shard: Shard,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoadHeader {
+    pub manifest: SignedManifest,
+    pub directory: Directory,
+}
+
+/// The next [`CHUNK_PAIR_COUNT`] pairs.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoadChunk<'a> {
+    /// The leaf hashes of the chunk's rows in row order, two per pair.
+    pub leaf_hashes: Vec<Hash>,
+    /// For each pair in order, the shard's blocks.
+    #[serde(with = "serde_bytes")]
+    pub blocks: &'a [u8],
+}
+
+/// Asks for the mirror's head and the versions after the scan server's newest. The mirror replies when it
+/// has such a version, or after `wait_ms`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PollRequest {
+    pub shard: Shard,
+    pub version: u64,
+    pub manifest_hash: Hash,
+    pub wait_ms: u32,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PollReply {
+    /// The newest fsynced version, read after the request arrived and no older than any version for which
+    /// the mirror has sent a receipt. `None` while the mirror may report no head. Grants the freshness lease.
+    pub head_version: Option<u64>,
+    pub outcome: PollOutcome,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum PollOutcome {
+    /// Consecutive successors of the requested version: possibly none, and possibly ending before the head.
+    Deltas(Vec<VersionDelta>),
+    /// The requested version is superseded, or too old for deltas. A mirror that is merely behind the scan
+    /// server sends no deltas instead.
+    ReloadRequired,
+}
+
+/// The difference between a version and its predecessor.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct VersionDelta {
+    pub manifest: SignedManifest,
+    pub directory_diff: DirectoryDiff,
+    /// Row index and new leaf hash of each changed row.
+    pub leaf_hashes: Vec<(u32, Hash)>,
+    /// In pair order.
+    pub pairs: Vec<PairDelta>,
+}
+
+/// The XOR of a pair's old and new combined row, in the shard's columns, without leading and trailing zero blocks.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PairDelta {
+    pub pair_index: u32,
+    /// Number of the shard's blocks that precede `blocks`.
+    pub skipped_block_count: u32,
+    #[serde(with = "serde_bytes")]
+    pub blocks: Vec<u8>,
+}

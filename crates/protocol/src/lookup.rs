@@ -1,0 +1,118 @@
+//! Messages between a client and an operator's scan servers.
+//!
+//! Every request is a `POST` with no custom header, so a browser sends no CORS preflight. A well-formed
+//! request gets status 200, refusals included; a malformed one gets a 4xx status and a plain-text reason.
+
+use serde::{Deserialize, Serialize};
+use tpir_table::{Directory, DirectoryDiff, Hash, SignedManifest};
+
+/// Empty body, answered with [`HeadReply`].
+pub const HEAD_PATH: &str = "/v1/head";
+/// [`DirectoryRequest`], answered with [`DirectoryReply`].
+pub const DIRECTORY_PATH: &str = "/v1/directory";
+/// [`QueryRequest`], answered with [`QueryReply`].
+pub const QUERY_PATH: &str = "/v1/query";
+
+/// Upper bound on the bytes of a request or reply other than its share, answer or directory.
+pub const MAX_ENVELOPE_BYTES: usize = 1024;
+/// Upper bound on the length of [`HeadReply::endpoints`].
+pub const MAX_ENDPOINT_COUNT: usize = 64;
+/// Upper bound on the length of [`Endpoint::address`]: a DNS name, a colon and a port.
+pub const MAX_ADDRESS_BYTES: usize = 259;
+/// Upper bound on an encoded [`HeadReply`].
+pub const MAX_HEAD_REPLY_BYTES: usize = MAX_ENVELOPE_BYTES + MAX_ENDPOINT_COUNT * (MAX_ADDRESS_BYTES + 8);
+
+/// The versions that a scan server answers at: every version from `oldest_version` to `newest`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ServedRange {
+    pub oldest_version: u64,
+    pub newest: SignedManifest,
+}
+
+/// State that accompanies every head and query reply.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// `None` while the server is loading, has no freshness lease, or lacks a shard.
+    pub range: Option<ServedRange>,
+    /// The server still answers but is about to stop; the client should use another endpoint.
+    pub is_draining: bool,
+}
+
+/// A scan server of the replying operator that accepts queries.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endpoint {
+    /// `host:port`.
+    pub address: String,
+    /// Relative share of the operator's queries that this endpoint should receive.
+    pub weight: u32,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HeadReply {
+    pub status: ServerStatus,
+    /// Ready endpoints that are not draining. May be empty; the configured endpoints remain valid.
+    pub endpoints: Vec<Endpoint>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryRequest {
+    /// The version whose directory is requested; `None` for the server's newest.
+    pub manifest_hash: Option<Hash>,
+    /// Hash of a directory that the client holds, so that the server may send diffs.
+    pub base_directory_hash: Option<Hash>,
+}
+
+pub type DirectoryReply = Result<DirectoryUpdate, Refusal>;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DirectoryUpdate {
+    pub manifest: SignedManifest,
+    pub content: DirectoryContent,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum DirectoryContent {
+    Whole(Directory),
+    /// To be applied in order to the base directory. Never larger than the whole directory when encoded.
+    Diffs(Vec<DirectoryDiff>),
+}
+
+/// One operator's share of one attempt. It has no `Debug`, so that a share cannot reach a log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct QueryRequest<'a> {
+    /// Uniformly random, new for each attempt and equal for all seven operators. Overloaded servers refuse
+    /// the lowest priorities first, so they refuse the same attempts.
+    pub priority: u8,
+    /// Number of the version that `manifest_hash` names. It only decides whether to wait for an unknown hash.
+    pub version: u64,
+    pub manifest_hash: Hash,
+    #[serde(with = "serde_bytes")]
+    pub share: &'a [u8],
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct QueryReply<'a> {
+    pub status: ServerStatus,
+    #[serde(borrow)]
+    pub outcome: QueryOutcome<'a>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum QueryOutcome<'a> {
+    /// The three proof blocks, then the row's blocks.
+    Answer(#[serde(with = "serde_bytes")] &'a [u8]),
+    Refused(Refusal),
+}
+
+/// Why a scan server did not answer. The order of the variants is part of the wire format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the version is older than the freshness lease allows")]
+    VersionExpired,
+    #[error("the version is unknown to this operator")]
+    VersionUnknown,
+    #[error("the operator is overloaded")]
+    Overloaded,
+    #[error("the operator is loading, has no freshness lease, or lacks a shard")]
+    Unavailable,
+}
