@@ -1,1 +1,20 @@
+//! What every server role shares: configuration, TLS listeners, peer authentication, logs, metrics and shutdown.
+//!
+//! A role calls [`Node::start`], builds an `axum::Router` and passes it to [`Node::serve`]. Handlers learn who is
+//! calling from `axum::Extension<PeerIdentity>`.
 
+mod authority;
+mod certificates;
+mod config;
+mod connection;
+mod logging;
+mod monitoring;
+mod node;
+mod peer;
+mod server;
+mod signals;
+
+pub use authority::{CertificateAuthority, IssuedIdentity};
+pub use config::{Limits, LogFormat, NodeConfig};
+pub use node::Node;
+pub use peer::{PeerIdentity, PeerVerifier};

@@ -1,0 +1,59 @@
+//! Opening one HTTP/2 connection.
+
+use std::time::Duration;
+
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::error::format_error_chain;
+use crate::{Body, BoxError, NetError, TlsClientConfig};
+
+/// Large enough that a share or an answer is one frame, which the receiver does not copy.
+pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
+
+const READ_BUFFER_BYTES: usize = 32 << 10;
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+/// Covers name resolution and the TCP and TLS handshakes.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection with an open request is pinged after this long without a received frame.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(6);
+/// A late reply to a cancelled request that is no longer remembered counts as a protocol error.
+const MAX_REMEMBERED_RESET_STREAMS: usize = 4096;
+
+/// Disables Nagle's algorithm and adds a read buffer, without which rustls makes one system call per 4 KiB.
+pub fn prepare_socket(socket: TcpStream) -> std::io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
+}
+
+pub(crate) async fn open_connection(address: &str, tls: TlsClientConfig) -> Result<SendRequest<Body>, NetError> {
+    let reason = match tokio::time::timeout(CONNECT_TIMEOUT, perform_handshakes(address, tls)).await {
+        Ok(Ok(sender)) => return Ok(sender),
+        Ok(Err(error)) => format_error_chain(&*error),
+        Err(_) => format!("timed out after {CONNECT_TIMEOUT:?}"),
+    };
+    Err(NetError::Connect { address: address.into(), reason })
+}
+
+async fn perform_handshakes(address: &str, tls: TlsClientConfig) -> Result<SendRequest<Body>, BoxError> {
+    let socket = prepare_socket(TcpStream::connect(address).await?)?;
+    let stream = TlsConnector::from(tls.config).connect(tls.server_name, socket).await?;
+    let (sender, connection) = Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_HTTP2_FRAME_BYTES)
+        .max_concurrent_reset_streams(MAX_REMEMBERED_RESET_STREAMS)
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
+        .handshake(TokioIo::new(stream))
+        .await?;
+    // A connection error also fails every open request, which reports it.
+    tokio::spawn(connection);
+    Ok(sender)
+}

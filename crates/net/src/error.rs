@@ -1,0 +1,41 @@
+//! Errors of requests and streams.
+
+use std::error::Error;
+
+use http::StatusCode;
+
+pub type BoxError = Box<dyn Error + Send + Sync>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NetError {
+    /// No connection was established, so the request was not sent.
+    #[error("cannot connect to {address}: {reason}")]
+    Connect { address: String, reason: String },
+    /// The connection or stream failed. The server may have processed the request.
+    #[error("transport failed: {0}")]
+    Transport(String),
+    /// The server replied with a status other than 2xx. `message` is its body and is untrusted.
+    #[error("server replied {status}: {message:?}")]
+    Status { status: StatusCode, message: String },
+    #[error("message exceeds the limit of {max_bytes} bytes")]
+    TooLarge { max_bytes: usize },
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+}
+
+impl NetError {
+    pub(crate) fn from_transport(error: impl Into<BoxError>) -> Self {
+        Self::Transport(format_error_chain(&*error.into()))
+    }
+}
+
+impl From<http::Error> for NetError {
+    fn from(error: http::Error) -> Self {
+        Self::InvalidRequest(error.to_string())
+    }
+}
+
+pub(crate) fn format_error_chain(error: &dyn Error) -> String {
+    let messages: Vec<_> = std::iter::successors(Some(error), |&error| error.source()).map(|e| e.to_string()).collect();
+    messages.join(": ")
+}

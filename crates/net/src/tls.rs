@@ -1,0 +1,78 @@
+//! TLS parameters shared by clients and servers.
+
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
+
+use crate::Identity;
+
+/// The server name that readers and editors send. The server requests no client certificate.
+pub const ANONYMOUS_SERVER_NAME: &str = "tpir.invalid";
+/// The server name that nodes send to each other. The server requires a client certificate.
+pub const PEER_SERVER_NAME: &str = "peer.tpir.invalid";
+
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    #[error("invalid CA certificate: {0}")]
+    InvalidAuthority(String),
+    #[error("cannot load {path}: {reason}")]
+    InvalidFile { path: PathBuf, reason: String },
+    #[error("invalid TLS configuration: {0}")]
+    Configuration(#[from] rustls::Error),
+}
+
+/// The TLS settings for connections to one organisation. Clones share them.
+#[derive(Clone, Debug)]
+pub struct TlsClientConfig {
+    pub(crate) config: Arc<ClientConfig>,
+    pub(crate) server_name: ServerName<'static>,
+}
+
+impl TlsClientConfig {
+    /// Trusts only `ca_certificate_pem`. With an `identity`, connections use mutual TLS.
+    pub fn new(ca_certificate_pem: &str, identity: Option<&Identity>) -> Result<Self, TlsError> {
+        let builder = ClientConfig::builder_with_provider(get_crypto_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(parse_authority(ca_certificate_pem)?);
+        let (mut config, server_name) = match identity {
+            Some(identity) => (builder.with_client_cert_resolver(Arc::new(identity.clone())), PEER_SERVER_NAME),
+            None => (builder.with_no_client_auth(), ANONYMOUS_SERVER_NAME),
+        };
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        // A resumed session would link a reader's visits.
+        config.resumption = Resumption::disabled();
+        let server_name = ServerName::try_from(server_name).expect("the fixed server names are valid DNS names");
+        Ok(Self { config: Arc::new(config), server_name })
+    }
+}
+
+/// Returns the algorithms of every link, cheapest first.
+pub fn get_crypto_provider() -> Arc<CryptoProvider> {
+    use aws_lc_rs::{cipher_suite, kx_group};
+    static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+        Arc::new(CryptoProvider {
+            cipher_suites: vec![
+                cipher_suite::TLS13_AES_128_GCM_SHA256,
+                cipher_suite::TLS13_AES_256_GCM_SHA384,
+                cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+            ],
+            kx_groups: vec![kx_group::X25519, kx_group::X25519MLKEM768, kx_group::SECP256R1],
+            ..aws_lc_rs::default_provider()
+        })
+    });
+    PROVIDER.clone()
+}
+
+/// Parses one CA certificate into a trust store that holds nothing else.
+pub fn parse_authority(ca_certificate_pem: &str) -> Result<RootCertStore, TlsError> {
+    let certificate = CertificateDer::from_pem_slice(ca_certificate_pem.as_bytes())
+        .map_err(|error| TlsError::InvalidAuthority(error.to_string()))?;
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate).map_err(|error| TlsError::InvalidAuthority(error.to_string()))?;
+    Ok(roots)
+}

@@ -1,0 +1,102 @@
+//! Listening sockets and connection admission. Client addresses are dropped at `accept`, so nothing can log them.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio_util::task::TaskTracker;
+
+use crate::Limits;
+use crate::certificates::{Certificates, ClientKind};
+use crate::connection::HttpService;
+use crate::monitoring::ConnectionMetrics;
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const ACCEPT_BACKLOG: u32 = 65_535;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Handshakes allowed above `max_connections`, so that other nodes can connect to a full server.
+const RESERVED_PEER_HANDSHAKES: usize = 256;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Transport {
+    Tls,
+    Plaintext,
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    let listener = socket.bind(address).and_then(|()| socket.listen(ACCEPT_BACKLOG));
+    listener.with_context(|| format!("cannot listen on {address}"))
+}
+
+pub(crate) struct Server {
+    pub connection_tasks: TaskTracker,
+    service: HttpService,
+    certificates: Arc<Certificates>,
+    metrics: ConnectionMetrics,
+    anonymous_permits: Semaphore,
+    reserved_permits: Semaphore,
+}
+
+impl Server {
+    pub fn new(service: HttpService, certificates: Arc<Certificates>, metrics: ConnectionMetrics, limits: &Limits) -> Self {
+        Self {
+            connection_tasks: TaskTracker::new(),
+            service,
+            certificates,
+            metrics,
+            anonymous_permits: Semaphore::new(limits.max_connections.get() as usize),
+            reserved_permits: Semaphore::new(RESERVED_PEER_HANDSHAKES),
+        }
+    }
+
+    /// Runs until dropped.
+    pub async fn accept_connections(self: Arc<Self>, listener: TcpListener, transport: Transport) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) => drop(self.connection_tasks.spawn(self.clone().track_connection(socket, transport))),
+                Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn track_connection(self: Arc<Self>, socket: TcpStream, transport: Transport) {
+        self.metrics.accepted.inc();
+        self.metrics.open.inc();
+        if let Err(error) = self.handle_connection(socket, transport).await {
+            self.metrics.handshake_failures.inc();
+            tracing::debug!(%error, "TLS handshake failed");
+        }
+        self.metrics.open.dec();
+    }
+
+    async fn handle_connection(&self, socket: TcpStream, transport: Transport) -> Result<()> {
+        let anonymous_permit = self.anonymous_permits.try_acquire();
+        let is_full = anonymous_permit.is_err();
+        match (anonymous_permit.or_else(|_| self.reserved_permits.try_acquire()), transport) {
+            (Ok(_permit), Transport::Plaintext) if !is_full => {
+                self.service.serve_connection(tpir_net::prepare_socket(socket)?, ClientKind::Browser).await;
+                return Ok(());
+            }
+            (Ok(permit), Transport::Tls) => {
+                let handshake = self.certificates.accept_tls(tpir_net::prepare_socket(socket)?, is_full);
+                if let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? {
+                    let _permit = (!matches!(kind, ClientKind::Peer(_))).then_some(permit);
+                    self.service.serve_connection(stream, kind).await;
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        self.metrics.rejected.inc();
+        Ok(())
+    }
+}
