@@ -1,1 +1,30 @@
-fn main() {}
+//! The `tpir` command.
+
+mod commands;
+mod exit_code;
+mod runtime;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Private, verified lookups in a table served by seven independent operators.
+#[derive(Parser)]
+#[command(name = "tpir", version)]
+enum Command {}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {}
+}
+
+#[allow(unreachable_code)]
+fn main() -> ExitCode {
+    runtime::raise_open_file_limit();
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        exit_code::USAGE.into()
+    })
+}

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::connection::open_connection;
 use crate::tls::ANONYMOUS_SERVER_NAME;
-use crate::{Body, FrameStream, NetError, TlsClientConfig, create_body, read_body, read_frames};
+use crate::{Body, FrameStream, NetError, TlsClientConfig, Traffic, create_body, read_body, read_frames};
 
 /// Requests fail at once for this long after a failed connection attempt, so a dead server costs little CPU.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
@@ -29,6 +29,7 @@ pub struct HttpClient(Arc<Shared>);
 struct Shared {
     address: String,
     tls: TlsClientConfig,
+    traffic: Arc<Traffic>,
     connection: Mutex<Option<watch::Receiver<ConnectionState>>>,
 }
 
@@ -41,7 +42,12 @@ enum ConnectionState {
 impl HttpClient {
     /// `address` is `host:port`. Performs no I/O.
     pub fn new(address: impl Into<String>, tls: &TlsClientConfig) -> Self {
-        Self(Arc::new(Shared { address: address.into(), tls: tls.clone(), connection: Mutex::new(None) }))
+        Self::with_traffic(address, tls, Arc::default())
+    }
+
+    /// Like [`HttpClient::new`], adding the bytes of every connection to `traffic`.
+    pub fn with_traffic(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
+        Self(Arc::new(Shared { address: address.into(), tls: tls.clone(), traffic, connection: Mutex::new(None) }))
     }
 
     pub fn address(&self) -> &str {
@@ -66,7 +72,12 @@ impl HttpClient {
     }
 
     /// Like [`HttpClient::post`], for a reply made by [`crate::create_frame_body`].
-    pub async fn post_streaming(&self, path: &str, body: Bytes, max_frame_bytes: usize) -> Result<FrameStream, NetError> {
+    pub async fn post_streaming(
+        &self,
+        path: &str,
+        body: Bytes,
+        max_frame_bytes: usize,
+    ) -> Result<FrameStream, NetError> {
         let request = Request::post(path).body(create_body(body))?;
         Ok(read_frames(self.send_checked(request).await?, max_frame_bytes))
     }
@@ -122,9 +133,9 @@ impl HttpClient {
             }
         }
         let (state_sender, connection) = watch::channel(ConnectionState::Connecting);
-        let (address, tls) = (self.0.address.clone(), self.0.tls.clone());
+        let (address, tls, traffic) = (self.0.address.clone(), self.0.tls.clone(), self.0.traffic.clone());
         tokio::spawn(async move {
-            state_sender.send_replace(match open_connection(&address, tls).await {
+            state_sender.send_replace(match open_connection(&address, tls, traffic).await {
                 Ok(sender) => ConnectionState::Open(sender),
                 Err(error) => ConnectionState::Failed { error, failed_at: Instant::now() },
             });

@@ -44,8 +44,8 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 
 impl ResolvePaths for ClientConfig {
     fn resolve_paths(&mut self, base_directory: &Path) {
-        if let Some(state_file) = &mut self.state_file {
-            resolve_path(state_file, base_directory);
+        if let Some(floor_file) = &mut self.floor_file {
+            resolve_path(floor_file, base_directory);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Opening one HTTP/2 connection.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::client::conn::http2::{Builder, SendRequest};
@@ -9,6 +10,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::error::format_error_chain;
+use crate::traffic::{Traffic, count_traffic};
 use crate::{Body, BoxError, NetError, TlsClientConfig};
 
 /// Large enough that a share or an answer is one frame, which the receiver does not copy.
@@ -31,8 +33,12 @@ pub fn prepare_socket(socket: TcpStream) -> std::io::Result<BufReader<TcpStream>
     Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
 }
 
-pub(crate) async fn open_connection(address: &str, tls: TlsClientConfig) -> Result<SendRequest<Body>, NetError> {
-    let reason = match tokio::time::timeout(CONNECT_TIMEOUT, perform_handshakes(address, tls)).await {
+pub(crate) async fn open_connection(
+    address: &str,
+    tls: TlsClientConfig,
+    traffic: Arc<Traffic>,
+) -> Result<SendRequest<Body>, NetError> {
+    let reason = match tokio::time::timeout(CONNECT_TIMEOUT, perform_handshakes(address, tls, traffic)).await {
         Ok(Ok(sender)) => return Ok(sender),
         Ok(Err(error)) => format_error_chain(&*error),
         Err(_) => format!("timed out after {CONNECT_TIMEOUT:?}"),
@@ -40,8 +46,12 @@ pub(crate) async fn open_connection(address: &str, tls: TlsClientConfig) -> Resu
     Err(NetError::Connect { address: address.into(), reason })
 }
 
-async fn perform_handshakes(address: &str, tls: TlsClientConfig) -> Result<SendRequest<Body>, BoxError> {
-    let socket = prepare_socket(TcpStream::connect(address).await?)?;
+async fn perform_handshakes(
+    address: &str,
+    tls: TlsClientConfig,
+    traffic: Arc<Traffic>,
+) -> Result<SendRequest<Body>, BoxError> {
+    let socket = count_traffic(prepare_socket(TcpStream::connect(address).await?)?, traffic);
     let stream = TlsConnector::from(tls.config).connect(tls.server_name, socket).await?;
     let (sender, connection) = Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())

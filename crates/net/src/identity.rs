@@ -81,7 +81,8 @@ fn read_certified_key(files: &IdentityFiles) -> Result<CertifiedKey, TlsError> {
     let chain = CertificateDer::pem_file_iter(&files.certificate_file)
         .and_then(Iterator::collect)
         .map_err(|error| describe_failure(&files.certificate_file, error))?;
-    let key = PrivateKeyDer::from_pem_file(&files.key_file).map_err(|error| describe_failure(&files.key_file, error))?;
+    let key =
+        PrivateKeyDer::from_pem_file(&files.key_file).map_err(|error| describe_failure(&files.key_file, error))?;
     CertifiedKey::from_der(chain, key, &get_crypto_provider())
         .map_err(|error| describe_failure(&files.certificate_file, error))
 }

@@ -11,6 +11,7 @@ mod error;
 mod frames;
 mod identity;
 pub mod tls;
+mod traffic;
 
 pub use body::{Body, create_body, read_body};
 pub use client::HttpClient;
@@ -20,3 +21,4 @@ pub use error::{BoxError, NetError};
 pub use frames::{FrameStream, create_frame_body, read_frames};
 pub use identity::{Identity, IdentityFiles};
 pub use tls::{TlsClientConfig, TlsError};
+pub use traffic::Traffic;

@@ -47,8 +47,11 @@ impl Node {
         let certificates = Arc::new(Certificates::load(config, &deployment)?);
         let create_tls = |ca_certificate_pem| TlsClientConfig::new(ca_certificate_pem, Some(&certificates.identity));
         let owner_tls = create_tls(&deployment.owner_ca_certificate_pem)?;
-        let operator_tls =
-            deployment.operators.iter().map(|operator| create_tls(&operator.ca_certificate_pem)).collect::<Result<_, _>>()?;
+        let operator_tls = deployment
+            .operators
+            .iter()
+            .map(|operator| create_tls(&operator.ca_certificate_pem))
+            .collect::<Result<_, _>>()?;
 
         let shutdown_token = CancellationToken::new();
         let drain_token = shutdown_token.child_token();
@@ -68,7 +71,16 @@ impl Node {
         }
         tracing::info!(role, identity = %certificates.own_identity, release = env!("CARGO_PKG_VERSION"), "starting");
         let config = config.clone();
-        Ok(Self(Arc::new(Shared { config, deployment, certificates, monitoring, owner_tls, operator_tls, drain_token, shutdown_token })))
+        Ok(Self(Arc::new(Shared {
+            config,
+            deployment,
+            certificates,
+            monitoring,
+            owner_tls,
+            operator_tls,
+            drain_token,
+            shutdown_token,
+        })))
     }
 
     /// Binds the listeners and serves `router` until the shutdown token is cancelled and open requests have completed.

@@ -43,7 +43,12 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn new(service: HttpService, certificates: Arc<Certificates>, metrics: ConnectionMetrics, limits: &Limits) -> Self {
+    pub fn new(
+        service: HttpService,
+        certificates: Arc<Certificates>,
+        metrics: ConnectionMetrics,
+        limits: &Limits,
+    ) -> Self {
         Self {
             connection_tasks: TaskTracker::new(),
             service,

@@ -1,6 +1,7 @@
 //! Messages that tpir processes exchange, and their binary encoding. No I/O.
 
 mod codec;
+pub mod deployment;
 pub mod feed;
 pub mod lookup;
 

@@ -1,0 +1,1 @@
+//! One module for each subcommand, exporting `Arguments` and `run`.

@@ -1,0 +1,8 @@
+//! Exit codes other than success.
+
+/// The key is verified to be absent.
+pub const NOT_FOUND: u8 = 1;
+/// Invalid arguments, configuration or input, or any other error that a command returns.
+pub const USAGE: u8 = 2;
+/// The servers refused the request or could not be reached.
+pub const REFUSED: u8 = 3;

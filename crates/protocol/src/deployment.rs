@@ -1,0 +1,119 @@
+//! The files that describe a deployment. An address is `host:port`.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use tpir_pir::OperatorId;
+use tpir_table::{PublisherKey, TableId};
+
+/// The public description of one operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OperatorDescriptor {
+    pub id: OperatorId,
+    pub name: String,
+    pub mirror_address: String,
+    /// Addresses of scan servers that clients contact first. Replies advertise further ones.
+    #[serde(deserialize_with = "deserialize_addresses")]
+    pub endpoints: Vec<String>,
+    /// Base URLs of scan servers for browsers, without a trailing slash.
+    #[serde(default)]
+    pub browser_urls: Vec<String>,
+    pub ca_certificate_pem: String,
+}
+
+/// What every node knows about the others. Public.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deployment {
+    pub table_id: TableId,
+    pub publisher_key: PublisherKey,
+    /// Addresses of the publisher replicas, by replica index.
+    #[serde(deserialize_with = "deserialize_addresses")]
+    pub publishers: Vec<String>,
+    pub owner_ca_certificate_pem: String,
+    /// Operators 1 to 7 in order, so [`OperatorId::index`] is a valid index. Checked when deserialising.
+    #[serde(deserialize_with = "deserialize_operators")]
+    pub operators: Vec<OperatorDescriptor>,
+}
+
+/// What a reader needs. Public.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    pub table_id: TableId,
+    pub publisher_key: PublisherKey,
+    /// Where a native client persists its version floor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor_file: Option<PathBuf>,
+    /// As in [`Deployment::operators`].
+    #[serde(deserialize_with = "deserialize_operators")]
+    pub operators: Vec<OperatorDescriptor>,
+}
+
+/// What an editor needs. `token` is secret.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EditorConfig {
+    #[serde(deserialize_with = "deserialize_addresses")]
+    pub publishers: Vec<String>,
+    pub token: String,
+    pub owner_ca_certificate_pem: String,
+}
+
+impl Deployment {
+    pub fn get_operator(&self, id: OperatorId) -> &OperatorDescriptor {
+        &self.operators[id.index()]
+    }
+
+    pub fn to_client_config(&self, floor_file: Option<PathBuf>) -> ClientConfig {
+        let operators = self.operators.clone();
+        ClientConfig { table_id: self.table_id, publisher_key: self.publisher_key, floor_file, operators }
+    }
+
+    pub fn to_editor_config(&self, token: String) -> EditorConfig {
+        let owner_ca_certificate_pem = self.owner_ca_certificate_pem.clone();
+        EditorConfig { publishers: self.publishers.clone(), token, owner_ca_certificate_pem }
+    }
+}
+
+impl fmt::Debug for EditorConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("EditorConfig").field("publishers", &self.publishers).finish_non_exhaustive()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("address {0:?} is not of the form host:port")]
+pub struct InvalidAddress(String);
+
+/// Splits `host:port`, removing the brackets around an IPv6 host.
+pub fn split_address(address: &str) -> Result<(&str, u16), InvalidAddress> {
+    let is_valid_host = |host: &str| !host.is_empty() && !host.contains(['/', ' ']);
+    address
+        .rsplit_once(':')
+        .and_then(|(host, port)| Some((host.trim_matches(['[', ']']), port.parse().ok()?)))
+        .filter(|&(host, _)| is_valid_host(host))
+        .ok_or_else(|| InvalidAddress(address.into()))
+}
+
+fn deserialize_addresses<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    let addresses = Vec::<String>::deserialize(deserializer)?;
+    if addresses.is_empty() {
+        return Err(D::Error::custom("at least one address is required"));
+    }
+    for address in &addresses {
+        split_address(address).map_err(D::Error::custom)?;
+    }
+    Ok(addresses)
+}
+
+fn deserialize_operators<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<OperatorDescriptor>, D::Error> {
+    let operators = Vec::<OperatorDescriptor>::deserialize(deserializer)?;
+    if !operators.iter().map(|operator| operator.id).eq(OperatorId::all()) {
+        return Err(D::Error::custom("operators must have the ids 1 to 7, in order"));
+    }
+    Ok(operators)
+}
