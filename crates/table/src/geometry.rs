@@ -18,6 +18,8 @@ const SHARE_BITS_PER_PAIR: usize = 3;
 const WIDTH_RATIOS: [f64; 2] = [1.4, 1.55];
 /// Rows hold at least this many records of mean size, since fewer pack badly.
 const MIN_RECORDS_PER_ROW: f64 = 4.0;
+/// A record nearly as wide as a row would be rejected by all its probes.
+const MIN_LARGEST_RECORDS_PER_ROW: f64 = 1.5;
 /// The mean number of unused record slots in a row of a new table, divided by the square root of its slot count.
 /// It sets the length of eviction chains (journal/placement.md).
 const SPARE_SLOT_FACTOR: f64 = 0.16;
@@ -67,7 +69,7 @@ impl TableSize {
         let mean_row_bytes = matrix_bytes / f64::from(2 * PAIRS_PER_GROUP);
         let min_row_bytes = (MIN_RECORDS_PER_ROW * self.compute_mean_record_bytes())
             .min(MIN_RECORDS_PER_ROW * mean_row_bytes)
-            .max(compute_max_record_bytes(self.max_value_bytes) as f64)
+            .max(MIN_LARGEST_RECORDS_PER_ROW * compute_max_record_bytes(self.max_value_bytes) as f64)
             .max(1.25 * matrix_bytes / f64::from(MAX_ROW_COUNT));
         let [narrowest, widest] = WIDTH_RATIOS.map(|ratio| {
             let row_bytes = (ratio * balanced_row_bytes).max(min_row_bytes);

@@ -11,7 +11,7 @@ pub const PROBE_COUNT: usize = 32;
 const RESAMPLE_COUNT: u64 = 6;
 
 /// The seed of a key's probe sequence. It identifies the key, so it has no `Debug`.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyHash(u64);
 
 /// One element of a probe sequence. The row accepts the key if `signature` is below the row's separator.
@@ -25,10 +25,6 @@ impl KeyHash {
     pub fn new(seed: &Hash, key: &[u8]) -> Self {
         let digest = blake3::keyed_hash(seed, key);
         Self(u64::from_le_bytes(std::array::from_fn(|index| digest.as_bytes()[index])))
-    }
-
-    pub fn to_u64(self) -> u64 {
-        self.0
     }
 
     /// Computes probe `probe_index` over `row_count` rows, in time independent of the key.

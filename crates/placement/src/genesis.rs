@@ -1,0 +1,65 @@
+//! The layout of a new table.
+
+use tpir_table::{Directory, Geometry, Hash, TableError, TableSize};
+
+use crate::PlacementError;
+use crate::growth::{Dimensions, GENESIS_SATURATION};
+use crate::layout::Layout;
+use crate::rebalance::{Overflow, Rebalancer};
+use crate::row::Item;
+
+/// Each record belongs to row [`Directory::locate_variable_time`] of its key, and no row overflows.
+#[derive(Clone, Debug)]
+pub struct GenesisLayout {
+    pub geometry: Geometry,
+    pub size: TableSize,
+    pub directory: Directory,
+}
+
+/// Lays out `items`, which were created with `seed` from valid records with distinct keys.
+///
+/// `seed` should be random. `row_bytes` overrides the automatic row width.
+pub fn plan_genesis(
+    seed: Hash,
+    items: &[Item],
+    max_value_bytes: u32,
+    row_bytes: Option<u32>,
+) -> Result<GenesisLayout, PlacementError> {
+    let record_bytes = items.iter().map(|item| u64::from(item.byte_count)).sum();
+    let size = TableSize { record_count: items.len() as u64, record_bytes, max_value_bytes };
+    let mut geometry = Geometry::choose(size, row_bytes)?;
+    if let Some(item) = items.iter().find(|item| item.byte_count as usize > geometry.row_bytes()) {
+        return Err(TableError::RowOverflow {
+            required_bytes: item.byte_count as usize,
+            row_bytes: geometry.row_bytes(),
+        }
+        .into());
+    }
+    let mut attempt_count = 0;
+    loop {
+        let Geometry { row_block_count, .. } = geometry;
+        let row_count = geometry.row_count() as u32;
+        geometry = match place_items(items, Layout::new(row_count, row_block_count)) {
+            Ok(layout) => return Ok(GenesisLayout { geometry, size, directory: layout.build_directory(seed) }),
+            Err(Overflow::ProbesExhausted) if row_bytes.is_none() => {
+                let wider_block_count = Dimensions { row_count, row_block_count }.widen_rows()?.row_block_count;
+                Geometry::from_min_row_count(size.estimate_row_count(wider_block_count), wider_block_count)
+            }
+            // Steps start at 0.5% and lengthen, since the estimate is either close or far off.
+            Err(_) => Geometry::from_min_row_count(
+                row_count + (row_count * (2 + attempt_count)).div_ceil(400),
+                row_block_count,
+            ),
+        };
+        geometry.validate().map_err(|_| PlacementError::TableFull)?;
+        attempt_count += 1;
+    }
+}
+
+fn place_items(items: &[Item], layout: Layout) -> Result<Layout, Overflow> {
+    let mut rebalancer = Rebalancer::new(layout, GENESIS_SATURATION);
+    items.iter().try_for_each(|&item| rebalancer.add_item(item))?;
+    rebalancer.lower_separators()?;
+    rebalancer.check_saturation()?;
+    Ok(rebalancer.layout)
+}

@@ -1,0 +1,99 @@
+//! When the table grows, and in which dimension. journal/placement.md has the measurements behind the constants.
+
+use tpir_table::{Geometry, MAX_ROW_COUNT, TableSize};
+
+use crate::PlacementError;
+use crate::layout::Layout;
+
+/// A new table is at most this saturated.
+pub(crate) const GENESIS_SATURATION: f64 = 0.68;
+/// Above this saturation, a request that adds bytes first grows the table.
+const GROWTH_SATURATION: f64 = 0.72;
+/// Above this saturation, a request's eviction chains are abandoned and it is repeated on a larger table.
+pub(crate) const MAX_SATURATION: f64 = 0.85;
+/// Every node with a planner examines all keys once per growth step, so a step rewrites rows of at least this size.
+const MIN_STEP_BYTES: usize = 2 << 20;
+/// The capacity that a growth step adds, relative to the bytes that its request adds.
+const STEP_HEADROOM: f64 = 1.25;
+/// Widening moves no record, but scan servers reallocate their matrix. This bounds the ratio of new to old width,
+/// after dividing by the capacity increase in the case of the upper bound.
+const WIDENING_RATIOS: [f64; 2] = [1.04, 1.12];
+
+/// The dimensions of a layout. Unlike in a [`Geometry`], `row_count` may be any number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Dimensions {
+    pub row_count: u32,
+    pub row_block_count: u32,
+}
+
+impl Dimensions {
+    pub fn from_layout(layout: &Layout) -> Self {
+        Self { row_count: layout.row_count(), row_block_count: layout.row_block_count }
+    }
+
+    /// Returns the dimensions that `layout` needs before a request adds `added_bytes` and brings it to `size`.
+    pub fn choose_for_request(layout: &Layout, size: TableSize, added_bytes: u64) -> Result<Self, PlacementError> {
+        let current = Self::from_layout(layout);
+        if added_bytes == 0 {
+            return Ok(current);
+        }
+        let estimated_row_count = size.estimate_row_count(current.row_block_count);
+        if estimated_row_count > current.row_count + current.row_count / 50 {
+            return current.grow_capacity(size, estimated_row_count);
+        }
+        if layout.estimate_saturation() <= GROWTH_SATURATION {
+            return Ok(current);
+        }
+        current.grow_capacity(size, current.row_count.saturating_add(count_step_rows(layout, size, added_bytes)))
+    }
+
+    /// Returns dimensions that suit `size`, with at least the capacity of `equivalent_row_count` current rows.
+    pub fn grow_capacity(self, size: TableSize, equivalent_row_count: u32) -> Result<Self, PlacementError> {
+        if equivalent_row_count <= self.row_count {
+            return Ok(self);
+        }
+        let ideal_width =
+            f64::from(Geometry::choose(size, None).map_err(|_| PlacementError::TableFull)?.row_block_count);
+        let width = f64::from(self.row_block_count);
+        if ideal_width < WIDENING_RATIOS[0] * width {
+            return Self { row_count: equivalent_row_count, ..self }.fit_limits();
+        }
+        let capacity_ratio = f64::from(equivalent_row_count) / f64::from(self.row_count);
+        let row_block_count = ideal_width.min(WIDENING_RATIOS[1] * capacity_ratio * width) as u32;
+        let [old_estimate, new_estimate] =
+            [self.row_block_count, row_block_count].map(|block_count| f64::from(size.estimate_row_count(block_count)));
+        let row_count = (f64::from(equivalent_row_count) * new_estimate / old_estimate).ceil() as u32;
+        Self { row_count: row_count.max(self.row_count), row_block_count }.fit_limits()
+    }
+
+    /// Returns the dimensions to try after every probe of an item was rejected.
+    pub fn widen_rows(self) -> Result<Self, PlacementError> {
+        Self { row_block_count: self.row_block_count + self.row_block_count.div_ceil(8), ..self }.fit_limits()
+    }
+
+    /// Trades rows beyond the maximum count for width.
+    fn fit_limits(self) -> Result<Self, PlacementError> {
+        let row_count = self.row_count.min(MAX_ROW_COUNT);
+        let block_count = u64::from(self.row_count) * u64::from(self.row_block_count);
+        let row_block_count = block_count.div_ceil(row_count.into()).try_into().unwrap_or(u32::MAX);
+        Geometry::from_min_row_count(row_count, row_block_count).validate().map_err(|_| PlacementError::TableFull)?;
+        Ok(Self { row_count, row_block_count })
+    }
+}
+
+/// Returns the number of rows that one growth step adds for a request of `added_bytes`.
+pub(crate) fn count_step_rows(layout: &Layout, size: TableSize, added_bytes: u64) -> u32 {
+    let request_row_count = (STEP_HEADROOM * added_bytes as f64 / layout.row_bytes() as f64).ceil() as u32;
+    count_addable_rows(layout, size, MIN_STEP_BYTES).min(layout.row_count().div_ceil(50)).max(request_row_count)
+}
+
+/// Returns how many rows can be added while the moved records' source rows total about `max_changed_bytes`.
+pub(crate) fn count_addable_rows(layout: &Layout, size: TableSize, max_changed_bytes: usize) -> u32 {
+    let max_move_count = (max_changed_bytes / layout.row_bytes()) as u64;
+    if size.record_count <= max_move_count {
+        return MAX_ROW_COUNT;
+    }
+    let row_count = u64::from(layout.row_count());
+    // The second term applies to a small table, in which every row can change within the limit.
+    (max_move_count * row_count / size.record_count).max(max_move_count.saturating_sub(row_count)).max(1) as u32
+}

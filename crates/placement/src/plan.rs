@@ -1,0 +1,280 @@
+//! One version under construction.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::anyhow;
+use tpir_table::{
+    Directory, Geometry, RECORD_HEADER_BYTES, Record, RowPatch, TableChange, TableSize, decode_row, find_record,
+    validate_key,
+};
+
+use crate::growth::{Dimensions, MAX_SATURATION, count_addable_rows, count_step_rows};
+use crate::layout::Layout;
+use crate::rebalance::{Overflow, Rebalancer};
+use crate::row::Item;
+use crate::{PlacementError, Planner};
+
+/// The limit on the records that return to an earlier probe, for each record that a request removes or remaps.
+const RETURN_MOVES_PER_REMOVAL: usize = 16;
+/// The size of the rows that one call of [`Plan::reserve`] rewrites.
+const RESERVE_STEP_BYTES: usize = 12 << 20;
+/// Reserved capacity relative to that of a new table. Inserts into the last few percent rewrite the most rows.
+const RESERVE_HEADROOM: f64 = 1.03;
+
+/// Returns a stored row by index.
+pub type RowReader<'a> = dyn Fn(u32) -> anyhow::Result<Vec<u8>> + Sync + 'a;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Edit {
+    Put(Record),
+    /// Removes the record with this key, if there is one.
+    Delete(Vec<u8>),
+}
+
+/// Collects requests into one [`TableChange`]. It never changes its [`Planner`]; see [`Planner::apply`].
+pub struct Plan<'a> {
+    planner: &'a Planner,
+    read_row: &'a RowReader<'a>,
+    layout: Layout,
+    size: TableSize,
+    writes: BTreeMap<Vec<u8>, Write>,
+    /// The rows that may have lost a record other than by a write.
+    source_rows: BTreeSet<u32>,
+    changed_rows: BTreeSet<u32>,
+}
+
+/// The pending state of a key.
+struct Write {
+    /// Whether the planner's version has the key.
+    is_stored: bool,
+    record: Option<Record>,
+}
+
+impl<'a> Plan<'a> {
+    pub(crate) fn new(planner: &'a Planner, read_row: &'a RowReader<'a>) -> Self {
+        Self {
+            planner,
+            read_row,
+            layout: planner.layout.clone(),
+            size: planner.manifest.get_size(),
+            writes: BTreeMap::new(),
+            source_rows: BTreeSet::new(),
+            changed_rows: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the record with `key` as of the requests added so far.
+    pub fn get_record(&self, key: &[u8]) -> Result<Option<Record>, PlacementError> {
+        if let Some(write) = self.writes.get(key) {
+            return Ok(write.record.clone());
+        }
+        let row_index = self.planner.directory.locate_variable_time(key);
+        self.inspect_row(row_index, |row| Ok(find_record(row, key)?.map(|record| record.to_record())))
+    }
+
+    /// An upper bound on the number of rows that the version rewrites.
+    pub fn changed_row_count(&self) -> usize {
+        self.changed_rows.len()
+    }
+
+    /// [`Self::changed_row_count`] times the row width: the quantity that the publisher paces.
+    pub fn changed_bytes(&self) -> usize {
+        self.changed_row_count() * self.layout.row_bytes()
+    }
+
+    /// Applies `edits` in order, growing the table if necessary. On error, the plan is unchanged.
+    pub fn add_request(&mut self, edits: impl IntoIterator<Item = Edit>) -> Result<(), PlacementError> {
+        let directory = &self.planner.directory;
+        let mut rebalancer = Rebalancer::new(self.layout.clone(), MAX_SATURATION);
+        let (mut size, mut new_items, mut writes) = (self.size, Vec::new(), Vec::new());
+        for (key, record) in self.validate_edits(edits)? {
+            let old_record = self.get_record(&key)?;
+            if old_record == record {
+                continue;
+            }
+            if let Some(old_record) = &old_record {
+                if rebalancer.remove_item(Item::from_record(directory.seed(), old_record.to_ref())).is_none() {
+                    let cause = anyhow!("it holds a record that the planner does not know");
+                    return Err(PlacementError::Storage { row_index: directory.locate_variable_time(&key), cause });
+                }
+                size.record_count -= 1;
+                size.record_bytes -= old_record.encoded_bytes() as u64;
+            }
+            if let Some(record) = &record {
+                new_items.push(Item::from_record(directory.seed(), record.to_ref()));
+                size.record_count += 1;
+                size.record_bytes += record.encoded_bytes() as u64;
+            }
+            let is_stored = self.writes.get(&key).map_or(old_record.is_some(), |write| write.is_stored);
+            writes.push((key, Write { is_stored, record }));
+        }
+        self.adopt_layout(self.place_with_growth(&rebalancer, &new_items, size)?);
+        self.size = size;
+        self.writes.extend(writes);
+        Ok(())
+    }
+
+    /// Takes one bounded step towards capacity for `record_count` more records, whose keys, titles and values total
+    /// `content_bytes`. Returns whether the capacity is reached; if not, call it again in the next version.
+    pub fn reserve(&mut self, record_count: u64, content_bytes: u64) -> Result<bool, PlacementError> {
+        let added_bytes = record_count.saturating_mul(RECORD_HEADER_BYTES as u64).saturating_add(content_bytes);
+        let size = TableSize {
+            record_count: self.size.record_count.saturating_add(record_count),
+            record_bytes: self.size.record_bytes.saturating_add(added_bytes),
+            ..self.size
+        };
+        let headroom = 1.0 + (RESERVE_HEADROOM - 1.0) * added_bytes as f64 / size.record_bytes.max(1) as f64;
+        let equivalent_row_count = headroom * f64::from(size.estimate_row_count(self.layout.row_block_count));
+        let target = Dimensions::from_layout(&self.layout).grow_capacity(size, equivalent_row_count as u32)?;
+
+        // Rows are added before they are widened, since a narrow row is cheaper to rewrite.
+        let max_row_count = self.layout.row_count() + count_addable_rows(&self.layout, self.size, RESERVE_STEP_BYTES);
+        let mut rebalancer = Rebalancer::new(self.layout.clone(), MAX_SATURATION);
+        let is_reached = target.row_count <= max_row_count;
+        let step = if is_reached {
+            target
+        } else {
+            Dimensions { row_count: max_row_count, row_block_count: self.layout.row_block_count }
+        };
+        rebalancer = self.place_from_dimensions(&rebalancer, &[], self.size, step)?;
+        self.adopt_layout(rebalancer);
+        Ok(is_reached)
+    }
+
+    /// Raises the table's value limit, widening rows if necessary. A lower `max_value_bytes` has no effect.
+    pub fn raise_value_limit(&mut self, max_value_bytes: u32) -> Result<(), PlacementError> {
+        if max_value_bytes > self.size.max_value_bytes {
+            let narrowest = Geometry::choose(TableSize { record_count: 0, record_bytes: 0, max_value_bytes }, None)?;
+            self.layout.row_block_count = self.layout.row_block_count.max(narrowest.row_block_count);
+            self.size.max_value_bytes = max_value_bytes;
+        }
+        Ok(())
+    }
+
+    /// Returns the version's content, for [`tpir_table::TableState::prepare_version`].
+    pub fn finish(self) -> Result<TableChange, PlacementError> {
+        let old_directory = &self.planner.directory;
+        let directory = self.layout.build_directory(*old_directory.seed());
+        let mut writes = self.list_moved_records(&directory)?;
+        writes.extend(self.writes);
+
+        let mut patches: BTreeMap<u32, RowPatch> = BTreeMap::new();
+        for (key, Write { is_stored, record }) in writes {
+            let [old_row_index, new_row_index] =
+                [old_directory, &directory].map(|directory| directory.locate_variable_time(&key));
+            if is_stored && (record.is_none() || old_row_index != new_row_index) {
+                patches.entry(old_row_index).or_default().removed_keys.push(key);
+            }
+            if let Some(record) = record {
+                patches.entry(new_row_index).or_default().inserted_records.push(record);
+            }
+        }
+        Ok(TableChange {
+            geometry: self.layout.get_geometry(),
+            max_value_bytes: self.size.max_value_bytes,
+            directory_diff: old_directory.diff(&directory),
+            row_patches: patches.into_iter().map(|(row_index, patch)| RowPatch { row_index, ..patch }).collect(),
+        })
+    }
+
+    /// Returns the final record of each edited key.
+    fn validate_edits(
+        &self,
+        edits: impl IntoIterator<Item = Edit>,
+    ) -> Result<BTreeMap<Vec<u8>, Option<Record>>, PlacementError> {
+        let mut records = BTreeMap::new();
+        for edit in edits {
+            match edit {
+                Edit::Put(record) => {
+                    record.validate(self.size.max_value_bytes)?;
+                    records.insert(record.key.clone(), Some(record));
+                }
+                Edit::Delete(key) => {
+                    validate_key(&key)?;
+                    records.insert(key, None);
+                }
+            }
+        }
+        Ok(records)
+    }
+
+    fn place_with_growth(
+        &self,
+        checkpoint: &Rebalancer,
+        items: &[Item],
+        size: TableSize,
+    ) -> Result<Rebalancer, PlacementError> {
+        let added_bytes = size.record_bytes.saturating_sub(self.size.record_bytes);
+        self.place_from_dimensions(
+            checkpoint,
+            items,
+            size,
+            Dimensions::choose_for_request(&self.layout, size, added_bytes)?,
+        )
+    }
+
+    /// Adds `items` to a copy of `checkpoint` with `dimensions`, or with larger ones if they overflow.
+    fn place_from_dimensions(
+        &self,
+        checkpoint: &Rebalancer,
+        items: &[Item],
+        size: TableSize,
+        mut dimensions: Dimensions,
+    ) -> Result<Rebalancer, PlacementError> {
+        let mut step_row_count =
+            count_step_rows(&self.layout, size, size.record_bytes.saturating_sub(self.size.record_bytes) / 4);
+        loop {
+            dimensions = match place_items(checkpoint.clone(), items, dimensions) {
+                Ok(rebalancer) => return Ok(rebalancer),
+                Err(Overflow::ProbesExhausted) => dimensions.widen_rows()?,
+                Err(Overflow::Saturated) => {
+                    dimensions.grow_capacity(size, dimensions.row_count.saturating_add(step_row_count))?
+                }
+            };
+            step_row_count = step_row_count.saturating_mul(2);
+        }
+    }
+
+    fn adopt_layout(&mut self, rebalancer: Rebalancer) {
+        self.layout = rebalancer.layout;
+        self.changed_rows.extend(rebalancer.source_rows.iter().chain(&rebalancer.target_rows));
+        self.source_rows.extend(rebalancer.source_rows);
+    }
+
+    /// Returns a write for each unedited record that `directory` maps to another row.
+    fn list_moved_records(&self, directory: &Directory) -> Result<Vec<(Vec<u8>, Write)>, PlacementError> {
+        let mut writes = Vec::new();
+        for &row_index in &self.source_rows {
+            self.inspect_row(row_index, |row| {
+                for record in decode_row(row)? {
+                    if directory.locate_variable_time(record.key) != row_index && !self.writes.contains_key(record.key)
+                    {
+                        writes.push((record.key.to_vec(), Write { is_stored: true, record: Some(record.to_record()) }));
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(writes)
+    }
+
+    fn inspect_row<T>(
+        &self,
+        row_index: u32,
+        inspect: impl FnOnce(&[u8]) -> anyhow::Result<T>,
+    ) -> Result<T, PlacementError> {
+        (self.read_row)(row_index)
+            .and_then(|row| inspect(&row))
+            .map_err(|cause| PlacementError::Storage { row_index, cause })
+    }
+}
+
+fn place_items(mut rebalancer: Rebalancer, items: &[Item], dimensions: Dimensions) -> Result<Rebalancer, Overflow> {
+    rebalancer.layout.row_block_count = dimensions.row_block_count;
+    rebalancer.add_rows(dimensions.row_count)?;
+    let max_move_count = RETURN_MOVES_PER_REMOVAL * rebalancer.source_rows.len();
+    items.iter().try_for_each(|&item| rebalancer.add_item(item))?;
+    rebalancer.lower_separators()?;
+    rebalancer.raise_separators(max_move_count)?;
+    Ok(rebalancer)
+}

@@ -1,0 +1,92 @@
+//! The in-memory index from which versions are planned.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tpir_table::{Directory, Manifest, TableError, Transition, decode_row};
+
+use crate::layout::Layout;
+use crate::plan::{Plan, RowReader};
+use crate::row::Item;
+
+/// The key hashes and sizes of one version's records, in about 30 bytes a record. A clone shares that memory.
+#[derive(Clone)]
+pub struct Planner {
+    pub(crate) manifest: Manifest,
+    pub(crate) directory: Arc<Directory>,
+    pub(crate) layout: Layout,
+}
+
+impl Planner {
+    /// Creates a planner without records. Pass it every row of `manifest`'s version with [`Self::add_row`].
+    pub fn new(manifest: &Manifest, directory: &Directory) -> Self {
+        let mut layout = Layout::new(directory.row_count(), manifest.geometry.row_block_count);
+        for (row_index, &separator) in (0..).zip(directory.separators()) {
+            layout.set_separator(row_index, separator);
+        }
+        Self { manifest: manifest.clone(), directory: Arc::new(directory.clone()), layout }
+    }
+
+    pub fn add_row(&mut self, row: &[u8]) -> Result<(), TableError> {
+        for item in self.decode_items([row])? {
+            self.layout.add_item(item).ok_or(TableError::ManifestMismatch { version: self.manifest.version })?;
+        }
+        Ok(())
+    }
+
+    /// Starts planning the next version. `read_row` returns a row of the planner's version.
+    pub fn start_plan<'a>(&'a self, read_row: &'a RowReader<'a>) -> Plan<'a> {
+        Plan::new(self, read_row)
+    }
+
+    /// Advances to the next version, whichever replica planned it. On error, the planner is unchanged.
+    pub fn apply(&mut self, transition: &Transition) -> Result<(), TableError> {
+        let mismatch = TableError::ManifestMismatch { version: transition.manifest.version };
+        if transition.manifest.previous_hash != self.manifest.compute_hash() {
+            return Err(mismatch);
+        }
+        let old_items = self.decode_items(transition.rows.iter().map(|row| row.old_row.as_slice()))?;
+        let new_items = self.decode_items(transition.rows.iter().map(|row| row.new_row.as_slice()))?;
+        self.layout = self.build_next_layout(transition, old_items, new_items).ok_or(mismatch)?;
+        self.manifest = transition.manifest.clone();
+        self.directory = Arc::new(transition.directory.clone());
+        Ok(())
+    }
+
+    fn build_next_layout(&self, transition: &Transition, old_items: Vec<Item>, new_items: Vec<Item>) -> Option<Layout> {
+        let mut layout = self.layout.clone();
+        for item in old_items {
+            layout.remove_item(item)?;
+        }
+
+        // An item in an unchanged row may still reach that row through different probes.
+        let old_separators = self.directory.separators();
+        let mut changed_separators: Vec<_> = (0..).zip(transition.directory.separators().iter().copied()).collect();
+        changed_separators.retain(|(row_index, separator)| old_separators.get(*row_index as usize) != Some(separator));
+        let mut rerouted_items = BTreeSet::from_iter(layout.list_remapped_items(transition.directory.row_count()));
+        for &(row_index, separator) in changed_separators.iter().filter(|(index, _)| *index < layout.row_count()) {
+            rerouted_items.extend(layout.get_row(row_index).list_affected_items(separator));
+        }
+        for &item in &rerouted_items {
+            layout.remove_item(item)?;
+        }
+
+        layout.row_block_count = transition.manifest.geometry.row_block_count;
+        layout.set_row_count(transition.directory.row_count());
+        for (row_index, separator) in changed_separators {
+            layout.set_separator(row_index, separator);
+        }
+        for item in rerouted_items.into_iter().chain(new_items) {
+            layout.add_item(item)?;
+        }
+        Some(layout)
+    }
+
+    fn decode_items<'a>(&self, rows: impl IntoIterator<Item = &'a [u8]>) -> Result<Vec<Item>, TableError> {
+        let mut items = Vec::new();
+        for row in rows {
+            items.extend(decode_row(row)?.into_iter().map(|record| Item::from_record(self.directory.seed(), record)));
+        }
+        Ok(items)
+    }
+}
