@@ -1,1 +1,3 @@
+mod api_client;
 
+pub use api_client::{ApiClient, ApiError, RecordStream};

@@ -2,6 +2,7 @@
 
 mod codec;
 pub mod deployment;
+pub mod edit;
 pub mod feed;
 pub mod lookup;
 

@@ -1,0 +1,211 @@
+//! A client for the publisher's edit API, with failover and idempotent retries.
+
+mod leader_tracker;
+mod record_stream;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use http::{HeaderMap, HeaderValue, Method, Request};
+use hyper::body::Incoming;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tpir_net::{HttpClient, Identity, NetError, TlsClientConfig, TlsError, create_body, read_body};
+use tpir_protocol::deployment::{Deployment, EditorConfig};
+use tpir_protocol::edit::{
+    self, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry, ReadReply,
+    ReadRequest, ReserveRequest, TableInfo, UserRecord,
+};
+
+use self::leader_tracker::LeaderTracker;
+pub use self::record_stream::RecordStream;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_REPLY_BYTES: usize = 4 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    /// A definite rejection: the request changed nothing.
+    #[error("the publisher rejected the request: {0}")]
+    Rejected(ErrorReply),
+    /// No complete reply arrived within the timeout. An edit may have been applied.
+    #[error("the publisher is unavailable: {0}")]
+    Unavailable(String),
+    /// The client's configuration or arguments are invalid. Nothing was sent.
+    #[error("{0}")]
+    InvalidArgument(String),
+}
+
+/// Clones share connections and the knowledge of the leader.
+#[derive(Clone)]
+pub struct ApiClient {
+    replicas: Arc<[HttpClient]>,
+    leader_tracker: Arc<LeaderTracker>,
+    headers: HeaderMap,
+    timeout: Duration,
+}
+
+impl ApiClient {
+    /// Returns a client that authenticates with an editor's token. Performs no I/O.
+    pub fn new(config: &EditorConfig) -> Result<Self, ApiError> {
+        let tls = TlsClientConfig::new(&config.owner_ca_certificate_pem, None)?;
+        let mut authorization = parse_header_value("token", &format!("Bearer {}", config.token))?;
+        authorization.set_sensitive(true);
+        let mut client = Self::with_tls(&config.publishers, &tls);
+        client.headers.insert(AUTHORIZATION, authorization);
+        Ok(client)
+    }
+
+    /// Returns a client that authenticates with a certificate of the owner, which credential management requires.
+    pub fn for_owner(deployment: &Deployment, identity: &Identity) -> Result<Self, ApiError> {
+        let tls = TlsClientConfig::new(&deployment.owner_ca_certificate_pem, Some(identity))?;
+        Ok(Self::with_tls(&deployment.publishers, &tls))
+    }
+
+    fn with_tls(addresses: &[String], tls: &TlsClientConfig) -> Self {
+        let create_clients = || addresses.iter().map(|address| HttpClient::new(address, tls));
+        Self {
+            replicas: create_clients().collect(),
+            // Separate connections, so that status requests do not queue behind large request bodies.
+            leader_tracker: Arc::new(LeaderTracker::new(create_clients().collect())),
+            headers: HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]),
+            timeout: DEFAULT_TIMEOUT,
+        }
+    }
+
+    /// Sets the limit on one call, retries included. The default is 30 s.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Applies `request` once. Without an `idempotency_key`, a random one covers the retries of this call.
+    pub async fn apply_edits(
+        &self,
+        request: &EditRequest,
+        idempotency_key: Option<&str>,
+    ) -> Result<EditReply, ApiError> {
+        self.post(edit::EDITS_PATH, request, idempotency_key).await
+    }
+
+    pub async fn reserve_capacity(&self, request: ReserveRequest) -> Result<EditReply, ApiError> {
+        self.post(edit::RESERVE_PATH, &request, None).await
+    }
+
+    /// Reads the newest record with `key`. The publisher sees the key.
+    pub async fn read_record(&self, key: &str) -> Result<ReadReply, ApiError> {
+        self.post(edit::READ_PATH, &ReadRequest { key: key.into() }, None).await
+    }
+
+    pub async fn get_table_info(&self) -> Result<TableInfo, ApiError> {
+        self.send(Method::GET, edit::TABLE_PATH, &self.headers, Bytes::new(), read_json).await
+    }
+
+    pub async fn list_keys(&self) -> Result<RecordStream<KeyEntry>, ApiError> {
+        self.send(Method::GET, edit::KEYS_PATH, &self.headers, Bytes::new(), RecordStream::open).await
+    }
+
+    pub async fn export_records(&self) -> Result<RecordStream<UserRecord>, ApiError> {
+        self.send(Method::GET, edit::EXPORT_PATH, &self.headers, Bytes::new(), RecordStream::open).await
+    }
+
+    pub async fn update_credential(&self, request: &CredentialRequest) -> Result<EditReply, ApiError> {
+        self.post(edit::EDITORS_PATH, request, None).await
+    }
+
+    pub async fn list_editors(&self) -> Result<EditorList, ApiError> {
+        self.send(Method::GET, edit::EDITORS_PATH, &self.headers, Bytes::new(), read_json).await
+    }
+
+    async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        request: &impl Serialize,
+        idempotency_key: Option<&str>,
+    ) -> Result<T, ApiError> {
+        let body = serde_json::to_vec(request).expect("request types have only string keys");
+        if body.len() > edit::MAX_REQUEST_BYTES {
+            let message = format!("request has {} bytes; the limit is {}", body.len(), edit::MAX_REQUEST_BYTES);
+            return Err(ApiError::Rejected(ErrorReply::new(ErrorCode::TooLarge, message)));
+        }
+        let idempotency_key = idempotency_key.map_or_else(|| hex::encode(rand::random::<[u8; 16]>()), str::to_owned);
+        let mut headers = self.headers.clone();
+        headers.insert(edit::IDEMPOTENCY_KEY_HEADER, parse_header_value("idempotency key", &idempotency_key)?);
+        self.send(Method::POST, path, &headers, body.into(), read_json).await
+    }
+
+    /// Sends the request to the leader until there is a definite outcome or the timeout expires.
+    async fn send<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        method: Method,
+        path: &str,
+        headers: &HeaderMap,
+        body: Bytes,
+        read_reply: fn(Incoming) -> F,
+    ) -> Result<T, ApiError> {
+        let mut last_failure = None;
+        let attempts = async {
+            let mut retry_delay = MIN_RETRY_DELAY;
+            loop {
+                let leader = self.leader_tracker.wait_for_leader(None).await;
+                let builder = Request::builder().method(&method).uri(path);
+                let mut request = builder.body(create_body(body.clone())).map_err(NetError::from)?;
+                request.headers_mut().clone_from(headers);
+                let replica = &self.replicas[leader.replica_index];
+                last_failure.get_or_insert_with(|| format!("the leader at {} has not replied", replica.address()));
+                let result = tokio::select! {
+                    biased;
+                    result = async { read_reply(send_once(replica, request).await?).await } => result,
+                    () = self.leader_tracker.wait_until_replaced(leader) => continue,
+                };
+                last_failure = Some(match result {
+                    Err(ApiError::Rejected(reply)) if reply.code.is_retryable() => reply.message,
+                    Err(ApiError::Unavailable(reason)) => reason,
+                    outcome => return outcome,
+                });
+                self.leader_tracker.forget_leader(leader);
+                tokio::time::sleep(retry_delay).await;
+                retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+            }
+        };
+        tokio::time::timeout(self.timeout, attempts).await.unwrap_or_else(|_| {
+            let reason = last_failure.unwrap_or_else(|| self.leader_tracker.describe_replicas());
+            Err(ApiError::Unavailable(format!("timed out after {:?}: {reason}", self.timeout)))
+        })
+    }
+}
+
+async fn send_once(replica: &HttpClient, request: Request<tpir_net::Body>) -> Result<Incoming, ApiError> {
+    let response = replica.send(request).await?;
+    if response.status().is_success() {
+        return Ok(response.into_body());
+    }
+    Err(ApiError::Rejected(read_json(response.into_body()).await?))
+}
+
+async fn read_json<T: DeserializeOwned>(body: Incoming) -> Result<T, ApiError> {
+    parse_json(&read_body(body, MAX_REPLY_BYTES).await?)
+}
+
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+    serde_json::from_slice(bytes).map_err(|error| ApiError::Unavailable(format!("malformed reply: {error}")))
+}
+
+fn parse_header_value(name: &str, value: &str) -> Result<HeaderValue, ApiError> {
+    value.parse().map_err(|_| ApiError::InvalidArgument(format!("the {name} contains a control character")))
+}
+
+impl From<NetError> for ApiError {
+    fn from(error: NetError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<TlsError> for ApiError {
+    fn from(error: TlsError) -> Self {
+        Self::InvalidArgument(format!("invalid owner_ca_certificate_pem: {error}"))
+    }
+}

@@ -1,0 +1,332 @@
+//! The publisher's HTTP JSON API for editors. `docs/openapi.json` describes the same messages.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::{Deserialize, Serialize};
+
+/// `GET`, no credential: [`ReplicaStatus`]. The only route that followers serve.
+pub const STATUS_PATH: &str = "/v1/status";
+/// `POST` [`EditRequest`]: [`EditReply`].
+pub const EDITS_PATH: &str = "/v1/edits";
+/// `POST` [`ReserveRequest`]: [`EditReply`].
+pub const RESERVE_PATH: &str = "/v1/reserve";
+/// `POST` [`ReadRequest`]: [`ReadReply`]. The key travels in the body so that it never enters a URL.
+pub const READ_PATH: &str = "/v1/read";
+/// `GET`: JSON Lines of [`StreamLine`]`<`[`KeyEntry`]`>`.
+pub const KEYS_PATH: &str = "/v1/keys";
+/// `GET`: JSON Lines of [`StreamLine`]`<`[`UserRecord`]`>`.
+pub const EXPORT_PATH: &str = "/v1/export";
+/// `GET`: [`TableInfo`].
+pub const TABLE_PATH: &str = "/v1/table";
+/// Owner certificate only. `GET`: [`EditorList`]. `POST` [`CredentialRequest`]: [`EditReply`].
+pub const EDITORS_PATH: &str = "/v1/editors";
+
+/// A request repeated by the same editor with the same value of this header is applied once.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+/// The limit on a JSON request body.
+pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+/// The limit on the operations of one [`EditRequest`].
+pub const MAX_OPERATION_COUNT: usize = 10_000;
+
+/// A 32-byte hash, in hexadecimal on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HexHash(#[serde(with = "hex")] pub [u8; 32]);
+
+/// Returns BLAKE3 of `value`.
+pub fn compute_value_hash(value: &[u8]) -> HexHash {
+    HexHash(blake3::hash(value).into())
+}
+
+/// Returns the hash that identifies a record's title and value. Without a title it is `value_hash`.
+pub fn compute_content_hash(title: Option<&str>, value_hash: HexHash) -> HexHash {
+    title.map_or(value_hash, |title| HexHash(blake3::keyed_hash(&value_hash.0, title.as_bytes()).into()))
+}
+
+/// Operations on distinct keys, applied in one version or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EditRequest {
+    pub operations: Vec<Operation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "WireOperation", into = "WireOperation")]
+pub struct Operation {
+    pub key: String,
+    pub action: Action,
+    pub precondition: Option<Precondition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Inserts the record, or replaces both its title and its value.
+    Put { title: Option<String>, value: Vec<u8> },
+    /// Removes the record if it exists.
+    Delete,
+}
+
+/// The compare step of compare-and-set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precondition {
+    Absent,
+    ContentHash(HexHash),
+}
+
+impl Operation {
+    pub fn put(key: impl Into<String>, title: Option<String>, value: Vec<u8>) -> Self {
+        Self { key: key.into(), action: Action::Put { title, value }, precondition: None }
+    }
+
+    pub fn delete(key: impl Into<String>) -> Self {
+        Self { key: key.into(), action: Action::Delete, precondition: None }
+    }
+
+    pub fn with_precondition(self, precondition: Precondition) -> Self {
+        Self { precondition: Some(precondition), ..self }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum OperationKind {
+    Put,
+    Delete,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WireOperation {
+    op: OperationKind,
+    key: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    title: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value_base64: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    if_absent: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    if_content_hash: Option<HexHash>,
+}
+
+impl TryFrom<WireOperation> for Operation {
+    type Error = String;
+
+    fn try_from(wire: WireOperation) -> Result<Self, String> {
+        let action = match (wire.op, wire.title, wire.value, wire.value_base64) {
+            (OperationKind::Put, title, Some(text), None) => Action::Put { title, value: text.into_bytes() },
+            (OperationKind::Put, title, None, Some(encoded)) => {
+                let value = BASE64.decode(encoded).map_err(|error| format!("invalid value_base64: {error}"))?;
+                Action::Put { title, value }
+            }
+            (OperationKind::Put, ..) => return Err("put requires exactly one of value and value_base64".into()),
+            (OperationKind::Delete, None, None, None) => Action::Delete,
+            (OperationKind::Delete, ..) => return Err("delete takes no title, value or value_base64".into()),
+        };
+        let precondition = match (wire.if_absent, wire.if_content_hash) {
+            (true, Some(_)) => return Err("if_absent and if_content_hash are mutually exclusive".into()),
+            (true, None) => Some(Precondition::Absent),
+            (false, hash) => hash.map(Precondition::ContentHash),
+        };
+        Ok(Self { key: wire.key, action, precondition })
+    }
+}
+
+impl From<Operation> for WireOperation {
+    fn from(Operation { key, action, precondition }: Operation) -> Self {
+        let (op, title, value_base64) = match action {
+            Action::Put { title, value } => (OperationKind::Put, title, Some(BASE64.encode(value))),
+            Action::Delete => (OperationKind::Delete, None, None),
+        };
+        let (if_absent, if_content_hash) = match precondition {
+            None => (false, None),
+            Some(Precondition::Absent) => (true, None),
+            Some(Precondition::ContentHash(hash)) => (false, Some(hash)),
+        };
+        Self { op, key, title, value: None, value_base64, if_absent, if_content_hash }
+    }
+}
+
+/// The acknowledgment: `ack_quorum` mirrors have fsynced the edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditReply {
+    /// The first version that contains the edit. An idempotent retry returns the same number.
+    pub version: u64,
+}
+
+/// Grows the table ahead of a bulk insert.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReserveRequest {
+    /// The number of additional records.
+    pub record_count: u64,
+    /// The sum of the lengths of their keys, titles and values.
+    pub total_bytes: u64,
+    /// Raises the table's limit on a value. A lower number has no effect.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_value_bytes: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadRequest {
+    pub key: String,
+}
+
+/// `record` and `content_hash` are `None` if the key is absent at `version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadReply {
+    pub version: u64,
+    pub record: Option<UserRecord>,
+    pub content_hash: Option<HexHash>,
+}
+
+/// A record written by an editor, in the form of a line of a JSON Lines table file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserRecord {
+    pub key: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub title: Option<String>,
+    #[serde(rename = "value_base64", with = "base64_bytes")]
+    pub value: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyEntry {
+    pub key: String,
+    pub value_bytes: u64,
+    /// See [`compute_value_hash`].
+    pub value_hash: HexHash,
+    /// See [`compute_content_hash`].
+    pub content_hash: HexHash,
+}
+
+/// One line of a streamed reply. A stream that lacks the `End` line is truncated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StreamLine<T> {
+    Start { version: u64 },
+    Record(T),
+    End { record_count: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableInfo {
+    pub version: u64,
+    /// Includes the search index and credential records.
+    pub record_count: u64,
+    pub max_value_bytes: u64,
+    pub row_count: u64,
+    pub row_bytes: u64,
+    /// The `SignedManifest`, in the format of [`crate::encode`].
+    #[serde(rename = "manifest_base64", with = "base64_bytes")]
+    pub manifest: Vec<u8>,
+    /// The output of `Directory::to_bytes`.
+    #[serde(rename = "directory_base64", with = "base64_bytes")]
+    pub directory: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The replica's index in the deployment's publisher list.
+    pub replica_index: usize,
+    pub is_leader: bool,
+    /// Of two replicas that claim leadership, the one with the higher Raft term is current.
+    pub term: u64,
+    /// `None` while the replica has no table.
+    pub version: Option<u64>,
+}
+
+/// Issues, replaces or revokes the credential of the editor `name`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+pub enum CredentialRequest {
+    /// `token_hash` is BLAKE3 of the token, whose form is `<name>.<secret>`.
+    Issue {
+        name: String,
+        token_hash: HexHash,
+    },
+    Revoke {
+        name: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditorList {
+    pub editors: Vec<String>,
+}
+
+/// The body of every reply whose status is not 200.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ErrorReply {
+    pub code: ErrorCode,
+    pub message: String,
+    /// The operation that caused the rejection, where there is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub operation_index: Option<usize>,
+}
+
+impl ErrorReply {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), operation_index: None }
+    }
+
+    pub fn with_operation_index(self, operation_index: usize) -> Self {
+        Self { operation_index: Some(operation_index), ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    Unauthorized,
+    PreconditionFailed,
+    TooLarge,
+    IdempotencyKeyReused,
+    TableFull,
+    /// A queue is full. This attempt changed nothing.
+    Overloaded,
+    /// The replica is not a leader that accepts requests. This attempt changed nothing.
+    NotLeader,
+    /// The edit is not acknowledged, but may be applied. Repeat it with the same idempotency key.
+    OutcomeUnknown,
+}
+
+impl ErrorCode {
+    pub fn get_http_status(self) -> u16 {
+        match self {
+            Self::InvalidRequest => 400,
+            Self::Unauthorized => 401,
+            Self::PreconditionFailed => 412,
+            Self::TooLarge => 413,
+            Self::IdempotencyKeyReused => 422,
+            Self::Overloaded => 429,
+            Self::NotLeader => 503,
+            Self::OutcomeUnknown => 504,
+            Self::TableFull => 507,
+        }
+    }
+
+    /// Whether the same request may succeed later. Every other code is a definite rejection.
+    pub fn is_retryable(self) -> bool {
+        matches!(self, Self::Overloaded | Self::NotLeader | Self::OutcomeUnknown)
+    }
+}
+
+mod base64_bytes {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{BASE64, Engine};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64.encode(bytes))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        BASE64.decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

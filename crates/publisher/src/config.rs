@@ -1,0 +1,112 @@
+//! The configuration file of a publisher replica.
+
+use std::num::{NonZeroU32, NonZeroU64};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tpir_net::{ResolvePaths, resolve_path};
+use tpir_node::NodeConfig;
+use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
+use tpir_protocol::deployment::Deployment;
+use tpir_table::{PublisherKey, SigningKey};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// This replica's index, from 0, in the deployment's `publishers`.
+    pub replica_index: usize,
+    pub data_directory: PathBuf,
+    /// The Ed25519 seed that signs manifests, as 64 hexadecimal digits. All replicas hold the same one.
+    pub signing_key_file: PathBuf,
+    pub node: NodeConfig,
+    #[serde(default)]
+    pub edits: EditSettings,
+    #[serde(default)]
+    pub raft: RaftSettings,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EditSettings {
+    /// The number of mirror receipts, 5 to 7, after which an edit is acknowledged.
+    pub ack_quorum: usize,
+    pub max_versions_per_second: NonZeroU32,
+    /// The cap on changed rows times row width, which is what an edit costs a scan server.
+    pub max_changed_bytes_per_second: NonZeroU64,
+    /// A request that is not acknowledged within this time gets the error `outcome_unknown`.
+    pub timeout_ms: NonZeroU32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RaftSettings {
+    /// A follower campaigns after 1.25 to 2 times this period without a message from the leader.
+    pub leader_lease_ms: u32,
+    /// The log is compacted each time it has grown by this many entries, and this many are kept.
+    pub retained_entry_count: NonZeroU64,
+}
+
+impl Default for EditSettings {
+    fn default() -> Self {
+        const {
+            Self {
+                ack_quorum: QUORUM_SIZE,
+                max_versions_per_second: NonZeroU32::new(5).unwrap(),
+                max_changed_bytes_per_second: NonZeroU64::new(32_000_000).unwrap(),
+                timeout_ms: NonZeroU32::new(20_000).unwrap(),
+            }
+        }
+    }
+}
+
+impl Default for RaftSettings {
+    fn default() -> Self {
+        const { Self { leader_lease_ms: 900, retained_entry_count: NonZeroU64::new(16).unwrap() } }
+    }
+}
+
+impl Config {
+    /// Returns a configuration with every optional setting at its default.
+    pub fn new(node: NodeConfig, replica_index: usize, data_directory: PathBuf, signing_key_file: PathBuf) -> Self {
+        let (edits, raft) = Default::default();
+        Self { replica_index, data_directory, signing_key_file, node, edits, raft }
+    }
+
+    pub(crate) fn validate(&self, deployment: &Deployment) -> Result<()> {
+        let (replica_index, replica_count) = (self.replica_index, deployment.publishers.len());
+        ensure!(
+            replica_index < replica_count,
+            "replica_index is {replica_index}, but the deployment has {replica_count} publishers"
+        );
+        let ack_quorum = self.edits.ack_quorum;
+        ensure!(
+            (QUORUM_SIZE..=OPERATOR_COUNT).contains(&ack_quorum),
+            "edits.ack_quorum is {ack_quorum}; expected {QUORUM_SIZE} to {OPERATOR_COUNT}"
+        );
+        let leader_lease_ms = self.raft.leader_lease_ms;
+        ensure!(leader_lease_ms >= 100, "raft.leader_lease_ms is {leader_lease_ms}; the minimum is 100");
+        Ok(())
+    }
+
+    pub(crate) fn load_signing_key(&self, deployment: &Deployment) -> Result<SigningKey> {
+        let path = self.signing_key_file.display();
+        let text = std::fs::read_to_string(&self.signing_key_file).with_context(|| format!("cannot read {path}"))?;
+        let mut seed = [0; 32];
+        ensure!(hex::decode_to_slice(text.trim(), &mut seed).is_ok(), "{path} must hold 64 hexadecimal digits");
+        let signing_key = SigningKey::from_bytes(&seed);
+        ensure!(
+            PublisherKey::from(&signing_key) == deployment.publisher_key,
+            "the key in {path} does not match the deployment's publisher_key"
+        );
+        Ok(signing_key)
+    }
+}
+
+impl ResolvePaths for Config {
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        self.node.resolve_paths(base_directory);
+        resolve_path(&mut self.data_directory, base_directory);
+        resolve_path(&mut self.signing_key_file, base_directory);
+    }
+}
