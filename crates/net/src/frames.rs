@@ -12,6 +12,8 @@ use tokio_util::io::StreamReader;
 
 use crate::{Body, BoxError, NetError};
 
+const PREFIX_BYTES: usize = size_of::<u32>();
+
 pub type FrameStream = BoxStream<'static, Result<Bytes, NetError>>;
 
 /// Encodes `frames` as a body without copying them. An `Err` item resets the stream, so the reader sees an error.
@@ -32,10 +34,15 @@ where
     B::Error: Into<BoxError>,
 {
     let reader = StreamReader::new(TryStreamExt::map_err(body.into_data_stream(), io::Error::other));
-    let frames = LengthDelimitedCodec::builder().max_frame_length(max_frame_bytes).new_read(reader);
+    // The prefix stays in the buffer; otherwise the codec takes a body that ends right after one as complete.
+    let frames = LengthDelimitedCodec::builder()
+        .num_skip(0)
+        .length_adjustment(PREFIX_BYTES as isize)
+        .max_frame_length(max_frame_bytes)
+        .new_read(reader);
     frames
         .map(move |frame| match frame {
-            Ok(payload) => Ok(payload.freeze()),
+            Ok(frame) => Ok(frame.freeze().slice(PREFIX_BYTES..)),
             Err(error) if error.get_ref().is_some_and(|inner| inner.is::<LengthDelimitedCodecError>()) => {
                 Err(NetError::TooLarge { max_bytes: max_frame_bytes })
             }

@@ -1,0 +1,63 @@
+use std::net::TcpStream;
+
+use tpir_node::Node;
+use tpir_testing::{fetch_http, wait_until};
+
+use crate::fixture::{Fixture, fetch_peer_name};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shutdown_completes_open_requests() {
+    let fixture = Fixture::new();
+    let (node, server) = fixture.start_node().await;
+    let client = fixture.create_anonymous_client();
+    let request = tokio::spawn(async move { client.get("/blocked", 100).await });
+    fixture.barrier.wait().await;
+    node.shutdown_token().cancel();
+    wait_until("the listener closes", || TcpStream::connect(fixture.config.listen).is_err());
+    fixture.barrier.wait().await;
+    assert_eq!(request.await.unwrap().unwrap(), "unblocked");
+    server.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_reconnects_after_a_server_restart() {
+    let mut fixture = Fixture::new();
+    fixture.config.metrics_listen = None;
+    let client = fixture.create_anonymous_client();
+    for _ in 0..20 {
+        let (node, server) = fixture.start_node().await;
+        assert_eq!(fetch_peer_name(&client).await.unwrap(), "an anonymous client");
+        node.shutdown_token().cancel();
+        server.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readiness_follows_the_check_and_ends_on_drain() {
+    let fixture = Fixture::new();
+    let (node, _server) = fixture.start_node().await;
+    let fetch_status = |path| fetch_http(fixture.config.metrics_listen.unwrap(), path).unwrap().status();
+    assert_eq!(fetch_status("/healthz"), 200);
+    assert_eq!(fetch_status("/readyz"), 503);
+    node.set_readiness_check(|| true);
+    assert_eq!(fetch_status("/readyz"), 200);
+    assert_eq!(fixture.fetch_metric("tpir_ready"), 1.0);
+    node.drain_token().cancel();
+    assert_eq!(fetch_status("/readyz"), 503);
+    fetch_peer_name(&fixture.create_anonymous_client()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plaintext_listener_is_loopback_only_and_allows_any_origin() {
+    let mut fixture = Fixture::new();
+    let address = fixture.ports.get_address(2);
+    fixture.config.plaintext_listen = Some(([0, 0, 0, 0], address.port()).into());
+    assert!(Node::start("test", &fixture.config).await.err().unwrap().to_string().contains("loopback"));
+
+    fixture.config.plaintext_listen = Some(address);
+    fixture.start_node().await;
+    wait_until("the plaintext listener is open", || TcpStream::connect(address).is_ok());
+    let response = fetch_http(address, "/peer").unwrap();
+    assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    assert_eq!(response.body(), "an anonymous client");
+}

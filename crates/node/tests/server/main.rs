@@ -1,0 +1,7 @@
+//! A node and `tpir_net`'s client, over real sockets.
+
+mod authentication;
+mod fixture;
+mod lifecycle;
+mod limits;
+mod transfer;
