@@ -1,1 +1,20 @@
+//! Private, verified lookups by key.
+//!
+//! Applications use `Client`, which the default `native` feature provides. All lookup logic is in [`sans_io`],
+//! which performs no I/O, reads no clock and builds for WebAssembly.
 
+#![forbid(unsafe_code)]
+
+#[cfg(feature = "native")]
+mod native;
+mod outcome;
+pub mod sans_io;
+
+#[cfg(feature = "native")]
+pub use native::{Client, ClientError, ClientFactory, ClientOptions, HttpTransport, Transport};
+pub use outcome::{Outcome, Refusal, RefusalReason};
+pub use sans_io::EndpointPolicy;
+#[cfg(feature = "native")]
+pub use tpir_net::{NetError, Traffic};
+pub use tpir_protocol::deployment::ClientConfig;
+pub use tpir_table::Record;

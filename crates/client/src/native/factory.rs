@@ -1,0 +1,71 @@
+//! Construction of clients from a configuration.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tpir_net::{ConfigError, TlsClientConfig, TlsError, Traffic};
+use tpir_pir::OperatorId;
+
+use super::floor_file::FloorFile;
+use super::{Client, HttpTransport, Transport};
+use crate::sans_io::{InvalidConfig, LookupOptions, Session};
+use crate::{ClientConfig, EndpointPolicy};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    ConfigFile(#[from] ConfigError),
+    #[error(transparent)]
+    InvalidConfig(#[from] InvalidConfig),
+    #[error("operator {operator} has an unusable `ca_certificate_pem`")]
+    Tls { operator: OperatorId, source: TlsError },
+    #[error("cannot read the version floor: {0}")]
+    FloorStorage(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    pub endpoint_policy: EndpointPolicy,
+    /// See [`LookupOptions::timeout`].
+    pub lookup_timeout: Duration,
+    /// Where the floor is persisted. With `None`, the floor lasts as long as the client.
+    pub floor_file: Option<PathBuf>,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        let lookup_timeout = LookupOptions::default().timeout;
+        Self { endpoint_policy: EndpointPolicy::default(), lookup_timeout, floor_file: None }
+    }
+}
+
+/// A parsed configuration. Creating a transport or a client from it opens no connection.
+#[derive(Clone)]
+pub struct ClientFactory {
+    config: Arc<ClientConfig>,
+    tls_configs: Arc<[TlsClientConfig]>,
+}
+
+impl ClientFactory {
+    pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        let tls_configs = config.operators.iter().map(|operator| {
+            TlsClientConfig::new(&operator.ca_certificate_pem, None)
+                .map_err(|source| ClientError::Tls { operator: operator.id, source })
+        });
+        Ok(Self { tls_configs: tls_configs.collect::<Result<_, _>>()?, config: Arc::new(config.clone()) })
+    }
+
+    /// Creates a transport with no connections that adds its TCP payload bytes to `traffic`.
+    pub fn create_transport(&self, traffic: Arc<Traffic>) -> HttpTransport {
+        HttpTransport::new(self.tls_configs.clone(), traffic)
+    }
+
+    /// Creates a client that knows no version. It uses `options.floor_file`, not the configuration's.
+    pub fn create_client(&self, transport: Arc<dyn Transport>, options: ClientOptions) -> Result<Client, ClientError> {
+        let session = Session::new(&self.config, options.endpoint_policy)?;
+        let floor_file = options.floor_file.map(|path| FloorFile::new(path, self.config.table_id));
+        let floor = floor_file.as_ref().map_or(Ok(0), FloorFile::read_version).map_err(ClientError::FloorStorage)?;
+        Ok(Client::from_parts(session, transport, floor, floor_file, options.lookup_timeout))
+    }
+}

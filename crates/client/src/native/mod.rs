@@ -1,0 +1,10 @@
+//! The tokio driver of [`crate::sans_io`].
+
+mod client;
+mod factory;
+mod floor_file;
+mod transport;
+
+pub use client::Client;
+pub use factory::{ClientError, ClientFactory, ClientOptions};
+pub use transport::{HttpTransport, Transport};

@@ -1,0 +1,76 @@
+//! Delivery of requests to operators.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tpir_net::{HttpClient, NetError, TlsClientConfig, Traffic};
+use tpir_pir::OperatorId;
+use tpir_protocol::lookup::MAX_ENDPOINT_COUNT;
+
+/// A connection that has been unused for this long closes when the client next contacts its operator.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Sends requests for a [`crate::Client`], which applies the timeouts.
+pub trait Transport: Send + Sync {
+    /// Posts `body` and returns the body of a successful reply. An implementation authenticates the server as
+    /// `operator` before it sends `body`, and fails a reply longer than `max_reply_bytes`.
+    fn post<'a>(
+        &'a self,
+        operator: OperatorId,
+        endpoint: &'a str,
+        path: &'a str,
+        body: Bytes,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<Bytes, NetError>>;
+}
+
+/// HTTP/2 over TLS, with one lazily opened connection per endpoint in use.
+pub struct HttpTransport {
+    /// Indexed by [`OperatorId::index`], as is `connections`.
+    tls_configs: Arc<[TlsClientConfig]>,
+    connections: Vec<Mutex<Vec<Connection>>>,
+    traffic: Arc<Traffic>,
+}
+
+struct Connection {
+    client: HttpClient,
+    used_at: Instant,
+}
+
+impl HttpTransport {
+    pub(super) fn new(tls_configs: Arc<[TlsClientConfig]>, traffic: Arc<Traffic>) -> Self {
+        Self { connections: tls_configs.iter().map(|_| Mutex::default()).collect(), tls_configs, traffic }
+    }
+
+    fn get_http_client(&self, operator: OperatorId, endpoint: &str) -> HttpClient {
+        let now = Instant::now();
+        // Least recently used first. The bound matters when a liar keeps advertising new addresses.
+        let mut connections = self.connections[operator.index()].lock();
+        let client = match connections.iter().position(|connection| connection.client.address() == endpoint) {
+            Some(index) => connections.remove(index).client,
+            None => HttpClient::with_traffic(endpoint, &self.tls_configs[operator.index()], self.traffic.clone()),
+        };
+        connections.retain(|connection| now.duration_since(connection.used_at) < IDLE_TIMEOUT);
+        if connections.len() == MAX_ENDPOINT_COUNT {
+            connections.remove(0);
+        }
+        connections.push(Connection { client: client.clone(), used_at: now });
+        client
+    }
+}
+
+impl Transport for HttpTransport {
+    fn post<'a>(
+        &'a self,
+        operator: OperatorId,
+        endpoint: &'a str,
+        path: &'a str,
+        body: Bytes,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+        Box::pin(async move { self.get_http_client(operator, endpoint).post(path, body, max_reply_bytes).await })
+    }
+}

@@ -1,0 +1,90 @@
+//! The two results of a lookup.
+
+use std::fmt;
+
+use tpir_pir::OperatorId;
+use tpir_table::{MAX_KEY_BYTES, Record};
+
+/// A verified record, or its verified absence, as of one version. Only a lookup constructs one.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Outcome {
+    pub(crate) version: u64,
+    pub(crate) record: Option<Record>,
+    pub(crate) attempt_count: u32,
+}
+
+impl Outcome {
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    /// Returns `None` if the version has no record with the requested key.
+    pub fn record(&self) -> Option<&Record> {
+        self.record.as_ref()
+    }
+
+    pub fn into_record(self) -> Option<Record> {
+        self.record
+    }
+
+    /// The number of times that the lookup sent a query to all seven operators.
+    pub fn attempt_count(&self) -> u32 {
+        self.attempt_count
+    }
+}
+
+/// Omits the record, which holds the requested key.
+impl fmt::Debug for Outcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("Outcome");
+        fields.field("version", &self.version).field("attempt_count", &self.attempt_count).finish_non_exhaustive()
+    }
+}
+
+/// A lookup that ended without a verified result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{reason}")]
+pub struct Refusal {
+    pub reason: RefusalReason,
+    /// See [`Outcome::attempt_count`].
+    pub attempt_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum RefusalReason {
+    #[error("the key must be 1 to {MAX_KEY_BYTES} bytes of UTF-8")]
+    InvalidKey,
+    #[error("the operators are overloaded")]
+    Overloaded,
+    /// Lists the operators that failed in the last round.
+    #[error("fewer than five operators are available: operators {} are unreachable or not serving", join_ids(.0))]
+    Unavailable(Vec<OperatorId>),
+    #[error("no five answers decode to a row that the publisher signed")]
+    Unverifiable,
+    #[error("no five operators serve a common version at or above {min_version}")]
+    NoCommonVersion { min_version: u64 },
+    #[error("five correct answers did not arrive before the timeout")]
+    TimedOut,
+    #[error("cannot persist the version floor: {0}")]
+    FloorStorage(String),
+}
+
+impl RefusalReason {
+    /// Returns a stable identifier for scripts and metrics.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::InvalidKey => "invalid_key",
+            Self::Overloaded => "overloaded",
+            Self::Unavailable(_) => "unavailable",
+            Self::Unverifiable => "unverifiable",
+            Self::NoCommonVersion { .. } => "no_common_version",
+            Self::TimedOut => "timed_out",
+            Self::FloorStorage(_) => "floor_storage",
+        }
+    }
+}
+
+fn join_ids(operators: &[OperatorId]) -> String {
+    operators.iter().map(OperatorId::to_string).collect::<Vec<_>>().join(", ")
+}

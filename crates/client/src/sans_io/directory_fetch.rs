@@ -1,0 +1,101 @@
+//! Directory downloads. A directory comes from one operator, since it is large and the manifest authenticates it.
+//! A session runs one download at a time, and hedges to another operator when the source is slow.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
+use tpir_protocol::encode;
+use tpir_protocol::lookup::DirectoryRequest;
+
+use super::manifests::VerifiedManifest;
+use super::request::{Event, Reply, Request, RequestKind};
+use super::session::SessionState;
+
+/// Hedge delays, in head latencies. The first covers a whole directory in TCP slow start. The second applies to
+/// a source that has not answered its head request either.
+const LIVE_SOURCE_HEDGE_FACTOR: u32 = 6;
+const SILENT_SOURCE_HEDGE_FACTOR: u32 = 2;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(30);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
+
+/// The latest directory request of a session, while it is outstanding.
+#[derive(Clone, Copy)]
+pub(super) struct PendingDownload {
+    pub(super) round_id: u64,
+    source: OperatorId,
+    sent_at: Duration,
+    hedge_count: u32,
+}
+
+/// The directory requests of one lookup for one version.
+#[derive(Default)]
+pub(super) struct DirectoryFetch {
+    requests: Vec<(u64, OperatorId)>,
+    failure_count: usize,
+}
+
+impl DirectoryFetch {
+    /// Requests the directory of `target`, or the source's newest. Returns `None` while the session's download is
+    /// within its hedge delay, and after every operator has been asked.
+    pub(super) fn create_request(
+        &mut self,
+        session: &mut SessionState,
+        target: Option<&VerifiedManifest>,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> Option<Request> {
+        let pending = session.pending_download;
+        if pending.is_some_and(|pending| now < pending.sent_at + pending.compute_hedge_delay(session, now)) {
+            return None;
+        }
+        let base = session.directories.get_latest().cloned();
+        let is_served_by = |operator, manifest: Option<&VerifiedManifest>| {
+            manifest.is_some_and(|manifest| session.statuses.is_served_by(operator, manifest.version(), now))
+        };
+        // An operator that also serves the base's version can send diffs.
+        let base_manifest = base.as_ref().map(|base| &*base.manifest);
+        let source = OperatorId::all()
+            .filter(|&operator| self.requests.iter().all(|&(_, source)| source != operator))
+            .max_by_key(|&operator| {
+                let is_idle = pending.is_none_or(|pending| pending.source != operator);
+                (is_idle, is_served_by(operator, target), is_served_by(operator, base_manifest), rng.random::<u32>())
+            })?;
+
+        let round_id = session.allocate_round_id();
+        let hedge_count = pending.map_or(0, |pending| pending.hedge_count.saturating_add(1));
+        session.pending_download = Some(PendingDownload { round_id, source, sent_at: now, hedge_count });
+        self.requests.push((round_id, source));
+        let manifest_hash = target.map(VerifiedManifest::hash);
+        let base_directory_hash = base_manifest.map(|manifest| manifest.get().directory_hash);
+        let body = encode(&DirectoryRequest { manifest_hash, base_directory_hash });
+        let kind = RequestKind::Directory { manifest_hash, base: base.map(|base| base.directory) };
+        Some(Request::new(session.create_ticket(source, round_id, kind, rng, now), body.into()))
+    }
+
+    pub(super) fn handle_event(&mut self, event: &Event) {
+        if self.requests.contains(&(event.round_id, event.operator)) {
+            match event.reply {
+                Reply::Success(_) => *self = Self::default(),
+                _ => self.failure_count += 1,
+            }
+        }
+    }
+
+    /// Returns whether so many operators failed that five cannot be serving the version.
+    pub(super) fn has_failed(&self) -> bool {
+        self.failure_count > MAX_FAULT_COUNT
+    }
+}
+
+impl PendingDownload {
+    fn compute_hedge_delay(&self, session: &SessionState, now: Duration) -> Duration {
+        let Some(head_latency) = session.statuses.estimate_head_latency() else { return MAX_HEDGE_DELAY };
+        let is_live = session.statuses.get_range(self.source, now).is_some();
+        let factor = if is_live { LIVE_SOURCE_HEDGE_FACTOR } else { SILENT_SOURCE_HEDGE_FACTOR };
+        // Concurrent downloads share the link, so each hedge waits longer.
+        let download_count = self.hedge_count.saturating_add(1);
+        (head_latency * factor).max(MIN_HEDGE_DELAY).saturating_mul(download_count).min(MAX_HEDGE_DELAY)
+    }
+}

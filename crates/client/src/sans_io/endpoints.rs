@@ -1,0 +1,162 @@
+//! The choice of one endpoint within an operator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use tpir_protocol::lookup::{Endpoint, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT};
+
+/// A sticky client draws its endpoint again after this long, so that added replicas receive traffic.
+const STICKY_DURATION: Duration = Duration::from_secs(60);
+/// An unhealthy endpoint is avoided for this long, unless it serves a request first.
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
+/// A silent endpoint is stalled once other operators have answered requests sent this much later.
+const STALL_MARGIN: Duration = Duration::from_millis(300);
+/// Bounds the connection attempts that false advertisements can cause.
+const MAX_PROBE_COUNT: usize = 2;
+
+/// How a client distributes requests over one operator's endpoints.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum EndpointPolicy {
+    /// Keeps one endpoint while it is healthy, so that the client needs seven connections.
+    #[default]
+    Sticky,
+    /// Draws an endpoint by weight for every request. For clients whose load exceeds one replica.
+    Spread,
+    /// Like `Sticky`, over the configured `browser_urls` only. A browser cannot check that an advertised
+    /// address belongs to the operator that advertised it.
+    Browser,
+}
+
+/// Ordered by preference as a last resort: a draining server still answers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    Serving,
+    Draining,
+    Failed,
+}
+
+/// The configured and advertised endpoints of one operator. Never empty.
+pub(super) struct EndpointPool {
+    policy: EndpointPolicy,
+    entries: Vec<Entry>,
+    /// The current endpoint and the time at which it is drawn again.
+    sticky_endpoint: Option<(Arc<str>, Duration)>,
+}
+
+struct Entry {
+    address: Arc<str>,
+    is_configured: bool,
+    /// Zero if the endpoint is not advertised.
+    weight: u32,
+    health: Health,
+    health_updated_at: Duration,
+    /// The time of the first request since the last reply.
+    waiting_since: Option<Duration>,
+}
+
+impl EndpointPool {
+    /// Returns `None` if `addresses` is empty.
+    pub(super) fn new(addresses: &[String], policy: EndpointPolicy) -> Option<Self> {
+        let entries = addresses.iter().map(|address| Entry::new(address, true)).collect();
+        (!addresses.is_empty()).then_some(Self { policy, entries, sticky_endpoint: None })
+    }
+
+    /// Chooses the endpoint of a request sent at `now`. Other operators have answered requests sent at
+    /// `progress_time`. Some endpoint is always chosen, since an operator is never excluded.
+    pub(super) fn choose_endpoint(&mut self, now: Duration, progress_time: Duration, rng: &mut StdRng) -> Arc<str> {
+        let is_usable = |entry: &Entry| {
+            (entry.health == Health::Serving || now >= entry.health_updated_at + AVOIDANCE_DURATION)
+                && entry.waiting_since.is_none_or(|since| progress_time < since + STALL_MARGIN)
+        };
+        let sticky_index = (self.sticky_endpoint.as_ref())
+            .filter(|(_, expires_at)| self.policy != EndpointPolicy::Spread && now < *expires_at)
+            .and_then(|(address, _)| self.find_index(address))
+            .filter(|&index| is_usable(&self.entries[index]));
+        let index = sticky_index.unwrap_or_else(|| {
+            let index = self
+                .draw_index(rng, |entry| if is_usable(entry) { entry.weight.into() } else { 0 })
+                .or_else(|| self.draw_index(rng, |entry| is_usable(entry).into()))
+                .unwrap_or_else(|| self.find_last_resort_index());
+            self.sticky_endpoint = Some((self.entries[index].address.clone(), now + STICKY_DURATION));
+            index
+        });
+        self.entries[index].waiting_since.get_or_insert(now);
+        self.entries[index].address.clone()
+    }
+
+    /// Returns unhealthy endpoints to test with a head request, so that no query is spent on the test.
+    pub(super) fn choose_probe_targets(&self) -> Vec<Arc<str>> {
+        if self.policy != EndpointPolicy::Spread {
+            return Vec::new();
+        }
+        let mut entries: Vec<_> = self.entries.iter().filter(|entry| entry.health != Health::Serving).collect();
+        entries.sort_unstable_by_key(|entry| entry.health_updated_at);
+        entries.iter().take(MAX_PROBE_COUNT).map(|entry| entry.address.clone()).collect()
+    }
+
+    pub(super) fn has_live_endpoint(&self) -> bool {
+        self.entries.iter().any(|entry| entry.health != Health::Failed)
+    }
+
+    /// `health` is `None` for a reply that carries no status.
+    pub(super) fn record_reply(&mut self, address: &str, health: Option<Health>, now: Duration) {
+        let Some(index) = self.find_index(address) else { return };
+        let entry = &mut self.entries[index];
+        entry.waiting_since = None;
+        if let Some(health) = health {
+            (entry.health, entry.health_updated_at) = (health, now);
+        }
+    }
+
+    /// Replaces the advertised endpoints. An empty list, which a starting server sends, changes nothing.
+    pub(super) fn set_advertised(&mut self, endpoints: &[Endpoint]) {
+        if endpoints.is_empty() || self.policy == EndpointPolicy::Browser {
+            return;
+        }
+        self.entries.iter_mut().for_each(|entry| entry.weight = 0);
+        let endpoints = endpoints.iter().filter(|endpoint| endpoint.address.len() <= MAX_ADDRESS_BYTES);
+        for endpoint in endpoints.take(MAX_ENDPOINT_COUNT) {
+            let index = self.find_index(&endpoint.address).unwrap_or_else(|| {
+                self.entries.push(Entry::new(&endpoint.address, false));
+                self.entries.len() - 1
+            });
+            self.entries[index].weight = endpoint.weight;
+        }
+        self.entries.retain(|entry| entry.is_configured || entry.weight > 0);
+    }
+
+    fn find_index(&self, address: &str) -> Option<usize> {
+        self.entries.iter().position(|entry| &*entry.address == address)
+    }
+
+    /// Prefers the oldest failure, so that successive requests try every endpoint.
+    fn find_last_resort_index(&self) -> usize {
+        let get_rank = |&index: &usize| (self.entries[index].health, self.entries[index].health_updated_at);
+        (0..self.entries.len()).min_by_key(get_rank).expect("configured endpoints are never removed")
+    }
+
+    fn draw_index(&self, rng: &mut StdRng, get_weight: impl Fn(&Entry) -> u64) -> Option<usize> {
+        let total_weight: u64 = self.entries.iter().map(&get_weight).sum();
+        let target_weight = rng.random_range(0..total_weight.max(1));
+        let mut cumulative_weight = 0;
+        self.entries.iter().position(|entry| {
+            cumulative_weight += get_weight(entry);
+            cumulative_weight > target_weight
+        })
+    }
+}
+
+impl Entry {
+    fn new(address: &str, is_configured: bool) -> Self {
+        Self {
+            address: address.into(),
+            is_configured,
+            weight: 0,
+            health: Health::Serving,
+            health_updated_at: Duration::ZERO,
+            waiting_since: None,
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! The lookup protocol as a state machine.
+//!
+//! A driver owns the network, the clock and the storage. It calls [`Lookup::poll`] and performs each [`Step`].
+//! Every `now` is the time since one fixed origin on a monotonic clock, the same for all users of a [`Session`].
+//!
+//! The key is read only to locate its row, and the row index only to generate shares and to verify. Every
+//! decision about the network is made from reply kinds, statuses, time, and whether some quorum verified.
+
+mod attempt;
+mod directory_cache;
+mod directory_fetch;
+mod endpoints;
+mod floor;
+mod lookup;
+mod manifests;
+mod request;
+mod retry;
+mod round;
+mod session;
+mod statuses;
+mod version_choice;
+
+pub use endpoints::EndpointPolicy;
+pub use floor::Floor;
+pub use lookup::{Lookup, LookupOptions, Step};
+pub use request::{Event, Request, Ticket};
+pub use session::{InvalidConfig, Session};

@@ -1,0 +1,218 @@
+//! Public knowledge about a deployment, shared by lookups. It holds no key, share or answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::StdRng;
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
+use tpir_protocol::lookup::{
+    DirectoryContent, DirectoryReply, DirectoryUpdate, HeadReply, QueryOutcome, QueryReply, ServerStatus,
+};
+use tpir_protocol::{decode, encode};
+use tpir_table::Directory;
+
+use super::directory_cache::{DirectoryCache, Snapshot};
+use super::directory_fetch::PendingDownload;
+use super::endpoints::{EndpointPolicy, EndpointPool, Health};
+use super::manifests::{ManifestVerifier, VerifiedManifest};
+use super::request::{Event, Reply, Request, RequestKind, Ticket};
+use super::statuses::Statuses;
+
+/// A busy client sends heads this often, to learn of added, drained and recovered endpoints.
+const HEAD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// While a newer directory downloads, lookups use the previous choice of version for at most this long.
+const MAX_FALLBACK_AGE: Duration = Duration::from_secs(1);
+
+/// Operator statuses, endpoints, manifests and directories. Clones share them.
+#[derive(Clone)]
+pub struct Session(Arc<Mutex<SessionState>>);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidConfig {
+    #[error("the configuration must list operators 1 to {OPERATOR_COUNT} in order")]
+    OperatorSet,
+    #[error("operator {operator} has an empty `{field}` list")]
+    NoEndpoint { operator: OperatorId, field: &'static str },
+}
+
+pub(super) struct SessionState {
+    pub(super) statuses: Statuses,
+    pub(super) verifier: ManifestVerifier,
+    pub(super) directories: DirectoryCache,
+    pub(super) pending_download: Option<PendingDownload>,
+    endpoint_pools: Vec<EndpointPool>,
+    /// The latest chosen version whose directory was cached, and the time of that choice.
+    previous_choice: Option<(Snapshot, Duration)>,
+    next_refresh_at: Duration,
+    last_round_id: u64,
+}
+
+impl Session {
+    pub fn new(config: &ClientConfig, policy: EndpointPolicy) -> Result<Self, InvalidConfig> {
+        if !config.operators.iter().map(|descriptor| descriptor.id).eq(OperatorId::all()) {
+            return Err(InvalidConfig::OperatorSet);
+        }
+        let create_pool = |descriptor: &OperatorDescriptor| {
+            let (field, addresses) = match policy {
+                EndpointPolicy::Browser => ("browser_urls", &descriptor.browser_urls),
+                EndpointPolicy::Sticky | EndpointPolicy::Spread => ("endpoints", &descriptor.endpoints),
+            };
+            EndpointPool::new(addresses, policy).ok_or(InvalidConfig::NoEndpoint { operator: descriptor.id, field })
+        };
+        Ok(Self(Arc::new(Mutex::new(SessionState {
+            statuses: Statuses::default(),
+            verifier: ManifestVerifier::new(config.table_id, config.publisher_key),
+            directories: DirectoryCache::default(),
+            pending_download: None,
+            endpoint_pools: config.operators.iter().map(create_pool).collect::<Result<_, _>>()?,
+            previous_choice: None,
+            next_refresh_at: Duration::ZERO,
+            last_round_id: 0,
+        }))))
+    }
+
+    /// Processes the result of a request. `body` is `None` after a timeout, a transport error, an oversized reply
+    /// or a status other than 200. The event may be dropped if the lookup has ended.
+    pub fn handle_reply(&self, ticket: Ticket, body: Option<Bytes>, now: Duration) -> Event {
+        let mut state = self.lock();
+        let parsed = body.and_then(|body| state.process_body(&ticket, &body, now));
+        let (reply, status) = parsed.unwrap_or((Reply::Failed, None));
+        let health = match (&reply, &status) {
+            (Reply::Failed, _) => Some(Health::Failed),
+            (_, Some(status)) if status.is_draining => Some(Health::Draining),
+            (_, Some(_)) => Some(Health::Serving),
+            (_, None) => None,
+        };
+        state.endpoint_pools[ticket.operator.index()].record_reply(&ticket.endpoint, health, now);
+        if let Some(range) = status.and_then(|status| status.range) {
+            state.statuses.record_range(ticket.operator, range, ticket.sent_at, now);
+        }
+        if matches!(ticket.kind, RequestKind::Directory { .. }) {
+            let is_success = matches!(reply, Reply::Success(_));
+            state.pending_download.take_if(|pending| is_success || pending.round_id == ticket.round_id);
+        }
+        Event { operator: ticket.operator, round_id: ticket.round_id, received_at: now, reply }
+    }
+
+    /// Serialises the latest directory with its manifest. Both are public and independent of any key.
+    pub fn export_directory(&self) -> Option<Vec<u8>> {
+        let snapshot = self.lock().directories.get_latest()?.clone();
+        let content = DirectoryContent::Whole(Directory::clone(&snapshot.directory));
+        Some(encode(&DirectoryUpdate { manifest: snapshot.manifest.signed().clone(), content }))
+    }
+
+    /// Caches the output of [`Self::export_directory`]. Returns `false` if `bytes` does not verify.
+    pub fn import_directory(&self, bytes: &[u8]) -> bool {
+        decode(bytes).ok().and_then(|update| self.lock().insert_directory(update, None)).is_some()
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, SessionState> {
+        self.0.lock()
+    }
+}
+
+impl SessionState {
+    pub(super) fn allocate_round_id(&mut self) -> u64 {
+        self.last_round_id += 1;
+        self.last_round_id
+    }
+
+    pub(super) fn create_ticket(
+        &mut self,
+        operator: OperatorId,
+        round_id: u64,
+        kind: RequestKind,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> Ticket {
+        let progress_time = self.statuses.get_progress_time();
+        let endpoint = self.endpoint_pools[operator.index()].choose_endpoint(now, progress_time, rng);
+        Ticket { operator, endpoint, sent_at: now, round_id, kind }
+    }
+
+    /// Returns one ticket per operator, in operator order, with a new round id.
+    pub(super) fn create_round_tickets(&mut self, kind: RequestKind, rng: &mut StdRng, now: Duration) -> Vec<Ticket> {
+        if matches!(kind, RequestKind::Head) {
+            self.next_refresh_at = now + HEAD_REFRESH_INTERVAL;
+        }
+        let round_id = self.allocate_round_id();
+        OperatorId::all().map(|operator| self.create_ticket(operator, round_id, kind.clone(), rng, now)).collect()
+    }
+
+    /// Returns the periodic head requests if they are due. No lookup waits for them.
+    pub(super) fn create_refresh_requests(&mut self, rng: &mut StdRng, now: Duration) -> Vec<Request> {
+        if now < self.next_refresh_at {
+            return Vec::new();
+        }
+        let mut tickets = self.create_round_tickets(RequestKind::Head, rng, now);
+        for (operator, pool) in OperatorId::all().zip(&self.endpoint_pools) {
+            for endpoint in pool.choose_probe_targets() {
+                let round_id = self.last_round_id;
+                tickets.push(Ticket { operator, endpoint, sent_at: now, round_id, kind: RequestKind::Head });
+            }
+        }
+        tickets.into_iter().map(|ticket| Request::new(ticket, Bytes::new())).collect()
+    }
+
+    pub(super) fn has_live_endpoint(&self, operator: OperatorId) -> bool {
+        self.endpoint_pools[operator.index()].has_live_endpoint()
+    }
+
+    pub(super) fn mark_stalled(&mut self, operator: OperatorId, endpoint: &str, now: Duration) {
+        self.endpoint_pools[operator.index()].record_reply(endpoint, Some(Health::Failed), now);
+    }
+
+    /// Returns the snapshot of the chosen `manifest` if its directory is cached, and remembers it as the fallback.
+    pub(super) fn select_snapshot(&mut self, manifest: &Arc<VerifiedManifest>, now: Duration) -> Option<Snapshot> {
+        let snapshot = self.directories.find_snapshot(manifest)?;
+        self.previous_choice = Some((snapshot.clone(), now));
+        Some(snapshot)
+    }
+
+    /// Returns the previous choice if it is recent and as many operators serve it as serve `chosen_version`.
+    pub(super) fn find_fallback(&self, chosen_version: u64, min_version: u64, now: Duration) -> Option<Snapshot> {
+        let (snapshot, chosen_at) = self.previous_choice.as_ref()?;
+        let version = snapshot.manifest.version();
+        let is_usable = now < *chosen_at + MAX_FALLBACK_AGE
+            && version >= min_version
+            && self.statuses.count_support(version, now) >= self.statuses.count_support(chosen_version, now);
+        is_usable.then(|| snapshot.clone())
+    }
+
+    /// Returns `None` if `body` is malformed or does not match the request.
+    fn process_body(&mut self, ticket: &Ticket, body: &Bytes, now: Duration) -> Option<(Reply, Option<ServerStatus>)> {
+        match &ticket.kind {
+            RequestKind::Head => {
+                let HeadReply { status, endpoints } = decode(body).ok()?;
+                self.endpoint_pools[ticket.operator.index()].set_advertised(&endpoints);
+                self.statuses.record_head_latency(ticket.operator, now.saturating_sub(ticket.sent_at));
+                status.range.is_some().then_some((Reply::Success(Bytes::new()), Some(status)))
+            }
+            RequestKind::Directory { manifest_hash, base } => match decode::<DirectoryReply>(body).ok()? {
+                Ok(update) if manifest_hash.is_some_and(|hash| hash != update.manifest.compute_hash()) => None,
+                Ok(update) => {
+                    self.insert_directory(update, base.as_deref())?;
+                    Some((Reply::Success(Bytes::new()), None))
+                }
+                Err(refusal) => Some((refusal.into(), None)),
+            },
+            RequestKind::Query { answer_bytes } => {
+                let QueryReply { status, outcome } = decode(body).ok()?;
+                match outcome {
+                    QueryOutcome::Answer(answer) if answer.len() != *answer_bytes => None,
+                    QueryOutcome::Answer(answer) => Some((Reply::Success(body.slice_ref(answer)), Some(status))),
+                    QueryOutcome::Refused(refusal) => Some((refusal.into(), Some(status))),
+                }
+            }
+        }
+    }
+
+    fn insert_directory(&mut self, update: DirectoryUpdate, base: Option<&Directory>) -> Option<()> {
+        let manifest = self.verifier.verify(&update.manifest)?;
+        self.directories.insert(Snapshot::verify(manifest, update.content, base)?);
+        Some(())
+    }
+}

@@ -1,0 +1,65 @@
+//! What each operator last claimed to serve. The claims are unverified.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId};
+use tpir_protocol::lookup::ServedRange;
+
+/// An older claim is ignored, so a client that has been idle for this long starts with a head round.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Statuses {
+    latest: [Option<Status>; OPERATOR_COUNT],
+    head_latencies: [Option<Duration>; OPERATOR_COUNT],
+}
+
+struct Status {
+    range: Arc<ServedRange>,
+    sent_at: Duration,
+    received_at: Duration,
+}
+
+impl Statuses {
+    /// Records the reply to a request sent at `sent_at`, unless a later request has been answered.
+    pub(super) fn record_range(&mut self, operator: OperatorId, range: ServedRange, sent_at: Duration, now: Duration) {
+        let latest = &mut self.latest[operator.index()];
+        if latest.as_ref().is_none_or(|status| status.sent_at <= sent_at) {
+            *latest = Some(Status { range: Arc::new(range), sent_at, received_at: now });
+        }
+    }
+
+    pub(super) fn record_head_latency(&mut self, operator: OperatorId, latency: Duration) {
+        self.head_latencies[operator.index()] = Some(latency);
+    }
+
+    pub(super) fn get_range(&self, operator: OperatorId, now: Duration) -> Option<&Arc<ServedRange>> {
+        let status = self.latest[operator.index()].as_ref()?;
+        (now < status.received_at + MAX_STATUS_AGE).then_some(&status.range)
+    }
+
+    pub(super) fn is_served_by(&self, operator: OperatorId, version: u64, now: Duration) -> bool {
+        self.get_range(operator, now)
+            .is_some_and(|range| (range.oldest_version..=range.newest.get_unverified().version).contains(&version))
+    }
+
+    /// Returns the number of operators that claim to serve `version`.
+    pub(super) fn count_support(&self, version: u64, now: Duration) -> usize {
+        OperatorId::all().filter(|&operator| self.is_served_by(operator, version, now)).count()
+    }
+
+    /// Returns the latest time such that three operators, so one honest one, have answered a request sent since.
+    pub(super) fn get_progress_time(&self) -> Duration {
+        let mut times = self.latest.each_ref().map(|status| status.as_ref().map(|status| status.sent_at));
+        times.sort_unstable();
+        times[OPERATOR_COUNT - 1 - MAX_FAULT_COUNT].unwrap_or_default()
+    }
+
+    /// Returns the third-lowest head latency, which two liars cannot move outside the honest operators' range.
+    pub(super) fn estimate_head_latency(&self) -> Option<Duration> {
+        let mut latencies = self.head_latencies;
+        latencies.sort_unstable();
+        latencies.into_iter().flatten().nth(MAX_FAULT_COUNT)
+    }
+}

@@ -1,0 +1,78 @@
+//! The choice of the version that an attempt names.
+//!
+//! The candidates are the operators' newest manifests, one per operator. The newest version of the slowest honest
+//! operator is among them, and every honest operator serves it. Liars can make another candidate look better, so
+//! the candidates stay fixed until each has been tried: new claims cannot postpone the one that succeeds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_protocol::lookup::ServedRange;
+
+use super::manifests::{ManifestVerifier, VerifiedManifest};
+use super::statuses::Statuses;
+
+/// The candidate versions of one lookup.
+#[derive(Default)]
+pub(super) struct Candidates([Candidate; OPERATOR_COUNT]);
+
+#[derive(Default)]
+enum Candidate {
+    #[default]
+    Unknown,
+    Untried(Arc<ServedRange>),
+    Rejected,
+}
+
+impl Candidates {
+    /// Returns the untried candidate at or above `min_version` that the most operators serve, five at least, and
+    /// the newest among those. If none remains, starts again from the current claims.
+    pub(super) fn choose_version(
+        &mut self,
+        statuses: &Statuses,
+        verifier: &mut ManifestVerifier,
+        min_version: u64,
+        now: Duration,
+    ) -> Option<Arc<VerifiedManifest>> {
+        self.find_best(statuses, verifier, min_version, now).or_else(|| {
+            *self = Self::default();
+            self.find_best(statuses, verifier, min_version, now)
+        })
+    }
+
+    pub(super) fn reject_version(&mut self, manifest: &VerifiedManifest) {
+        for candidate in &mut self.0 {
+            if matches!(candidate, Candidate::Untried(range) if range.newest.get_unverified() == manifest.get()) {
+                *candidate = Candidate::Rejected;
+            }
+        }
+    }
+
+    fn find_best(
+        &mut self,
+        statuses: &Statuses,
+        verifier: &mut ManifestVerifier,
+        min_version: u64,
+        now: Duration,
+    ) -> Option<Arc<VerifiedManifest>> {
+        for (operator, candidate) in OperatorId::all().zip(&mut self.0) {
+            if let (Candidate::Unknown, Some(range)) = (&candidate, statuses.get_range(operator, now)) {
+                *candidate = Candidate::Untried(range.clone());
+            }
+        }
+        loop {
+            let eligible = self.0.iter().enumerate().filter_map(|(index, candidate)| {
+                let Candidate::Untried(range) = candidate else { return None };
+                let version = range.newest.get_unverified().version;
+                let support = statuses.count_support(version, now);
+                (version >= min_version && support >= QUORUM_SIZE).then_some(((support, version), index, range))
+            });
+            let (_, index, range) = eligible.max_by_key(|&(rank, ..)| rank)?;
+            match verifier.verify(&range.newest) {
+                Some(manifest) => return Some(manifest),
+                None => self.0[index] = Candidate::Rejected,
+            }
+        }
+    }
+}
