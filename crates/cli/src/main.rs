@@ -14,13 +14,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Private, verified lookups in a table served by seven independent operators.
 #[derive(Parser)]
 #[command(name = "tpir", version)]
-enum Command {}
-
-fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+enum Command {
+    /// Privately fetch one record. Exits with 0 if found, 1 if not found, 2 on bad usage and 3 if refused.
+    Get(commands::get::Arguments),
 }
 
-#[allow(unreachable_code)]
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Get(arguments) => commands::get::run(arguments),
+    }
+}
+
 fn main() -> ExitCode {
     runtime::raise_open_file_limit();
     run_command(Command::parse()).unwrap_or_else(|error| {

@@ -1,1 +1,2 @@
 //! One module for each subcommand, exporting `Arguments` and `run`.
+pub mod get;
