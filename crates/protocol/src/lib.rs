@@ -5,5 +5,6 @@ pub mod deployment;
 pub mod edit;
 pub mod feed;
 pub mod lookup;
+pub mod peer;
 
 pub use codec::{DecodeError, WIRE_FORMAT_VERSION, decode, encode};

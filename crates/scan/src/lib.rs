@@ -1,1 +1,22 @@
+//! The scan server: holds one shard of an operator's matrix in memory and answers queries at any leased version.
+//!
+//! It has no durable state. `docs/scan-server.md` describes the design.
 
+mod admission;
+mod calibration;
+mod config;
+mod dispatch;
+mod engine;
+mod feed;
+mod forward;
+mod lease;
+mod local;
+mod membership;
+mod metrics;
+mod routes;
+mod server;
+mod window;
+
+pub use calibration::{ScanShape, measure_scan_rate};
+pub use config::{Config, ScanSettings};
+pub use server::run;

@@ -1,0 +1,63 @@
+//! The scan server's configuration file.
+
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tpir_net::ResolvePaths;
+use tpir_node::NodeConfig;
+use tpir_protocol::feed::Shard;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    #[serde(default)]
+    pub scan: ScanSettings,
+    pub node: NodeConfig,
+}
+
+/// The `[scan]` table. Every setting is optional.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ScanSettings {
+    /// `host:port` of this operator's mirror. Default: the address in the deployment file.
+    pub mirror_address: Option<String>,
+    /// `host:port` that head replies advertise to clients. Default: not advertised.
+    pub public_address: Option<String>,
+    /// `host:port` at which this operator's other scan servers reach this one. Default: `public_address`.
+    pub peer_address: Option<String>,
+    /// Some of this operator's scan servers, from which the others are learned. Default: the operator's
+    /// endpoints in the deployment file.
+    pub seed_addresses: Option<Vec<String>>,
+    /// Number of scan threads. Default: the number of cores.
+    pub thread_count: Option<NonZeroUsize>,
+    /// Name of the scan kernel. Default: the fastest that the CPU supports.
+    pub kernel: Option<String>,
+    /// Queries are shed by priority once the admitted ones need more than this much scan time.
+    pub max_backlog_ms: NonZeroU32,
+    /// Bounds the shares and answers of the queries in progress.
+    pub max_query_memory_mib: NonZeroU32,
+    pub shard: Shard,
+}
+
+impl Default for ScanSettings {
+    fn default() -> Self {
+        Self {
+            mirror_address: None,
+            public_address: None,
+            peer_address: None,
+            seed_addresses: None,
+            thread_count: None,
+            kernel: None,
+            max_backlog_ms: const { NonZeroU32::new(400).unwrap() },
+            max_query_memory_mib: const { NonZeroU32::new(512).unwrap() },
+            shard: Shard::WHOLE,
+        }
+    }
+}
+
+impl ResolvePaths for Config {
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        self.node.resolve_paths(base_directory);
+    }
+}

@@ -1,0 +1,176 @@
+//! Answers a client's query: selects one replica of every shard, admits or sheds, and assembles the parts.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use tpir_protocol::feed::Shard;
+use tpir_protocol::lookup::Refusal;
+use tpir_protocol::peer::Backlog;
+use tpir_table::PROOF_BYTES;
+
+use crate::engine::{CountGuard, get_proof_bytes, get_row_bytes, scatter_blocks};
+use crate::local::LocalShard;
+use crate::membership::{Membership, Peer, PeerHealth};
+use crate::metrics::Metrics;
+use crate::window::Version;
+
+/// Forwarding costs CPU and bandwidth, so a query leaves this replica only for a backlog that is shorter by both of
+/// these margins.
+const SPILL_RATIO: f64 = 1.15;
+const SPILL_MARGIN: Duration = Duration::from_millis(30);
+/// Random scaling of the peers' backlogs, so that servers with the same heartbeats do not all select one peer.
+const SELECTION_JITTER: std::ops::Range<f64> = 1.0..1.3;
+const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(300);
+
+struct Candidate {
+    peer: Arc<Peer>,
+    backlog: Backlog,
+    /// Responsive, not draining, and known to hold the query's version.
+    is_preferred: bool,
+}
+
+pub(crate) struct Dispatcher {
+    pub shard: Shard,
+    pub local: Arc<LocalShard>,
+    pub membership: Arc<Membership>,
+    pub metrics: Metrics,
+    pub request_count: Arc<AtomicUsize>,
+}
+
+impl Dispatcher {
+    /// Returns whether every other shard has a replica that answers queries.
+    pub fn has_every_shard(&self) -> bool {
+        let peers = self.membership.peers.read();
+        let has_replica =
+            |shard| peers.iter().any(|peer| peer.get_health().is_some_and(|health| health.shard == shard));
+        self.list_shards().all(|shard| shard == self.shard || has_replica(shard))
+    }
+
+    /// Reserves memory for one client request, which may wait for a version or for other shards.
+    pub fn reserve_request(&self) -> Result<CountGuard, Refusal> {
+        let geometry = self.local.read_table(|table| table.window.newest().manifest().geometry);
+        let max_count = self.local.policy.get_max_query_count(geometry.ok_or(Refusal::Unavailable)?);
+        CountGuard::try_new(&self.request_count, max_count).ok_or(Refusal::Overloaded)
+    }
+
+    pub async fn compute_answer(&self, version: &Arc<Version>, priority: u8, share: Bytes) -> Result<Bytes, Refusal> {
+        let geometry = version.manifest().geometry;
+        let mut part_futures = Vec::with_capacity(self.shard.count as usize);
+        for shard in self.list_shards() {
+            let (peer, backlog) = self.select_replica(shard, version)?;
+            if !self.local.policy.is_admitted(priority, backlog, geometry) {
+                return Err(Refusal::Overloaded);
+            }
+            part_futures.push(self.compute_part(shard, peer, version, &share));
+        }
+        let mut parts = try_join_all(part_futures).await?;
+        if self.shard == Shard::WHOLE {
+            return Ok(parts.swap_remove(0));
+        }
+        let mut answer = vec![0; geometry.answer_bytes()];
+        for (shard, part) in self.list_shards().zip(parts) {
+            let (proof, row_blocks) = part.split_at(get_proof_bytes(shard));
+            answer[..proof.len()].copy_from_slice(proof);
+            scatter_blocks(shard, row_blocks, &mut answer[PROOF_BYTES..]);
+        }
+        Ok(answer.into())
+    }
+
+    fn list_shards(&self) -> impl Iterator<Item = Shard> {
+        (0..self.shard.count).map(|index| Shard { index, ..self.shard })
+    }
+
+    /// Returns the peer that should compute `shard`, or `None` for this process, and the backlog there.
+    fn select_replica(&self, shard: Shard, version: &Version) -> Result<(Option<Arc<Peer>>, Backlog), Refusal> {
+        if shard != self.shard {
+            let candidate = self.select_peer(shard, version, &[]).ok_or(Refusal::Unavailable)?;
+            return Ok((Some(candidate.peer), candidate.backlog));
+        }
+        let backlog = self.local.get_backlog();
+        if let Some(excess) = backlog.to_duration().checked_sub(SPILL_MARGIN)
+            && let Some(candidate) = self.select_peer(shard, version, &[])
+            && candidate.is_preferred
+            && candidate.backlog.to_duration() < excess.div_f64(SPILL_RATIO)
+        {
+            return Ok((Some(candidate.peer), candidate.backlog));
+        }
+        Ok((None, backlog))
+    }
+
+    fn select_peer(&self, shard: Shard, version: &Version, excluded_peers: &[Arc<Peer>]) -> Option<Candidate> {
+        let peers = self.membership.peers.read();
+        let (peer, health) = peers
+            .iter()
+            .filter(|peer| !excluded_peers.iter().any(|excluded| Arc::ptr_eq(excluded, peer)))
+            .filter_map(|peer| Some((peer, peer.get_health().filter(|health| health.shard == shard)?)))
+            .min_by_key(|(_, health)| {
+                let backlog =
+                    (health.backlog.to_duration() + SPILL_MARGIN).mul_f64(rand::random_range(SELECTION_JITTER));
+                (health.is_stalled, !is_preferred(health, version), backlog)
+            })?;
+        Some(Candidate { peer: peer.clone(), backlog: health.backlog, is_preferred: is_preferred(&health, version) })
+    }
+
+    async fn compute_part(
+        &self,
+        shard: Shard,
+        peer: Option<Arc<Peer>>,
+        version: &Arc<Version>,
+        share: &Bytes,
+    ) -> Result<Bytes, Refusal> {
+        if let Some(peer) = peer {
+            let result = self.request_part(shard, peer, version, share).await;
+            if result.is_ok() || shard != self.shard {
+                return result;
+            }
+        }
+        self.local.compute_part(version, share.clone()).await
+    }
+
+    /// Asks `first_peer`, and another replica whenever the last one asked fails or stalls. For this process's own
+    /// shard it returns an error instead, and the caller computes the part.
+    async fn request_part(
+        &self,
+        shard: Shard,
+        first_peer: Arc<Peer>,
+        version: &Arc<Version>,
+        share: &Bytes,
+    ) -> Result<Bytes, Refusal> {
+        let part_bytes = get_proof_bytes(shard) + get_row_bytes(shard, version.manifest().geometry);
+        let mut requests = FuturesUnordered::new();
+        let mut asked_peers = Vec::new();
+        let mut next_peer = Some(first_peer);
+        let mut refusal = Refusal::Unavailable;
+        loop {
+            if let Some(peer) = next_peer.take() {
+                peer.count_query();
+                self.metrics.forwarded_queries.inc();
+                requests.push(peer.forwarder.request_part(version.clone(), share.clone()));
+                asked_peers.push(peer);
+            }
+            let is_responsive = |peer: &Arc<Peer>| peer.get_health().is_some_and(|health| !health.is_stalled);
+            match tokio::time::timeout(HEDGE_CHECK_INTERVAL, requests.next()).await {
+                Ok(Some(Ok(part))) if part.len() == part_bytes => return Ok(part),
+                Ok(Some(result)) => refusal = result.err().unwrap_or(refusal),
+                Ok(None) => return Err(refusal),
+                Err(_) if asked_peers.last().is_some_and(is_responsive) => continue,
+                Err(_) => {}
+            }
+            if shard == self.shard {
+                return Err(refusal);
+            }
+            next_peer = self.select_peer(shard, version, &asked_peers).map(|candidate| candidate.peer);
+        }
+    }
+}
+
+/// Heartbeats trail the versions, so a peer counts as current if it was within a few versions.
+fn is_preferred(health: &PeerHealth, version: &Version) -> bool {
+    const MAX_VERSION_LAG: u64 = 3;
+    !health.is_stalled && !health.is_draining && health.newest_version + MAX_VERSION_LAG >= version.manifest().version
+}

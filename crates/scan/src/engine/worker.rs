@@ -1,0 +1,236 @@
+//! One scan thread: a circular scan that queries join between any two steps.
+//!
+//! A pass is step 0, the version step, followed by one step per band. A query takes part in each step exactly once.
+//! The bands change only in the version step, which also corrects every answer to its query's version.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::sync::OwnedSemaphorePermit;
+use tpir_kernel::{BAND_ROW_COUNT, Scratch};
+use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT, fold_share};
+use tpir_protocol::feed::Shard;
+use tpir_table::TIER_COUNT;
+
+use super::EngineSettings;
+use super::checked::CheckFailure;
+use super::job::Job;
+use super::section::{MatrixUpdate, Query, Section};
+
+/// A version's changes to the row matrix and, in the shard that holds them, to each proof tier's matrix.
+pub(super) struct VersionUpdate {
+    pub version: u64,
+    pub rows: MatrixUpdate,
+    pub tiers: Vec<MatrixUpdate>,
+}
+
+/// A permit is released when every thread has executed its command, which bounds the queued data.
+#[derive(Clone)]
+pub(super) enum Command {
+    Update(Arc<(VersionUpdate, OwnedSemaphorePermit)>),
+    /// Initial contents of a proof tier's matrix, or of the row matrix if `tier` is `None`.
+    Load {
+        tier: Option<usize>,
+        first_row_index: usize,
+        rows: Arc<(Bytes, OwnedSemaphorePermit)>,
+    },
+    /// No later query names a version below this one.
+    Prune(u64),
+    Query(Arc<Job>),
+}
+
+#[derive(Default)]
+pub(super) struct WorkerStatistics {
+    /// Estimated wall time that one more query adds to a pass at full load.
+    pub query_cost_ns: AtomicU64,
+    pub matrix_bytes: AtomicUsize,
+    pub delta_bytes: AtomicUsize,
+}
+
+struct ActiveQuery {
+    job: Arc<Job>,
+    first_step: usize,
+    row_answer: Vec<u8>,
+    proof: Vec<u8>,
+}
+
+impl ActiveQuery {
+    fn to_row_query(&mut self, row_bytes: usize) -> Query<'_> {
+        self.row_answer.resize(row_bytes, 0);
+        let first_band_index = self.first_step.checked_sub(1);
+        Query {
+            version: self.job.version,
+            first_group_index: first_band_index.map_or(usize::MAX, |index| index * BAND_ROW_COUNT / GROUP_PAIR_COUNT),
+            share: &self.job.share,
+            answer: &mut self.row_answer,
+        }
+    }
+}
+
+pub(super) struct Worker {
+    settings: EngineSettings,
+    statistics: Arc<WorkerStatistics>,
+    rows: Section,
+    /// Empty except in the last thread of the shard that holds the proof.
+    tiers: Vec<Section>,
+    scratch: Scratch,
+    /// The version of the bands.
+    version: u64,
+    oldest_version: u64,
+    pending_updates: Vec<Arc<(VersionUpdate, OwnedSemaphorePermit)>>,
+    queries: Vec<ActiveQuery>,
+    next_step: usize,
+    pass_started_at: Instant,
+    /// The sum of the batch sizes of this pass's steps.
+    pass_query_steps: usize,
+}
+
+impl Worker {
+    pub fn new(settings: EngineSettings, columns: Shard, has_proof: bool, statistics: Arc<WorkerStatistics>) -> Self {
+        let tier_count = if has_proof { TIER_COUNT } else { 0 };
+        Self {
+            settings,
+            statistics,
+            rows: Section::new(settings.kernel, columns),
+            tiers: (0..tier_count).map(|_| Section::new(settings.kernel, Shard::WHOLE)).collect(),
+            scratch: Scratch::default(),
+            version: 0,
+            oldest_version: 0,
+            pending_updates: Vec::new(),
+            queries: Vec::new(),
+            next_step: 0,
+            pass_started_at: Instant::now(),
+            pass_query_steps: 0,
+        }
+    }
+
+    /// Runs until `commands` is closed. On a failed check, every query in progress is dropped unanswered.
+    pub fn run(mut self, commands: &mpsc::Receiver<Command>) -> Result<(), CheckFailure> {
+        loop {
+            while self.queries.is_empty() {
+                self.apply_updates();
+                self.prune_deltas();
+                let Ok(command) = commands.recv() else { return Ok(()) };
+                self.start_pass();
+                self.execute_command(command);
+            }
+            commands.try_iter().for_each(|command| self.execute_command(command));
+            self.run_step()?;
+        }
+    }
+
+    fn execute_command(&mut self, command: Command) {
+        match command {
+            Command::Update(update) => self.pending_updates.push(update),
+            Command::Load { tier, first_row_index, rows } => {
+                tier.map_or(&mut self.rows, |tier| &mut self.tiers[tier]).load_rows(first_row_index, &rows.0);
+            }
+            Command::Prune(oldest_version) => self.oldest_version = oldest_version,
+            Command::Query(job) => {
+                let first_step = self.next_step;
+                self.queries.push(ActiveQuery { job, first_step, row_answer: Vec::new(), proof: Vec::new() });
+            }
+        }
+    }
+
+    fn run_step(&mut self) -> Result<(), CheckFailure> {
+        match self.next_step.checked_sub(1) {
+            None => self.run_version_step()?,
+            Some(band_index) => {
+                let mut queries = collect_row_queries(&mut self.queries, &self.rows);
+                self.rows.scan_band(band_index, &mut queries, &mut self.scratch)?;
+            }
+        }
+        self.pass_query_steps += self.queries.len();
+        self.next_step += 1;
+        if self.next_step > self.rows.band_count() {
+            self.update_query_cost();
+            self.start_pass();
+        }
+        for query in self.queries.extract_if(.., |query| query.first_step == self.next_step) {
+            query.job.submit_part(self.rows.columns(), &query.row_answer, &query.proof);
+        }
+        Ok(())
+    }
+
+    fn run_version_step(&mut self) -> Result<(), CheckFailure> {
+        let previous_version = self.version;
+        self.apply_updates();
+        let mut queries = collect_row_queries(&mut self.queries, &self.rows);
+        self.rows.delta_log.correct_answers(&mut queries, previous_version, &mut self.scratch)?;
+        self.scan_tiers()?;
+        self.prune_deltas();
+        Ok(())
+    }
+
+    /// Computes the whole proof of every query, so the tiers are scanned at one version.
+    fn scan_tiers(&mut self) -> Result<(), CheckFailure> {
+        let mut shares: Vec<Bytes> = Vec::new();
+        for (tier_index, tier) in self.tiers.iter().enumerate() {
+            shares = match tier_index {
+                0 => self.queries.iter().map(|query| query.job.share.clone()).collect(),
+                _ => shares.iter().map(|share| fold_share(share).into()).collect(),
+            };
+            let mut queries = Vec::with_capacity(shares.len());
+            for (query, share) in self.queries.iter_mut().zip(&shares) {
+                query.proof.resize(query.job.proof_bytes, 0);
+                let answer = &mut query.proof[tier_index * BLOCK_BYTES..];
+                queries.push(Query { version: query.job.version, first_group_index: usize::MAX, share, answer });
+            }
+            for band_index in 0..tier.band_count() {
+                tier.scan_band(band_index, &mut queries, &mut self.scratch)?;
+            }
+            tier.delta_log.correct_answers(&mut queries, self.version, &mut self.scratch)?;
+        }
+        Ok(())
+    }
+
+    fn apply_updates(&mut self) {
+        for update in self.pending_updates.drain(..) {
+            let VersionUpdate { version, rows, tiers } = &update.0;
+            self.rows.apply_update(*version, rows);
+            self.tiers.iter_mut().zip(tiers).for_each(|(tier, update)| tier.apply_update(*version, update));
+            self.version = *version;
+        }
+        let matrix_bytes = self.rows.byte_count();
+        if self.statistics.matrix_bytes.swap(matrix_bytes, Relaxed) != matrix_bytes {
+            let calibrated_cost_ns = matrix_bytes as f64 / self.settings.scan_bytes_per_second * 1e9;
+            self.statistics.query_cost_ns.fetch_max(calibrated_cost_ns as u64, Relaxed);
+        }
+    }
+
+    /// Every active query must already be corrected to its version.
+    fn prune_deltas(&mut self) {
+        let mut delta_bytes = 0;
+        for section in self.tiers.iter_mut().chain([&mut self.rows]) {
+            section.delta_log.prune_deltas(self.oldest_version);
+            delta_bytes += section.delta_log.byte_count();
+        }
+        self.statistics.delta_bytes.store(delta_bytes, Relaxed);
+    }
+
+    fn start_pass(&mut self) {
+        (self.next_step, self.pass_query_steps, self.pass_started_at) = (0, 0, Instant::now());
+    }
+
+    /// A short pass is bound by memory bandwidth and overstates the cost at full load, so it may only lower the
+    /// estimate. A long pass raises it by at most a quarter, so that one pause of the process sheds no load.
+    fn update_query_cost(&self) {
+        let elapsed: Duration = self.pass_started_at.elapsed();
+        let sample_ns = elapsed.as_nanos() as u64 * self.next_step as u64 / self.pass_query_steps as u64;
+        let estimate_ns = self.statistics.query_cost_ns.load(Relaxed);
+        if sample_ns < estimate_ns || elapsed > self.settings.max_backlog / 2 {
+            let next_ns = estimate_ns.midpoint(sample_ns).min(estimate_ns + estimate_ns / 4 + 1);
+            self.statistics.query_cost_ns.store(next_ns, Relaxed);
+        }
+    }
+}
+
+fn collect_row_queries<'a>(queries: &'a mut [ActiveQuery], rows: &Section) -> Vec<Query<'a>> {
+    queries.iter_mut().map(|query| query.to_row_query(rows.row_bytes())).collect()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,87 @@
+//! Drives one worker step by step against a model that keeps every version of the matrix.
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, RngExt, SeedableRng};
+use tokio::sync::{Semaphore, oneshot};
+use tpir_kernel::Kernel;
+use tpir_pir::compute_reference_answer;
+
+use super::*;
+use crate::engine::checked::get_share_bytes;
+use crate::engine::job::{CountGuard, Progress};
+use crate::engine::section::{RowDelta, RowSet};
+
+fn generate_bytes(rng: &mut StdRng, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    rng.fill_bytes(&mut bytes);
+    bytes
+}
+
+/// Changes random rows of `rows`, sometimes after growing it, and returns the same change as a command.
+fn generate_update(rng: &mut StdRng, version: u64, rows: &mut Vec<Vec<u8>>) -> Command {
+    let row_count = rows.len() + if rng.random_bool(0.3) { 256 } else { 0 };
+    let block_count = rows[0].len() / BLOCK_BYTES + usize::from(rng.random_bool(0.1));
+    rows.resize(row_count, Vec::new());
+    rows.iter_mut().for_each(|row| row.resize(block_count * BLOCK_BYTES, 0));
+    let mut deltas = Vec::new();
+    for _ in 0..rng.random_range(0..70) {
+        let (row_index, skipped_block_count) = (rng.random_range(0..row_count), rng.random_range(0..block_count));
+        let length = rng.random_range(1..=block_count - skipped_block_count) * BLOCK_BYTES;
+        let blocks = generate_bytes(rng, length);
+        let target = &mut rows[row_index][skipped_block_count * BLOCK_BYTES..];
+        target.iter_mut().zip(&blocks).for_each(|(byte, delta)| *byte ^= delta);
+        deltas.push(RowDelta { rows: RowSet::from_range(row_index, 1), skipped_block_count, blocks });
+    }
+    let update = VersionUpdate { version, rows: MatrixUpdate { row_count, block_count, deltas }, tiers: Vec::new() };
+    Command::Update(Arc::new((update, Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap())))
+}
+
+#[test]
+fn queries_that_join_at_any_step_get_their_own_version_while_the_matrix_changes_and_grows() {
+    for seed in 0..4 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let settings = EngineSettings {
+            kernel: Kernel::detect(),
+            shard: Shard::WHOLE,
+            thread_count: 1,
+            scan_bytes_per_second: 1e9,
+            max_backlog: Duration::from_secs(1),
+        };
+        let mut worker = Worker::new(settings, Shard::WHOLE, false, Arc::default());
+        let mut rows = vec![vec![0; 2 * BLOCK_BYTES]; 2 * BAND_ROW_COUNT - 64];
+        // The concatenated rows and the row width of each version, starting at version 1.
+        let mut versions: Vec<(Vec<u8>, usize)> = Vec::new();
+        let mut oldest_version = 1;
+        let mut replies = Vec::new();
+        for _ in 0..60 {
+            while versions.is_empty() || rng.random_bool(0.3) {
+                worker.execute_command(generate_update(&mut rng, versions.len() as u64 + 1, &mut rows));
+                versions.push((rows.concat(), rows[0].len()));
+            }
+            while worker.queries.is_empty() || rng.random_bool(0.5) {
+                let version = rng.random_range(oldest_version..=versions.len() as u64);
+                let (matrix, row_bytes) = &versions[version as usize - 1];
+                let share = generate_bytes(&mut rng, get_share_bytes(matrix.len() / row_bytes));
+                let (sender, receiver) = oneshot::channel();
+                replies.push((receiver, compute_reference_answer(&share, matrix, *row_bytes)));
+                let reply = Some((sender, CountGuard::try_new(&Arc::default(), 1).unwrap()));
+                let progress = Mutex::new(Progress { answer: Vec::new(), missing_part_count: 1, reply });
+                let job = Job { version, share: share.into(), proof_bytes: 0, row_bytes: *row_bytes, progress };
+                worker.execute_command(Command::Query(Arc::new(job)));
+            }
+            if rng.random_bool(0.2) {
+                oldest_version = rng.random_range(oldest_version..=versions.len() as u64);
+                worker.execute_command(Command::Prune(oldest_version));
+            }
+            worker.run_step().unwrap();
+        }
+        while !worker.queries.is_empty() {
+            worker.run_step().unwrap();
+        }
+        assert!(replies.len() > 20 && worker.rows.band_count() > 2);
+        for (query_index, (mut receiver, expected)) in replies.into_iter().enumerate() {
+            assert!(receiver.try_recv().unwrap() == expected, "wrong answer: seed={seed}, query_index={query_index}");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Loads the matrix from the mirror, applies each new version and renews the freshness lease.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::TryStreamExt;
+use tokio::time::{sleep, timeout};
+use tpir_net::HttpClient;
+use tpir_pir::OperatorId;
+use tpir_protocol::feed::{
+    LOAD_PATH, LoadChunk, LoadHeader, LoadRequest, POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta,
+};
+use tpir_protocol::{decode, encode};
+use tpir_table::{PublisherKey, TableId};
+
+use crate::engine::{Engine, EngineLoader, EngineSettings, EngineWriter};
+use crate::lease::Timestamp;
+use crate::local::{LoadedTable, LocalShard};
+use crate::metrics::Metrics;
+use crate::window::{Version, VersionWindow};
+
+const MAX_MESSAGE_BYTES: usize = 1 << 30;
+const POLL_WAIT_MS: u32 = 1000;
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(25);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Feed {
+    pub mirror: HttpClient,
+    pub operator: OperatorId,
+    pub table_id: TableId,
+    pub publisher_key: PublisherKey,
+    pub settings: EngineSettings,
+    pub local: Arc<LocalShard>,
+    pub metrics: Metrics,
+}
+
+/// Suppresses consecutive repetitions of one warning.
+#[derive(Default)]
+struct WarningLog(String);
+
+impl WarningLog {
+    fn log_error(&mut self, message: &str, error: &anyhow::Error) {
+        let error = format!("{error:#}");
+        if self.0 != error {
+            tracing::warn!(error, "{message}");
+            self.0 = error;
+        }
+    }
+}
+
+impl Feed {
+    pub async fn run(self) -> Infallible {
+        let mut warnings = WarningLog::default();
+        loop {
+            let Err(error) = self.serve_matrix().await;
+            if self.local.table.send_replace(None).is_some() {
+                warnings = WarningLog::default();
+            }
+            warnings.log_error("the matrix must be loaded from the mirror", &error);
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Loads one matrix and keeps it current until it must be rebuilt.
+    async fn serve_matrix(&self) -> Result<Infallible> {
+        let (table, writer) = self.load_table().await?;
+        let failure_token = table.engine.failure_token.clone();
+        self.local.table.send_replace(Some(table));
+        failure_token.run_until_cancelled(self.follow_mirror(writer)).await.unwrap_or_else(|| {
+            self.metrics.check_failures.inc();
+            bail!("a known-answer check failed")
+        })
+    }
+
+    async fn load_table(&self) -> Result<(LoadedTable, EngineWriter)> {
+        let started_at = Instant::now();
+        let request = encode(&LoadRequest { shard: self.settings.shard }).into();
+        let mut frames =
+            timeout(MESSAGE_TIMEOUT, self.mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES)).await??;
+        let mut read_frame =
+            async || timeout(MESSAGE_TIMEOUT, frames.try_next()).await??.context("the load stream ended early");
+
+        let header: LoadHeader = decode(&read_frame().await?)?;
+        let version = Version::verify(header.manifest, Arc::new(header.directory), &self.publisher_key)?;
+        let manifest = version.manifest();
+        ensure!(manifest.table_id == self.table_id, "the mirror's table_id differs from the deployment file's");
+        let engine = Arc::new(Engine::start(self.settings).context("cannot start the scan threads")?);
+        let mut loader = EngineLoader::new(engine.clone(), manifest.clone()).await?;
+        while !loader.is_complete() {
+            let frame = read_frame().await?;
+            let chunk: LoadChunk = decode(&frame)?;
+            loader.load_chunk(&chunk.leaf_hashes, frame.slice_ref(chunk.blocks)).await?;
+        }
+        let writer = loader.finish(self.operator).await?;
+        self.metrics.matrix_loads.inc();
+        tracing::info!(
+            version = manifest.version,
+            elapsed_ms = started_at.elapsed().as_millis() as u64,
+            "matrix loaded"
+        );
+        Ok((LoadedTable { engine, window: VersionWindow::new(version) }, writer))
+    }
+
+    async fn follow_mirror(&self, mut writer: EngineWriter) -> Result<Infallible> {
+        let mut warnings = WarningLog::default();
+        loop {
+            let sent_at = Timestamp::now();
+            let reply = match self.poll_mirror().await {
+                Ok(reply) => reply,
+                Err(error) => {
+                    warnings.log_error("cannot renew the freshness lease", &error);
+                    sleep(RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            warnings = WarningLog::default();
+            let PollOutcome::Deltas(deltas) = reply.outcome else { bail!("the mirror has no deltas for this version") };
+            let is_unchanged = deltas.is_empty();
+            for delta in deltas {
+                self.apply_delta(&mut writer, delta).await?;
+            }
+            if let Some(head_version) = reply.head_version {
+                self.modify_table(|table| table.engine.prune_versions(table.window.record_head(sent_at, head_version)));
+            }
+            if is_unchanged && self.local.get_newest_served_version().is_none() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn poll_mirror(&self) -> Result<PollReply> {
+        let newest = self.get_newest_version()?;
+        let request = PollRequest {
+            shard: self.settings.shard,
+            version: newest.manifest().version,
+            manifest_hash: newest.manifest_hash,
+            // Without a lease, the head is needed at once.
+            wait_ms: self.local.get_newest_served_version().map_or(0, |_| POLL_WAIT_MS),
+        };
+        let reply = self.mirror.post(POLL_PATH, encode(&request).into(), MAX_MESSAGE_BYTES);
+        Ok(decode(&timeout(MESSAGE_TIMEOUT, reply).await??)?)
+    }
+
+    async fn apply_delta(&self, writer: &mut EngineWriter, delta: VersionDelta) -> Result<()> {
+        let VersionDelta { manifest, directory_diff, leaf_hashes, pairs } = delta;
+        let version = self.get_newest_version()?.verify_successor(manifest, &directory_diff, &self.publisher_key)?;
+        writer.apply_version(version.manifest(), &leaf_hashes, pairs).await?;
+        self.modify_table(|table| table.window.push_version(version, directory_diff));
+        Ok(())
+    }
+
+    fn get_newest_version(&self) -> Result<Arc<Version>> {
+        self.local.read_table(|table| table.window.newest().clone()).context("no table is loaded")
+    }
+
+    fn modify_table(&self, modify: impl FnOnce(&mut LoadedTable)) {
+        self.local.table.send_if_modified(|table| table.as_mut().map(modify).is_some());
+    }
+}

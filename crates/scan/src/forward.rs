@@ -1,0 +1,93 @@
+//! Sends queries to one peer in batches.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tpir_net::HttpClient;
+use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QueryOutcome, QueryRequest, Refusal};
+use tpir_protocol::peer::FORWARD_PATH;
+use tpir_protocol::{decode, encode};
+
+use crate::window::Version;
+
+pub(crate) const MAX_BATCH_QUERY_COUNT: usize = 64;
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
+/// While other batches are in progress, a batch collects queries for this fraction of the last round trip.
+const LINGER_DIVISOR: u32 = 32;
+const MAX_LINGER: Duration = Duration::from_millis(6);
+
+struct ForwardedQuery {
+    version: Arc<Version>,
+    share: Bytes,
+    reply: oneshot::Sender<Result<Bytes, Refusal>>,
+}
+
+/// The queue is bounded by the dispatcher's limit on queries in progress.
+pub(crate) struct Forwarder(mpsc::UnboundedSender<ForwardedQuery>);
+
+impl Forwarder {
+    pub fn start(client: HttpClient) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(send_batches(client, receiver));
+        Self(sender)
+    }
+
+    /// Returns the peer's part of the answer.
+    pub fn request_part(
+        &self,
+        version: Arc<Version>,
+        share: Bytes,
+    ) -> impl Future<Output = Result<Bytes, Refusal>> + use<> {
+        let (reply, receiver) = oneshot::channel();
+        // A failed send drops `reply`, which `receiver` reports.
+        let _ = self.0.send(ForwardedQuery { version, share, reply });
+        async { receiver.await.unwrap_or(Err(Refusal::Unavailable)) }
+    }
+}
+
+async fn send_batches(client: HttpClient, mut receiver: mpsc::UnboundedReceiver<ForwardedQuery>) {
+    let round_trip_ns = Arc::new(AtomicU64::new(0));
+    let mut batches = JoinSet::new();
+    while let Some(first_query) = receiver.recv().await {
+        while batches.try_join_next().is_some() {}
+        let linger = MAX_LINGER.min(Duration::from_nanos(round_trip_ns.load(Relaxed)) / LINGER_DIVISOR);
+        if !batches.is_empty() && linger.as_millis() > 0 && receiver.len() < MAX_BATCH_QUERY_COUNT {
+            tokio::time::sleep(linger).await;
+        }
+        let queued_queries = std::iter::from_fn(|| receiver.try_recv().ok());
+        let queries = std::iter::once(first_query).chain(queued_queries).take(MAX_BATCH_QUERY_COUNT).collect();
+        let (client, round_trip_ns, started_at) = (client.clone(), round_trip_ns.clone(), Instant::now());
+        batches.spawn(async move {
+            if let Err(error) = send_batch(&client, queries).await {
+                tracing::debug!(peer = client.address(), %error, "cannot forward queries");
+            }
+            round_trip_ns.store(started_at.elapsed().as_nanos() as u64, Relaxed);
+        });
+    }
+}
+
+async fn send_batch(client: &HttpClient, queries: Vec<ForwardedQuery>) -> Result<()> {
+    let mut requests = Vec::with_capacity(queries.len());
+    let mut max_reply_bytes = 0;
+    for ForwardedQuery { version, share, .. } in &queries {
+        let (manifest, manifest_hash) = (version.manifest(), version.manifest_hash);
+        // The sender has already admitted the query for every shard.
+        requests.push(QueryRequest { priority: u8::MAX, version: manifest.version, manifest_hash, share });
+        max_reply_bytes += manifest.geometry.answer_bytes() + MAX_ENVELOPE_BYTES;
+    }
+    let reply = client.post(FORWARD_PATH, encode(&requests).into(), max_reply_bytes);
+    let reply = tokio::time::timeout(FORWARD_TIMEOUT, reply).await??;
+    for (query, outcome) in queries.into_iter().zip(decode::<Vec<QueryOutcome>>(&reply)?) {
+        // An error means that another replica answered first or the client has gone away.
+        let _ = query.reply.send(match outcome {
+            QueryOutcome::Answer(part) => Ok(reply.slice_ref(part)),
+            QueryOutcome::Refused(refusal) => Err(refusal),
+        });
+    }
+    Ok(())
+}
