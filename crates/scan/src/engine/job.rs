@@ -21,6 +21,12 @@ impl CountGuard {
     }
 }
 
+impl Drop for CountGuard {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
 /// A job that some thread drops without submitting its part closes the reply channel, which withholds the answer.
 pub(super) struct Job {
     pub version: u64,
@@ -60,5 +66,19 @@ pub(crate) fn scatter_blocks(columns: Shard, blocks: &[u8], row: &mut [u8]) {
     let row = row.as_chunks_mut::<BLOCK_BYTES>().0;
     for (block_index, block) in columns.get_block_indices(row.len()).zip(blocks.as_chunks().0) {
         row[block_index] = *block;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_or_refused_guard_releases_its_count() {
+        let counter = Arc::default();
+        let guard = CountGuard::try_new(&counter, 1).unwrap();
+        assert!(CountGuard::try_new(&counter, 1).is_none());
+        drop(guard);
+        assert!(CountGuard::try_new(&counter, 1).is_some());
     }
 }

@@ -57,7 +57,7 @@ struct ActiveQuery {
 }
 
 impl ActiveQuery {
-    fn to_row_query(&mut self, row_bytes: usize) -> Query<'_> {
+    fn borrow_row_query(&mut self, row_bytes: usize) -> Query<'_> {
         self.row_answer.resize(row_bytes, 0);
         let first_band_index = self.first_step.checked_sub(1);
         Query {
@@ -229,7 +229,7 @@ impl Worker {
 }
 
 fn collect_row_queries<'a>(queries: &'a mut [ActiveQuery], rows: &Section) -> Vec<Query<'a>> {
-    queries.iter_mut().map(|query| query.to_row_query(rows.row_bytes())).collect()
+    queries.iter_mut().map(|query| query.borrow_row_query(rows.row_bytes())).collect()
 }
 
 #[cfg(test)]
