@@ -17,11 +17,17 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Privately fetch one record. Exits with 0 if found, 1 if not found, 2 on bad usage and 3 if refused.
     Get(commands::get::Arguments),
+    /// Generate open-loop load and check every answer. Exits with 1 if a promise is violated.
+    Bench(Box<commands::bench::Arguments>),
+    /// Check and merge histories recorded by `tpir bench`. Exits with 1 if a promise is violated.
+    Check(commands::check::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Get(arguments) => commands::get::run(arguments),
+        Command::Bench(arguments) => commands::bench::run(*arguments),
+        Command::Check(arguments) => commands::check::run(arguments),
     }
 }
 

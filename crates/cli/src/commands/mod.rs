@@ -1,2 +1,4 @@
 //! One module for each subcommand, exporting `Arguments` and `run`.
+pub mod bench;
+pub mod check;
 pub mod get;

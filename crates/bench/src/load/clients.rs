@@ -1,0 +1,67 @@
+//! Creates instrumented clients and records their lookups.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tpir_client::{Client, ClientFactory, ClientOptions, Transport};
+use tpir_net::Traffic;
+
+use super::reply_faults::FaultyTransport;
+use super::{Clock, LoadOptions};
+use crate::history::{Digest, Lookup, LookupOutcome};
+
+/// Wraps the transport of every client of a run.
+pub type TransportWrapper = Box<dyn Fn(Arc<dyn Transport>) -> Arc<dyn Transport> + Send + Sync>;
+
+pub(super) struct Connector {
+    pub factory: ClientFactory,
+    pub options: Arc<LoadOptions>,
+    pub clock: Clock,
+    pub wrapper: Option<TransportWrapper>,
+    pub warm_traffic: Arc<Traffic>,
+    pub cold_traffic: Arc<Traffic>,
+}
+
+/// A lookup that has not started. The fields are those of [`Lookup`].
+pub struct ScheduledLookup {
+    pub client: u64,
+    pub key: String,
+    pub is_cold: bool,
+    pub scheduled_us: u64,
+}
+
+impl Connector {
+    /// Returns a client with no connections or state, whose bytes are added to `traffic`.
+    pub fn create_client(&self, traffic: &Arc<Traffic>, options: ClientOptions) -> Result<Client> {
+        let mut transport: Arc<dyn Transport> = Arc::new(self.factory.create_transport(traffic.clone()));
+        if self.options.stall_share > 0.0 || !self.options.corrupt_operators.is_empty() {
+            transport =
+                Arc::new(FaultyTransport { inner: transport, options: self.options.clone(), clock: self.clock });
+        }
+        if let Some(wrap_transport) = &self.wrapper {
+            transport = wrap_transport(transport);
+        }
+        let options = ClientOptions { lookup_timeout: self.options.lookup_timeout, ..options };
+        Ok(self.factory.create_client(transport, options)?)
+    }
+}
+
+impl ScheduledLookup {
+    /// Performs the lookup now.
+    pub async fn perform(self, client: &Client, clock: Clock) -> Lookup {
+        let started_us = clock.get_time_us();
+        let result = client.get(&self.key).await;
+        let finished_us = clock.get_time_us();
+        let (attempt_count, outcome) = match result {
+            Ok(answer) => {
+                let content = answer.record().map(|record| Digest::from_value(&record.value));
+                (answer.attempt_count(), LookupOutcome::Answered { version: answer.version(), content })
+            }
+            Err(refusal) => {
+                (refusal.attempt_count, LookupOutcome::Refused { reason: refusal.reason.get_code().into() })
+            }
+        };
+        let Self { client, key, is_cold, scheduled_us } = self;
+        Lookup { client, key, is_cold, scheduled_us, started_us, finished_us, attempt_count, outcome }
+    }
+}

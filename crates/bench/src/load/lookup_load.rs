@@ -1,0 +1,37 @@
+//! Generated lookups: Poisson arrivals from warm and cold clients.
+
+use anyhow::Result;
+use rand::RngExt;
+use tpir_client::{ClientOptions, EndpointPolicy};
+
+use super::clock::generate_arrivals;
+use super::worker::Worker;
+use super::{Generator, ScheduledLookup};
+
+/// Starts this worker's `1 / thread_count` of each stage's lookups.
+pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thread_count: usize) -> Result<()> {
+    let Generator { connector, options, keys, .. } = generator;
+    let mut rng = generator.create_rng(1 + worker.index as u64);
+    let warm_options = ClientOptions { endpoint_policy: EndpointPolicy::Spread, ..ClientOptions::default() };
+    let connected_client = connector.create_client(&connector.warm_traffic, warm_options)?;
+    let mut client_ids = (worker.index as u64..).step_by(thread_count);
+    let warm_clients: Vec<_> =
+        client_ids.by_ref().take(options.clients_per_thread.get()).map(|id| (id, connected_client.fork())).collect();
+    for stage in options.list_stages() {
+        for scheduled_us in generate_arrivals(stage.rate / thread_count as f64, stage.loaded, rng.random()) {
+            if !generator.wait_until(scheduled_us).await {
+                return Ok(());
+            }
+            let is_cold = rng.random_bool(options.cold_share);
+            let (id, client) = if is_cold {
+                let id = client_ids.next().expect("the range is unbounded");
+                (id, connector.create_client(&connector.cold_traffic, ClientOptions::default())?)
+            } else {
+                warm_clients[rng.random_range(..warm_clients.len())].clone()
+            };
+            let key = keys.sample_lookup_key(&mut rng);
+            worker.spawn_lookup(client, ScheduledLookup { client: id, key, is_cold, scheduled_us });
+        }
+    }
+    Ok(())
+}

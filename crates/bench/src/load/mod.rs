@@ -1,0 +1,207 @@
+//! Open-loop load: every operation starts at its scheduled time, whatever happened to earlier ones.
+
+mod clients;
+mod clock;
+mod edit_load;
+mod edit_requests;
+mod keys;
+mod lookup_load;
+pub mod options;
+mod reply_faults;
+mod trace_file;
+mod trace_replay;
+mod usage;
+mod worker;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio_util::sync::CancellationToken;
+use tpir_client::{Client, ClientFactory, ClientOptions};
+use tpir_editor::ApiClient;
+use tpir_protocol::deployment::{ClientConfig, EditorConfig};
+
+use self::clients::Connector;
+pub use self::clients::{ScheduledLookup, TransportWrapper};
+pub use self::clock::Clock;
+use self::edit_load::EditLoad;
+use self::edit_requests::{SubmittedEdit, audit_keys, retry_edits};
+use self::keys::KeySpace;
+pub use self::options::LoadOptions;
+pub use self::reply_faults::{flip_random_bit, modify_answer};
+pub use self::trace_file::Trace;
+use self::worker::{Worker, run_workers};
+use crate::history::{Header, History, Interval, Lookup, Window};
+
+/// The load generator of one run.
+pub struct Generator {
+    options: Arc<LoadOptions>,
+    connector: Connector,
+    api: ApiClient,
+    keys: KeySpace,
+    table_id: String,
+    seed: u64,
+    stop_token: CancellationToken,
+}
+
+impl Generator {
+    /// Lists the table, waits until operators serve the listed version, and starts the clock.
+    pub async fn prepare(
+        client_config: &ClientConfig,
+        editor_config: &EditorConfig,
+        options: LoadOptions,
+        wrapper: Option<TransportWrapper>,
+    ) -> Result<Arc<Self>> {
+        let factory = ClientFactory::new(client_config)?;
+        let api = ApiClient::new(editor_config)?.with_timeout(options.edit_timeout);
+        let keys = KeySpace::fetch(&api, options.zipf).await.context("cannot list the table's keys")?;
+
+        let probe_options = ClientOptions { lookup_timeout: options.lookup_timeout, ..ClientOptions::default() };
+        let probe = factory.create_client(Arc::new(factory.create_transport(Arc::default())), probe_options)?;
+        // A refusal is no error here: measuring a cluster that refuses is a valid run.
+        _ = probe.get_with_min_version("absent", keys.initial_version).await;
+
+        let (clock, options) = (Clock::new(options.start_at)?, Arc::new(options));
+        let (warm_traffic, cold_traffic) = Default::default();
+        Ok(Arc::new(Self {
+            connector: Connector { factory, options: options.clone(), clock, wrapper, warm_traffic, cold_traffic },
+            table_id: client_config.table_id.to_string(),
+            seed: options.seed.unwrap_or_else(rand::random),
+            stop_token: CancellationToken::new(),
+            options,
+            api,
+            keys,
+        }))
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.connector.clock
+    }
+
+    /// Cancelling this token ends the load early. Operations in flight finish, and the history is complete.
+    pub fn stop_token(&self) -> &CancellationToken {
+        &self.stop_token
+    }
+
+    /// Returns a new client that is instrumented like the generator's cold clients.
+    pub fn create_cold_client(&self, options: ClientOptions) -> Result<Client> {
+        self.connector.create_client(&self.connector.cold_traffic, options)
+    }
+
+    /// Runs one stage for each rate in the options.
+    pub async fn run_stages(self: &Arc<Self>) -> Result<History> {
+        let (generator, options, stages) = (self.clone(), &self.options, self.options.list_stages());
+        let end_us = stages.last().context("at least one rate is required")?.loaded.end_us;
+        let thread_count =
+            options.choose_thread_count(options.rates.iter().copied().fold(0.0, f64::max), options.cold_share);
+        let lookups = run_workers(thread_count, self.clock(), async move |worker: &Worker| {
+            lookup_load::schedule_lookups(&generator, worker, thread_count).await
+        });
+        let mut edit_load = EditLoad::new(self);
+        let edits = edit_load.submit_edits(Interval { start_us: 0, end_us });
+        let wait_for_stop = async { if self.wait_until(end_us).await { end_us } else { self.clock().get_time_us() } };
+        let (history, stop_us) = tokio::join!(self.record_history(end_us, lookups, edits), wait_for_stop);
+
+        let mut history = history?;
+        for mut window in
+            stages.into_iter().map(|stage| stage.measured).filter(|window| window.interval.start_us < stop_us)
+        {
+            window.interval.end_us = window.interval.end_us.min(stop_us);
+            history.header.stages.push(window);
+        }
+        // Without audits, either nothing changed or the publisher is unreachable.
+        if !options.keep_edits && !history.audits.is_empty() {
+            history.edits.extend(edit_load.undo_edits().await);
+        }
+        Ok(history)
+    }
+
+    /// Replays `trace`. Its edits stay in the table.
+    pub async fn replay_trace(self: &Arc<Self>, trace: Trace) -> Result<History> {
+        let (peak_rate, cold_share) = trace.estimate_load();
+        let thread_count = self.options.choose_thread_count(peak_rate, cold_share);
+        let (generator, trace) = (self.clone(), Arc::new(trace));
+        let worker_trace = trace.clone();
+        let lookups = run_workers(thread_count, self.clock(), async move |worker: &Worker| {
+            worker_trace.replay_lookups(&generator, worker, thread_count).await
+        });
+        let mut history = self.record_history(u64::MAX, lookups, async { Ok(trace.replay_edits(self).await) }).await?;
+
+        let lookup_times = history.lookups.iter().map(|lookup| lookup.finished_us);
+        let last_us = lookup_times.chain(history.edits.iter().map(|edit| edit.scheduled_us)).max().unwrap_or(0);
+        history.usage.iter_mut().for_each(|usage| usage.start_us = usage.start_us.min(last_us));
+        history.header.stages =
+            vec![Window { name: "trace".into(), interval: Interval { start_us: 0, end_us: last_us + 1 } }];
+        history.header.is_trace = true;
+        if let Some(table) = &trace.table {
+            // An earlier replay has changed the keys that the trace edits, so those start from the listing.
+            let edited_keys: HashSet<_> = trace.edits.iter().map(|(_, operation)| &operation.key).collect();
+            for key in trace.lookups.iter().map(|lookup| &lookup.key).filter(|key| !edited_keys.contains(key)) {
+                match table.get(key) {
+                    Some(&digest) => history.initial_contents.insert(key.clone(), digest),
+                    None => history.initial_contents.remove(key),
+                };
+            }
+        }
+        Ok(history)
+    }
+
+    /// Runs `lookups` and `edits` concurrently, then retries and audits the edits. The caller sets the stages.
+    async fn record_history(
+        &self,
+        end_us: u64,
+        lookups: impl Future<Output = Result<Vec<Lookup>>>,
+        edits: impl Future<Output = Result<Vec<SubmittedEdit>>>,
+    ) -> Result<History> {
+        let lookups_finished = CancellationToken::new();
+        let lookups = async {
+            let _guard = lookups_finished.drop_guard_ref();
+            lookups.await
+        };
+        let usage = usage::sample_usage(&self.connector, end_us, &lookups_finished);
+        let (lookups, submitted, usage) = tokio::join!(lookups, edits, usage);
+        let (lookups, submitted) = (lookups?, submitted?);
+
+        // A run that ends with the publisher down is still a result. Its verdict shows 0 audited keys.
+        let audits = audit_keys(&self.api, &submitted).await.unwrap_or_default();
+        let retries = if audits.is_empty() { Vec::new() } else { retry_edits(&self.api, &submitted).await };
+        let edits: Vec<_> = submitted.into_iter().map(|submitted| submitted.edit).collect();
+
+        let used_keys: HashSet<_> =
+            lookups.iter().map(|lookup| &lookup.key).chain(edits.iter().map(|edit| &edit.key)).collect();
+        let used_records = self.keys.records.iter().filter(|record| used_keys.contains(&record.key));
+        let initial_contents = used_records.map(|record| (record.key.clone(), record.digest)).collect();
+        let header = Header {
+            table_id: self.table_id.clone(),
+            generator: self.options.generator,
+            start_unix_us: self.clock().start_unix_us,
+            initial_version: self.keys.initial_version,
+            lookup_timeout_us: self.options.lookup_timeout.as_micros() as u64,
+            ..Header::default()
+        };
+        Ok(History {
+            header,
+            initial_contents,
+            lookups,
+            edits,
+            retries,
+            audits,
+            usage,
+            available_intervals: Vec::new(),
+        })
+    }
+
+    /// Sleeps until `time_us`. Returns false if the run was stopped first.
+    async fn wait_until(&self, time_us: u64) -> bool {
+        self.stop_token.run_until_cancelled(self.clock().sleep_until(time_us)).await.is_some()
+    }
+
+    /// Returns a random generator that differs for each generator index and `stream_index`.
+    fn create_rng(&self, stream_index: u64) -> SmallRng {
+        let words = [self.seed, self.options.generator.index.into(), stream_index].map(u64::to_le_bytes);
+        SmallRng::from_seed(blake3::hash(words.as_flattened()).into())
+    }
+}

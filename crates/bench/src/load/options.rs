@@ -1,0 +1,140 @@
+//! The settings of a run, which are also the flags of `tpir bench`.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use tpir_pir::OperatorId;
+
+use crate::history::{GeneratorId, Interval, Window};
+
+const MAX_SECONDS: f64 = 1e6;
+const MAX_RATE: f64 = 1e8;
+/// A thread is about half busy at this rate of warm lookups on the reference table.
+const LOOKUPS_PER_THREAD_SECOND: f64 = 600.0;
+/// The seven TLS handshakes of a cold lookup cost about as much as this many warm lookups.
+const COLD_LOOKUP_EXTRA_COST: f64 = 4.0;
+
+#[derive(Clone, Debug, Parser)]
+#[command(about = None, long_about = None)]
+pub struct LoadOptions {
+    /// Lookups per second. A comma-separated list runs one stage for each rate
+    #[arg(long = "rate", value_name = "N", value_delimiter = ',', value_parser = parse_rate)]
+    pub rates: Vec<f64>,
+    /// Measured length of each stage
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_positive_seconds)]
+    pub duration: Duration,
+    /// Load before each stage that is checked but not measured
+    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_seconds)]
+    pub warmup: Duration,
+    /// Fraction of lookups made by a new client with no connections or state
+    #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = parse_fraction)]
+    pub cold_share: f64,
+    /// Exponent of the Zipf distribution of keys; 0 is uniform
+    #[arg(long, value_name = "EXPONENT", default_value = "0.99", value_parser = |text: &str| parse_bounded(text, 10.0))]
+    pub zipf: f64,
+    /// Rate of concurrent updates, inserts and deletes; 0 disables them
+    #[arg(long, value_name = "N", default_value = "30000", value_parser = parse_rate)]
+    pub edits_per_hour: f64,
+    /// Fraction of edits that insert a record
+    #[arg(long, value_name = "FRACTION", default_value = "0.15", value_parser = parse_fraction)]
+    pub insert_share: f64,
+    /// Do not undo the generated edits after the run
+    #[arg(long)]
+    pub keep_edits: bool,
+    /// Time after which a lookup is refused
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_positive_seconds)]
+    pub lookup_timeout: Duration,
+    /// Time after which an edit's outcome is unknown
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_positive_seconds)]
+    pub edit_timeout: Duration,
+    /// Lookup threads, each with its own connections [default: chosen from the rate]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Warm clients on each thread. Each has its own version floor
+    #[arg(long, value_name = "N", default_value = "256")]
+    pub clients_per_thread: NonZeroUsize,
+    /// Seed of the arrival times and keys [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Position of this generator among those that load the table together
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1", requires = "start_at")]
+    pub generator: GeneratorId,
+    /// Time at which the load starts, common to all generators
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    pub start_at: Option<u32>,
+    /// Fraction of replies that the generator delays, as if the operator had stalled
+    #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = parse_fraction)]
+    pub stall_share: f64,
+    /// Delay of a stalled reply
+    #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = parse_seconds)]
+    pub stall_duration: Duration,
+    /// Operators whose answers the generator corrupts on arrival, as if they had lied
+    #[arg(long, value_name = "IDS", value_delimiter = ',', value_parser = parse_operator)]
+    pub corrupt_operators: Vec<OperatorId>,
+    /// Limits stalls and corruption to these intervals, in seconds from the start [default: the whole run]
+    #[arg(long, value_name = "START..END", value_delimiter = ',')]
+    pub fault_intervals: Vec<Interval>,
+}
+
+/// One rate of a sweep.
+pub(super) struct Stage {
+    pub rate: f64,
+    /// Includes the warm-up.
+    pub loaded: Interval,
+    pub measured: Window,
+}
+
+impl Default for LoadOptions {
+    fn default() -> Self {
+        Self::parse_from([""])
+    }
+}
+
+impl LoadOptions {
+    pub(super) fn list_stages(&self) -> Vec<Stage> {
+        let (warmup_us, length_us) = (self.warmup.as_micros() as u64, (self.warmup + self.duration).as_micros() as u64);
+        let create_stage = |(index, &rate): (u64, &f64)| {
+            let loaded = Interval { start_us: index * length_us, end_us: (index + 1) * length_us };
+            let interval = Interval { start_us: loaded.start_us + warmup_us, ..loaded };
+            Stage { rate, loaded, measured: Window { name: format!("rate {rate}"), interval } }
+        };
+        (0..).zip(&self.rates).map(create_stage).collect()
+    }
+
+    /// Busier threads need fewer system calls for each lookup, so the default is the fewest that keep up.
+    pub(super) fn choose_thread_count(&self, peak_rate: f64, cold_share: f64) -> usize {
+        let required = peak_rate * (1.0 + COLD_LOOKUP_EXTRA_COST * cold_share) / LOOKUPS_PER_THREAD_SECOND;
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        self.threads.map_or((required.ceil() as usize).clamp(1, core_count), NonZeroUsize::get)
+    }
+}
+
+pub fn parse_seconds(text: &str) -> Result<Duration> {
+    parse_bounded(text, MAX_SECONDS).map(Duration::from_secs_f64)
+}
+
+pub fn parse_positive_seconds(text: &str) -> Result<Duration> {
+    let duration = parse_seconds(text)?;
+    ensure!(duration >= Duration::from_millis(1), "expected at least 0.001 seconds");
+    Ok(duration)
+}
+
+pub fn parse_fraction(text: &str) -> Result<f64> {
+    parse_bounded(text, 1.0)
+}
+
+pub fn parse_operator(text: &str) -> Result<OperatorId> {
+    Ok(OperatorId::new(text.parse()?)?)
+}
+
+fn parse_rate(text: &str) -> Result<f64> {
+    parse_bounded(text, MAX_RATE)
+}
+
+fn parse_bounded(text: &str, maximum: f64) -> Result<f64> {
+    let number = text.parse()?;
+    ensure!((0.0..=maximum).contains(&number), "expected a number from 0 to {maximum}");
+    Ok(number)
+}
