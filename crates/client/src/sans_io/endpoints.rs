@@ -52,6 +52,8 @@ struct Entry {
     weight: u32,
     health: Health,
     health_updated_at: Duration,
+    /// When the request that determined `health` was sent.
+    health_requested_at: Duration,
     /// The time of the first request since the last reply.
     waiting_since: Option<Duration>,
 }
@@ -68,7 +70,7 @@ impl EndpointPool {
     pub(super) fn choose_endpoint(&mut self, now: Duration, progress_time: Duration, rng: &mut StdRng) -> Arc<str> {
         let is_usable = |entry: &Entry| {
             (entry.health == Health::Serving || now >= entry.health_updated_at + AVOIDANCE_DURATION)
-                && entry.waiting_since.is_none_or(|since| progress_time < since + STALL_MARGIN)
+                && !entry.is_stalled(progress_time)
         };
         let sticky_index = (self.sticky_endpoint.as_ref())
             .filter(|(_, expires_at)| self.policy != EndpointPolicy::Spread && now < *expires_at)
@@ -87,11 +89,12 @@ impl EndpointPool {
     }
 
     /// Returns unhealthy endpoints to test with a head request, so that no query is spent on the test.
-    pub(super) fn choose_probe_targets(&self) -> Vec<Arc<str>> {
+    pub(super) fn choose_probe_targets(&self, progress_time: Duration) -> Vec<Arc<str>> {
         if self.policy != EndpointPolicy::Spread {
             return Vec::new();
         }
-        let mut entries: Vec<_> = self.entries.iter().filter(|entry| entry.health != Health::Serving).collect();
+        let is_unhealthy = |entry: &&Entry| entry.health != Health::Serving || entry.is_stalled(progress_time);
+        let mut entries: Vec<_> = self.entries.iter().filter(is_unhealthy).collect();
         entries.sort_unstable_by_key(|entry| entry.health_updated_at);
         entries.iter().take(MAX_PROBE_COUNT).map(|entry| entry.address.clone()).collect()
     }
@@ -100,13 +103,14 @@ impl EndpointPool {
         self.entries.iter().any(|entry| entry.health != Health::Failed)
     }
 
-    /// `health` is `None` for a reply that carries no status.
-    pub(super) fn record_reply(&mut self, address: &str, health: Option<Health>, now: Duration) {
+    /// `health` is `None` for a reply that carries no status. The timeout of an old request does not override the
+    /// result of a later one.
+    pub(super) fn record_reply(&mut self, address: &str, health: Option<Health>, sent_at: Duration, now: Duration) {
         let Some(index) = self.find_index(address) else { return };
         let entry = &mut self.entries[index];
         entry.waiting_since = None;
-        if let Some(health) = health {
-            (entry.health, entry.health_updated_at) = (health, now);
+        if let Some(health) = health.filter(|_| sent_at >= entry.health_requested_at) {
+            (entry.health, entry.health_requested_at, entry.health_updated_at) = (health, sent_at, now);
         }
     }
 
@@ -156,7 +160,12 @@ impl Entry {
             weight: 0,
             health: Health::Serving,
             health_updated_at: Duration::ZERO,
+            health_requested_at: Duration::ZERO,
             waiting_since: None,
         }
+    }
+
+    fn is_stalled(&self, progress_time: Duration) -> bool {
+        self.waiting_since.is_some_and(|since| progress_time >= since + STALL_MARGIN)
     }
 }

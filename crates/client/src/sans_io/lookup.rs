@@ -348,7 +348,7 @@ fn handle_failed_round(
 ) -> Result<Phase, RefusalReason> {
     let mut session = session.lock();
     if now >= round.compute_stall_deadline() {
-        round.iter_pending().for_each(|(operator, endpoint)| session.mark_stalled(operator, endpoint, now));
+        session.mark_pending_endpoints_failed(round, now);
     }
     retry_policy.record_failure(round, &session)?;
     // Heads detect recovery without making the remaining operators scan for an attempt that cannot succeed.

@@ -19,6 +19,7 @@ use super::directory_fetch::PendingDownload;
 use super::endpoints::{EndpointPolicy, EndpointPool, Health};
 use super::manifests::{ManifestVerifier, VerifiedManifest};
 use super::request::{Event, Reply, Request, RequestKind, Ticket};
+use super::round::Round;
 use super::statuses::Statuses;
 
 /// A busy client sends heads this often, to learn of added, drained and recovered endpoints.
@@ -86,7 +87,7 @@ impl Session {
             (_, Some(_)) => Some(Health::Serving),
             (_, None) => None,
         };
-        state.endpoint_pools[ticket.operator.index()].record_reply(&ticket.endpoint, health, now);
+        state.endpoint_pools[ticket.operator.index()].record_reply(&ticket.endpoint, health, ticket.sent_at, now);
         if let Some(range) = status.and_then(|status| status.range) {
             state.statuses.record_range(ticket.operator, range, ticket.sent_at, now);
         }
@@ -149,7 +150,7 @@ impl SessionState {
         }
         let mut tickets = self.create_round_tickets(RequestKind::Head, rng, now);
         for (operator, pool) in OperatorId::all().zip(&self.endpoint_pools) {
-            for endpoint in pool.choose_probe_targets() {
+            for endpoint in pool.choose_probe_targets(self.statuses.get_progress_time()) {
                 let round_id = self.last_round_id;
                 tickets.push(Ticket { operator, endpoint, sent_at: now, round_id, kind: RequestKind::Head });
             }
@@ -161,8 +162,10 @@ impl SessionState {
         self.endpoint_pools[operator.index()].has_live_endpoint()
     }
 
-    pub(super) fn mark_stalled(&mut self, operator: OperatorId, endpoint: &str, now: Duration) {
-        self.endpoint_pools[operator.index()].record_reply(endpoint, Some(Health::Failed), now);
+    pub(super) fn mark_pending_endpoints_failed(&mut self, round: &Round, now: Duration) {
+        for (operator, endpoint) in round.iter_pending() {
+            self.endpoint_pools[operator.index()].record_reply(endpoint, Some(Health::Failed), round.started_at(), now);
+        }
     }
 
     /// Returns the snapshot of the chosen `manifest` if its directory is cached, and remembers it as the fallback.

@@ -1,0 +1,163 @@
+//! Round trips, latency and refusals when operators are slow, lagging, down or overloaded.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tpir_client::RefusalReason;
+use tpir_pir::{OperatorId, Quorum};
+use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH, QUERY_PATH, Refusal};
+
+use crate::driver::{Response, START_TIME, Simulation};
+use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
+use crate::table::get_version_at;
+
+#[test]
+fn cold_lookup_takes_two_round_trips_and_warm_lookup_takes_one() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    assert_eq!(simulation.run_lookup("key-1").latency, ROUND_TRIP + QUERY_LATENCY);
+    assert_eq!(simulation.run_lookup("absent").latency, QUERY_LATENCY);
+    assert_eq!([HEAD_PATH, DIRECTORY_PATH, QUERY_PATH].map(|path| simulation.count_requests(path)), [7, 1, 14]);
+}
+
+#[test]
+fn concurrent_cold_lookups_share_one_directory_download() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    assert!(simulation.run_lookups(8, Duration::ZERO).iter().all(|completion| completion.result.is_ok()));
+    assert_eq!(simulation.count_requests(DIRECTORY_PATH), 1);
+}
+
+#[test]
+fn imported_directory_is_verified_and_replaces_the_download() {
+    let mut first = Simulation::new(1, respond_honestly);
+    first.run_lookup("key-1");
+    let mut exported = first.session.export_directory().unwrap();
+    let mut second = Simulation::new(2, respond_honestly);
+    assert!(second.session.import_directory(&exported));
+    assert!(second.run_lookup("key-1").result.is_ok());
+    assert_eq!(second.count_requests(DIRECTORY_PATH), 0);
+    *exported.last_mut().unwrap() ^= 1;
+    assert!(!second.session.import_directory(&exported));
+}
+
+#[test]
+fn busy_client_stays_current_without_waiting_for_heads_or_directories() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    simulation.run_lookup("key-1");
+    for completion in simulation.run_lookups(500, Duration::from_millis(20)) {
+        assert_eq!(completion.latency, QUERY_LATENCY);
+        assert!(completion.get_outcome().version() + 1 >= get_version_at(completion.started_at));
+    }
+}
+
+#[test]
+fn any_two_dead_or_silent_operators_cost_no_attempt_and_no_timeout() {
+    for (seed, quorum) in (0..).zip(Quorum::all().flat_map(|quorum| [quorum; 10])) {
+        let mut simulation = Simulation::new(seed, |request| match quorum.members().contains(&request.operator) {
+            true => respond_honestly(request),
+            false if seed % 2 == 0 => Response::SILENCE,
+            false => Response::CONNECTION_REFUSED,
+        });
+        let completion = simulation.run_lookup("key-1");
+        assert_eq!(completion.get_outcome().attempt_count(), 1);
+        assert!(completion.latency < 2 * QUERY_LATENCY, "seed {seed}: {completion:?}");
+    }
+}
+
+#[test]
+fn three_dead_operators_cause_an_explicit_refusal_without_queries() {
+    let mut simulation = Simulation::new(1, |request| match request.operator.get() {
+        1..=3 => Response::CONNECTION_REFUSED,
+        _ => respond_honestly(request),
+    });
+    let completion = simulation.run_lookup("key-1");
+    assert!(completion.latency < Duration::from_secs(2));
+    assert_eq!(completion.result.unwrap_err().reason, RefusalReason::Unavailable(OperatorId::all().take(3).collect()));
+    assert_eq!(simulation.count_requests(QUERY_PATH), 0);
+}
+
+#[test]
+fn three_silent_operators_cause_a_refusal_at_the_timeout() {
+    let mut simulation = Simulation::new(1, |request| match request.operator.get() {
+        1..=3 => Response::SILENCE,
+        _ => respond_honestly(request),
+    });
+    let completion = simulation.run_lookup("key-1");
+    assert_eq!(completion.latency, simulation.options.timeout);
+    assert_eq!(completion.result.unwrap_err().reason, RefusalReason::TimedOut);
+}
+
+#[test]
+fn lagging_operators_are_queried_at_a_version_that_all_seven_serve() {
+    let get_lag = |operator_id: u8| Duration::from_secs(3) * u32::from(operator_id);
+    let mut simulation =
+        Simulation::new(1, |request| Server::with_lag(get_lag(request.operator.get())).handle_request(request));
+    let completion = simulation.run_lookup("key-1");
+    assert_eq!(completion.get_outcome().version(), get_version_at(START_TIME - get_lag(7)));
+    assert_eq!(completion.get_outcome().attempt_count(), 1);
+}
+
+#[test]
+fn one_stalled_reply_in_fifty_rarely_delays_a_cold_lookup() {
+    let is_delayed = |&seed: &u64| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut simulation = Simulation::new(seed, |request| match rng.random_ratio(1, 50) {
+            true => respond_honestly(request).with_delay(Duration::from_secs(2)),
+            false => respond_honestly(request),
+        });
+        simulation.run_lookup("key-1").latency > Duration::from_millis(300)
+    };
+    // Three of seven replies stall in 0.026% of rounds, and a cold lookup has two rounds.
+    assert!((0..3000).filter(is_delayed).count() <= 6);
+}
+
+#[test]
+fn late_answer_to_an_earlier_attempt_completes_the_lookup() {
+    let stall = Duration::from_secs(2);
+    let mut simulation = Simulation::new(1, |request| match request.operator.get() {
+        1 | 2 => Response::CONNECTION_REFUSED,
+        3 if request.is_query() => respond_honestly(request).with_delay(stall),
+        _ => respond_honestly(request),
+    });
+    let completion = simulation.run_lookup("key-1");
+    assert_eq!(completion.get_outcome().attempt_count(), 2);
+    assert!(completion.latency < stall + QUERY_LATENCY);
+}
+
+#[test]
+fn slow_link_causes_no_retry_and_no_second_download() {
+    let mut simulation = Simulation::new(1, |request| {
+        let delay_ms = match request.path.as_str() {
+            HEAD_PATH => 450,
+            DIRECTORY_PATH => 1800,
+            _ => 2000 + 400 * u64::from(request.operator.get()),
+        };
+        respond_honestly(request).with_delay(Duration::from_millis(delay_ms))
+    });
+    assert_eq!(simulation.run_lookup("key-1").get_outcome().attempt_count(), 1);
+    assert_eq!(simulation.count_requests(DIRECTORY_PATH), 1);
+}
+
+#[test]
+fn overload_is_refused_quickly_with_at_most_one_retry() {
+    for (dead_count, expected_attempt_count) in [(0, 1), (1, 2), (2, 2)] {
+        let mut simulation = Simulation::new(1, |request| match request.operator.get() {
+            id if id <= dead_count => Response::CONNECTION_REFUSED,
+            1..=3 => Server::with_refusal(Refusal::Overloaded).handle_request(request),
+            _ => respond_honestly(request),
+        });
+        let completion = simulation.run_lookup("key-1");
+        assert!(completion.latency <= QUERY_LATENCY, "{completion:?}");
+        let refusal = completion.result.unwrap_err();
+        assert_eq!((refusal.reason, refusal.attempt_count), (RefusalReason::Overloaded, expected_attempt_count));
+    }
+}
+
+#[test]
+fn invalid_key_is_refused_without_traffic() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    for key in [String::new(), "k".repeat(257)] {
+        assert_eq!(simulation.run_lookup(&key).result.unwrap_err().reason, RefusalReason::InvalidKey);
+    }
+    assert!(simulation.requests.is_empty());
+}

@@ -1,0 +1,223 @@
+//! A discrete-event driver for one client. It checks P2, P4 and the sharing rules on every run.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, Session, Step, Ticket};
+use tpir_client::{EndpointPolicy, Outcome, Refusal};
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_protocol::lookup::{QUERY_PATH, QueryRequest};
+use tpir_table::synthetic::generate_key;
+
+use crate::table::{RECORD_COUNT, create_config, get_expected_record};
+
+/// Late enough that a lagging operator has a full lease of history.
+pub const START_TIME: Duration = Duration::from_secs(60);
+
+/// Everything that an operator learns from one request.
+#[derive(Clone)]
+pub struct SentRequest {
+    pub time: Duration,
+    pub operator: OperatorId,
+    pub endpoint: String,
+    pub path: String,
+    pub body: Bytes,
+}
+
+impl SentRequest {
+    pub fn is_query(&self) -> bool {
+        self.path == QUERY_PATH
+    }
+
+    pub fn decode_query(&self) -> Option<QueryRequest<'_>> {
+        self.is_query().then(|| tpir_protocol::decode(&self.body).unwrap())
+    }
+}
+
+pub struct Response {
+    pub delay: Duration,
+    pub body: Option<Vec<u8>>,
+}
+
+impl Response {
+    pub const CONNECTION_REFUSED: Self = Self { delay: Duration::from_millis(1), body: None };
+    pub const SILENCE: Self = Self { delay: Duration::MAX, body: None };
+
+    pub fn with_delay(self, delay: Duration) -> Self {
+        Self { delay, ..self }
+    }
+}
+
+#[derive(Debug)]
+pub struct Completion {
+    pub started_at: Duration,
+    pub latency: Duration,
+    pub result: Result<Outcome, Refusal>,
+}
+
+impl Completion {
+    #[track_caller]
+    pub fn get_outcome(&self) -> &Outcome {
+        self.result.as_ref().unwrap()
+    }
+}
+
+enum Action {
+    Start(String),
+    Wake,
+    Deliver(Ticket, Option<Bytes>),
+}
+
+struct RunningLookup {
+    lookup: Lookup,
+    key: String,
+    started_at: Duration,
+    wake_at: Option<Duration>,
+}
+
+pub struct Simulation<'a> {
+    pub session: Session,
+    pub floor: Floor,
+    pub options: LookupOptions,
+    pub rng: StdRng,
+    pub now: Duration,
+    pub requests: Vec<SentRequest>,
+    respond: Box<dyn FnMut(&SentRequest) -> Response + 'a>,
+    /// Keyed by time and insertion order. Each value names a lookup by the insertion order of its start.
+    queue: BTreeMap<(Duration, usize), (usize, Action)>,
+    action_count: usize,
+    lookups: BTreeMap<usize, RunningLookup>,
+    unfinished_count: usize,
+    last_returned_version: u64,
+}
+
+impl<'a> Simulation<'a> {
+    pub fn new(seed: u64, respond: impl FnMut(&SentRequest) -> Response + 'a) -> Self {
+        Self {
+            session: Session::new(&create_config(), EndpointPolicy::Sticky).unwrap(),
+            floor: Floor::default(),
+            options: LookupOptions::default(),
+            rng: StdRng::seed_from_u64(seed),
+            now: START_TIME,
+            requests: Vec::new(),
+            respond: Box::new(respond),
+            queue: BTreeMap::new(),
+            action_count: 0,
+            lookups: BTreeMap::new(),
+            unfinished_count: 0,
+            last_returned_version: 0,
+        }
+    }
+
+    pub fn with_policy(self, policy: EndpointPolicy) -> Self {
+        Self { session: Session::new(&create_config(), policy).unwrap(), ..self }
+    }
+
+    pub fn run_lookup(&mut self, key: &str) -> Completion {
+        self.schedule_lookup(self.now, key.into());
+        self.run_until_complete().remove(0)
+    }
+
+    /// Runs `count` lookups of present and absent keys, one every `interval`. Returns them in order of completion.
+    pub fn run_lookups(&mut self, count: u32, interval: Duration) -> Vec<Completion> {
+        for index in 0..count {
+            let key = generate_key(self.rng.random_range(0..RECORD_COUNT * 5 / 4));
+            self.schedule_lookup(self.now + interval * index, key);
+        }
+        let completions = self.run_until_complete();
+        assert!(!self.has_repeated_share());
+        completions
+    }
+
+    pub fn count_requests(&self, path: &str) -> usize {
+        self.requests.iter().filter(|request| request.path == path).count()
+    }
+
+    pub fn has_repeated_share(&self) -> bool {
+        let mut shares = HashSet::new();
+        !self.requests.iter().filter_map(SentRequest::decode_query).all(|query| shares.insert(query.share))
+    }
+
+    fn schedule_lookup(&mut self, time: Duration, key: String) {
+        self.unfinished_count += 1;
+        self.schedule_action(time, self.action_count, Action::Start(key));
+    }
+
+    fn schedule_action(&mut self, time: Duration, lookup_id: usize, action: Action) {
+        self.queue.insert((time, self.action_count), (lookup_id, action));
+        self.action_count += 1;
+    }
+
+    fn run_until_complete(&mut self) -> Vec<Completion> {
+        let mut completions = Vec::new();
+        while self.unfinished_count > 0 {
+            let ((now, _), (lookup_id, action)) = self.queue.pop_first().expect("an unfinished lookup has a timer");
+            self.now = now;
+            match action {
+                Action::Start(key) => {
+                    let (session, floor) = (self.session.clone(), self.floor.clone());
+                    let lookup = Lookup::new(session, floor, key.as_bytes(), self.options, self.rng.random(), now);
+                    self.lookups.insert(lookup_id, RunningLookup { lookup, key, started_at: now, wake_at: None });
+                }
+                Action::Deliver(ticket, body) => {
+                    let event = self.session.handle_reply(ticket, body, now);
+                    self.lookups.entry(lookup_id).and_modify(|running| running.lookup.handle_event(event));
+                }
+                Action::Wake if self.lookups.get(&lookup_id).is_some_and(|running| running.wake_at == Some(now)) => {}
+                Action::Wake => continue,
+            }
+            let first_request_index = self.requests.len();
+            completions.extend(self.poll_lookup(lookup_id));
+            assert_queries_reach_all_operators(&self.requests[first_request_index..]);
+        }
+        completions
+    }
+
+    fn poll_lookup(&mut self, lookup_id: usize) -> Option<Completion> {
+        let mut running = self.lookups.remove(&lookup_id)?;
+        loop {
+            match running.lookup.poll(self.now) {
+                Step::Send(request) => self.send_request(lookup_id, request),
+                Step::PersistFloor(_) => {}
+                Step::WaitUntil(time) => {
+                    assert!(time > self.now, "the lookup would busy-loop");
+                    running.wake_at = Some(time);
+                    self.lookups.insert(lookup_id, running);
+                    self.schedule_action(time, lookup_id, Action::Wake);
+                    return None;
+                }
+                Step::Done(result) => {
+                    if let Ok(outcome) = &result {
+                        assert_eq!(outcome.record(), get_expected_record(&running.key, outcome.version()).as_ref());
+                        assert!(outcome.version() >= self.last_returned_version, "the version went backwards");
+                        self.last_returned_version = outcome.version();
+                    }
+                    self.unfinished_count -= 1;
+                    let started_at = running.started_at;
+                    return Some(Completion { started_at, latency: self.now - started_at, result });
+                }
+            }
+        }
+    }
+
+    fn send_request(&mut self, lookup_id: usize, request: Request) {
+        let Request { operator, endpoint, path, body, max_reply_bytes, timeout, ticket } = request;
+        let sent = SentRequest { time: self.now, operator, endpoint: endpoint.to_string(), path: path.into(), body };
+        let Response { delay, body } = (self.respond)(&sent);
+        let body = body.filter(|body| delay <= timeout && body.len() <= max_reply_bytes).map(Bytes::from);
+        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(ticket, body));
+        self.requests.push(sent);
+    }
+}
+
+fn assert_queries_reach_all_operators(requests: &[SentRequest]) {
+    let queries: Vec<_> = requests.iter().filter(|request| request.is_query()).collect();
+    for attempt in queries.chunks(OPERATOR_COUNT) {
+        assert!(attempt.iter().map(|request| request.operator).eq(OperatorId::all()));
+        let queries = attempt.iter().filter_map(|request| request.decode_query());
+        assert_eq!(queries.map(|query| (query.priority, query.manifest_hash)).collect::<HashSet<_>>().len(), 1);
+    }
+}

@@ -1,0 +1,98 @@
+//! The choice of replicas within an operator.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use tpir_client::EndpointPolicy;
+use tpir_protocol::lookup::Endpoint;
+
+use crate::driver::{Response, START_TIME, SentRequest, Simulation};
+use crate::operator::Server;
+use crate::table::format_address;
+
+const INTERVAL: Duration = Duration::from_millis(20);
+
+fn create_server(request: &SentRequest, weights: &[u32]) -> Server {
+    let create_endpoint = |(index, &weight)| Endpoint { address: format_address(request.operator, index), weight };
+    Server { endpoints: weights.iter().enumerate().map(create_endpoint).collect(), ..Server::default() }
+}
+
+fn is_sent_to(request: &SentRequest, replica_index: usize) -> bool {
+    request.endpoint == format_address(request.operator, replica_index)
+}
+
+fn get_elapsed_seconds(request: &SentRequest) -> u64 {
+    (request.time - START_TIME).as_secs()
+}
+
+/// Returns the fraction of operator 7's queries during `seconds` that went to `replica_index`.
+fn compute_query_fraction(simulation: &Simulation, seconds: Range<u64>, replica_index: usize) -> f64 {
+    let queries = simulation.requests.iter().filter(|request| {
+        request.is_query() && request.operator.get() == 7 && seconds.contains(&get_elapsed_seconds(request))
+    });
+    queries.clone().filter(|request| is_sent_to(request, replica_index)).count() as f64 / queries.count() as f64
+}
+
+fn count_endpoints(simulation: &Simulation) -> usize {
+    simulation.requests.iter().map(|request| &request.endpoint).collect::<HashSet<_>>().len()
+}
+
+#[test]
+fn sticky_client_uses_seven_endpoints_and_later_draws_again() {
+    let mut simulation = Simulation::new(1, |request| create_server(request, &[1; 4]).handle_request(request));
+    simulation.run_lookups(50, Duration::from_secs(1));
+    assert_eq!(count_endpoints(&simulation), 7);
+    simulation.run_lookups(50, Duration::from_secs(1));
+    assert!((8..=14).contains(&count_endpoints(&simulation)));
+}
+
+#[test]
+fn browser_ignores_advertised_endpoints() {
+    let mut simulation = Simulation::new(1, |request| create_server(request, &[1; 4]).handle_request(request))
+        .with_policy(EndpointPolicy::Browser);
+    assert!(simulation.run_lookups(20, Duration::from_secs(5)).iter().all(|completion| completion.result.is_ok()));
+    assert!(simulation.requests.iter().all(|request| request.endpoint.starts_with("https://")));
+}
+
+#[test]
+fn added_replica_receives_its_advertised_weight() {
+    let mut simulation = Simulation::new(1, |request| {
+        create_server(request, if get_elapsed_seconds(request) < 1 { &[1] } else { &[1, 3] }).handle_request(request)
+    })
+    .with_policy(EndpointPolicy::Spread);
+    simulation.run_lookups(1000, INTERVAL);
+    assert!((0.70..0.80).contains(&compute_query_fraction(&simulation, 3..20, 1)));
+}
+
+/// Two operators are down, so every lookup needs operator 7, whose configured replica fails from second 1 to 5.
+#[test]
+fn drained_killed_or_silent_replica_fails_no_lookup() {
+    let faults: [fn(&SentRequest) -> Response; 3] = [
+        |request| Server { is_draining: true, ..create_server(request, &[1, 1]) }.handle_request(request),
+        |_| Response::CONNECTION_REFUSED,
+        |_| Response::SILENCE,
+    ];
+    for policy in [EndpointPolicy::Sticky, EndpointPolicy::Spread] {
+        for respond_with_fault in faults {
+            let mut simulation = Simulation::new(1, |request| match request.operator.get() {
+                1 | 2 => Response::CONNECTION_REFUSED,
+                7 if is_sent_to(request, 0) && (1..5).contains(&get_elapsed_seconds(request)) => {
+                    respond_with_fault(request)
+                }
+                _ => create_server(request, &[1, 1]).handle_request(request),
+            })
+            .with_policy(policy);
+            for completion in simulation.run_lookups(500, INTERVAL) {
+                assert!(
+                    completion.result.is_ok() && completion.latency < Duration::from_millis(1400),
+                    "{completion:?}"
+                );
+            }
+            assert_eq!(compute_query_fraction(&simulation, 2..5, 0), 0.0);
+            if policy == EndpointPolicy::Spread {
+                assert!(compute_query_fraction(&simulation, 7..10, 0) > 0.3);
+            }
+        }
+    }
+}

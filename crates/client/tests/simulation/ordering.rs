@@ -1,0 +1,69 @@
+//! The floor and `min_version`. The driver itself asserts that returned versions never decrease.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tpir_client::RefusalReason;
+use tpir_protocol::lookup::QUERY_PATH;
+
+use crate::driver::{START_TIME, Simulation};
+use crate::operator::{QUERY_LATENCY, Server, respond_honestly};
+use crate::table::get_version_at;
+
+#[test]
+fn concurrent_lookups_are_rarely_overtaken_by_the_floor() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut simulation = Simulation::new(1, |request| match request.is_query() {
+        true => respond_honestly(request).with_delay(Duration::from_millis(rng.random_range(40..240))),
+        false => respond_honestly(request),
+    });
+    let completions = simulation.run_lookups(4000, Duration::from_millis(1));
+    let repeat_count: u32 = completions.iter().map(|completion| completion.get_outcome().attempt_count() - 1).sum();
+    let mut latencies: Vec<_> = completions.iter().map(|completion| completion.latency).collect();
+    latencies.sort();
+    let summary = format!("repeat_count {repeat_count}, p50 {:?}, p99 {:?}", latencies[2000], latencies[3960]);
+    println!("{summary}");
+    assert!(repeat_count <= 4 && latencies[3960] <= Duration::from_millis(250), "{summary}");
+}
+
+#[test]
+fn slow_lookup_is_repeated_and_delays_a_later_one_only_briefly() {
+    let mut simulation =
+        Simulation::new(1, |request| match request.is_query() && request.time < START_TIME + QUERY_LATENCY {
+            true => respond_honestly(request).with_delay(Duration::from_secs(5)),
+            false => respond_honestly(request),
+        });
+    let completions = simulation.run_lookups(2, Duration::from_secs(4));
+    assert!(completions[0].latency < 4 * QUERY_LATENCY);
+    assert_eq!((completions[1].started_at, completions[1].get_outcome().attempt_count()), (START_TIME, 2));
+}
+
+#[test]
+fn lookup_waits_for_operators_to_reach_the_floor_or_min_version() {
+    let (lag, version) = (Duration::from_secs(5), get_version_at(START_TIME));
+    for (floor, min_version) in [(version, 0), (0, version)] {
+        let mut simulation = Simulation::new(1, |request| Server::with_lag(lag).handle_request(request));
+        simulation.floor.raise(floor);
+        simulation.options.min_version = min_version;
+        let completion = simulation.run_lookup("key-1");
+        assert!(completion.get_outcome().version() >= version);
+        assert!(completion.latency < lag + Duration::from_millis(1200));
+        assert_eq!(simulation.count_requests(QUERY_PATH), 7);
+    }
+}
+
+#[test]
+fn unreachable_min_version_is_named_in_the_refusal() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    simulation.options.min_version = u64::MAX;
+    let refusal = simulation.run_lookup("key-1").result.unwrap_err();
+    assert_eq!(refusal.reason, RefusalReason::NoCommonVersion { min_version: u64::MAX });
+}
+
+#[test]
+fn absent_key_raises_the_floor() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    assert!(simulation.run_lookup("absent").get_outcome().record().is_none());
+    assert_eq!(simulation.floor.get(), get_version_at(START_TIME));
+}

@@ -1,0 +1,152 @@
+//! Exhaustive privacy checks of the share generator and the decoder.
+
+use std::convert::Infallible;
+
+use rand_core::{TryCryptoRng, TryRng};
+use tpir_pir::{BLOCK_BYTES, GROUP_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, Share, decode_answers, generate_shares};
+
+const PAIR_COUNT: usize = 128;
+/// Three coefficients of three bits.
+const RANDOM_BITS_PER_PAIR: usize = 9;
+const POLYNOMIAL_COUNT: usize = 1 << RANDOM_BITS_PER_PAIR;
+const RANDOM_BYTES: usize = PAIR_COUNT * RANDOM_BITS_PER_PAIR / 8;
+
+/// Yields exactly the given bytes.
+struct ScriptedRng<'a>(&'a [u8]);
+
+impl TryRng for ScriptedRng<'_> {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        rand_core::utils::next_word_via_fill(self)
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        rand_core::utils::next_word_via_fill(self)
+    }
+
+    fn try_fill_bytes(&mut self, target: &mut [u8]) -> Result<(), Infallible> {
+        target.copy_from_slice(self.0.split_off(..target.len()).expect("the script has RANDOM_BYTES bytes"));
+        Ok(())
+    }
+}
+
+impl TryCryptoRng for ScriptedRng<'_> {}
+
+fn generate_scripted_shares(row_index: u32, randomness: &[u8]) -> [Share; OPERATOR_COUNT] {
+    generate_shares(PAIR_COUNT as u32, row_index, &mut ScriptedRng(randomness))
+}
+
+/// Returns the randomness that gives every pair the polynomial with index `polynomial`.
+fn encode_polynomial(polynomial: usize) -> Vec<u8> {
+    (0..RANDOM_BYTES).map(|index| 0xFF * (polynomial >> (index / 8 % RANDOM_BITS_PER_PAIR) & 1) as u8).collect()
+}
+
+/// Returns the seven symbols of one pair, three bits each.
+fn get_symbols(shares: &[Share; OPERATOR_COUNT], pair_index: usize) -> u32 {
+    let get_bit = |bit: usize| {
+        let byte_index = pair_index / 64 * GROUP_BYTES + bit % 3 * 8 + pair_index % 64 / 8;
+        u32::from(shares[bit / 3].as_bytes()[byte_index] >> (pair_index % 8) & 1) << bit
+    };
+    (0..3 * OPERATOR_COUNT).map(get_bit).sum()
+}
+
+/// Returns, for each coalition of `size` operators, the mask of its bits in [`get_symbols`].
+fn list_coalition_masks(size: u32) -> Vec<u32> {
+    let coalitions = (0u32..1 << OPERATOR_COUNT).filter(|members| members.count_ones() == size);
+    coalitions
+        .map(|members| (0..OPERATOR_COUNT).map(|index| (members >> index & 1) * (7 << (3 * index))).sum())
+        .collect()
+}
+
+fn list_distinct_views(symbols: &[u32], coalition_mask: u32) -> Vec<u32> {
+    let mut views: Vec<_> = symbols.iter().map(|symbols| symbols & coalition_mask).collect();
+    views.sort_unstable();
+    views.dedup();
+    views
+}
+
+/// Returns each pair's symbols under each of the 512 polynomials.
+fn enumerate_symbols(row_index: u32, encode: impl Fn(usize) -> Vec<u8>) -> Vec<Vec<u32>> {
+    let sharings: Vec<_> =
+        (0..POLYNOMIAL_COUNT).map(|index| generate_scripted_shares(row_index, &encode(index))).collect();
+    (0..PAIR_COUNT).map(|pair_index| sharings.iter().map(|shares| get_symbols(shares, pair_index)).collect()).collect()
+}
+
+fn count_uniform_coalitions(mut symbols_by_pair: Vec<Vec<u32>>) -> usize {
+    symbols_by_pair.dedup();
+    let is_uniform = |&mask: &u32| {
+        symbols_by_pair.iter().all(|symbols| list_distinct_views(symbols, mask).len() == POLYNOMIAL_COUNT)
+    };
+    list_coalition_masks(3).into_iter().filter(is_uniform).count()
+}
+
+#[test]
+fn all_35_coalitions_see_uniform_symbols_for_every_row_and_pair() {
+    for row_index in 0..2 * PAIR_COUNT as u32 {
+        let symbols = enumerate_symbols(row_index, encode_polynomial);
+        assert_eq!(count_uniform_coalitions(symbols), 35, "row_index {row_index}");
+    }
+}
+
+/// With the test above, this makes a coalition's whole view uniform, not only each pair's.
+#[test]
+fn each_random_bit_affects_exactly_one_pair() {
+    let baseline = generate_scripted_shares(5, &[0; RANDOM_BYTES]);
+    let mut bit_counts = [0; PAIR_COUNT];
+    for bit_index in 0..8 * RANDOM_BYTES {
+        let mut randomness = [0; RANDOM_BYTES];
+        randomness[bit_index / 8] = 1 << (bit_index % 8);
+        let shares = generate_scripted_shares(5, &randomness);
+        let changed_pairs: Vec<_> =
+            (0..PAIR_COUNT).filter(|&index| get_symbols(&shares, index) != get_symbols(&baseline, index)).collect();
+        assert_eq!(changed_pairs.len(), 1, "bit_index {bit_index}");
+        bit_counts[changed_pairs[0]] += 1;
+    }
+    assert_eq!(bit_counts, [RANDOM_BITS_PER_PAIR; PAIR_COUNT]);
+}
+
+#[test]
+fn uniformity_check_detects_a_reused_coefficient() {
+    let reuse_coefficient = |polynomial: usize| encode_polynomial(polynomial & 0o77 | (polynomial & 0o7) << 6);
+    assert_eq!(count_uniform_coalitions(enumerate_symbols(5, reuse_coefficient)), 0);
+}
+
+#[test]
+fn any_four_operators_distinguish_the_selected_pair() {
+    for row_index in [0, 1] {
+        let symbols = enumerate_symbols(row_index, encode_polynomial);
+        for mask in list_coalition_masks(4) {
+            assert_ne!(list_distinct_views(&symbols[0], mask), list_distinct_views(&symbols[1], mask));
+        }
+    }
+}
+
+/// Decoding is linear, so it suffices to decode the errors alone: all 8^5 patterns, one per symbol.
+#[test]
+fn errors_cancel_for_both_halves_or_for_neither() {
+    const PATTERN_COUNT: usize = 1 << 15;
+    let get_byte_index = |pattern: usize, plane| pattern / 512 * BLOCK_BYTES + plane * PLANE_BYTES + pattern % 512 / 8;
+    let mut errors = [[0u8; PATTERN_COUNT / 512 * BLOCK_BYTES]; 5];
+    for pattern in 0..PATTERN_COUNT {
+        for bit in 0..15 {
+            errors[bit / 3][get_byte_index(pattern, bit % 3)] |= ((pattern >> bit & 1) as u8) << (pattern % 8);
+        }
+    }
+    for quorum in Quorum::all() {
+        let [even_patterns, odd_patterns] = [0, 1].map(|row_index| {
+            let decoded = decode_answers(quorum, errors.each_ref().map(|error| &error[..]), row_index);
+            let is_zero = |&pattern: &usize| {
+                (0..3).all(|plane| decoded[get_byte_index(pattern, plane)] >> (pattern % 8) & 1 == 0)
+            };
+            (0..PATTERN_COUNT).filter(is_zero).collect::<Vec<_>>()
+        });
+        assert_eq!(even_patterns.len(), PATTERN_COUNT / 8);
+        assert!(even_patterns == odd_patterns, "{quorum:?}");
+    }
+}
+
+#[test]
+fn debug_output_omits_the_share() {
+    assert_eq!(format!("{:?}", generate_scripted_shares(0, &[7; RANDOM_BYTES])[0]), "Share { .. }");
+}
