@@ -1,1 +1,56 @@
+//! An operator's durable copy of the table. It pulls versions from the publishers and the other mirrors, serves
+//! them to both, and feeds its own operator's scan servers. `docs/replication.md` states the rules.
 
+mod config;
+mod feed;
+mod follower;
+mod metrics;
+mod replica;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tpir_node::Node;
+use tpir_replication::{Source, SourceStatus, run_blocking};
+use tpir_store::{Store, StoreOptions};
+
+pub use crate::config::Config;
+use crate::metrics::Metrics;
+use crate::replica::Replica;
+
+/// Creates the data directory unless it exists. [`run`] never does, since a missing one is usually a missing mount.
+pub fn initialize_data_directory(config: &Config) -> Result<()> {
+    let path = &config.data_directory;
+    let create_directory = || {
+        std::fs::create_dir_all(path)?;
+        std::fs::File::open(path.join(".."))?.sync_all()
+    };
+    create_directory().with_context(|| format!("cannot create data directory {}", path.display()))
+}
+
+/// Runs a mirror until it is signalled to stop or a write fails.
+pub async fn run(config: Config) -> Result<()> {
+    let node = Node::start("mirror", &config.node).await?;
+    let operator = node.get_operator_id()?;
+    let (publisher_key, table_id) = (node.deployment().publisher_key, node.deployment().table_id);
+    let (path, options) =
+        (config.data_directory.clone(), StoreOptions { history_version_count: config.history_version_count });
+    let store = run_blocking(move || Store::open_with_options(&path, publisher_key, table_id, options))
+        .await
+        .with_context(|| format!("cannot open the store in {}", config.data_directory.display()))?;
+    tracing::info!(version = store.get_position().map(|position| position.version), "opened the store");
+
+    let replica = Arc::new(Replica::new(store.clone()));
+    let metrics = Metrics::register(&node, replica.clone());
+    let source = Source::new(store.clone(), {
+        let replica = replica.clone();
+        move || {
+            std::future::ready(SourceStatus { is_confirmed_leader: false, is_disk_intact: replica.is_disk_intact() })
+        }
+    });
+    let _followers = follower::spawn_followers(&node, operator, replica.clone(), metrics);
+    tokio::select! {
+        result = node.serve(source.build_router().merge(feed::build_router(operator, replica))) => result,
+        error = store.wait_for_failure() => Err(error.into()),
+    }
+}

@@ -6,5 +6,6 @@ pub mod edit;
 pub mod feed;
 pub mod lookup;
 pub mod peer;
+pub mod replication;
 
 pub use codec::{DecodeError, WIRE_FORMAT_VERSION, decode, encode};

@@ -1,0 +1,37 @@
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tpir_net::{ResolvePaths, resolve_path};
+use tpir_node::NodeConfig;
+use tpir_store::StoreOptions;
+
+/// The configuration file of `tpir mirror`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Must exist. If it is empty, the mirror downloads the table.
+    pub data_directory: PathBuf,
+    /// A scan server or mirror that is at most this many versions behind catches up without reloading the table.
+    #[serde(default = "get_default_history_version_count")]
+    pub history_version_count: NonZeroUsize,
+    pub node: NodeConfig,
+}
+
+impl Config {
+    /// Returns a configuration with every optional setting at its default.
+    pub fn new(node: NodeConfig, data_directory: PathBuf) -> Self {
+        Self { data_directory, history_version_count: get_default_history_version_count(), node }
+    }
+}
+
+impl ResolvePaths for Config {
+    fn resolve_paths(&mut self, base_directory: &Path) {
+        resolve_path(&mut self.data_directory, base_directory);
+        self.node.resolve_paths(base_directory);
+    }
+}
+
+fn get_default_history_version_count() -> NonZeroUsize {
+    StoreOptions::default().history_version_count
+}

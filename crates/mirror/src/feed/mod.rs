@@ -1,0 +1,47 @@
+//! The routes of [`tpir_protocol::feed`], for the operator's own scan servers.
+
+mod columns;
+mod deltas;
+mod load;
+mod poll;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::routing::post;
+use parking_lot::Mutex;
+use tpir_node::PeerIdentity;
+use tpir_pir::OperatorId;
+use tpir_protocol::feed::{LOAD_PATH, POLL_PATH, Shard};
+use tpir_replication::http::{MAX_REQUEST_BYTES, RouteError};
+
+use self::deltas::DeltaCache;
+use crate::replica::Replica;
+
+pub(crate) fn build_router(operator: OperatorId, replica: Arc<Replica>) -> Router {
+    Router::new()
+        .route(LOAD_PATH, post(load::serve_load))
+        .route(POLL_PATH, post(poll::serve_poll))
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .with_state(Arc::new(Feed { operator, replica, deltas: Mutex::default() }))
+}
+
+struct Feed {
+    operator: OperatorId,
+    replica: Arc<Replica>,
+    deltas: Mutex<DeltaCache>,
+}
+
+impl Feed {
+    fn validate_request(&self, identity: PeerIdentity, shard: Shard) -> Result<(), RouteError> {
+        if identity != PeerIdentity::Operator(self.operator) {
+            return Err(RouteError::Forbidden);
+        }
+        if !shard.is_valid() {
+            let Shard { index, count } = shard;
+            return Err(RouteError::InvalidRequest(format!("shard index {index} is not below shard count {count}")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! The long poll that carries the head and new versions to a scan server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use bytes::Bytes;
+use tpir_node::PeerIdentity;
+use tpir_protocol::feed::{PollOutcome, PollReply, PollRequest};
+use tpir_protocol::{decode, encode};
+use tpir_replication::http::RouteError;
+use tpir_replication::run_blocking;
+use tpir_store::{Position, StoreError};
+
+use super::Feed;
+
+/// Shorter than the time that a stopping node gives open requests.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+/// A reply ends with the version that exceeds this size, counting all shards.
+const BATCH_BYTES: usize = 16 << 20;
+
+pub(super) async fn serve_poll(
+    State(feed): State<Arc<Feed>>,
+    Extension(identity): Extension<PeerIdentity>,
+    body: Bytes,
+) -> Result<Vec<u8>, RouteError> {
+    let request: PollRequest = decode(&body)?;
+    feed.validate_request(identity, request.shard)?;
+    let (mut positions, mut catch_ups) = (feed.replica.store.subscribe(), feed.replica.subscribe_to_catch_up());
+    tokio::select! {
+        _ = positions.wait_for(|head| head.is_some_and(|head| head.version > request.version)) => {}
+        _ = catch_ups.changed() => {}
+        () = tokio::time::sleep(Duration::from_millis(request.wait_ms.into()).min(MAX_WAIT)) => {}
+    }
+    let reply = run_blocking(move || {
+        // Read before the deltas, so that they reach the head whenever they fit in one reply.
+        let head_version = feed.replica.get_head_version();
+        match collect_deltas(&feed, &request) {
+            Ok(outcome) => Ok(encode(&PollReply { head_version, outcome })),
+            Err(StoreError::NoTable) => {
+                Ok(encode(&PollReply { head_version: None, outcome: PollOutcome::Deltas(Vec::new()) }))
+            }
+            Err(error) => Err(error),
+        }
+    });
+    Ok(reply.await?)
+}
+
+fn collect_deltas(feed: &Feed, request: &PollRequest) -> Result<PollOutcome, StoreError> {
+    let view = feed.replica.store.get_view()?;
+    let head = view.get_position();
+    let mut position = Position { version: request.version, manifest_hash: request.manifest_hash };
+    let (mut deltas, mut byte_count) = (Vec::new(), 0);
+    while position != head && position.version <= head.version && byte_count <= BATCH_BYTES {
+        let Some(delta) = feed.deltas.lock().get_delta_after(&view, feed.operator, position)? else {
+            return Ok(PollOutcome::ReloadRequired);
+        };
+        let shard_delta = delta.select_shard(request.shard);
+        position = shard_delta.manifest.get_unverified().into();
+        byte_count += delta.byte_count;
+        deltas.push(shard_delta);
+    }
+    Ok(PollOutcome::Deltas(deltas))
+}

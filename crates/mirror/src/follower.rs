@@ -1,0 +1,231 @@
+//! Pulling from every publisher and every other mirror.
+//!
+//! Each source has its own task, so a lying or stalled one delays the others only by a bounded wait for a turn.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tpir_node::{Node, PeerIdentity};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_replication::{PullError, SourceClient, Tolerance, VersionsReply, run_blocking};
+use tpir_table::GENESIS_VERSION;
+
+use crate::metrics::Metrics;
+use crate::replica::Replica;
+
+/// Another mirror is asked only for versions that no publisher has delivered within this time.
+const PEER_DELAY: Duration = Duration::from_millis(250);
+/// After this long, a task fetches versions even though another one holds the turn.
+const TURN_TIMEOUT: Duration = Duration::from_millis(300);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Before a snapshot, a source with a longer log gets this long to deliver the missing versions.
+const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
+/// The delay if all who demand a snapshot could be lying. An installation makes the scan servers reload.
+const UNCONFIRMED_SNAPSHOT_DELAY: Duration = Duration::from_secs(60);
+const MAX_LIAR_COUNT: usize = OPERATOR_COUNT - QUORUM_SIZE;
+const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Dropping the result stops the tasks.
+pub(crate) fn spawn_followers(
+    node: &Node,
+    operator: OperatorId,
+    replica: Arc<Replica>,
+    metrics: Metrics,
+) -> JoinSet<()> {
+    let shared = Arc::new(Shared { replica, metrics, turns: Turns::default(), snapshot_demands: Default::default() });
+    let deployment = node.deployment();
+    let publishers =
+        deployment.publishers.iter().map(|address| (PeerIdentity::Owner, node.create_owner_client(address)));
+    let peers = deployment.operators.iter().filter(|peer| peer.id != operator);
+    let peers =
+        peers.map(|peer| (PeerIdentity::Operator(peer.id), node.create_operator_client(peer.id, &peer.mirror_address)));
+    let followers = publishers.chain(peers).map(|(source, http)| Follower {
+        shared: shared.clone(),
+        source,
+        client: SourceClient::new(http),
+        versions_tolerance: get_initial_tolerance(source),
+        snapshot_demand: None,
+    });
+    followers.map(Follower::run).collect()
+}
+
+struct Shared {
+    replica: Arc<Replica>,
+    metrics: Metrics,
+    turns: Turns,
+    snapshot_demands: parking_lot::Mutex<HashSet<PeerIdentity>>,
+}
+
+/// First-in, first-out locks that keep tasks from downloading the same data.
+#[derive(Default)]
+struct Turns {
+    publisher: Mutex<()>,
+    peer: Mutex<()>,
+    snapshot: Mutex<()>,
+}
+
+struct Follower {
+    shared: Arc<Shared>,
+    source: PeerIdentity,
+    client: SourceClient,
+    versions_tolerance: Tolerance,
+    snapshot_demand: Option<SnapshotDemand>,
+}
+
+/// The source has said that only a snapshot leads to `version`. Smaller progress does not withdraw the demand, since
+/// a liar could supply old versions one at a time.
+#[derive(Clone, Copy)]
+struct SnapshotDemand {
+    version: u64,
+    received_at: Instant,
+    tolerance: Tolerance,
+}
+
+impl Follower {
+    async fn run(mut self) {
+        let mut logged_at: Option<Instant> = None;
+        loop {
+            let Err(error) = self.poll_source().await else { continue };
+            let source = self.client.address();
+            self.shared.metrics.pull_failures.get_or_create(&[("source", source.into())]).inc();
+            if logged_at.is_none_or(|logged_at| logged_at.elapsed() > FAILURE_LOG_INTERVAL) {
+                tracing::warn!(source, %error, "cannot pull from a source");
+                logged_at = Some(Instant::now());
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Sends a receipt, learns the source's head, and moves towards it.
+    async fn poll_source(&mut self) -> Result<(), PullError> {
+        let replica = self.shared.replica.clone();
+        if self.snapshot_demand.is_some_and(|demand| self.has_version(demand.version)) {
+            self.clear_snapshot_demand();
+        }
+        let ticket = replica.create_claim_ticket();
+        let needs_status = ticket.is_some();
+        let reply = self.client.poll_head(replica.store.get_position(), needs_status).await?;
+        if let Some(ticket) = ticket {
+            replica.record_claim(ticket, self.source, &reply);
+            run_blocking(move || replica.check_catch_up()).await?;
+        }
+        if self.source != PeerIdentity::Owner {
+            sleep(PEER_DELAY).await;
+        }
+        let Some(position) = reply.position.filter(|position| !self.has_version(position.version)) else {
+            self.versions_tolerance = get_initial_tolerance(self.source);
+            if needs_status {
+                sleep(RETRY_DELAY).await;
+            }
+            return Ok(());
+        };
+        self.advance_towards(position.version).await
+    }
+
+    async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {
+        let shared = self.shared.clone();
+        let turn = if self.source == PeerIdentity::Owner { &shared.turns.publisher } else { &shared.turns.peer };
+        let guard = timeout(TURN_TIMEOUT, turn.lock()).await;
+        let result = self.pull_versions(claimed_version).await;
+        drop(guard);
+        let Some(version) = result.inspect_err(|error| self.versions_tolerance.adapt_to_error(error))? else {
+            return Ok(());
+        };
+
+        let tolerance = get_initial_tolerance(self.source);
+        let mut demand =
+            *self.snapshot_demand.get_or_insert(SnapshotDemand { version, received_at: Instant::now(), tolerance });
+        if demand.received_at.elapsed() < self.register_snapshot_demand() {
+            sleep(RETRY_DELAY).await;
+            return Ok(());
+        }
+        let is_delivered = self.pull_snapshot(version, demand.tolerance).await.inspect_err(|error| {
+            demand.tolerance.adapt_to_error(error);
+            self.snapshot_demand = Some(demand);
+        })?;
+        // The delay starts again, so one source cannot keep the turn with a series of outdated snapshots.
+        if is_delivered {
+            self.clear_snapshot_demand();
+        }
+        Ok(())
+    }
+
+    /// Appends one batch, unless the store has reached `version`.
+    ///
+    /// If a snapshot is required, returns the least version that it must have. That version provably exists, so a
+    /// false claim cannot occupy the snapshot turn.
+    async fn pull_versions(&self, version: u64) -> Result<Option<u64>, PullError> {
+        let replica = self.shared.replica.clone();
+        let Some(position) = replica.store.get_position() else { return Ok(Some(GENESIS_VERSION)) };
+        if position.version >= version {
+            return Ok(None);
+        }
+        let client = self.client.with_tolerance(self.versions_tolerance);
+        match client.fetch_versions(position, replica.store.get_publisher_key()).await? {
+            VersionsReply::Versions(records) => run_blocking(move || replica.append_versions(&records)).await?,
+            VersionsReply::SnapshotRequired { head } => return Ok(Some(head.get_unverified().version)),
+        }
+        if !self.has_version(position.version + 1) {
+            return Err(PullError::TooOld { version: position.version, min_version: version });
+        }
+        Ok(None)
+    }
+
+    /// Returns whether this source delivered a snapshot.
+    async fn pull_snapshot(&self, min_version: u64, tolerance: Tolerance) -> Result<bool, PullError> {
+        let Shared { replica, metrics, turns, .. } = &*self.shared;
+        let installed_count = metrics.installed_snapshots.get();
+        let _guard = turns.snapshot.lock().await;
+        // This source's log may continue the table that a previous holder of the turn has installed.
+        if metrics.installed_snapshots.get() != installed_count {
+            return Ok(false);
+        }
+        let (replica, source, started_at) = (replica.clone(), self.client.address(), Instant::now());
+        let (client, mut positions) = (self.client.with_tolerance(tolerance), replica.store.subscribe());
+        let (table, _) = tokio::select! {
+            biased;
+            _ = positions.wait_for(|head| head.is_some_and(|head| head.version >= min_version)) => return Ok(false),
+            result = client.download_snapshot(&replica.store, min_version) => result?,
+        };
+        let version = table.get_position().version;
+        if run_blocking(move || replica.install_table(table)).await? {
+            metrics.installed_snapshots.inc();
+            tracing::info!(source, version, seconds = started_at.elapsed().as_secs_f32(), "installed a snapshot");
+        }
+        Ok(true)
+    }
+
+    /// Returns how long the demand must last before the download starts.
+    fn register_snapshot_demand(&self) -> Duration {
+        let mut demands = self.shared.snapshot_demands.lock();
+        demands.insert(self.source);
+        let replica = &self.shared.replica;
+        if replica.get_stored_version().is_none() {
+            Duration::ZERO
+        } else if self.source == PeerIdentity::Owner
+            || demands.len() > MAX_LIAR_COUNT
+            || replica.get_head_version().is_none()
+        {
+            SNAPSHOT_DELAY
+        } else {
+            UNCONFIRMED_SNAPSHOT_DELAY
+        }
+    }
+
+    fn clear_snapshot_demand(&mut self) {
+        self.snapshot_demand = None;
+        self.shared.snapshot_demands.lock().remove(&self.source);
+    }
+
+    fn has_version(&self, version: u64) -> bool {
+        self.shared.replica.get_stored_version() >= Some(version)
+    }
+}
+
+fn get_initial_tolerance(source: PeerIdentity) -> Tolerance {
+    if source == PeerIdentity::Owner { Tolerance::TRUSTED } else { Tolerance::UNTRUSTED }
+}

@@ -1,0 +1,112 @@
+//! Messages with which a node pulls the table from a source: a publisher replica or a mirror.
+//!
+//! Both ends authenticate with mutual TLS. The receiver trusts no data that a signed manifest does not commit to.
+
+use serde::{Deserialize, Serialize};
+use tpir_table::{Directory, Hash, Manifest, RequestRecord, SignedManifest};
+
+/// `POST` [`HeadRequest`], answered with [`HeadReply`].
+pub const HEAD_PATH: &str = "/v1/replication/head";
+/// `POST` [`VersionsRequest`], answered with [`VersionsReply`].
+pub const VERSIONS_PATH: &str = "/v1/replication/versions";
+/// `POST` an empty body, answered with length-delimited frames from one consistent view: one [`SnapshotHeader`],
+/// [`SnapshotRows`] until every row is covered, then vectors of [`RequestBatch`], newest first, until they hold
+/// [`RETAINED_REQUEST_COUNT`] requests or all of them.
+pub const SNAPSHOT_PATH: &str = "/v1/replication/snapshot";
+
+/// The limit on a [`VersionsReply`], and therefore on one encoded version.
+pub const MAX_VERSIONS_REPLY_BYTES: usize = 256 << 20;
+pub const MAX_SNAPSHOT_FRAME_BYTES: usize = 32 << 20;
+/// Every copy of the table remembers at least this many of the newest request ids.
+pub const RETAINED_REQUEST_COUNT: u64 = 1 << 20;
+
+/// Identifies one version and, through the manifests' hash chain, all its predecessors.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub version: u64,
+    pub manifest_hash: Hash,
+}
+
+impl From<&Manifest> for Position {
+    fn from(manifest: &Manifest) -> Self {
+        Self { version: manifest.version, manifest_hash: manifest.compute_hash() }
+    }
+}
+
+/// The source replies when its head is newer than `position`, or after `wait_ms`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct HeadRequest {
+    /// The sender's newest fsynced version. With a recent `token`, it is the sending operator's receipt.
+    pub position: Option<Position>,
+    /// From the source's previous reply. If it is absent or old, the source replies at once.
+    pub token: Option<u64>,
+    pub wait_ms: u32,
+    /// Confirming leadership costs a publisher a round trip, so it happens only on request.
+    pub needs_status: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HeadReply {
+    /// An unverified claim. `None` if the source has no table.
+    pub position: Option<Position>,
+    /// Determined after the request arrived and before `position` was read. All false unless requested.
+    pub status: SourceStatus,
+    /// A reading of the source's clock, which bounds the age of the next receipt.
+    pub token: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceStatus {
+    /// The source leads the publisher group, and its head includes every acknowledged version.
+    pub is_confirmed_leader: bool,
+    /// The source is a mirror that has caught up since its disk was last empty or damaged.
+    pub is_disk_intact: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct VersionsRequest {
+    pub after: Position,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum VersionsReply<Version = EncodedVersion> {
+    /// Consecutive successors of the requested version, possibly ending before the head. Empty if none is newer.
+    Versions(Vec<Version>),
+    /// The requested version is superseded, or precedes the source's log. `head` proves that a newer one exists.
+    SnapshotRequired { head: Box<SignedManifest> },
+}
+
+/// The input of [`tpir_table::VersionRecord::decode`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct EncodedVersion {
+    pub manifest: SignedManifest,
+    #[serde(with = "serde_bytes")]
+    pub changes: Vec<u8>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SnapshotHeader {
+    pub manifest: SignedManifest,
+    pub directory: Directory,
+    /// In row order. They let the receiver reject a wrong row on arrival.
+    pub leaf_hashes: Vec<Hash>,
+    /// The source store's metadata. Empty unless the receiver is the owner. The manifest does not cover it.
+    #[serde(with = "serde_bytes")]
+    pub metadata: Vec<u8>,
+}
+
+/// At least one row, without padding.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SnapshotRows<'a> {
+    pub row_lengths: Vec<u32>,
+    #[serde(with = "serde_bytes")]
+    pub rows: &'a [u8],
+}
+
+/// The requests of one version that has any: one link of [`tpir_table::chain_requests`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RequestBatch {
+    pub version: u64,
+    pub previous_requests_hash: Hash,
+    pub requests: Vec<RequestRecord>,
+}

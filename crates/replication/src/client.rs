@@ -1,0 +1,174 @@
+//! Requests to one source. Each has a time and size limit, and returns only data that a signed manifest commits to.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tokio::time::error::Elapsed;
+use tokio::time::timeout;
+use tpir_net::{FrameStream, HttpClient, NetError};
+use tpir_protocol::replication::{
+    EncodedVersion, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH,
+    VERSIONS_PATH, VersionsRequest,
+};
+use tpir_protocol::{DecodeError, decode, encode};
+use tpir_store::{StagedTable, Store, StoreError};
+use tpir_table::{PublisherKey, TableError, VersionRecord};
+
+use crate::source::MAX_HEAD_WAIT;
+use crate::{HeadReply, Position, VersionsReply, run_blocking};
+
+const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_HEAD_REPLY_BYTES: usize = 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PullError {
+    #[error(transparent)]
+    Network(#[from] NetError),
+    #[error("the source stalled or was too slow")]
+    Timeout(#[from] Elapsed),
+    #[error("the source sent an invalid message: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("the source sent an invalid version: {0}")]
+    InvalidVersion(#[from] TableError),
+    #[error("the source offered version {version}; expected at least {min_version}")]
+    TooOld { version: u64, min_version: u64 },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// How slow a source may be. Each level doubles the timeout and divides the least throughput by four.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tolerance(u32);
+
+impl Tolerance {
+    /// 5 s and 16 MB/s, for a source that may be slow on purpose.
+    pub const UNTRUSTED: Self = Self(0);
+    /// 20 s and 1 MB/s.
+    pub const TRUSTED: Self = Self(2);
+    const MAX_LEVEL: u32 = 5;
+
+    /// Moves to the next level if `error` is a timeout, since the link may simply be slow.
+    pub fn adapt_to_error(&mut self, error: &PullError) {
+        if matches!(error, PullError::Timeout(_)) {
+            self.0 = (self.0 + 1).min(Self::MAX_LEVEL);
+        }
+    }
+
+    fn get_timeout(self) -> Duration {
+        Duration::from_secs(5 << self.0)
+    }
+
+    fn compute_transfer_time(self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / 16e6) * 4u32.pow(self.0)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct SourceClient {
+    tolerance: Tolerance,
+    http: HttpClient,
+    token: Arc<Mutex<Option<u64>>>,
+}
+
+impl SourceClient {
+    pub fn new(http: HttpClient) -> Self {
+        Self { tolerance: Tolerance::TRUSTED, http, token: Arc::default() }
+    }
+
+    /// Returns a client on the same connection. The default is [`Tolerance::TRUSTED`].
+    pub fn with_tolerance(&self, tolerance: Tolerance) -> Self {
+        Self { tolerance, ..self.clone() }
+    }
+
+    pub fn address(&self) -> &str {
+        self.http.address()
+    }
+
+    /// Asks for the head and the status, without waiting.
+    pub async fn get_head(&self) -> Result<HeadReply, PullError> {
+        self.send_head_request(HeadRequest { needs_status: true, ..HeadRequest::default() }).await
+    }
+
+    /// Sends a receipt for `position`, which must be fsynced. Unless `needs_status`, waits briefly for a newer head.
+    pub async fn poll_head(&self, position: Option<Position>, needs_status: bool) -> Result<HeadReply, PullError> {
+        let wait_ms = if needs_status { 0 } else { MAX_HEAD_WAIT.as_millis() as u32 };
+        let token = *self.token.lock();
+        self.send_head_request(HeadRequest { position, token, wait_ms, needs_status }).await
+    }
+
+    /// Returns authentic versions. [`Store::append`] checks that they follow `after`.
+    pub async fn fetch_versions(
+        &self,
+        after: Position,
+        publisher_key: &PublisherKey,
+    ) -> Result<VersionsReply<VersionRecord>, PullError> {
+        let request =
+            self.http.post(VERSIONS_PATH, encode(&VersionsRequest { after }).into(), MAX_VERSIONS_REPLY_BYTES);
+        let body = timeout(self.tolerance.get_timeout(), request).await??;
+        let publisher_key = *publisher_key;
+        let decode_version =
+            move |EncodedVersion { manifest, changes }| VersionRecord::decode(manifest, &changes, &publisher_key);
+        run_blocking(move || match decode(&body)? {
+            VersionsReply::Versions(versions) => {
+                Ok(VersionsReply::Versions(versions.into_iter().map(decode_version).collect::<Result<_, _>>()?))
+            }
+            VersionsReply::SnapshotRequired { head } => match head.verify(&publisher_key)?.version {
+                version if version > after.version => Ok(VersionsReply::SnapshotRequired { head }),
+                version => Err(PullError::TooOld { version, min_version: after.version + 1 }),
+            },
+        })
+        .await
+    }
+
+    /// Stages the source's table in `store`. Also returns the source's metadata, if this node is the owner's.
+    pub async fn download_snapshot(
+        &self,
+        store: &Store,
+        min_version: u64,
+    ) -> Result<(StagedTable, Vec<u8>), PullError> {
+        let budget = self.tolerance.get_timeout();
+        let frames =
+            timeout(budget, self.http.post_streaming(SNAPSHOT_PATH, Bytes::new(), MAX_SNAPSHOT_FRAME_BYTES)).await??;
+        let mut frames = TimedFrames { frames, tolerance: self.tolerance, budget };
+        let (store, header) = (store.clone(), frames.read_frame().await?);
+        let mut import = run_blocking(move || store.import_snapshot(&header)).await?;
+        let version = import.get_position().version;
+        if version < min_version {
+            return Err(PullError::TooOld { version, min_version });
+        }
+        while !import.is_complete() {
+            let frame = frames.read_frame().await?;
+            import = run_blocking(move || import.push_frame(&frame)).await?;
+        }
+        Ok(run_blocking(move || import.finish()).await?)
+    }
+
+    async fn send_head_request(&self, request: HeadRequest) -> Result<HeadReply, PullError> {
+        let body =
+            timeout(HEAD_TIMEOUT, self.http.post(HEAD_PATH, encode(&request).into(), MAX_HEAD_REPLY_BYTES)).await??;
+        let reply: HeadReply = decode(&body)?;
+        *self.token.lock() = Some(reply.token);
+        Ok(reply)
+    }
+}
+
+/// Enforces a least throughput. Only time spent waiting for the source counts, not time spent on the local disk.
+struct TimedFrames {
+    frames: FrameStream,
+    tolerance: Tolerance,
+    budget: Duration,
+}
+
+impl TimedFrames {
+    async fn read_frame(&mut self) -> Result<Bytes, PullError> {
+        let started_at = Instant::now();
+        let frame = timeout(self.budget, self.frames.try_next()).await??;
+        let frame = frame.ok_or_else(|| NetError::Transport("the snapshot ended early".into()))?;
+        let budget = self.budget + self.tolerance.compute_transfer_time(frame.len());
+        self.budget = budget.saturating_sub(started_at.elapsed()).min(self.tolerance.get_timeout());
+        Ok(frame)
+    }
+}

@@ -1,0 +1,23 @@
+//! Both ends of [`tpir_protocol::replication`], shared by publishers and mirrors.
+
+mod client;
+mod head_claims;
+pub mod http;
+mod receipts;
+mod source;
+
+pub use client::{PullError, SourceClient, Tolerance};
+pub use head_claims::HeadClaims;
+pub use receipts::RECEIPT_LIFETIME;
+pub use source::Source;
+pub use tpir_protocol::replication::{HeadReply, Position, SourceStatus, VersionsReply};
+
+/// Runs `action` on the blocking thread pool. It runs to completion even if the future is dropped.
+pub async fn run_blocking<T: Send + 'static>(action: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(action).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,181 @@
+//! The routes from which other nodes pull a store's table, and the receipts that their requests carry.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::post;
+use axum::{Extension, Router};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tpir_node::PeerIdentity;
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_protocol::replication::{
+    EncodedVersion, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+};
+use tpir_protocol::{decode, encode};
+use tpir_store::{Store, StoreError, View};
+
+use crate::http::{MAX_REQUEST_BYTES, RouteError, create_table_body};
+use crate::receipts::{Receipt, Receipts, TokenClock};
+use crate::{HeadReply, Position, SourceStatus, VersionsReply, run_blocking};
+
+/// Well below the receipt lifetime, so that an idle mirror renews its receipt in time.
+pub(crate) const MAX_HEAD_WAIT: Duration = Duration::from_secs(1);
+const VERSIONS_BATCH_BYTES: u64 = 4 << 20;
+
+/// Clones refer to the same source.
+#[derive(Clone)]
+pub struct Source(Arc<Shared>);
+
+struct Shared {
+    store: Store,
+    get_status: Box<dyn Fn() -> BoxFuture<'static, SourceStatus> + Send + Sync>,
+    clock: TokenClock,
+    receipts: watch::Sender<Receipts>,
+    /// Has every organisation, and no entry for anonymous clients.
+    peers: HashMap<PeerIdentity, Peer>,
+}
+
+/// Limits the work that one organisation can cause.
+#[derive(Default)]
+struct Peer {
+    read_lock: Arc<tokio::sync::Mutex<()>>,
+    snapshot_cancellation: Mutex<CancellationToken>,
+}
+
+impl Source {
+    /// `get_status` runs for each head request that asks for the status, before the head is read.
+    pub fn new<F>(store: Store, get_status: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = SourceStatus> + Send + 'static,
+    {
+        let identities = OperatorId::all().map(PeerIdentity::Operator).chain([PeerIdentity::Owner]);
+        Self(Arc::new(Shared {
+            store,
+            get_status: Box::new(move || get_status().boxed()),
+            clock: TokenClock::new(),
+            receipts: watch::Sender::default(),
+            peers: identities.map(|identity| (identity, Peer::default())).collect(),
+        }))
+    }
+
+    /// The routes accept the owner and all operators.
+    pub fn build_router(&self) -> Router {
+        Router::new()
+            .route(HEAD_PATH, post(serve_head))
+            .route(VERSIONS_PATH, post(serve_versions))
+            .route(SNAPSHOT_PATH, post(serve_snapshot))
+            .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+            .with_state(self.clone())
+    }
+
+    /// Returns the version of each operator's current receipt, in operator order.
+    pub fn get_receipt_versions(&self) -> [Option<u64>; OPERATOR_COUNT] {
+        self.0.receipts.borrow().get_versions(self.0.store.get_position(), Instant::now())
+    }
+
+    /// Completes when `quorum` operators have current receipts for `version` of this store, or for a successor.
+    pub async fn wait_for_receipts(&self, version: u64, quorum: usize) {
+        let (mut receipts, mut position) = (self.0.receipts.subscribe(), self.0.store.subscribe());
+        while self.get_receipt_versions().into_iter().filter(|&receipt| receipt >= Some(version)).count() < quorum {
+            tokio::select! {
+                _ = receipts.changed() => {}
+                _ = position.changed() => {}
+            }
+        }
+    }
+
+    fn authorize_peer(&self, identity: PeerIdentity) -> Result<&Peer, RouteError> {
+        self.0.peers.get(&identity).ok_or(RouteError::Forbidden)
+    }
+
+    async fn record_receipt(&self, operator: OperatorId, position: Position, expires_at: Instant) {
+        let is_in_log = match self.0.store.get_view() {
+            Ok(view) if view.get_position().version > position.version => {
+                run_blocking(move || view.contains_position(position)).await.unwrap_or(false)
+            }
+            view => view.is_ok_and(|view| view.get_position() == position),
+        };
+        self.0.receipts.send_modify(|receipts| receipts.insert(operator, Receipt { position, expires_at, is_in_log }));
+    }
+}
+
+async fn serve_head(
+    State(source): State<Source>,
+    Extension(identity): Extension<PeerIdentity>,
+    body: Bytes,
+) -> Result<Vec<u8>, RouteError> {
+    source.authorize_peer(identity)?;
+    let request: HeadRequest = decode(&body)?;
+    let Shared { store, clock, get_status, .. } = &*source.0;
+    if let Some(expires_at) = request.token.and_then(|token| clock.get_expiry(token)) {
+        if let (PeerIdentity::Operator(operator), Some(position)) = (identity, request.position) {
+            source.record_receipt(operator, position, expires_at).await;
+        }
+        // With an old token, the sender needs a new one at once to keep its receipt current.
+        if Instant::now() + 2 * MAX_HEAD_WAIT < expires_at {
+            let get_version = |position: &Option<Position>| position.map(|position| position.version);
+            let is_newer = |head: &Option<Position>| get_version(head) > get_version(&request.position);
+            let wait = Duration::from_millis(request.wait_ms.into()).min(MAX_HEAD_WAIT);
+            let _ = tokio::time::timeout(wait, store.subscribe().wait_for(is_newer)).await;
+        }
+    }
+    let status = if request.needs_status { get_status().await } else { SourceStatus::default() };
+    Ok(encode(&HeadReply { position: store.get_position(), status, token: clock.issue_token() }))
+}
+
+async fn serve_versions(
+    State(source): State<Source>,
+    Extension(identity): Extension<PeerIdentity>,
+    body: Bytes,
+) -> Result<Vec<u8>, RouteError> {
+    let peer = source.authorize_peer(identity)?;
+    let VersionsRequest { after } = decode(&body)?;
+    let guard = peer.read_lock.clone().lock_owned().await;
+    let view = source.0.store.get_view()?;
+    run_blocking(move || {
+        let _guard = guard;
+        Ok(encode(&read_versions(&view, after)?))
+    })
+    .await
+}
+
+fn read_versions(view: &View, after: Position) -> Result<VersionsReply, StoreError> {
+    if after.version >= view.get_position().version {
+        return Ok(VersionsReply::Versions(Vec::new()));
+    }
+    let Some(records) = view.read_versions_after(after, VERSIONS_BATCH_BYTES)? else {
+        return Ok(VersionsReply::SnapshotRequired { head: Box::new(view.get_manifest().clone()) });
+    };
+    let versions = records
+        .into_iter()
+        .map(|record| EncodedVersion { changes: record.encode_changes(), manifest: record.manifest });
+    Ok(VersionsReply::Versions(versions.collect()))
+}
+
+async fn serve_snapshot(
+    State(source): State<Source>,
+    Extension(identity): Extension<PeerIdentity>,
+) -> Result<Body, RouteError> {
+    let peer = source.authorize_peer(identity)?;
+    let store = source.0.store.clone();
+    let guard = peer.read_lock.clone().lock_owned().await;
+    let (export, _) = run_blocking(move || (store.export_snapshot(), guard)).await;
+    let (mut export, cancellation) = (export?, CancellationToken::new());
+    if identity == PeerIdentity::Owner {
+        export.include_metadata();
+    } else {
+        // An operator has one mirror, so its new stream replaces its previous one.
+        std::mem::replace(&mut *peer.snapshot_cancellation.lock(), cancellation.clone()).cancel();
+    }
+    let geometry = export.get_view().get_manifest().get_unverified().geometry;
+    let frames = stream::unfold(export, |mut export| run_blocking(move || Some((export.next()?, export))));
+    Ok(create_table_body(frames, geometry, cancellation))
+}

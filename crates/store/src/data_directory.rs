@@ -1,0 +1,84 @@
+//! The data directory holds one `table-<generation>` directory. A replacement is built beside it and renamed.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+
+use crate::{Result, StoreError};
+
+const TABLE_PREFIX: &str = "table-";
+const STAGING_PREFIX: &str = "staging-";
+
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    /// Holds the exclusive lock.
+    handle: File,
+}
+
+impl DataDirectory {
+    /// Locks the directory and removes what an interrupted installation left.
+    pub fn open(path: &Path) -> Result<Self> {
+        if !path.is_dir() {
+            return Err(StoreError::MissingDirectory(path.into()));
+        }
+        let handle = File::open(path)?;
+        handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StoreError::Locked(path.into()),
+            TryLockError::Error(error) => error.into(),
+        })?;
+        // A killed process may have left its last rename in the page cache.
+        handle.sync_all()?;
+        let directory = Self { path: path.into(), handle };
+        for suffix in directory.list_suffixes(STAGING_PREFIX)? {
+            fs::remove_dir_all(path.join(format!("{STAGING_PREFIX}{suffix}")))?;
+        }
+        directory.remove_replaced_tables()?;
+        Ok(directory)
+    }
+
+    pub fn find_current_table(&self) -> io::Result<Option<PathBuf>> {
+        Ok(self.list_generations()?.last().map(|&generation| self.get_table_path(generation)))
+    }
+
+    pub fn create_staging_directory(&self) -> io::Result<TempDir> {
+        tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(&self.path)
+    }
+
+    /// Durably makes `staging`, whose files are fsynced, the current table. Returns its new path.
+    pub fn promote_table(&self, staging: TempDir) -> io::Result<PathBuf> {
+        let table_path = self.get_table_path(self.list_generations()?.last().map_or(1, |newest| newest + 1));
+        fs::rename(staging.keep(), &table_path)?;
+        self.handle.sync_all()?;
+        Ok(table_path)
+    }
+
+    pub fn remove_replaced_tables(&self) -> io::Result<()> {
+        let generations = self.list_generations()?;
+        generations.iter().rev().skip(1).try_for_each(|&generation| fs::remove_dir_all(self.get_table_path(generation)))
+    }
+
+    fn get_table_path(&self, generation: u64) -> PathBuf {
+        self.path.join(format!("{TABLE_PREFIX}{generation}"))
+    }
+
+    fn list_generations(&self) -> io::Result<Vec<u64>> {
+        let suffixes = self.list_suffixes(TABLE_PREFIX)?;
+        let mut generations: Vec<u64> = suffixes.iter().filter_map(|suffix| suffix.parse().ok()).collect();
+        generations.sort_unstable();
+        Ok(generations)
+    }
+
+    fn list_suffixes(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut suffixes = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            suffixes.extend(entry?.file_name().to_str().and_then(|name| name.strip_prefix(prefix)).map(String::from));
+        }
+        Ok(suffixes)
+    }
+}
+
+pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,100 @@
+use std::io;
+use std::path::PathBuf;
+
+use tpir_table::{TableError, TableId};
+
+use crate::log::STORE_FORMAT_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("data directory {0} does not exist; check the path and the mount, or create it to start empty")]
+    MissingDirectory(PathBuf),
+    #[error("data directory {0} is in use by another process")]
+    Locked(PathBuf),
+    #[error("store format version is {0}; this release supports {STORE_FORMAT_VERSION}")]
+    UnsupportedFormat(u32),
+    #[error("the data belongs to table {actual}; expected table {expected}")]
+    WrongTable { expected: TableId, actual: TableId },
+    #[error("the store has no table: its disk is empty or damaged")]
+    NoTable,
+    /// The store withdraws its table when it returns this.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    /// The input was rejected and nothing changed.
+    #[error(transparent)]
+    Invalid(TableError),
+    #[error("invalid snapshot: {0}")]
+    InvalidSnapshot(String),
+    /// The outcome of a write is unknown, so the store accepts no more. The process must restart.
+    #[error("the store stopped after a failed write: {0}")]
+    Failed(String),
+    #[error("disk access failed: {0}")]
+    Io(io::Error),
+}
+
+impl StoreError {
+    /// Classifies an error from reading a file that must exist.
+    pub(crate) fn from_read(error: io::Error) -> Self {
+        const EIO: i32 = 5;
+        match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => {
+                Self::from_damage(error)
+            }
+            _ if error.raw_os_error() == Some(EIO) => Self::from_damage(error),
+            _ => Self::Io(error),
+        }
+    }
+
+    pub(crate) fn from_damage(reason: impl ToString) -> Self {
+        Self::Damaged(reason.to_string())
+    }
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
+}
+
+impl From<TableError> for StoreError {
+    fn from(error: TableError) -> Self {
+        match error {
+            TableError::CorruptRow { .. } => Self::from_damage(error),
+            _ => Self::Invalid(error),
+        }
+    }
+}
+
+impl From<redb::Error> for StoreError {
+    fn from(error: redb::Error) -> Self {
+        match error {
+            redb::Error::Io(error) => Self::from_read(error),
+            redb::Error::Corrupted(_)
+            | redb::Error::UpgradeRequired(_)
+            | redb::Error::TableDoesNotExist(_)
+            | redb::Error::TableIsMultimap(_)
+            | redb::Error::TableTypeMismatch(_)
+            | redb::Error::TypeDefinitionChanged(_) => Self::from_damage(error),
+            _ => Self::Io(io::Error::other(error.to_string())),
+        }
+    }
+}
+
+/// A failed commit is never classified as damage, since a repair would hide a failed fsync.
+impl From<redb::CommitError> for StoreError {
+    fn from(error: redb::CommitError) -> Self {
+        Self::Io(io::Error::other(error.to_string()))
+    }
+}
+
+macro_rules! convert_redb_errors {
+    ($($name:ident),*) => {$(
+        impl From<redb::$name> for StoreError {
+            fn from(error: redb::$name) -> Self {
+                redb::Error::from(error).into()
+            }
+        }
+    )*};
+}
+
+convert_redb_errors!(DatabaseError, StorageError, TableError, TransactionError);

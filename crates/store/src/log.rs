@@ -1,0 +1,259 @@
+//! The redb database of one table: its version log, request ids and metadata.
+
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+
+use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
+use tpir_protocol::replication::{RETAINED_REQUEST_COUNT, RequestBatch};
+use tpir_table::{Directory, DirectoryDiff, Hash, RequestRecord, RowChange, SignedManifest, VersionRecord};
+
+use crate::checksum::{decode_checked, encode_checked};
+use crate::{Result, StoreError};
+
+/// Covers the database and the segment files.
+pub(crate) const STORE_FORMAT_VERSION: u32 = 1;
+const FILE_NAME: &str = "log.redb";
+const CACHE_BYTES: usize = 16 << 20;
+/// redb rounds a page up to a power of two, so payloads are split into values that nearly fill a 16 KiB page.
+const CHUNK_BYTES: usize = (16 << 10) - 64;
+
+const STATE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
+const FORMAT_KEY: &str = "format";
+const CHECKPOINT_KEY: &str = "checkpoint";
+const METADATA_KEY: &str = "metadata";
+/// Version number to [`Entry`].
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+/// Version number and chunk index to a part of the entry's payload.
+const CHUNKS: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("chunks");
+/// The manifest's `request_count` to the version's [`RequestBatch`].
+const REQUESTS: TableDefinition<u64, &[u8]> = TableDefinition::new("requests");
+
+/// The version that precedes the first entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub manifest: SignedManifest,
+    pub directory: Directory,
+}
+
+/// A version without its patches, which are in the entry's payload.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub manifest: SignedManifest,
+    pub directory_diff: DirectoryDiff,
+    pub requests: Vec<RequestRecord>,
+    pub rows: Vec<LoggedRow>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LoggedRow {
+    pub row_index: u32,
+    pub leaf: Hash,
+    pub patch: Extent,
+    /// The whole patched row.
+    pub image: Option<Extent>,
+}
+
+/// A byte range of an entry's payload.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    start: u32,
+    end: u32,
+}
+
+impl Checkpoint {
+    pub fn advance(&mut self, entry: &Entry) -> Result<()> {
+        self.manifest = entry.manifest.clone();
+        self.directory.apply(&entry.directory_diff).map_err(StoreError::from_damage)
+    }
+}
+
+impl Entry {
+    /// Returns the entry and the payload for `record`, whose patches produce `changes`.
+    pub fn encode(record: &VersionRecord, changes: &[RowChange], needs_image: impl Fn(u32) -> bool) -> (Self, Vec<u8>) {
+        let mut payload = Vec::new();
+        let mut push_value = |bytes: Vec<u8>| {
+            let start = payload.len() as u32;
+            payload.extend_from_slice(&bytes);
+            Extent { start, end: payload.len() as u32 }
+        };
+        let rows = std::iter::zip(&record.row_patches, changes).map(|(patch, change)| LoggedRow {
+            row_index: change.row_index,
+            leaf: change.new_leaf,
+            patch: push_value(encode_checked(patch)),
+            image: needs_image(change.row_index).then(|| push_value(encode_checked(Bytes::new(&change.new_row)))),
+        });
+        let entry = Self {
+            manifest: record.manifest.clone(),
+            directory_diff: record.directory_diff.clone(),
+            requests: record.requests.clone(),
+            rows: rows.collect(),
+        };
+        (entry, payload)
+    }
+
+    pub fn version(&self) -> u64 {
+        self.manifest.get_unverified().version
+    }
+
+    /// Returns the approximate stored size, payload included.
+    pub fn estimate_bytes(&self) -> u64 {
+        let payload_bytes = self.rows.last().map_or(0, |row| row.image.unwrap_or(row.patch).end);
+        (size_of::<Self>() + size_of_val(&*self.requests) + size_of_val(&*self.rows)) as u64 + u64::from(payload_bytes)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Log(Arc<Database>);
+
+impl Log {
+    pub fn create(table_path: &Path) -> Result<Self> {
+        let log = Self(Arc::new(Database::builder().set_cache_size(CACHE_BYTES).create(table_path.join(FILE_NAME))?));
+        let writer = log.begin_write()?;
+        writer.set_state(FORMAT_KEY, &STORE_FORMAT_VERSION)?;
+        writer.0.open_table(ENTRIES)?;
+        writer.0.open_table(CHUNKS)?;
+        writer.0.open_table(REQUESTS)?;
+        writer.commit()?;
+        Ok(log)
+    }
+
+    pub fn open(table_path: &Path) -> Result<Self> {
+        // Without the integrity check, redb may panic on a damaged file. The check ends in an fsynced commit, so a
+        // commit that a killed process left in the page cache is durable before it is exposed.
+        let mut builder = Database::builder();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let database = builder.open(table_path.join(FILE_NAME))?;
+        match get_state(&database.begin_read()?.open_table(STATE)?, FORMAT_KEY)? {
+            STORE_FORMAT_VERSION => Ok(Self(Arc::new(database))),
+            format_version => Err(StoreError::UnsupportedFormat(format_version)),
+        }
+    }
+
+    pub fn begin_read(&self) -> Result<LogReader> {
+        let transaction = self.0.begin_read()?;
+        Ok(LogReader {
+            state: transaction.open_table(STATE)?,
+            entries: transaction.open_table(ENTRIES)?,
+            chunks: transaction.open_table(CHUNKS)?,
+            requests: transaction.open_table(REQUESTS)?,
+        })
+    }
+
+    pub fn begin_write(&self) -> Result<LogWriter> {
+        let mut transaction = self.0.begin_write()?;
+        // With one phase, redb takes damage to the newest commit for a torn write and silently rolls it back.
+        transaction.set_two_phase_commit(true);
+        Ok(LogWriter(transaction))
+    }
+}
+
+/// One read transaction. It must not outlive its [`Log`].
+pub(crate) struct LogReader {
+    state: ReadOnlyTable<&'static str, &'static [u8]>,
+    entries: ReadOnlyTable<u64, &'static [u8]>,
+    chunks: ReadOnlyTable<(u64, u32), &'static [u8]>,
+    requests: ReadOnlyTable<u64, &'static [u8]>,
+}
+
+impl LogReader {
+    pub fn read_checkpoint(&self) -> Result<Checkpoint> {
+        get_state(&self.state, CHECKPOINT_KEY)
+    }
+
+    pub fn read_metadata(&self) -> Result<Vec<u8>> {
+        get_state(&self.state, METADATA_KEY).map(ByteBuf::into_vec)
+    }
+
+    pub fn read_entries(&self, versions: impl RangeBounds<u64>) -> Result<impl Iterator<Item = Result<Entry>>> {
+        let bounds = (versions.start_bound().cloned(), versions.end_bound().cloned());
+        Ok(self.entries.range(bounds)?.map(|item| decode_checked(item?.1.value())))
+    }
+
+    pub fn read_value<T: DeserializeOwned>(&self, version: u64, extent: Extent) -> Result<T> {
+        let (mut offset, end) = (extent.start as usize, extent.end as usize);
+        let mut bytes = Vec::with_capacity(end - offset);
+        while offset < end {
+            let chunk = self.chunks.get((version, (offset / CHUNK_BYTES) as u32))?;
+            let start = offset % CHUNK_BYTES;
+            let length = (end - offset).min(CHUNK_BYTES - start);
+            let part = chunk.as_ref().and_then(|chunk| chunk.value().get(start..start + length));
+            bytes.extend_from_slice(part.ok_or_else(|| StoreError::from_damage("a log chunk is missing"))?);
+            offset += length;
+        }
+        decode_checked(&bytes)
+    }
+
+    pub fn read_record(&self, entry: Entry) -> Result<VersionRecord> {
+        let patches = entry.rows.iter().map(|row| self.read_value(entry.version(), row.patch));
+        let row_patches = patches.collect::<Result<_>>()?;
+        let Entry { manifest, directory_diff, requests, .. } = entry;
+        Ok(VersionRecord { manifest, directory_diff, row_patches, requests })
+    }
+
+    /// Returns each batch with the cumulative request count at its end, for those counts in `request_counts`.
+    pub fn read_request_batches(
+        &self,
+        request_counts: impl RangeBounds<u64>,
+    ) -> Result<impl DoubleEndedIterator<Item = Result<(u64, RequestBatch)>>> {
+        let bounds = (request_counts.start_bound().cloned(), request_counts.end_bound().cloned());
+        Ok(self.requests.range(bounds)?.map(|item| {
+            let (request_count, batch) = item?;
+            Ok((request_count.value(), decode_checked(batch.value())?))
+        }))
+    }
+}
+
+pub(crate) struct LogWriter(WriteTransaction);
+
+impl LogWriter {
+    pub fn set_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
+        self.set_state(CHECKPOINT_KEY, checkpoint)
+    }
+
+    pub fn set_metadata(&self, metadata: &[u8]) -> Result<()> {
+        self.set_state(METADATA_KEY, Bytes::new(metadata))
+    }
+
+    pub fn insert_entry(&self, entry: &Entry, payload: &[u8]) -> Result<()> {
+        self.0.open_table(ENTRIES)?.insert(entry.version(), &*encode_checked(entry))?;
+        let mut chunks = self.0.open_table(CHUNKS)?;
+        for (chunk_index, chunk) in payload.chunks(CHUNK_BYTES).enumerate() {
+            chunks.insert((entry.version(), chunk_index as u32), chunk)?;
+        }
+        Ok(())
+    }
+
+    pub fn insert_request_batch(&self, request_count: u64, batch: &RequestBatch) -> Result<()> {
+        self.0.open_table(REQUESTS)?.insert(request_count, &*encode_checked(batch))?;
+        Ok(())
+    }
+
+    /// Removes the batches that hold none of the newest [`RETAINED_REQUEST_COUNT`] of `request_count` requests.
+    pub fn remove_expired_requests(&self, request_count: u64) -> Result<()> {
+        let expired_count = request_count.saturating_sub(RETAINED_REQUEST_COUNT);
+        Ok(self.0.open_table(REQUESTS)?.retain_in(..=expired_count, |_, _| false)?)
+    }
+
+    pub fn remove_entries_through(&self, version: u64) -> Result<()> {
+        self.0.open_table(ENTRIES)?.retain_in(..=version, |_, _| false)?;
+        Ok(self.0.open_table(CHUNKS)?.retain_in(..=(version, u32::MAX), |_, _| false)?)
+    }
+
+    pub fn commit(self) -> Result<()> {
+        Ok(self.0.commit()?)
+    }
+
+    fn set_state<T: Serialize + ?Sized>(&self, key: &str, value: &T) -> Result<()> {
+        self.0.open_table(STATE)?.insert(key, &*encode_checked(value))?;
+        Ok(())
+    }
+}
+
+fn get_state<T: DeserializeOwned>(state: &ReadOnlyTable<&str, &[u8]>, key: &str) -> Result<T> {
+    let value = state.get(key)?.ok_or_else(|| StoreError::Damaged(format!("state key {key:?} is missing")))?;
+    decode_checked(value.value())
+}

@@ -1,0 +1,88 @@
+//! Encoding one view as the frames of [`tpir_protocol::replication::SNAPSHOT_PATH`].
+
+use std::ops::Range;
+
+use tpir_protocol::encode;
+use tpir_protocol::replication::{RETAINED_REQUEST_COUNT, SnapshotHeader, SnapshotRows};
+use tpir_table::{Hash, Manifest};
+
+use crate::{Result, StoreError, View};
+
+const FRAME_BYTES: usize = 512 << 10;
+
+/// An iterator over the frames.
+pub struct SnapshotExport {
+    view: View,
+    header: Option<SnapshotHeader>,
+    remaining_rows: Range<u32>,
+    remaining_requests: Range<u64>,
+}
+
+impl SnapshotExport {
+    pub fn get_view(&self) -> &View {
+        &self.view
+    }
+
+    /// Adds the view's metadata to the header.
+    pub fn include_metadata(&mut self) {
+        if let Some(header) = &mut self.header {
+            header.metadata = self.view.get_metadata().to_vec();
+        }
+    }
+
+    pub(crate) fn new(view: View, leaf_hashes: Vec<Hash>) -> Self {
+        let (manifest, directory) = (view.get_manifest().clone(), view.get_directory().clone());
+        Self {
+            remaining_rows: 0..leaf_hashes.len() as u32,
+            remaining_requests: get_retained_requests(manifest.get_unverified()),
+            header: Some(SnapshotHeader { manifest, directory, leaf_hashes, metadata: Vec::new() }),
+            view,
+        }
+    }
+
+    fn encode_rows(&mut self) -> Result<Vec<u8>> {
+        let (mut row_lengths, mut rows) = (Vec::new(), Vec::with_capacity(2 * FRAME_BYTES));
+        while rows.len() < FRAME_BYTES
+            && let Some(row_index) = self.remaining_rows.next()
+        {
+            let row = self.view.read_row(row_index)?;
+            row_lengths.push(row.len() as u32);
+            rows.extend_from_slice(&row);
+        }
+        Ok(encode(&SnapshotRows { row_lengths, rows: &rows }))
+    }
+
+    fn encode_request_batches(&mut self) -> Result<Vec<u8>> {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        while byte_count < FRAME_BYTES && !self.remaining_requests.is_empty() {
+            let request_count = self.remaining_requests.end;
+            let (_, batch) = self.view.detect_damage(|| {
+                let mut batches = self.view.log().read_request_batches(request_count..=request_count)?;
+                batches.next().ok_or_else(|| StoreError::from_damage("a request batch is missing"))?
+            })?;
+            self.remaining_requests.end = request_count.saturating_sub(batch.requests.len() as u64);
+            byte_count += size_of_val(&*batch.requests);
+            batches.push(batch);
+        }
+        Ok(encode(&batches))
+    }
+}
+
+impl Iterator for SnapshotExport {
+    type Item = Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if let Some(header) = self.header.take() {
+            Some(Ok(encode(&header)))
+        } else if !self.remaining_rows.is_empty() {
+            Some(self.encode_rows())
+        } else {
+            (!self.remaining_requests.is_empty()).then(|| self.encode_request_batches())
+        }
+    }
+}
+
+/// Returns the indices of the requests that a snapshot of `manifest` must include.
+pub(crate) fn get_retained_requests(manifest: &Manifest) -> Range<u64> {
+    manifest.request_count.saturating_sub(RETAINED_REQUEST_COUNT)..manifest.request_count
+}

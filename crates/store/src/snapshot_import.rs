@@ -1,0 +1,116 @@
+//! Staging a snapshot from an untrusted source. Each frame is verified against the signed manifest on arrival and
+//! must make progress, so a source cannot send wrong data or an endless stream.
+
+use std::ops::Range;
+
+use serde::Deserialize;
+use tpir_protocol::replication::{RequestBatch, SnapshotHeader, SnapshotRows};
+use tpir_table::{Hash, SignedManifest, TableState, chain_requests, summarize_row};
+
+use crate::snapshot_export::get_retained_requests;
+use crate::store::TableIdentity;
+use crate::{Position, Result, StagedTable, Store, StoreError, TableBuilder};
+
+/// Dropping it deletes its files.
+pub struct SnapshotImport {
+    builder: TableBuilder,
+    manifest: SignedManifest,
+    state: TableState,
+    metadata: Vec<u8>,
+    remaining_rows: Range<u32>,
+    remaining_requests: Range<u64>,
+    /// The hash of the request chain at the end of `remaining_requests`.
+    requests_hash: Hash,
+}
+
+impl SnapshotImport {
+    pub fn get_position(&self) -> Position {
+        self.state.manifest().into()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.remaining_rows.is_empty() && self.remaining_requests.is_empty()
+    }
+
+    /// Verifies and stores the next frame.
+    pub fn push_frame(mut self, frame: &[u8]) -> Result<Self> {
+        if self.is_complete() {
+            return Err(reject_snapshot("a frame follows the last one"));
+        } else if self.remaining_rows.is_empty() {
+            let batches: Vec<RequestBatch> = decode_frame(frame)?;
+            if batches.is_empty() {
+                return Err(reject_snapshot("a frame has no request batch"));
+            }
+            batches.iter().try_for_each(|batch| self.push_request_batch(batch))?;
+        } else {
+            self.push_rows(decode_frame(frame)?)?;
+        }
+        Ok(self)
+    }
+
+    /// Returns the table and the source's metadata.
+    pub fn finish(self) -> Result<(StagedTable, Vec<u8>)> {
+        if !self.is_complete() {
+            return Err(reject_snapshot("the stream ended before the last frame"));
+        }
+        Ok((self.builder.finish(self.manifest, self.state.directory().clone())?, self.metadata))
+    }
+
+    pub(crate) fn start(store: &Store, identity: TableIdentity, header_frame: &[u8]) -> Result<Self> {
+        let SnapshotHeader { manifest, directory, leaf_hashes, metadata } = decode_frame(header_frame)?;
+        identity.verify_manifest(&manifest)?;
+        if leaf_hashes.len() != manifest.get_unverified().geometry.row_count() {
+            return Err(reject_snapshot("the number of leaf_hashes differs from the row count"));
+        }
+        let state = TableState::new(manifest.get_unverified().clone(), directory, &leaf_hashes)?;
+        Ok(Self {
+            builder: store.stage()?,
+            remaining_rows: 0..leaf_hashes.len() as u32,
+            remaining_requests: get_retained_requests(state.manifest()),
+            requests_hash: state.manifest().requests_hash,
+            manifest,
+            state,
+            metadata,
+        })
+    }
+
+    fn push_rows(&mut self, SnapshotRows { row_lengths, mut rows }: SnapshotRows) -> Result<()> {
+        if row_lengths.is_empty()
+            || row_lengths.iter().map(|&length| u64::from(length)).sum::<u64>() != rows.len() as u64
+        {
+            return Err(reject_snapshot("row_lengths is empty or does not add up to the frame's rows"));
+        }
+        for length in row_lengths {
+            let row_index = self.remaining_rows.next().ok_or_else(|| reject_snapshot("too many rows"))?;
+            let (row, remainder) = rows.split_at(length as usize);
+            let summary = summarize_row(self.state.manifest(), self.state.directory(), row_index, row)?;
+            // The leaf does not cover padding.
+            if summary.leaf != self.state.get_leaf(row_index) || summary.record_bytes != u64::from(length) {
+                return Err(reject_snapshot(format!("row {row_index} is padded or does not match its leaf")));
+            }
+            self.builder.push_hashed_row(row, summary.leaf)?;
+            rows = remainder;
+        }
+        Ok(())
+    }
+
+    fn push_request_batch(&mut self, batch: &RequestBatch) -> Result<()> {
+        if batch.requests.is_empty()
+            || chain_requests(batch.previous_requests_hash, batch.version, &batch.requests) != self.requests_hash
+        {
+            return Err(reject_snapshot("a request batch does not match the manifest's requests_hash"));
+        }
+        self.builder.push_request_batch(self.remaining_requests.end, batch)?;
+        self.remaining_requests.end = self.remaining_requests.end.saturating_sub(batch.requests.len() as u64);
+        self.requests_hash = batch.previous_requests_hash;
+        Ok(())
+    }
+}
+
+fn decode_frame<'a, T: Deserialize<'a>>(frame: &'a [u8]) -> Result<T> {
+    tpir_protocol::decode(frame).map_err(reject_snapshot)
+}
+
+fn reject_snapshot(reason: impl ToString) -> StoreError {
+    StoreError::InvalidSnapshot(reason.to_string())
+}
