@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tpir_protocol::lookup::DirectoryContent;
-use tpir_table::Directory;
+use tpir_table::{Directory, DirectoryDiff, MAX_ROW_COUNT};
 
 use super::manifests::VerifiedManifest;
 
 const CACHE_CAPACITY: usize = 8;
-/// Several times the number of versions that a server retains. A diff of a few bytes can resize the directory, so
-/// an unbounded chain would let a liar consume seconds of CPU time.
-const MAX_DIFF_COUNT: usize = 1024;
+/// Bounds the rows that one chain of diffs adds in total. A diff of a few bytes can resize the directory, so a
+/// chain that grows and shrinks it repeatedly would let a liar consume seconds of CPU time.
+const MAX_ADDED_ROW_COUNT: u32 = 4 * MAX_ROW_COUNT;
 
 /// Everything needed to query one version: its manifest and the directory that the manifest commits to.
 #[derive(Clone)]
@@ -29,15 +29,22 @@ impl Snapshot {
     ) -> Option<Self> {
         let directory = match content {
             DirectoryContent::Whole(directory) => directory,
-            DirectoryContent::Diffs(diffs) => {
-                let mut directory = base.filter(|_| diffs.len() <= MAX_DIFF_COUNT)?.clone();
-                diffs.iter().try_for_each(|diff| directory.apply(diff)).ok()?;
-                directory
-            }
+            DirectoryContent::Diffs(diffs) => apply_diffs(base?.clone(), &diffs)?,
         };
         manifest.get().verify_directory(&directory).ok()?;
         Some(Self { manifest, directory: Arc::new(directory) })
     }
+}
+
+fn apply_diffs(mut directory: Directory, diffs: &[DirectoryDiff]) -> Option<Directory> {
+    let mut remaining_row_count = MAX_ADDED_ROW_COUNT;
+    for diff in diffs {
+        let previous_row_count = directory.row_count();
+        directory.apply(diff).ok()?;
+        remaining_row_count =
+            remaining_row_count.checked_sub(directory.row_count().saturating_sub(previous_row_count))?;
+    }
+    Some(directory)
 }
 
 /// Most recently inserted first.
@@ -60,6 +67,25 @@ impl DirectoryCache {
         if self.find_snapshot(&snapshot.manifest).is_none() {
             self.0.truncate(CACHE_CAPACITY - 1);
             self.0.push_front(snapshot);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tpir_table::OPEN_SEPARATOR;
+
+    use super::*;
+
+    #[test]
+    fn long_chain_is_accepted_unless_it_resizes_repeatedly() {
+        let create_directory = |separators| Directory::new([0; 32], separators).unwrap();
+        let base = create_directory(vec![1]);
+        let large_separators = vec![OPEN_SEPARATOR; MAX_ROW_COUNT as usize];
+        for (separators, expected) in [(vec![2], Some(base.clone())), (large_separators, None)] {
+            let other = create_directory(separators);
+            let diffs = vec![[base.diff(&other), other.diff(&base)]; 20_000];
+            assert_eq!(apply_diffs(base.clone(), diffs.as_flattened()), expected);
         }
     }
 }

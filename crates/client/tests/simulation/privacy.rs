@@ -178,9 +178,10 @@ fn error_in_any_byte_fails_verification_for_every_key() {
         let byte_index = Cell::new(0);
         // Operators 1 and 2 spoil every quorum that includes them, which leaves the one with operator 3's error.
         let mut simulation = Simulation::new(1, |request| {
-            alter_answer(request, respond_at_start_time(request), |answer| match request.operator.index() {
-                index @ 0..3 => answer[byte_index.get()] ^= 1 << ((byte_index.get() + index) % 8),
-                _ => (),
+            alter_answer(request, respond_at_start_time(request), |answer| {
+                if let index @ 0..3 = request.operator.index() {
+                    answer[byte_index.get()] ^= 1 << ((byte_index.get() + index) % 8);
+                }
             })
         });
         for index in 0..GEOMETRY.answer_bytes() {
