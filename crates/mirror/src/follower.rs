@@ -11,8 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tpir_node::{Node, PeerIdentity};
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
-use tpir_replication::{PullError, SourceClient, Tolerance, VersionsReply, run_blocking};
-use tpir_table::GENESIS_VERSION;
+use tpir_replication::{PullError, PullOutcome, SourceClient, Tolerance, run_blocking};
 
 use crate::metrics::Metrics;
 use crate::replica::Replica;
@@ -159,20 +158,17 @@ impl Follower {
     /// If a snapshot is required, returns the least version that it must have. That version provably exists, so a
     /// false claim cannot occupy the snapshot turn.
     async fn pull_versions(&self, version: u64) -> Result<Option<u64>, PullError> {
-        let replica = self.shared.replica.clone();
-        let Some(position) = replica.store.get_position() else { return Ok(Some(GENESIS_VERSION)) };
-        if position.version >= version {
+        if self.has_version(version) {
             return Ok(None);
         }
-        let client = self.client.with_tolerance(self.versions_tolerance);
-        match client.fetch_versions(position, replica.store.get_publisher_key()).await? {
-            VersionsReply::Versions(records) => run_blocking(move || replica.append_versions(&records)).await?,
-            VersionsReply::SnapshotRequired { head } => return Ok(Some(head.get_unverified().version)),
+        let replica = &self.shared.replica;
+        match self.client.with_tolerance(self.versions_tolerance).pull_versions(&replica.store, |_| {}).await? {
+            PullOutcome::SnapshotRequired { min_version } => Ok(Some(min_version)),
+            PullOutcome::NothingNewer if !self.has_version(version) => {
+                Err(PullError::TooOld { version: replica.get_stored_version().unwrap_or(0), min_version: version })
+            }
+            PullOutcome::Advanced | PullOutcome::NothingNewer => Ok(None),
         }
-        if !self.has_version(position.version + 1) {
-            return Err(PullError::TooOld { version: position.version, min_version: version });
-        }
-        Ok(None)
     }
 
     /// Returns whether this source delivered a snapshot.
@@ -186,13 +182,13 @@ impl Follower {
         }
         let (replica, source, started_at) = (replica.clone(), self.client.address(), Instant::now());
         let (client, mut positions) = (self.client.with_tolerance(tolerance), replica.store.subscribe());
-        let (table, _) = tokio::select! {
+        let table = tokio::select! {
             biased;
             _ = positions.wait_for(|head| head.is_some_and(|head| head.version >= min_version)) => return Ok(false),
             result = client.download_snapshot(&replica.store, min_version) => result?,
         };
         let version = table.get_position().version;
-        if run_blocking(move || replica.install_table(table)).await? {
+        if run_blocking(move || replica.store.install(table)).await? {
             metrics.installed_snapshots.inc();
             tracing::info!(source, version, seconds = started_at.elapsed().as_secs_f32(), "installed a snapshot");
         }

@@ -6,19 +6,13 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tpir_node::PeerIdentity;
 use tpir_replication::{HeadClaims, HeadReply, RECEIPT_LIFETIME};
-use tpir_store::{StagedTable, Store, StoreError};
-use tpir_table::VersionRecord;
-
-/// The store's metadata once the mirror has caught up. Until then it is empty, also across restarts.
-const INTACT_METADATA: &[u8] = b"intact";
+use tpir_store::{Store, StoreError};
 
 pub(crate) struct Replica {
     pub store: Store,
     /// The store's damage count when the mirror last caught up. Later damage therefore revokes the head.
     caught_up_at: watch::Sender<Option<u64>>,
     catch_up: Mutex<CatchUp>,
-    /// Makes each write atomic with the check that precedes it.
-    write_lock: Mutex<()>,
 }
 
 /// What the mirror has heard since it started or last found damage.
@@ -43,7 +37,7 @@ impl CatchUp {
 impl Replica {
     pub fn new(store: Store) -> Self {
         let catch_up = Mutex::new(CatchUp::new(store.get_damage_count()));
-        Self { store, caught_up_at: watch::Sender::default(), catch_up, write_lock: Mutex::default() }
+        Self { store, caught_up_at: watch::Sender::default(), catch_up }
     }
 
     pub fn get_stored_version(&self) -> Option<u64> {
@@ -59,7 +53,7 @@ impl Replica {
     }
 
     pub fn is_disk_intact(&self) -> bool {
-        self.store.get_view().is_ok_and(|view| view.get_metadata() == INTACT_METADATA)
+        self.store.get_view().is_ok_and(|view| view.is_intact())
     }
 
     /// Signals each time that the mirror catches up.
@@ -94,9 +88,8 @@ impl Replica {
         }
     }
 
-    /// Starts reporting a head if the stored version has reached enough claims. Blocks, like the methods below.
+    /// Starts reporting a head if the stored version has reached enough claims. Blocks.
     pub fn check_catch_up(&self) -> Result<(), StoreError> {
-        let _guard = self.write_lock.lock();
         let catch_up = self.lock_catch_up();
         let (damage_count, is_disk_intact) = (catch_up.damage_count, self.is_disk_intact());
         let version =
@@ -104,33 +97,12 @@ impl Replica {
         drop(catch_up);
         if version.is_some() && !self.has_caught_up() {
             if !is_disk_intact {
-                self.store.set_metadata(INTACT_METADATA)?;
+                self.store.mark_intact(damage_count)?;
             }
             self.caught_up_at.send_replace(Some(damage_count));
             tracing::info!(version, "caught up; reporting a head");
         }
         Ok(())
-    }
-
-    /// Skips the versions that another source has delivered in the meantime.
-    pub fn append_versions(&self, records: &[VersionRecord]) -> Result<(), StoreError> {
-        for record in records {
-            let _guard = self.write_lock.lock();
-            if self.get_stored_version() < Some(record.manifest.get_unverified().version) {
-                self.store.append(record, None)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Installs `table` if it is newer than the stored one, which discards a superseded suffix. Returns whether it did.
-    pub fn install_table(&self, table: StagedTable) -> Result<bool, StoreError> {
-        let _guard = self.write_lock.lock();
-        let is_newer = self.get_stored_version() < Some(table.get_position().version);
-        if is_newer {
-            self.store.install(table, if self.is_disk_intact() { INTACT_METADATA } else { &[] })?;
-        }
-        Ok(is_newer)
     }
 
     fn has_caught_up(&self) -> bool {

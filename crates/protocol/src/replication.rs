@@ -69,9 +69,9 @@ pub struct VersionsRequest {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum VersionsReply<Version = EncodedVersion> {
+pub enum VersionsReply {
     /// Consecutive successors of the requested version, possibly ending before the head. Empty if none is newer.
-    Versions(Vec<Version>),
+    Versions(Vec<EncodedVersion>),
     /// The requested version is superseded, or precedes the source's log. `head` proves that a newer one exists.
     SnapshotRequired { head: Box<SignedManifest> },
 }
@@ -90,9 +90,6 @@ pub struct SnapshotHeader {
     pub directory: Directory,
     /// In row order. They let the receiver reject a wrong row on arrival.
     pub leaf_hashes: Vec<Hash>,
-    /// The source store's metadata. Empty unless the receiver is the owner. The manifest does not cover it.
-    #[serde(with = "serde_bytes")]
-    pub metadata: Vec<u8>,
 }
 
 /// At least one row, without padding.

@@ -15,7 +15,7 @@ use tpir_protocol::replication::{
 };
 use tpir_protocol::{DecodeError, decode, encode};
 use tpir_store::{StagedTable, Store, StoreError};
-use tpir_table::{PublisherKey, TableError, VersionRecord};
+use tpir_table::{GENESIS_VERSION, TableError, Transition, VersionRecord};
 
 use crate::source::MAX_HEAD_WAIT;
 use crate::{HeadReply, Position, VersionsReply, run_blocking};
@@ -37,6 +37,16 @@ pub enum PullError {
     TooOld { version: u64, min_version: u64 },
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PullOutcome {
+    Advanced,
+    NothingNewer,
+    /// Only a snapshot leads to `min_version`, which provably exists.
+    SnapshotRequired {
+        min_version: u64,
+    },
 }
 
 /// How slow a source may be. Each level doubles the timeout and divides the least throughput by four.
@@ -99,36 +109,49 @@ impl SourceClient {
         self.send_head_request(HeadRequest { position, token, wait_ms, needs_status }).await
     }
 
-    /// Returns authentic versions. [`Store::append`] checks that they follow `after`.
-    pub async fn fetch_versions(
+    /// Copies versions, or a snapshot if need be, until the source has nothing newer than `store`.
+    pub async fn pull(
         &self,
-        after: Position,
-        publisher_key: &PublisherKey,
-    ) -> Result<VersionsReply<VersionRecord>, PullError> {
+        store: &Store,
+        on_append: impl Fn(&Transition) + Clone + Send + 'static,
+    ) -> Result<(), PullError> {
+        loop {
+            match self.pull_versions(store, on_append.clone()).await? {
+                PullOutcome::Advanced => {}
+                PullOutcome::NothingNewer => return Ok(()),
+                PullOutcome::SnapshotRequired { min_version } => {
+                    let (table, store) = (self.download_snapshot(store, min_version).await?, store.clone());
+                    run_blocking(move || store.install(table)).await?;
+                }
+            }
+        }
+    }
+
+    /// Appends one batch of versions to `store`, calling `on_append` on a blocking thread after each. Skips those
+    /// that another task appends in the meantime.
+    pub async fn pull_versions(
+        &self,
+        store: &Store,
+        on_append: impl Fn(&Transition) + Send + 'static,
+    ) -> Result<PullOutcome, PullError> {
+        let Some(after) = store.get_position() else {
+            return Ok(PullOutcome::SnapshotRequired { min_version: GENESIS_VERSION });
+        };
         let request =
             self.http.post(VERSIONS_PATH, encode(&VersionsRequest { after }).into(), MAX_VERSIONS_REPLY_BYTES);
-        let body = timeout(self.tolerance.get_timeout(), request).await??;
-        let publisher_key = *publisher_key;
-        let decode_version =
-            move |EncodedVersion { manifest, changes }| VersionRecord::decode(manifest, &changes, &publisher_key);
+        let (body, store) = (timeout(self.tolerance.get_timeout(), request).await??, store.clone());
         run_blocking(move || match decode(&body)? {
-            VersionsReply::Versions(versions) => {
-                Ok(VersionsReply::Versions(versions.into_iter().map(decode_version).collect::<Result<_, _>>()?))
-            }
-            VersionsReply::SnapshotRequired { head } => match head.verify(&publisher_key)?.version {
-                version if version > after.version => Ok(VersionsReply::SnapshotRequired { head }),
+            VersionsReply::Versions(versions) => append_versions(&store, after, versions, on_append),
+            VersionsReply::SnapshotRequired { head } => match head.verify(store.get_publisher_key())?.version {
+                min_version if min_version > after.version => Ok(PullOutcome::SnapshotRequired { min_version }),
                 version => Err(PullError::TooOld { version, min_version: after.version + 1 }),
             },
         })
         .await
     }
 
-    /// Stages the source's table in `store`. Also returns the source's metadata, if this node is the owner's.
-    pub async fn download_snapshot(
-        &self,
-        store: &Store,
-        min_version: u64,
-    ) -> Result<(StagedTable, Vec<u8>), PullError> {
+    /// Stages the source's table in `store`.
+    pub async fn download_snapshot(&self, store: &Store, min_version: u64) -> Result<StagedTable, PullError> {
         let budget = self.tolerance.get_timeout();
         let frames =
             timeout(budget, self.http.post_streaming(SNAPSHOT_PATH, Bytes::new(), MAX_SNAPSHOT_FRAME_BYTES)).await??;
@@ -153,6 +176,29 @@ impl SourceClient {
         *self.token.lock() = Some(reply.token);
         Ok(reply)
     }
+}
+
+fn append_versions(
+    store: &Store,
+    after: Position,
+    versions: Vec<EncodedVersion>,
+    on_append: impl Fn(&Transition),
+) -> Result<PullOutcome, PullError> {
+    let outcome = if versions.is_empty() { PullOutcome::NothingNewer } else { PullOutcome::Advanced };
+    let mut min_version = after.version + 1;
+    for EncodedVersion { manifest, changes } in versions {
+        let version = manifest.get_unverified().version;
+        if version < min_version {
+            return Err(PullError::TooOld { version, min_version });
+        }
+        match store.append(&VersionRecord::decode(manifest, &changes, store.get_publisher_key())?) {
+            Ok(transition) => on_append(&transition),
+            Err(StoreError::Invalid(_)) if store.get_position().is_some_and(|head| head.version >= version) => {}
+            Err(error) => return Err(error.into()),
+        }
+        min_version = version + 1;
+    }
+    Ok(outcome)
 }
 
 /// Enforces a least throughput. Only time spent waiting for the source counts, not time spent on the local disk.

@@ -6,7 +6,7 @@ pub mod http;
 mod receipts;
 mod source;
 
-pub use client::{PullError, SourceClient, Tolerance};
+pub use client::{PullError, PullOutcome, SourceClient, Tolerance};
 pub use head_claims::HeadClaims;
 pub use receipts::RECEIPT_LIFETIME;
 pub use source::Source;

@@ -168,10 +168,8 @@ async fn serve_snapshot(
     let store = source.0.store.clone();
     let guard = peer.read_lock.clone().lock_owned().await;
     let (export, _) = run_blocking(move || (store.export_snapshot(), guard)).await;
-    let (mut export, cancellation) = (export?, CancellationToken::new());
-    if identity == PeerIdentity::Owner {
-        export.include_metadata();
-    } else {
+    let (export, cancellation) = (export?, CancellationToken::new());
+    if identity != PeerIdentity::Owner {
         // An operator has one mirror, so its new stream replaces its previous one.
         std::mem::replace(&mut *peer.snapshot_cancellation.lock(), cancellation.clone()).cancel();
     }

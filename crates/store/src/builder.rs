@@ -2,7 +2,7 @@
 
 use tempfile::TempDir;
 use tpir_protocol::replication::RequestBatch;
-use tpir_table::{Directory, Hash, MerkleTree, SignedManifest, TableState, hash_row};
+use tpir_table::{Directory, Hash, SignedManifest, TableState, hash_row};
 
 use crate::data_directory::sync_directory;
 use crate::log::{Checkpoint, Log, LogWriter};
@@ -36,10 +36,6 @@ impl TableBuilder {
     /// Returns the leaves of the pushed rows.
     pub fn get_leaves(&self) -> &[Hash] {
         &self.leaves
-    }
-
-    pub fn compute_roots(&self) -> [Hash; 2] {
-        MerkleTree::from_row_leaves(&self.leaves).map(|tree| tree.root())
     }
 
     /// Checks the signature of `manifest`, and that it commits to `directory` and the pushed rows.
@@ -87,10 +83,10 @@ impl StagedTable {
         self.state.manifest().into()
     }
 
-    /// Stores `metadata`, closes the files and makes them durable.
-    pub(crate) fn seal(self, metadata: &[u8]) -> Result<(TempDir, TableState)> {
+    /// Stores `is_intact`, closes the files and makes them durable.
+    pub(crate) fn seal(self, is_intact: bool) -> Result<(TempDir, TableState)> {
         let log_writer = self.log.begin_write()?;
-        log_writer.set_metadata(metadata)?;
+        log_writer.set_intact_flag(is_intact)?;
         log_writer.commit()?;
         drop(self.log);
         sync_directory(self.staging.path())?;

@@ -1,4 +1,4 @@
-//! The redb database of one table: its version log, request ids and metadata.
+//! The redb database of one table: its version log, request ids and intact flag.
 
 use std::ops::RangeBounds;
 use std::path::Path;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_bytes::{ByteBuf, Bytes};
+use serde_bytes::Bytes;
 use tpir_protocol::replication::{RETAINED_REQUEST_COUNT, RequestBatch};
 use tpir_table::{Directory, DirectoryDiff, Hash, RequestRecord, RowChange, SignedManifest, VersionRecord};
 
@@ -24,7 +24,7 @@ const CHUNK_BYTES: usize = (16 << 10) - 64;
 const STATE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
 const FORMAT_KEY: &str = "format";
 const CHECKPOINT_KEY: &str = "checkpoint";
-const METADATA_KEY: &str = "metadata";
+const INTACT_KEY: &str = "intact";
 /// Version number to [`Entry`].
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 /// Version number and chunk index to a part of the entry's payload.
@@ -164,8 +164,8 @@ impl LogReader {
         get_state(&self.state, CHECKPOINT_KEY)
     }
 
-    pub fn read_metadata(&self) -> Result<Vec<u8>> {
-        get_state(&self.state, METADATA_KEY).map(ByteBuf::into_vec)
+    pub fn read_intact_flag(&self) -> Result<bool> {
+        get_state(&self.state, INTACT_KEY)
     }
 
     pub fn read_entries(&self, versions: impl RangeBounds<u64>) -> Result<impl Iterator<Item = Result<Entry>>> {
@@ -214,8 +214,8 @@ impl LogWriter {
         self.set_state(CHECKPOINT_KEY, checkpoint)
     }
 
-    pub fn set_metadata(&self, metadata: &[u8]) -> Result<()> {
-        self.set_state(METADATA_KEY, Bytes::new(metadata))
+    pub fn set_intact_flag(&self, is_intact: bool) -> Result<()> {
+        self.set_state(INTACT_KEY, &is_intact)
     }
 
     pub fn insert_entry(&self, entry: &Entry, payload: &[u8]) -> Result<()> {

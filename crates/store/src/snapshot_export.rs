@@ -23,19 +23,12 @@ impl SnapshotExport {
         &self.view
     }
 
-    /// Adds the view's metadata to the header.
-    pub fn include_metadata(&mut self) {
-        if let Some(header) = &mut self.header {
-            header.metadata = self.view.get_metadata().to_vec();
-        }
-    }
-
     pub(crate) fn new(view: View, leaf_hashes: Vec<Hash>) -> Self {
         let (manifest, directory) = (view.get_manifest().clone(), view.get_directory().clone());
         Self {
             remaining_rows: 0..leaf_hashes.len() as u32,
             remaining_requests: get_retained_requests(manifest.get_unverified()),
-            header: Some(SnapshotHeader { manifest, directory, leaf_hashes, metadata: Vec::new() }),
+            header: Some(SnapshotHeader { manifest, directory, leaf_hashes }),
             view,
         }
     }

@@ -16,7 +16,6 @@ pub struct SnapshotImport {
     builder: TableBuilder,
     manifest: SignedManifest,
     state: TableState,
-    metadata: Vec<u8>,
     remaining_rows: Range<u32>,
     remaining_requests: Range<u64>,
     /// The hash of the request chain at the end of `remaining_requests`.
@@ -48,16 +47,15 @@ impl SnapshotImport {
         Ok(self)
     }
 
-    /// Returns the table and the source's metadata.
-    pub fn finish(self) -> Result<(StagedTable, Vec<u8>)> {
+    pub fn finish(self) -> Result<StagedTable> {
         if !self.is_complete() {
             return Err(reject_snapshot("the stream ended before the last frame"));
         }
-        Ok((self.builder.finish(self.manifest, self.state.directory().clone())?, self.metadata))
+        self.builder.finish(self.manifest, self.state.directory().clone())
     }
 
     pub(crate) fn start(store: &Store, identity: TableIdentity, header_frame: &[u8]) -> Result<Self> {
-        let SnapshotHeader { manifest, directory, leaf_hashes, metadata } = decode_frame(header_frame)?;
+        let SnapshotHeader { manifest, directory, leaf_hashes } = decode_frame(header_frame)?;
         identity.verify_manifest(&manifest)?;
         if leaf_hashes.len() != manifest.get_unverified().geometry.row_count() {
             return Err(reject_snapshot("the number of leaf_hashes differs from the row count"));
@@ -70,7 +68,6 @@ impl SnapshotImport {
             requests_hash: state.manifest().requests_hash,
             manifest,
             state,
-            metadata,
         })
     }
 

@@ -142,8 +142,8 @@ impl Store {
         })
     }
 
-    /// Validates `record` as the successor of the current version, and commits it durably together with `metadata`.
-    pub fn append(&self, record: &VersionRecord, metadata: Option<&[u8]>) -> Result<()> {
+    /// Validates `record` as the successor of the current version, and commits it durably.
+    pub fn append(&self, record: &VersionRecord) -> Result<Transition> {
         self.shared.identity.verify_manifest(&record.manifest)?;
         self.shared.with_writer(|view, writer| {
             let transition = writer.state.verify_version(record, |row_index| view.read_row(row_index))?;
@@ -163,23 +163,26 @@ impl Store {
                 log.insert_request_batch(transition.manifest.request_count, &batch)?;
                 log.remove_expired_requests(transition.manifest.request_count)?;
             }
-            if let Some(metadata) = metadata {
-                log.set_metadata(metadata)?;
-            }
             log.commit()?;
 
             writer.state.commit(&transition);
             index_entry(&entry, &segments, &mut writer.entry_sizes);
-            let checkpoint = Checkpoint { manifest: entry.manifest, directory: transition.directory };
-            self.shared.head.expose_view(view.create_successor(Some(checkpoint), segments)?)
+            let checkpoint = Checkpoint { manifest: entry.manifest, directory: transition.directory.clone() };
+            self.shared.head.expose_view(view.create_successor(Some(checkpoint), segments)?)?;
+            Ok(transition)
         })
     }
 
-    /// Durably replaces the metadata, which the store does not interpret.
-    pub fn set_metadata(&self, metadata: &[u8]) -> Result<()> {
+    /// Durably records that the store has caught up since it was last empty or damaged. Installations keep the flag.
+    ///
+    /// Fails with [`StoreError::NoTable`] if [`Self::get_damage_count`] is no longer `damage_count`.
+    pub fn mark_intact(&self, damage_count: u64) -> Result<()> {
         self.shared.with_writer(|view, _| {
+            if self.get_damage_count() != damage_count {
+                return Err(StoreError::NoTable);
+            }
             let log = view.files().log.begin_write()?;
-            log.set_metadata(metadata)?;
+            log.set_intact_flag(true)?;
             log.commit()?;
             self.shared.head.expose_view(view.create_successor(None, view.segments().to_vec())?)
         })
@@ -190,16 +193,22 @@ impl Store {
         TableBuilder::create(self.shared.directory.create_staging_directory()?, self.shared.identity)
     }
 
-    /// Replaces the current table, whatever its version. A crash leaves either table with its own metadata.
-    pub fn install(&self, table: StagedTable, metadata: &[u8]) -> Result<()> {
-        let (staging, state) = table.seal(metadata)?;
+    /// Replaces the current table if `table` has a higher version, and returns whether it did. A crash leaves one
+    /// of the two, whole.
+    pub fn install(&self, table: StagedTable) -> Result<bool> {
         let _segment_guard = self.shared.segment_lock.lock();
+        let writer = self.shared.writer.lock();
+        let current = self.get_view().ok().map(|view| (view.get_position().version, view.is_intact()));
+        let (version, is_intact) = current.unwrap_or_default();
+        if table.get_position().version <= version {
+            return Ok(false);
+        }
         self.shared.record_failure(|| {
-            // The lock spans the rename, so that no version is committed to a table that is already replaced.
-            let writer = self.shared.writer.lock();
+            let (staging, state) = table.seal(is_intact)?;
             let table_path = self.shared.directory.promote_table(staging)?;
             self.shared.load_table(writer, table_path, |_| Ok(state)).map_err(std::io::Error::other)?;
-            Ok(self.shared.directory.remove_replaced_tables()?)
+            self.shared.directory.remove_replaced_tables()?;
+            Ok(true)
         })
     }
 

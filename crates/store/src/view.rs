@@ -22,7 +22,7 @@ pub struct View(Arc<Inner>);
 struct Inner {
     checkpoint: Checkpoint,
     position: Position,
-    metadata: Vec<u8>,
+    is_intact: bool,
     segments: Vec<Arc<Segment>>,
     /// Declared before `files`, so that the transaction ends before the database closes.
     log: LogReader,
@@ -60,8 +60,9 @@ impl View {
         &self.0.checkpoint.directory
     }
 
-    pub fn get_metadata(&self) -> &[u8] {
-        &self.0.metadata
+    /// See [`crate::Store::mark_intact`].
+    pub fn is_intact(&self) -> bool {
+        self.0.is_intact
     }
 
     /// Returns the row without padding. Rows outside the geometry are empty.
@@ -110,7 +111,7 @@ impl View {
     pub(crate) fn new(files: Arc<TableFiles>, checkpoint: Checkpoint, segments: Vec<Arc<Segment>>) -> Result<Self> {
         let log = files.log.begin_read()?;
         let position = checkpoint.manifest.get_unverified().into();
-        Ok(Self(Arc::new(Inner { checkpoint, position, metadata: log.read_metadata()?, segments, log, files })))
+        Ok(Self(Arc::new(Inner { checkpoint, position, is_intact: log.read_intact_flag()?, segments, log, files })))
     }
 
     /// Like [`Self::new`], for the same table. Without `checkpoint`, the version is unchanged.
