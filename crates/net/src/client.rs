@@ -6,17 +6,20 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::{Request, Response, Uri};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::client::conn::http2::SendRequest;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
-use crate::connection::open_connection;
+use crate::connection::{Connection, open_connection};
 use crate::tls::ANONYMOUS_SERVER_NAME;
 use crate::{Body, FrameStream, NetError, TlsClientConfig, Traffic, create_body, read_body, read_frames};
 
 /// Requests fail at once for this long after a failed connection attempt, so a dead server costs little CPU.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
+/// hyper's queue is unbounded, and keeps a cancelled request until the server allows another stream.
+const MAX_UNSENT_REQUESTS: usize = 256;
 const MAX_ERROR_BODY_BYTES: usize = 16 << 10;
 
 /// One connection, opened on first use and reopened after a failure. Clones share it.
@@ -30,12 +33,13 @@ struct Shared {
     address: String,
     tls: TlsClientConfig,
     traffic: Arc<Traffic>,
+    unsent_request_permits: Arc<Semaphore>,
     connection: Mutex<Option<watch::Receiver<ConnectionState>>>,
 }
 
 enum ConnectionState {
     Connecting,
-    Open(SendRequest<Body>),
+    Open(Connection),
     Failed { error: NetError, failed_at: Instant },
 }
 
@@ -47,7 +51,13 @@ impl HttpClient {
 
     /// Like [`HttpClient::new`], adding the bytes of every connection to `traffic`.
     pub fn with_traffic(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
-        Self(Arc::new(Shared { address: address.into(), tls: tls.clone(), traffic, connection: Mutex::new(None) }))
+        Self(Arc::new(Shared {
+            address: address.into(),
+            tls: tls.clone(),
+            traffic,
+            unsent_request_permits: Arc::new(Semaphore::new(MAX_UNSENT_REQUESTS)),
+            connection: Mutex::new(None),
+        }))
     }
 
     pub fn address(&self) -> &str {
@@ -88,6 +98,8 @@ impl HttpClient {
         uri_parts.scheme = Some(http::uri::Scheme::HTTPS);
         uri_parts.authority = Some(http::uri::Authority::from_static(ANONYMOUS_SERVER_NAME));
         *request.uri_mut() = Uri::from_parts(uri_parts).map_err(http::Error::from)?;
+        let permit = self.0.unsent_request_permits.clone().acquire_owned().await;
+        let request = request.map(|body| attach_guard(body, permit));
 
         let mut error = match self.get_sender().await?.try_send_request(request).await {
             Ok(response) => return Ok(response),
@@ -113,7 +125,7 @@ impl HttpClient {
         let mut connection = self.get_or_start_connection();
         let state = connection.wait_for(|state| !matches!(state, ConnectionState::Connecting)).await;
         match state.as_deref() {
-            Ok(ConnectionState::Open(sender)) => Ok(sender.clone()),
+            Ok(ConnectionState::Open(Connection { sender, .. })) => Ok(sender.clone()),
             Ok(ConnectionState::Failed { error, .. }) => Err(error.clone()),
             _ => Err(NetError::Connect { address: self.0.address.clone(), reason: "the runtime stopped".into() }),
         }
@@ -125,7 +137,7 @@ impl HttpClient {
         if let Some(connection) = &*current {
             let is_usable = match &*connection.borrow() {
                 ConnectionState::Connecting => connection.has_changed().is_ok(),
-                ConnectionState::Open(sender) => !sender.is_closed(),
+                ConnectionState::Open(Connection { sender, .. }) => !sender.is_closed(),
                 ConnectionState::Failed { failed_at, .. } => failed_at.elapsed() < RECONNECT_DELAY,
             };
             if is_usable {
@@ -136,12 +148,20 @@ impl HttpClient {
         let (address, tls, traffic) = (self.0.address.clone(), self.0.tls.clone(), self.0.traffic.clone());
         tokio::spawn(async move {
             state_sender.send_replace(match open_connection(&address, tls, traffic).await {
-                Ok(sender) => ConnectionState::Open(sender),
+                Ok(connection) => ConnectionState::Open(connection),
                 Err(error) => ConnectionState::Failed { error, failed_at: Instant::now() },
             });
         });
         current.insert(connection).clone()
     }
+}
+
+/// Returns a body that drops `guard` when it has been sent or discarded.
+fn attach_guard(body: Body, guard: impl Send + 'static) -> Body {
+    let body = body.inspect_err(move |_| {
+        let _captured = &guard;
+    });
+    body.boxed_unsync()
 }
 
 impl fmt::Debug for HttpClient {

@@ -8,6 +8,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::format_error_chain;
 use crate::traffic::{Traffic, count_traffic};
@@ -24,8 +25,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection with an open request is pinged after this long without a received frame.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(6);
-/// A late reply to a cancelled request that is no longer remembered counts as a protocol error.
-const MAX_REMEMBERED_RESET_STREAMS: usize = 4096;
+
+pub(crate) struct Connection {
+    pub sender: SendRequest<Body>,
+    /// Opens the streams, and would wait forever on a server that allows none. Open streams do not need it.
+    _dispatcher: AbortOnDropHandle<hyper::Result<()>>,
+}
 
 /// Disables Nagle's algorithm and adds a read buffer, without which rustls makes one system call per 4 KiB.
 pub fn prepare_socket(socket: TcpStream) -> std::io::Result<BufReader<TcpStream>> {
@@ -37,9 +42,9 @@ pub(crate) async fn open_connection(
     address: &str,
     tls: TlsClientConfig,
     traffic: Arc<Traffic>,
-) -> Result<SendRequest<Body>, NetError> {
+) -> Result<Connection, NetError> {
     let reason = match tokio::time::timeout(CONNECT_TIMEOUT, perform_handshakes(address, tls, traffic)).await {
-        Ok(Ok(sender)) => return Ok(sender),
+        Ok(Ok(connection)) => return Ok(connection),
         Ok(Err(error)) => format_error_chain(&*error),
         Err(_) => format!("timed out after {CONNECT_TIMEOUT:?}"),
     };
@@ -50,20 +55,18 @@ async fn perform_handshakes(
     address: &str,
     tls: TlsClientConfig,
     traffic: Arc<Traffic>,
-) -> Result<SendRequest<Body>, BoxError> {
+) -> Result<Connection, BoxError> {
     let socket = count_traffic(prepare_socket(TcpStream::connect(address).await?)?, traffic);
     let stream = TlsConnector::from(tls.config).connect(tls.server_name, socket).await?;
-    let (sender, connection) = Builder::new(TokioExecutor::new())
+    let (sender, dispatcher) = Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_HTTP2_FRAME_BYTES)
-        .max_concurrent_reset_streams(MAX_REMEMBERED_RESET_STREAMS)
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
         .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
         .handshake(TokioIo::new(stream))
         .await?;
     // A connection error also fails every open request, which reports it.
-    tokio::spawn(connection);
-    Ok(sender)
+    Ok(Connection { sender, _dispatcher: AbortOnDropHandle::new(tokio::spawn(dispatcher)) })
 }
