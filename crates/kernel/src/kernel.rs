@@ -1,31 +1,87 @@
-//! Run-time selection of the instruction set.
+//! Run-time selection of the algorithm and the instruction set.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, sync::LazyLock};
+
+use crate::{Scratch, band::Band, four_russians::FourRussians, instruction_set::Portable};
+#[cfg(target_arch = "x86_64")]
+use crate::{
+    gfni::Gfni,
+    instruction_set::x86::{Avx2, Avx2Gfni, Avx512, Avx512Gfni},
+};
+
+/// A layout of a [`Band`] and the operations on it. [`Matrix`](crate::Matrix) has checked all arguments.
+pub(crate) trait Algorithm: Send + Sync {
+    /// Returns the number of bytes of each row that one strip holds.
+    fn get_strip_width(&self) -> usize;
+
+    fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]);
+
+    /// `shares` is not empty and covers only the rows of `band`.
+    fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch);
+}
+
+type NamedAlgorithm = (&'static str, Box<dyn Algorithm>);
+
+/// Fastest first.
+static SUPPORTED_ALGORITHMS: LazyLock<Vec<NamedAlgorithm>> = LazyLock::new(|| {
+    fn attach_name(name: &'static str, algorithm: Option<impl Algorithm + 'static>) -> Option<NamedAlgorithm> {
+        Some((name, Box::new(algorithm?)))
+    }
+    let algorithms = [
+        #[cfg(target_arch = "x86_64")]
+        attach_name("avx512-gfni", Avx512Gfni::detect().map(Gfni)),
+        #[cfg(target_arch = "x86_64")]
+        attach_name("avx2-gfni", Avx2Gfni::detect().map(Gfni)),
+        #[cfg(target_arch = "x86_64")]
+        attach_name("avx512", Avx512::detect().map(FourRussians)),
+        #[cfg(target_arch = "x86_64")]
+        attach_name("avx2", Avx2::detect().map(FourRussians)),
+        attach_name("portable", Some(FourRussians(Portable))),
+    ];
+    algorithms.into_iter().flatten().collect()
+});
 
 /// An implementation of the scan that this CPU supports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Kernel(());
+#[derive(Clone, Copy)]
+pub struct Kernel {
+    name: &'static str,
+    pub(crate) algorithm: &'static dyn Algorithm,
+}
 
 impl Kernel {
     /// Returns the fastest supported kernel.
     pub fn detect() -> Self {
-        Self(())
+        Self::supported()[0]
     }
 
     /// Returns all supported kernels, fastest first.
     pub fn supported() -> Vec<Self> {
-        vec![Self(())]
+        SUPPORTED_ALGORITHMS.iter().map(|(name, algorithm)| Self { name, algorithm: algorithm.as_ref() }).collect()
     }
 
-    /// Returns the name that [`FromStr`] accepts.
+    /// Returns the name that [`FromStr`] accepts: `avx512-gfni`, `avx2-gfni`, `avx512`, `avx2` or `portable`.
     pub fn name(self) -> &'static str {
-        "portable"
+        self.name
     }
 }
 
+impl PartialEq for Kernel {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Kernel {}
+
 impl fmt::Display for Kernel {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.name())
+        formatter.pad(self.name)
+    }
+}
+
+impl fmt::Debug for Kernel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
     }
 }
 
@@ -33,11 +89,11 @@ impl FromStr for Kernel {
     type Err = ParseKernelError;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        Self::supported().into_iter().find(|kernel| kernel.name() == name).ok_or_else(|| ParseKernelError(name.into()))
+        Self::supported().into_iter().find(|kernel| kernel.name == name).ok_or_else(|| ParseKernelError(name.into()))
     }
 }
 
 /// The name is not that of a kernel that this CPU supports.
 #[derive(Debug, thiserror::Error)]
-#[error("kernel {0:?} is unknown or not supported by this CPU")]
+#[error("kernel {:?} is unknown or not supported by this CPU, expected one of {:?}", .0, Kernel::supported())]
 pub struct ParseKernelError(String);

@@ -1,30 +1,44 @@
-//! The scanned matrix.
+//! The scanned matrix: argument checks and the division into bands.
 
-use crate::Kernel;
+use crate::{
+    BAND_ROW_COUNT, BLOCK_BYTES, Kernel, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT, band::Band, buffer::Buffer,
+};
 
-const BLOCK_BYTES: usize = 192;
+/// Larger batches are split evenly, which bounds the size of [`Scratch`].
+const MAX_BATCH_SIZE: usize = 1536;
+/// Batches are split at multiples of this size, so that only the last part can need padding.
+const BATCH_ALIGNMENT: usize = 32;
 
 /// Reusable working memory for [`Matrix::accumulate`]. Keep one per thread.
 #[derive(Default)]
 pub struct Scratch {
-    buckets: Vec<u8>,
+    /// The shares, in the format that the kernel's inner loop reads.
+    pub(crate) operands: Buffer,
+    /// Values derived from the part of the matrix that is being scanned.
+    pub(crate) tile: Buffer,
+    /// The Karatsuba products of one block.
+    pub(crate) sums: Buffer,
 }
 
-/// A matrix over GF(8) of `row_count` rows of `block_count` 192-byte blocks.
+/// A matrix over GF(8) with `row_count` rows of `block_count` 192-byte blocks, in its kernel's layout.
 pub struct Matrix {
-    rows: Vec<Vec<u8>>,
+    kernel: Kernel,
+    row_count: usize,
     block_count: usize,
+    bands: Vec<Band>,
 }
 
 impl Matrix {
     /// Creates a zero matrix.
-    pub fn new(_kernel: Kernel, row_count: usize, block_count: usize) -> Self {
-        Self { rows: vec![vec![0; block_count * BLOCK_BYTES]; row_count], block_count }
+    pub fn new(kernel: Kernel, row_count: usize, block_count: usize) -> Self {
+        let mut matrix = Self { kernel, row_count: 0, block_count: 0, bands: Vec::new() };
+        matrix.grow(row_count, block_count);
+        matrix
     }
 
     /// Returns the number of rows.
     pub fn row_count(&self) -> usize {
-        self.rows.len()
+        self.row_count
     }
 
     /// Returns the number of blocks in a row.
@@ -32,55 +46,80 @@ impl Matrix {
         self.block_count
     }
 
-    /// Returns the size of the matrix in memory.
+    /// Returns the size of the matrix in memory, where `row_count` is rounded up to a multiple of 16.
     pub fn byte_count(&self) -> usize {
-        self.rows.len() * self.block_count * BLOCK_BYTES
+        self.bands.iter().map(|band| band.bytes.len()).sum()
     }
 
-    /// Extends the matrix with zeros. Panics if either dimension would shrink.
+    /// Extends the matrix with zeros. Adding rows copies at most the last band. Adding blocks copies a band of 2 MiB
+    /// or more only each time its width doubles.
+    ///
+    /// # Panics
+    /// If either dimension would shrink.
     pub fn grow(&mut self, row_count: usize, block_count: usize) {
-        assert!(row_count >= self.rows.len() && block_count >= self.block_count, "a matrix cannot shrink");
-        self.block_count = block_count;
-        self.rows.resize(row_count, Vec::new());
-        self.rows.iter_mut().for_each(|row| row.resize(block_count * BLOCK_BYTES, 0));
+        assert!(row_count >= self.row_count, "row_count cannot shrink from {} to {row_count}", self.row_count);
+        assert!(
+            block_count >= self.block_count,
+            "block_count cannot shrink from {} to {block_count}",
+            self.block_count
+        );
+        self.bands.resize_with(row_count.div_ceil(BAND_ROW_COUNT), Band::default);
+        let strip_width = self.kernel.algorithm.get_strip_width();
+        for (index, band) in self.bands.iter_mut().enumerate() {
+            band.grow(BAND_ROW_COUNT.min(row_count - index * BAND_ROW_COUNT), block_count, strip_width);
+        }
+        (self.row_count, self.block_count) = (row_count, block_count);
     }
 
-    /// XORs whole row-major `rows` into the matrix, starting at `first_row_index`.
-    pub fn xor_rows(&mut self, first_row_index: usize, rows: &[u8]) {
-        for (index, row) in rows.chunks(self.block_count * BLOCK_BYTES).enumerate() {
-            xor_bytes(&mut self.rows[first_row_index + index], row);
+    /// XORs the row-major `rows` into the matrix, starting at `first_row_index`.
+    ///
+    /// # Panics
+    /// If `rows` is not a whole number of rows, or extends past the last row.
+    pub fn xor_rows(&mut self, first_row_index: usize, mut rows: &[u8]) {
+        let row_bytes = self.block_count * BLOCK_BYTES;
+        assert!(
+            rows.len().is_multiple_of(row_bytes),
+            "rows has {} bytes, expected a multiple of {row_bytes}",
+            rows.len()
+        );
+        let end_index = first_row_index.saturating_add(rows.len().checked_div(row_bytes).unwrap_or(0));
+        assert!(end_index <= self.row_count, "rows {first_row_index}..{end_index} exceed row_count {}", self.row_count);
+        let mut row_index = first_row_index;
+        while row_index < end_index {
+            let (band_index, index_in_band) = (row_index / BAND_ROW_COUNT, row_index % BAND_ROW_COUNT);
+            let row_count = (end_index - row_index).min(BAND_ROW_COUNT - index_in_band);
+            let (band_rows, remaining_rows) = rows.split_at(row_count * row_bytes);
+            self.kernel.algorithm.xor_rows(&mut self.bands[band_index], index_in_band, band_rows);
+            (row_index, rows) = (row_index + row_count, remaining_rows);
         }
     }
 
-    /// Computes `answers[q] ^= sum_i shares[q][i] * row_i` for every query `q`.
+    /// Computes `answers[q] ^= sum_i shares[q][i] * row_i` for every query `q`. Symbols past the last row are ignored.
+    ///
+    /// # Panics
+    /// Unless there are as many answers as shares, each share has `ceil(row_count / 64) * 24` bytes, and each answer
+    /// has `block_count * 192` bytes.
     pub fn accumulate(&self, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch) {
-        assert_eq!(shares.len(), answers.len());
-        let row_bytes = self.block_count * BLOCK_BYTES;
-        for (share, answer) in shares.iter().zip(answers) {
-            assert_eq!((share.len(), answer.len()), (self.rows.len().div_ceil(64) * 24, row_bytes));
-            scratch.buckets.clear();
-            scratch.buckets.resize(8 * row_bytes, 0);
-            for (index, row) in self.rows.iter().enumerate() {
-                let get_bit = |plane: usize| share[index / 64 * 24 + plane * 8 + index % 64 / 8] >> (index % 8) & 1;
-                let symbol = usize::from(get_bit(0) | get_bit(1) << 1 | get_bit(2) << 2);
-                xor_bytes(&mut scratch.buckets[symbol * row_bytes..][..row_bytes], row);
-            }
-            for (symbol, bucket) in scratch.buckets.chunks(row_bytes).enumerate() {
-                for (source, target) in bucket.chunks(BLOCK_BYTES).zip(answer.chunks_mut(BLOCK_BYTES)) {
-                    let mut factor = symbol;
-                    for source_plane in source.chunks(64) {
-                        for plane in (0..3).filter(|plane| factor >> plane & 1 == 1) {
-                            xor_bytes(&mut target[plane * 64..][..64], source_plane);
-                        }
-                        factor = (factor << 1) ^ ((factor >> 2) * 0b1011);
-                    }
-                }
+        assert!(shares.len() == answers.len(), "got {} shares but {} answers", shares.len(), answers.len());
+        let (share_bytes, answer_bytes) = (get_share_bytes(self.row_count), self.block_count * BLOCK_BYTES);
+        for (share, answer) in shares.iter().zip(&*answers) {
+            assert!(share.len() == share_bytes, "share has {} bytes, expected {share_bytes}", share.len());
+            assert!(answer.len() == answer_bytes, "answer has {} bytes, expected {answer_bytes}", answer.len());
+        }
+        if shares.is_empty() {
+            return;
+        }
+        let batch_size = shares.len().div_ceil(shares.len().div_ceil(MAX_BATCH_SIZE)).next_multiple_of(BATCH_ALIGNMENT);
+        for (index, band) in self.bands.iter().enumerate() {
+            let (offset, byte_count) = (get_share_bytes(index * BAND_ROW_COUNT), get_share_bytes(band.row_count));
+            let shares: Vec<_> = shares.iter().map(|share| &share[offset..][..byte_count]).collect();
+            for (shares, answers) in shares.chunks(batch_size).zip(answers.chunks_mut(batch_size)) {
+                self.kernel.algorithm.accumulate(band, shares, answers, scratch);
             }
         }
     }
 }
 
-fn xor_bytes(target: &mut [u8], source: &[u8]) {
-    assert_eq!(target.len(), source.len());
-    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
+fn get_share_bytes(row_count: usize) -> usize {
+    row_count.div_ceil(SHARE_GROUP_ROW_COUNT) * SHARE_GROUP_BYTES
 }

@@ -1,0 +1,119 @@
+//! Measures the scan kernels, the GFNI issue limit and ISA-L in one run. See `docs/kernel.md`.
+
+#[allow(unsafe_code)]
+mod isal;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod issue_limit;
+mod shard;
+mod timing;
+
+use std::{collections::HashMap, path::PathBuf};
+
+use clap::Parser;
+use rand::{Rng, rngs::SmallRng};
+use tpir_kernel::Kernel;
+
+use crate::{isal::Isal, shard::Shard, timing::Timer};
+
+/// Every thread scans its own shard. The defaults are the table of 1M records of 1 KB.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// Row pairs in the table.
+    #[arg(long, default_value_t = 25_024)]
+    pairs: usize,
+    /// Blocks in a row.
+    #[arg(long, default_value_t = 115)]
+    blocks: usize,
+    /// Changed rows that every query scans in addition to the base matrix.
+    #[arg(long, default_value_t = 256)]
+    delta_rows: usize,
+    #[arg(long, value_delimiter = ',', default_value = "1,8,32,64,128,250,500,1000")]
+    batch_sizes: Vec<usize>,
+    #[arg(long, value_delimiter = ',', default_values_t = Kernel::supported())]
+    kernels: Vec<Kernel>,
+    /// Minimum duration of each measurement.
+    #[arg(long, default_value_t = 1.0)]
+    seconds: f64,
+    /// Path of libisal.so. Without it, ISA-L is not measured.
+    #[arg(long)]
+    isal: Option<PathBuf>,
+    /// Passed by `cargo bench`.
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+/// Table bytes per byte of an operator's matrix: one row stands for a pair, and records fill 90% of a row.
+const TABLE_TO_MATRIX_RATIO: f64 = 2.0 * 0.9;
+const BLOCK_BYTES: usize = 192;
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    if !arguments.bench {
+        return Ok(());
+    }
+    let libraries = arguments.isal.as_deref().map(Isal::load_variants).transpose()?.unwrap_or_default();
+    let timer = Timer::new(arguments.threads);
+    println!("{} threads; rates are per thread and per second of its CPU time", arguments.threads);
+    println!("{:12} {:>6} {:>8} {:>10} {:>9} {:>8}", "kernel", "batch", "GB/s", "answers/s", "of limit", "vs ISA-L");
+    std::thread::scope(|scope| {
+        for _ in 1..arguments.threads {
+            scope.spawn(|| run_measurements(&arguments, &libraries, &timer, |_| {}));
+        }
+        run_measurements(&arguments, &libraries, &timer, |line| println!("{line}"));
+    });
+    Ok(())
+}
+
+/// Runs on every thread. `timer` keeps the threads in step and gives all of them the same results.
+fn run_measurements(arguments: &Arguments, libraries: &[Isal], timer: &Timer, print_line: fn(String)) {
+    let matrix_bytes = (arguments.pairs * arguments.blocks * BLOCK_BYTES) as f64;
+    let mut isal_rates = HashMap::new();
+    for isal in libraries.iter().filter(|isal| arguments.kernels.iter().any(|kernel| kernel.name() == isal.peer_name)) {
+        let table = generate_bytes((matrix_bytes * TABLE_TO_MATRIX_RATIO) as usize);
+        let (blocking, rate) = isal.measure_best_rate(&table, arguments.blocks * BLOCK_BYTES, timer, arguments.seconds);
+        let answer_rate = rate / table.len() as f64;
+        let tile = format!("tile of {} rows x {} bytes", blocking.row_count, blocking.width);
+        print_line(format!("{:12} {:6} {:8.0} {answer_rate:10.0}  {tile}", isal.name, blocking.batch_size, rate / 1e9));
+        isal_rates.insert(isal.peer_name, answer_rate);
+    }
+    let shard = Shard::generate(arguments.pairs, arguments.blocks, arguments.delta_rows);
+    for &kernel in &arguments.kernels {
+        let matrices = shard.load_matrices(kernel);
+        for &batch_size in &arguments.batch_sizes {
+            #[cfg(target_arch = "x86_64")]
+            let limit = issue_limit::measure_issue_limit(kernel, timer, arguments.seconds / 4.0);
+            #[cfg(not(target_arch = "x86_64"))]
+            let limit: Option<f64> = None;
+            let answer_rate = shard.measure_answer_rate(&matrices, batch_size, timer, arguments.seconds);
+            let rate = answer_rate * matrix_bytes;
+            let of_limit = limit.map_or(String::new(), |limit| format!("{:.0}%", 100.0 * rate / limit));
+            let speedup =
+                isal_rates.get(kernel.name()).map_or(String::new(), |rate| format!("{:.1}x", answer_rate / rate));
+            print_line(format!(
+                "{kernel:12} {batch_size:6} {:8.0} {answer_rate:10.0} {of_limit:>9} {speedup:>8}",
+                rate / 1e9
+            ));
+        }
+    }
+}
+
+fn generate_bytes(byte_count: usize) -> Vec<u8> {
+    let mut bytes = vec![0; byte_count];
+    rand::make_rng::<SmallRng>().fill_bytes(&mut bytes);
+    bytes
+}
+
+fn xor_bytes(target: &mut [u8], source: &[u8]) {
+    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
+}
+
+/// Exits instead of panicking, which would leave the other threads waiting at the timer's barrier.
+fn check_result(is_correct: bool, implementation: &str) {
+    if !is_correct {
+        eprintln!("{implementation} returned an answer that differs from the reference");
+        std::process::exit(1);
+    }
+}

@@ -1,0 +1,182 @@
+//! The kernel for CPUs without GFNI: the Method of Four Russians.
+//!
+//! For each Karatsuba form, a lookup table holds all sums of `BITS` consecutive rows, and each query selects one entry
+//! with `BITS` bits of its share. A strip is a whole plane, with its bits in their original order.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::{
+    BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT, SHARE_GROUP_BYTES, Scratch,
+    band::Band,
+    instruction_set::InstructionSet,
+    karatsuba::{FORM_COUNT, FORMS, combine_products},
+    kernel::Algorithm,
+    prefetch::{AnswerPrefetcher, BandPrefetcher, prefetch_bytes},
+};
+
+/// One plane of one block.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Plane([u8; PLANE_BYTES]);
+
+pub(crate) struct FourRussians<I>(pub(crate) I);
+
+impl<I: InstructionSet> Algorithm for FourRussians<I> {
+    fn get_strip_width(&self) -> usize {
+        PLANE_BYTES
+    }
+
+    fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]) {
+        let (isa, row_bytes) = (self.0, band.block_count * BLOCK_BYTES);
+        isa.run_vectorized(
+            #[inline(always)]
+            || {
+                for (strip_index, strip) in band.bytes.chunks_exact_mut(band.row_count * PLANE_BYTES).enumerate() {
+                    let targets = &mut bytemuck::cast_slice_mut(strip)[first_row_index..];
+                    for (target, row) in targets.iter_mut().zip(rows.chunks_exact(row_bytes)) {
+                        let source = bytemuck::pod_read_unaligned(&row[strip_index * PLANE_BYTES..][..PLANE_BYTES]);
+                        *target = xor_planes(isa, *target, source);
+                    }
+                }
+            },
+        );
+    }
+
+    fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch) {
+        // Larger tables cost more to build and need fewer lookups. Both tiles fit in a 32 KiB L1 cache.
+        let accumulate = if shares.len() < 192 { accumulate::<I, 4, 16> } else { accumulate::<I, 6, 6> };
+        accumulate(self.0, band, shares, answers, scratch);
+    }
+}
+
+/// Scans `band` in tiles of `TABLE_COUNT` tables of `BITS` rows each. A tile has at most 64 rows.
+fn accumulate<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
+    isa: I,
+    band: &Band,
+    shares: &[&[u8]],
+    answers: &mut [&mut [u8]],
+    scratch: &mut Scratch,
+) {
+    let (batch_size, tile_count) = (shares.len(), band.row_count.div_ceil(BITS * TABLE_COUNT));
+    let selectors = scratch.operands.reserve_slice(FORM_COUNT * tile_count * batch_size);
+    let tables = scratch.tile.reserve_slice(TABLE_COUNT << BITS);
+    let sums = scratch.sums.reserve_slice(FORM_COUNT * batch_size);
+    extract_selectors(shares, BITS * TABLE_COUNT, tile_count, selectors);
+    for block_index in 0..band.block_count {
+        let mut band_prefetcher = BandPrefetcher::new(band, block_index, FORM_COUNT * tile_count * TABLE_COUNT * BITS);
+        let mut answer_prefetcher = AnswerPrefetcher::new(answers, block_index, FORM_COUNT * tile_count);
+        for (form_index, sums) in sums.chunks_exact_mut(batch_size).enumerate() {
+            sums.fill(Plane::zeroed());
+            let get_term = |index| FORMS[form_index].get(index).map(|&plane| band.get_plane(block_index, plane));
+            let terms = [0, 1].map(|index| get_term(index).map_or(&[][..], bytemuck::cast_slice));
+            for tile_index in 0..tile_count {
+                answer_prefetcher.prefetch_next();
+                let selectors = &selectors[(form_index * tile_count + tile_index) * batch_size..][..batch_size];
+                isa.run_vectorized(
+                    #[inline(always)]
+                    || {
+                        build_tables::<I, BITS>(
+                            isa,
+                            terms,
+                            tile_index * BITS * TABLE_COUNT,
+                            tables,
+                            &mut band_prefetcher,
+                        );
+                        add_entries::<I, BITS, TABLE_COUNT>(isa, tables, selectors, sums);
+                    },
+                );
+            }
+        }
+        isa.run_vectorized(
+            #[inline(always)]
+            || add_sums_to_answers(isa, sums, block_index, answers),
+        );
+    }
+}
+
+/// Writes the share bits for each form, tile and query, in that order. Bits above `tile_row_count` are unspecified.
+fn extract_selectors(shares: &[&[u8]], tile_row_count: usize, tile_count: usize, selectors: &mut [u64]) {
+    for (query_index, share) in shares.iter().enumerate() {
+        prefetch_bytes(shares.get(query_index + 2).unwrap_or(share));
+        let groups = share.as_chunks::<SHARE_GROUP_BYTES>().0;
+        let read_word = |group_index: usize, plane: usize| {
+            groups.get(group_index).map_or(0, |group| u128::from(u64::from_le_bytes(group.as_chunks().0[plane])))
+        };
+        for tile_index in 0..tile_count {
+            let (group_index, shift) = (tile_index * tile_row_count / 64, tile_index * tile_row_count % 64);
+            let planes: [u64; PLANE_COUNT] = std::array::from_fn(|plane| {
+                ((read_word(group_index, plane) | read_word(group_index + 1, plane) << 64) >> shift) as u64
+            });
+            for (form_index, form) in FORMS.iter().enumerate() {
+                selectors[(form_index * tile_count + tile_index) * shares.len() + query_index] =
+                    form.iter().fold(0, |sum, &plane| sum ^ planes[plane]);
+            }
+        }
+    }
+}
+
+/// Fills `tables` from the rows of the sum of `terms`, starting at `first_row_index`. Missing rows count as zero.
+#[inline(always)]
+fn build_tables<I: InstructionSet, const BITS: usize>(
+    isa: I,
+    terms: [&[Plane]; 2],
+    first_row_index: usize,
+    tables: &mut [Plane],
+    prefetcher: &mut BandPrefetcher,
+) {
+    let zero = Plane::zeroed();
+    for (table_index, table) in tables.chunks_exact_mut(1 << BITS).enumerate() {
+        table[0] = zero;
+        for bit in 0..BITS {
+            prefetcher.prefetch_next();
+            let row_index = first_row_index + table_index * BITS + bit;
+            let row =
+                xor_planes(isa, *terms[0].get(row_index).unwrap_or(&zero), *terms[1].get(row_index).unwrap_or(&zero));
+            for index in 0..1 << bit {
+                table[(1 << bit) + index] = xor_planes(isa, table[index], row);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn add_entries<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
+    isa: I,
+    tables: &[Plane],
+    selectors: &[u64],
+    sums: &mut [Plane],
+) {
+    let tables = &tables[..TABLE_COUNT << BITS];
+    for (target, &selector) in sums.iter_mut().zip(selectors) {
+        let mut sum = *target;
+        for table_index in 0..TABLE_COUNT {
+            let entry_index = (selector >> (table_index * BITS)) as usize % (1 << BITS);
+            sum = xor_planes(isa, sum, tables[(table_index << BITS) + entry_index]);
+        }
+        *target = sum;
+    }
+}
+
+#[inline(always)]
+fn add_sums_to_answers<I: InstructionSet>(isa: I, sums: &[Plane], block_index: usize, answers: &mut [&mut [u8]]) {
+    let batch_size = answers.len();
+    for (query_index, answer) in answers.iter_mut().enumerate() {
+        let block = &mut answer[block_index * BLOCK_BYTES..][..BLOCK_BYTES];
+        for offset in (0..PLANE_BYTES).step_by(I::VECTOR_BYTES) {
+            let products =
+                std::array::from_fn(|form| isa.load_bytes(&sums[form * batch_size + query_index].0[offset..]));
+            for (plane, vector) in combine_products(isa, products).into_iter().enumerate() {
+                isa.xor_into_bytes(&mut block[plane * PLANE_BYTES + offset..], vector);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn xor_planes<I: InstructionSet>(isa: I, mut left: Plane, right: Plane) -> Plane {
+    for index in 0..PLANE_BYTES / I::VECTOR_BYTES {
+        let offset = index * I::VECTOR_BYTES;
+        isa.xor_into_bytes(&mut left.0[offset..], isa.load_bytes(&right.0[offset..]));
+    }
+    left
+}

@@ -1,0 +1,109 @@
+//! Transposition of rows into the layout that GFNI multiplies, and of its sums back into answers.
+
+use bytemuck::Zeroable;
+
+use super::{GROUP_SIZE, StripVectors};
+use crate::{
+    BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT,
+    band::Band,
+    instruction_set::x86::GfniInstructionSet,
+    karatsuba::{FORM_COUNT, combine_products},
+};
+
+/// Returns the number of strips in a plane.
+pub(super) const fn get_strip_count<I: GfniInstructionSet>() -> usize {
+    GROUP_SIZE * PLANE_BYTES / size_of::<StripVectors<I::Vector>>()
+}
+
+/// Rotates the 7-bit address of each byte (vector index, then index in its 128-bit lane) left by one bit.
+#[inline(always)]
+fn rotate_addresses<V: Copy>(vectors: [V; 8], interleave: &impl Fn(V, V) -> [V; 2]) -> [V; 8] {
+    let [v0, v1, v2, v3, v4, v5, v6, v7] = vectors;
+    let [[r0, r1], [r2, r3], [r4, r5], [r6, r7]] =
+        [interleave(v0, v4), interleave(v1, v5), interleave(v2, v6), interleave(v3, v7)];
+    [r0, r1, r2, r3, r4, r5, r6, r7]
+}
+
+/// Moves byte `2v + w` of a lane of `vectors[j]` to byte `j` of word `w` of the same lane of vector `v`.
+#[inline(always)]
+pub(super) fn interleave_group<V: Copy>(vectors: [V; 8], interleave: impl Fn(V, V) -> [V; 2]) -> [V; 8] {
+    rotate_addresses(rotate_addresses(rotate_addresses(vectors, &interleave), &interleave), &interleave)
+}
+
+/// The inverse of [`interleave_group`]: three rotations and four more are the identity.
+#[inline(always)]
+fn deinterleave_group<V: Copy>(vectors: [V; 8], interleave: impl Fn(V, V) -> [V; 2]) -> [V; 8] {
+    interleave_group(rotate_addresses(vectors, &interleave), interleave)
+}
+
+/// XORs `rows` into `band`, where a word holds 8 rows by 8 columns: bit `r` of byte `7 - c` is row `r`, column `c`.
+#[inline(always)]
+pub(super) fn xor_rows<I: GfniInstructionSet>(isa: I, band: &mut Band, first_row_index: usize, rows: &[u8]) {
+    /// Row groups per pass over the columns: long enough for sequential writes, short enough for cached reads.
+    const CHUNK_GROUP_COUNT: usize = 8;
+
+    let (row_bytes, group_count) = (band.block_count * BLOCK_BYTES, band.row_count / GROUP_SIZE);
+    let row_indices = first_row_index..first_row_index + rows.len() / row_bytes;
+    let end_group = row_indices.end.div_ceil(GROUP_SIZE);
+    let strips: &mut [StripVectors<I::Vector>] = bytemuck::cast_slice_mut(&mut band.bytes);
+    let column_selectors = isa.broadcast_word(0x0102_0408_1020_4080);
+    for first_group in (first_row_index / GROUP_SIZE..end_group).step_by(CHUNK_GROUP_COUNT) {
+        for (vector_index, strips) in strips.chunks_exact_mut(GROUP_SIZE / 2 * group_count).enumerate() {
+            for group_index in first_group..end_group.min(first_group + CHUNK_GROUP_COUNT) {
+                let mut vectors = [I::Vector::zeroed(); GROUP_SIZE];
+                for (index, vector) in vectors.iter_mut().rev().enumerate() {
+                    let row_index = group_index * GROUP_SIZE + index;
+                    if row_indices.contains(&row_index) {
+                        let offset = (row_index - first_row_index) * row_bytes + vector_index * I::VECTOR_BYTES;
+                        *vector = isa.load_bytes(&rows[offset..]);
+                    }
+                }
+                let vectors = interleave_group(
+                    vectors,
+                    #[inline(always)]
+                    |even, odd| isa.interleave_bytes(even, odd),
+                );
+                for (index, &vector) in vectors.iter().enumerate() {
+                    let target = &mut strips[index / 2 * group_count + group_index][index % 2];
+                    *target = isa.xor(*target, isa.multiply_bits(column_selectors, vector));
+                }
+            }
+        }
+    }
+}
+
+/// XORs `sums`, ordered by query group, form and strip, into block `block_index` of `answers`.
+#[inline(always)]
+pub(super) fn add_sums_to_answers<I: GfniInstructionSet>(
+    isa: I,
+    sums: &[StripVectors<I::Vector>],
+    block_index: usize,
+    answers: &mut [&mut [u8]],
+) {
+    let form_stride = 2 * get_strip_count::<I>();
+    for (sums, answers) in
+        sums.as_flattened().chunks_exact(FORM_COUNT * form_stride).zip(answers.chunks_mut(GROUP_SIZE))
+    {
+        for vector_index in 0..PLANE_BYTES / I::VECTOR_BYTES {
+            let mut planes = [[I::Vector::zeroed(); GROUP_SIZE]; PLANE_COUNT];
+            for index in 0..GROUP_SIZE {
+                let products = std::array::from_fn(|form| sums[form * form_stride + vector_index * GROUP_SIZE + index]);
+                [planes[0][index], planes[1][index], planes[2][index]] = combine_products(isa, products);
+            }
+            for plane in &mut planes {
+                *plane = deinterleave_group(
+                    *plane,
+                    #[inline(always)]
+                    |even, odd| isa.interleave_bytes(even, odd),
+                );
+            }
+            for index in 0..GROUP_SIZE {
+                let Some(answer) = answers.get_mut(index) else { break };
+                let block = &mut answer[block_index * BLOCK_BYTES..][..BLOCK_BYTES];
+                for (target, plane) in block.chunks_exact_mut(PLANE_BYTES).zip(&planes) {
+                    isa.xor_into_bytes(&mut target[vector_index * I::VECTOR_BYTES..], plane[index]);
+                }
+            }
+        }
+    }
+}

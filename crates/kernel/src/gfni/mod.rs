@@ -1,0 +1,42 @@
+//! The kernel for CPUs with GFNI, where one instruction multiplies 8 queries by 8 rows by one column per vector byte.
+//!
+//! Terms: a *group* is 8 queries or 8 rows. A *step* is two row groups, one iteration of the inner loop. A *strip* is
+//! two vectors wide. A *tile* is the query groups whose sums for one strip stay in registers; its *height* counts them.
+
+mod layout;
+mod operands;
+mod plan;
+mod scan;
+mod strassen;
+mod tile;
+
+use crate::{Scratch, band::Band, instruction_set::x86::GfniInstructionSet, kernel::Algorithm};
+
+const GROUP_SIZE: usize = 8;
+const STEP_ROW_COUNT: usize = 2 * GROUP_SIZE;
+
+/// One strip of one group: 8 rows of the matrix, or the sums of 8 queries.
+type StripVectors<V> = [V; 2];
+/// One strip of one step of the matrix.
+type MatrixStep<V> = [StripVectors<V>; 2];
+/// One step of one query group: a word per row group, whose byte `j` holds the share bits of query `j`.
+type OperandStep = [u64; 2];
+
+pub(crate) struct Gfni<I>(pub(crate) I);
+
+impl<I: GfniInstructionSet> Algorithm for Gfni<I> {
+    fn get_strip_width(&self) -> usize {
+        crate::PLANE_BYTES / layout::get_strip_count::<I>()
+    }
+
+    fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]) {
+        self.0.run_vectorized(
+            #[inline(always)]
+            || layout::xor_rows(self.0, band, first_row_index, rows),
+        );
+    }
+
+    fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch) {
+        scan::scan_band(self.0, band, shares, answers, scratch);
+    }
+}
