@@ -34,6 +34,8 @@ pub struct EditSettings {
     pub max_versions_per_second: NonZeroU32,
     /// The cap on changed rows times row width, which is what an edit costs a scan server.
     pub max_changed_bytes_per_second: NonZeroU64,
+    /// A request that would grow the table beyond this size is rejected, because the geometry never shrinks.
+    pub max_table_bytes: u64,
     /// A request that is not acknowledged within this time gets the error `outcome_unknown`.
     pub timeout_ms: NonZeroU32,
 }
@@ -41,7 +43,7 @@ pub struct EditSettings {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RaftSettings {
-    /// A follower campaigns after 1.25 to 2 times this period without a message from the leader.
+    /// A follower campaigns after 1.5 to 2 times this period without a message from the leader.
     pub leader_lease_ms: u32,
     /// The log is compacted each time it has grown by this many entries, and this many are kept.
     pub retained_entry_count: NonZeroU64,
@@ -54,6 +56,7 @@ impl Default for EditSettings {
                 ack_quorum: QUORUM_SIZE,
                 max_versions_per_second: NonZeroU32::new(5).unwrap(),
                 max_changed_bytes_per_second: NonZeroU64::new(32_000_000).unwrap(),
+                max_table_bytes: 32_000_000_000,
                 timeout_ms: NonZeroU32::new(20_000).unwrap(),
             }
         }
@@ -63,6 +66,14 @@ impl Default for EditSettings {
 impl Default for RaftSettings {
     fn default() -> Self {
         const { Self { leader_lease_ms: 900, retained_entry_count: NonZeroU64::new(16).unwrap() } }
+    }
+}
+
+impl EditSettings {
+    pub(crate) fn check_table_bytes(&self, table_bytes: u64) -> Result<()> {
+        let limit = self.max_table_bytes;
+        ensure!(table_bytes <= limit, "the table would have {table_bytes} bytes; edits.max_table_bytes is {limit}");
+        Ok(())
     }
 }
 

@@ -1,6 +1,17 @@
 //! The publisher: a Raft group that orders edits into signed versions. See `docs/publisher.md`.
 
-#[allow(dead_code)]
+mod api;
+mod catch_up;
 mod config;
+mod credentials;
+mod genesis;
+mod leader;
+mod local_table;
+mod metrics;
+mod raft;
+mod replica;
 
 pub use config::{Config, EditSettings, RaftSettings};
+pub use credentials::generate_editor_token;
+pub use genesis::{TableOptions, create_table, initialize_data_directory};
+pub use replica::run;

@@ -34,7 +34,7 @@ pub use record::{
 pub use row::{decode_row, encode_row, find_record, hash_row};
 pub use signature::{PublisherKey, SignedManifest};
 pub use state::{RowChange, RowSummary, TableState, Transition, summarize_row};
-pub use version::{RequestRecord, RowPatch, TableChange, VersionRecord, chain_requests};
+pub use version::{RequestRecord, RowPatch, TableChange, VersionRecord, chain_requests, encode_changes};
 
 /// A BLAKE3 digest.
 pub type Hash = [u8; 32];

@@ -111,11 +111,8 @@ pub fn chain_requests(previous_requests_hash: Hash, version: u64, requests: &[Re
     hasher.finalize().into()
 }
 
-pub(crate) fn encode_changes(
-    directory_diff: &DirectoryDiff,
-    row_patches: &[RowPatch],
-    requests: &[RequestRecord],
-) -> Vec<u8> {
+/// Encodes the content of a version that is not signed yet, for [`VersionRecord::decode`].
+pub fn encode_changes(directory_diff: &DirectoryDiff, row_patches: &[RowPatch], requests: &[RequestRecord]) -> Vec<u8> {
     postcard::to_stdvec(&(directory_diff, row_patches, requests)).expect("sequences of known length always serialise")
 }
 

@@ -1,0 +1,132 @@
+//! The routes that change the table.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::Request as HttpRequest;
+use axum::http::HeaderMap;
+use prometheus_client::metrics::gauge::Gauge;
+use serde::de::DeserializeOwned;
+use tpir_placement::Edit;
+use tpir_protocol::edit::{
+    Action, CredentialRequest, EditReply, EditRequest, ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER,
+    MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation,
+};
+use tpir_table::{Hash, Record, RequestRecord, validate_key};
+
+use super::authentication::Caller;
+use super::error::{ApiResult, convert_table_error, create_invalid_error};
+use super::router::{parse_json, run_blocking};
+use crate::credentials::{Credential, create_credential_key, validate_name};
+use crate::leader::{Change, ConditionalEdit, Request};
+
+pub async fn apply_edits(caller: Caller, request: HttpRequest) -> ApiResult<Json<EditReply>> {
+    submit_change(caller, request, convert_edits).await
+}
+
+pub async fn reserve_capacity(caller: Caller, request: HttpRequest) -> ApiResult<Json<EditReply>> {
+    submit_change(caller, request, |reservation| Ok(Change::Reserve(reservation))).await
+}
+
+pub async fn update_credential(caller: Caller, request: HttpRequest) -> ApiResult<Json<EditReply>> {
+    caller.require_owner()?;
+    submit_change(caller, request, convert_credential).await
+}
+
+fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, ErrorReply> {
+    if !(1..=MAX_OPERATION_COUNT).contains(&operations.len()) {
+        let code = if operations.is_empty() { ErrorCode::InvalidRequest } else { ErrorCode::TooLarge };
+        let message = format!("the request has {} operations; expected 1 to {MAX_OPERATION_COUNT}", operations.len());
+        return Err(ErrorReply::new(code, message));
+    }
+    let mut indices_by_key = HashMap::new();
+    for (index, Operation { key, .. }) in operations.iter().enumerate() {
+        validate_key(key.as_bytes()).map_err(|error| convert_table_error(error).with_operation_index(index))?;
+        if let Some(first_index) = indices_by_key.insert(key, index) {
+            let error = create_invalid_error(format!("operations {first_index} and {index} have the same key"));
+            return Err(error.with_operation_index(index));
+        }
+    }
+    let edits = operations.into_iter().map(|Operation { key, action, precondition }| {
+        let edit = match action {
+            Action::Put { title, value } => Edit::Put(Record { key: key.into_bytes(), title, value }),
+            Action::Delete => Edit::Delete(key.into_bytes()),
+        };
+        ConditionalEdit { edit, precondition }
+    });
+    Ok(Change::Edits(edits.collect()))
+}
+
+fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> {
+    let (CredentialRequest::Issue { name, .. } | CredentialRequest::Revoke { name }) = &request;
+    validate_name(name).map_err(create_invalid_error)?;
+    let edit = match request {
+        CredentialRequest::Issue { name, token_hash } => Edit::Put(Credential { name, token_hash }.to_record()),
+        CredentialRequest::Revoke { name } => Edit::Delete(create_credential_key(&name)),
+    };
+    Ok(Change::Edits(vec![ConditionalEdit { edit, precondition: None }]))
+}
+
+/// Parses the body of `request` as a `T`, queues the result of `convert`, and waits for the acknowledgment.
+async fn submit_change<T: DeserializeOwned + 'static>(
+    Caller { state, session, credential }: Caller,
+    request: HttpRequest,
+    convert: fn(T) -> Result<Change, ErrorReply>,
+) -> ApiResult<Json<EditReply>> {
+    let request_id = compute_request_id(request.headers(), credential.as_ref())?;
+    let (body, _permit) = state.read_body(request.into_body()).await?;
+    let parse_request = move || {
+        let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });
+        Ok(parse_json(&body).and_then(convert).map(|change| Request { change, record, credential }))
+    };
+    let request = run_blocking(parse_request).await??;
+
+    let (replica, started_at) = (&state.replica, Instant::now());
+    let _open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);
+    let acknowledgment = session.end_token.run_until_cancelled(async {
+        let outcome = session.queue.push_back(request).await.ok()?;
+        replica.wait_for_receipts(outcome.version).await;
+        Some(outcome)
+    });
+    let timeout = Duration::from_millis(replica.config.edits.timeout_ms.get().into());
+    let create_error =
+        |reason| ErrorReply::new(ErrorCode::OutcomeUnknown, format!("{reason}; it may have been applied"));
+    let outcome = tokio::time::timeout(timeout, acknowledgment)
+        .await
+        .map_err(|_| create_error(format!("the mirrors did not acknowledge the edit within {timeout:?}")))?
+        .flatten()
+        .ok_or_else(|| create_error("the replica stopped leading before it acknowledged the edit".into()))?;
+    if let Some(rejection) = outcome.rejection {
+        return Err(rejection.into());
+    }
+    replica.metrics.ack_seconds.observe(started_at.elapsed().as_secs_f64());
+    Ok(Json(EditReply { version: outcome.version }))
+}
+
+/// Idempotency keys of different editors never collide, since a name contains no zero byte.
+fn compute_request_id(headers: &HeaderMap, credential: Option<&Credential>) -> Result<Option<Hash>, ErrorReply> {
+    let Some(key) = headers.get(IDEMPOTENCY_KEY_HEADER) else { return Ok(None) };
+    if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) {
+        let message = format!("Idempotency-Key has {} bytes; expected 1 to {MAX_IDEMPOTENCY_KEY_BYTES}", key.len());
+        return Err(create_invalid_error(message));
+    }
+    let name = credential.map_or("", |credential| &credential.name);
+    Ok(Some(blake3::derive_key("tpir 1 request id", &[name.as_bytes(), &[0], key.as_bytes()].concat())))
+}
+
+/// Decrements the gauge when it is dropped, which also happens if the client disconnects.
+struct GaugeGuard<'a>(&'a Gauge);
+
+impl<'a> GaugeGuard<'a> {
+    fn increment(gauge: &'a Gauge) -> Self {
+        gauge.inc();
+        Self(gauge)
+    }
+}
+
+impl Drop for GaugeGuard<'_> {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}

@@ -1,0 +1,41 @@
+//! The routes that read one record or the table's description.
+
+use axum::Json;
+use axum::body::Body;
+use tpir_protocol::edit::{ReadReply, ReadRequest, TableInfo, UserRecord, compute_content_hash, compute_value_hash};
+use tpir_table::validate_key;
+
+use super::authentication::Caller;
+use super::error::{ApiResult, convert_table_error};
+use super::router::{parse_json, run_blocking};
+use crate::local_table::read_record;
+
+pub async fn read_user_record(caller: Caller, body: Body) -> ApiResult<Json<ReadReply>> {
+    let (body, _permit) = caller.state.read_body(body).await?;
+    let ReadRequest { key } = parse_json(&body)?;
+    validate_key(key.as_bytes()).map_err(convert_table_error)?;
+    let view = caller.read_current_view().await?;
+    let version = view.get_position().version;
+    let record = run_blocking(move || {
+        let record = read_record(&view, key.as_bytes())?;
+        Ok(record.map(|record| UserRecord { key, title: record.title, value: record.value }))
+    })
+    .await?;
+    let content_hash =
+        record.as_ref().map(|record| compute_content_hash(record.title.as_deref(), compute_value_hash(&record.value)));
+    Ok(Json(ReadReply { version, record, content_hash }))
+}
+
+pub async fn get_table_info(caller: Caller) -> ApiResult<Json<TableInfo>> {
+    let view = caller.read_current_view().await?;
+    let manifest = view.get_manifest().get_unverified();
+    Ok(Json(TableInfo {
+        version: manifest.version,
+        record_count: manifest.record_count,
+        max_value_bytes: manifest.max_value_bytes.into(),
+        row_count: manifest.geometry.row_count() as u64,
+        row_bytes: manifest.geometry.row_bytes() as u64,
+        manifest: tpir_protocol::encode(view.get_manifest()),
+        directory: view.get_directory().to_bytes(),
+    }))
+}

@@ -1,0 +1,129 @@
+//! The routes that read every row of one version.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::Json;
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use tokio::sync::mpsc;
+use tpir_protocol::edit::{
+    EditorList, ErrorReply, KeyEntry, StreamLine, UserRecord, compute_content_hash, compute_value_hash,
+};
+use tpir_store::View;
+use tpir_table::{RecordRef, decode_row};
+
+use super::authentication::Caller;
+use super::error::ApiResult;
+use super::router::run_blocking;
+use crate::credentials::parse_credential_key;
+
+/// The size of the rows that one blocking task reads.
+const CHUNK_BYTES: usize = 1 << 20;
+const PARALLEL_CHUNK_COUNT: usize = 4;
+/// A stream that its client does not read for this long is closed, because its view keeps old data on the disk.
+const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub async fn list_keys(caller: Caller) -> ApiResult<Response> {
+    stream_user_records(caller, |key, record| {
+        let value_hash = compute_value_hash(record.value);
+        let content_hash = compute_content_hash(record.title, value_hash);
+        KeyEntry { key, value_bytes: record.value.len() as u64, value_hash, content_hash }
+    })
+    .await
+}
+
+pub async fn export_records(caller: Caller) -> ApiResult<Response> {
+    stream_user_records(caller, |key, record| UserRecord {
+        key,
+        title: record.title.map(String::from),
+        value: record.value.to_vec(),
+    })
+    .await
+}
+
+pub async fn list_editors(caller: Caller) -> ApiResult<Json<EditorList>> {
+    caller.require_owner()?;
+    let _permit = caller.state.admit_scan()?;
+    let chunks = scan_records(caller.read_current_view().await?, |names: &mut Vec<String>, record| {
+        names.extend(parse_credential_key(record.key).map(String::from));
+    });
+    let mut editors = chunks.try_concat().await?;
+    editors.sort_unstable();
+    Ok(Json(EditorList { editors }))
+}
+
+/// Replies with one JSON line for each user record. A failure ends the stream without its end line.
+async fn stream_user_records<T: Serialize + 'static>(
+    caller: Caller,
+    convert: fn(String, RecordRef) -> T,
+) -> ApiResult<Response> {
+    let permit = caller.state.admit_scan()?;
+    let view = caller.read_current_view().await?;
+    let version = view.get_position().version;
+    let chunks = scan_records(view, move |(lines, line_count): &mut (Vec<u8>, u64), record| {
+        // Only user keys are UTF-8.
+        if let Ok(key) = str::from_utf8(record.key) {
+            append_line(lines, &StreamLine::Record(convert(key.into(), record)));
+            *line_count += 1;
+        }
+    });
+    let (sender, mut receiver) = mpsc::channel(1);
+    tokio::spawn(async move {
+        let _permit = permit;
+        if let Err(error) = send_lines(version, chunks, sender).await {
+            tracing::debug!(%error, "a listing or export ended early");
+        }
+    });
+    let body = stream::poll_fn(move |context| receiver.poll_recv(context)).map(anyhow::Ok);
+    Ok(([(CONTENT_TYPE, "application/jsonl")], Body::from_stream(body)).into_response())
+}
+
+async fn send_lines(
+    version: u64,
+    chunks: impl Stream<Item = Result<(Vec<u8>, u64), ErrorReply>>,
+    sender: mpsc::Sender<Vec<u8>>,
+) -> Result<()> {
+    let send_marker = |line: StreamLine<()>| {
+        let mut bytes = Vec::new();
+        append_line(&mut bytes, &line);
+        sender.send_timeout(bytes, STALL_TIMEOUT)
+    };
+    send_marker(StreamLine::Start { version }).await?;
+    let (mut chunks, mut record_count) = (std::pin::pin!(chunks), 0);
+    while let Some((lines, line_count)) = chunks.try_next().await? {
+        record_count += line_count;
+        sender.send_timeout(lines, STALL_TIMEOUT).await?;
+    }
+    Ok(send_marker(StreamLine::End { record_count }).await?)
+}
+
+fn append_line(buffer: &mut Vec<u8>, line: &impl Serialize) {
+    serde_json::to_writer(&mut *buffer, line).expect("reply types have only string keys");
+    buffer.push(b'\n');
+}
+
+/// Folds the records of each chunk of rows into a `T`, in row order.
+fn scan_records<T: Default + Send + 'static>(
+    view: View,
+    add_record: impl Fn(&mut T, RecordRef) + Copy + Send + 'static,
+) -> impl Stream<Item = Result<T, ErrorReply>> {
+    let row_count = view.get_directory().row_count();
+    let chunk_row_count = CHUNK_BYTES.div_ceil(view.get_manifest().get_unverified().geometry.row_bytes());
+    let fold_rows = move |view: View, row_indices: Range<u32>| {
+        let mut chunk = T::default();
+        for row_index in row_indices {
+            decode_row(&view.read_row(row_index)?)?.into_iter().for_each(|record| add_record(&mut chunk, record));
+        }
+        Ok(chunk)
+    };
+    let tasks = (0..row_count).step_by(chunk_row_count).map(move |first_row_index| {
+        let (view, end_row_index) = (view.clone(), row_count.min(first_row_index + chunk_row_count as u32));
+        run_blocking(move || fold_rows(view, first_row_index..end_row_index))
+    });
+    stream::iter(tasks).buffered(PARALLEL_CHUNK_COUNT)
+}

@@ -1,0 +1,135 @@
+//! Token buckets for versions and changed bytes. Receipts cannot pace edits, because a liar sends them at once.
+
+use std::time::{Duration, Instant};
+
+use super::request::RequestClass;
+use crate::EditSettings;
+
+/// The period whose tokens a bucket holds.
+const BURST_SECONDS: f64 = 0.5;
+/// Interactive requests have priority up to this fraction of the byte rate, so bulk requests always get the rest.
+const INTERACTIVE_SHARE: f64 = 0.9;
+
+pub struct Pacer {
+    versions: TokenBucket,
+    /// Charged for interactive requests, and limits them.
+    interactive_bytes: TokenBucket,
+    /// Charged for all requests, and limits bulk requests.
+    total_bytes: TokenBucket,
+}
+
+/// The balance may be negative, since a request's cost is known only after it is planned.
+struct TokenBucket {
+    tokens_per_second: f64,
+    balance: f64,
+    updated_at: Instant,
+}
+
+impl Pacer {
+    pub fn new(settings: &EditSettings, now: Instant) -> Self {
+        let bytes_per_second = settings.max_changed_bytes_per_second.get() as f64;
+        Self {
+            versions: TokenBucket::new(settings.max_versions_per_second.get().into(), now),
+            interactive_bytes: TokenBucket::new(bytes_per_second * INTERACTIVE_SHARE, now),
+            total_bytes: TokenBucket::new(bytes_per_second, now),
+        }
+    }
+
+    /// Returns the time until a version may include a request of `class`.
+    pub fn compute_delay(&self, class: RequestClass, now: Instant) -> Duration {
+        self.versions.compute_delay(now).max(self.get_bucket(class).compute_delay(now))
+    }
+
+    /// A version takes requests of `class` while it changes fewer bytes than this.
+    pub fn compute_budget(&self, class: RequestClass, now: Instant) -> usize {
+        let balance = self.get_bucket(class).compute_balance(now);
+        // Bulk versions of even size bound the time for which an interactive request waits behind one.
+        let bulk_limit = self.total_bytes.tokens_per_second / self.versions.tokens_per_second;
+        let budget = if class == RequestClass::Bulk { balance.min(bulk_limit) } else { balance };
+        (budget + 1.0).ceil() as usize
+    }
+
+    pub fn charge_version(&mut self, interactive_bytes: usize, total_bytes: usize, now: Instant) {
+        self.versions.charge(1.0, now);
+        self.interactive_bytes.charge(interactive_bytes as f64, now);
+        self.total_bytes.charge(total_bytes as f64, now);
+    }
+
+    fn get_bucket(&self, class: RequestClass) -> &TokenBucket {
+        match class {
+            RequestClass::Interactive => &self.interactive_bytes,
+            RequestClass::Bulk => &self.total_bytes,
+        }
+    }
+}
+
+impl TokenBucket {
+    fn new(tokens_per_second: f64, now: Instant) -> Self {
+        Self { tokens_per_second, balance: tokens_per_second * BURST_SECONDS, updated_at: now }
+    }
+
+    fn compute_balance(&self, now: Instant) -> f64 {
+        let refill = self.tokens_per_second * (now - self.updated_at).as_secs_f64();
+        (self.balance + refill).min(self.tokens_per_second * BURST_SECONDS)
+    }
+
+    fn compute_delay(&self, now: Instant) -> Duration {
+        Duration::from_secs_f64((-self.compute_balance(now)).max(0.0) / self.tokens_per_second)
+    }
+
+    fn charge(&mut self, token_count: f64, now: Instant) {
+        (self.balance, self.updated_at) = (self.compute_balance(now) - token_count, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use RequestClass::{Bulk, Interactive};
+
+    use super::*;
+
+    /// Returns the versions and each class's bytes per second when the queues of `classes` are never empty.
+    fn simulate_backlog(classes: &[RequestClass], request_bytes: usize) -> (f64, [f64; 2]) {
+        const SECONDS: u64 = 1000;
+        let start = Instant::now();
+        let (mut pacer, mut now) = (Pacer::new(&EditSettings::default(), start), start);
+        let (mut version_count, mut totals) = (0.0, [0.0; 2]);
+        while now < start + Duration::from_secs(SECONDS) {
+            let mut bytes = [0; 2];
+            for &class in classes {
+                let remaining_bytes = pacer.compute_budget(class, now).saturating_sub(bytes[0]);
+                bytes[class as usize] = remaining_bytes.next_multiple_of(request_bytes);
+                totals[class as usize] += bytes[class as usize] as f64;
+            }
+            pacer.charge_version(bytes[0], bytes[0] + bytes[1], now);
+            version_count += 1.0;
+            now += classes.iter().map(|&class| pacer.compute_delay(class, now)).min().unwrap();
+        }
+        (version_count / SECONDS as f64, totals.map(|total| total / SECONDS as f64))
+    }
+
+    #[test]
+    fn a_single_edit_does_not_wait_after_a_very_large_bulk_request() {
+        let now = Instant::now();
+        let mut pacer = Pacer::new(&EditSettings::default(), now);
+        pacer.charge_version(0, 176_000_000, now);
+        assert_eq!(pacer.compute_delay(Interactive, now), Duration::ZERO);
+        assert_eq!((pacer.compute_delay(Bulk, now), pacer.compute_budget(Bulk, now)), (Duration::from_secs(5), 0));
+    }
+
+    #[test]
+    fn a_backlog_runs_at_the_configured_rates() {
+        for request_bytes in [12_000, 3_000_000, 40_000_000] {
+            let (version_rate, [_, byte_rate]) = simulate_backlog(&[Bulk], request_bytes);
+            assert!(version_rate < 5.01, "{version_rate}");
+            assert!((31.5e6..32.1e6).contains(&byte_rate), "{byte_rate}");
+        }
+    }
+
+    #[test]
+    fn neither_class_starves_the_other() {
+        let (_, [interactive_rate, bulk_rate]) = simulate_backlog(&[Interactive, Bulk], 100_000);
+        assert!((28.7e6..28.9e6).contains(&interactive_rate), "{interactive_rate}");
+        assert!((3.0e6..3.3e6).contains(&bulk_rate), "{bulk_rate}");
+    }
+}

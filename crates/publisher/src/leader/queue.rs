@@ -1,0 +1,57 @@
+//! The requests that wait for a version.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tpir_protocol::edit::ErrorReply;
+
+use super::request::{Request, RequestClass};
+
+/// The decision on a request. It holds only if `version` survives, so it is reported once `version` is acknowledged.
+pub struct Outcome {
+    pub version: u64,
+    pub rejection: Option<ErrorReply>,
+}
+
+pub struct QueuedRequest {
+    pub request: Request,
+    pub reply: oneshot::Sender<Outcome>,
+}
+
+/// Bounded by the API's limits on open requests: a request whose handler has ended is removed.
+#[derive(Default)]
+pub struct RequestQueue {
+    classes: [Mutex<VecDeque<QueuedRequest>>; 2],
+    arrival: Notify,
+}
+
+impl RequestQueue {
+    pub fn push_back(&self, request: Request) -> oneshot::Receiver<Outcome> {
+        let (reply, receiver) = oneshot::channel();
+        let mut queue = self.classes[request.get_class() as usize].lock();
+        queue.retain(|queued| !queued.reply.is_closed());
+        queue.push_back(QueuedRequest { request, reply });
+        self.arrival.notify_one();
+        receiver
+    }
+
+    /// Returns a request that needs another version.
+    pub fn push_front(&self, queued: QueuedRequest) {
+        self.classes[queued.request.get_class() as usize].lock().push_front(queued);
+    }
+
+    pub fn pop_front(&self, class: RequestClass) -> Option<QueuedRequest> {
+        let mut queue = self.classes[class as usize].lock();
+        std::iter::from_fn(|| queue.pop_front()).find(|queued| !queued.reply.is_closed())
+    }
+
+    pub fn count_requests(&self, class: RequestClass) -> usize {
+        self.classes[class as usize].lock().len()
+    }
+
+    /// Also completes for a request that arrived since the previous call.
+    pub async fn wait_for_arrival(&self) {
+        self.arrival.notified().await;
+    }
+}

@@ -1,0 +1,160 @@
+//! The leader's loop. It commits one version at a time, so each is planned on its committed predecessor.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use openraft::ReadPolicy;
+use openraft::impls::ProgressResponder;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tpir_store::Position;
+use tpir_table::{GENESIS_VERSION, compose_version, get_epoch, get_sequence};
+
+use super::batch::{Batch, BatchParameters, build_batch};
+use super::mirror_comparison::compare_with_mirrors;
+use super::pacer::Pacer;
+use super::request::RequestClass;
+use super::session::Session;
+use crate::catch_up::RETRY_DELAY;
+use crate::raft::{LeaderId, Proposal, Raft};
+use crate::replica::Replica;
+
+/// The leader signs nothing more while this many of its versions lack receipts.
+const MAX_UNACKNOWLEDGED_VERSION_COUNT: usize = 8;
+/// The mirrors are compared again if an adopted version gets no receipts for this long.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+struct Sequencer<'a> {
+    replica: &'a Arc<Replica>,
+    raft: &'a Raft,
+    leader_id: LeaderId,
+    session: Arc<Session>,
+    pacer: Pacer,
+    head: Position,
+}
+
+/// Runs a session whenever this replica is the Raft leader.
+pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
+    loop {
+        let wait = raft.wait(None);
+        if let Ok(metrics) = wait.metrics(|metrics| metrics.state.is_leader(), "leadership").await {
+            let vote = metrics.vote;
+            tracing::info!(term = vote.leader_id.term, "leading the Raft group");
+            tokio::select! {
+                _ = wait.metrics(|metrics| metrics.vote != vote, "a new term") => tracing::info!("lost leadership"),
+                Err(error) = run_session(replica, raft, vote.leader_id) => {
+                    tracing::warn!(error = format!("{error:#}"), "not accepting edits");
+                }
+            }
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -> Result<Infallible> {
+    while raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+        sleep(RETRY_DELAY).await;
+    }
+    replica.member.catch_up_with_commit().await;
+    compare_with_mirrors(&replica.sources).await?;
+    let head = replica.table.store.get_view()?.get_position();
+    let guard = replica.leadership.begin_session(raft.clone(), leader_id);
+    tracing::info!(version = head.version, "accepting edits");
+
+    let pacer = Pacer::new(&replica.config.edits, Instant::now());
+    let mut sequencer = Sequencer { replica, raft, leader_id, session: guard.session.clone(), pacer, head };
+    // A table that replaces a damaged one may be older, and must not be confirmed to a mirror.
+    let mut positions = replica.table.store.subscribe();
+    let wait_for_damage = async { drop(positions.wait_for(Option::is_none).await) };
+    tokio::select! {
+        result = sequencer.run() => result,
+        () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
+    }
+}
+
+impl Sequencer<'_> {
+    async fn run(&mut self) -> Result<Infallible> {
+        let committed_position = self.replica.member.get_committed_position();
+        if !committed_position.map_or(self.head.version == GENESIS_VERSION, |position| position == self.head) {
+            self.begin_epoch().await?;
+        }
+        let mut unacknowledged_versions = VecDeque::new();
+        loop {
+            if unacknowledged_versions.len() == MAX_UNACKNOWLEDGED_VERSION_COUNT
+                && let Some(oldest_version) = unacknowledged_versions.pop_front()
+            {
+                self.replica.wait_for_receipts(oldest_version).await;
+            }
+            let budgets = self.wait_for_requests().await;
+            let version = self.head.version + 1;
+            self.publish_batch(BatchParameters { version, budgets, is_version_required: false }).await?;
+            if self.head.version == version {
+                unacknowledged_versions.push_back(version);
+            }
+        }
+    }
+
+    /// The store holds a version that the Raft log does not know, so a lost log may have signed later ones as well.
+    async fn begin_epoch(&mut self) -> Result<()> {
+        // With these receipts, no later recovery can choose a lower epoch than this one.
+        let receipts = timeout(ADOPTION_TIMEOUT, self.replica.wait_for_receipts(self.head.version));
+        receipts.await.with_context(|| format!("version {} has too few receipts", self.head.version))?;
+        // A later recovery that misses this epoch chooses it again. The clock then keeps their numbers distinct.
+        let centiseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64 / 10;
+        let version = compose_version(get_epoch(self.head.version) + 1, get_sequence(centiseconds));
+        tracing::warn!(previous_version = self.head.version, version, "beginning a new epoch");
+        self.publish_batch(BatchParameters { version, budgets: [0; 2], is_version_required: true }).await
+    }
+
+    /// Waits until the pacer admits a queued request, and returns the budget of each class.
+    async fn wait_for_requests(&self) -> [usize; 2] {
+        let queue = &self.session.queue;
+        loop {
+            let now = Instant::now();
+            let waiting_classes = RequestClass::ALL.into_iter().filter(|&class| queue.count_requests(class) > 0);
+            match waiting_classes.map(|class| self.pacer.compute_delay(class, now)).min() {
+                Some(Duration::ZERO) => return RequestClass::ALL.map(|class| self.pacer.compute_budget(class, now)),
+                Some(delay) => drop(timeout(delay, queue.wait_for_arrival()).await),
+                None => queue.wait_for_arrival().await,
+            }
+        }
+    }
+
+    async fn publish_batch(&mut self, parameters: BatchParameters) -> Result<()> {
+        let (replica, session, head, started_at) =
+            (self.replica.clone(), self.session.clone(), self.head, Instant::now());
+        let build = move || build_batch(&replica.table, &replica.config.edits, &session.queue, head, parameters);
+        let Batch { proposal, replies, interactive_bytes, changed_bytes } = spawn_blocking(build).await??;
+        match proposal {
+            Some(proposal) => {
+                self.pacer.charge_version(interactive_bytes, changed_bytes, started_at);
+                self.commit_proposal(proposal).await?;
+                self.replica.metrics.versions.inc();
+                self.replica.metrics.changed_bytes.inc_by(changed_bytes as u64);
+                let (version, request_count, elapsed) = (self.head.version, replies.len(), started_at.elapsed());
+                tracing::debug!(version, request_count, changed_bytes, ?elapsed, "committed a version");
+            }
+            // The rejections rest on this replica's head, which a newer leader may have replaced.
+            None => self.session.confirm_leadership(ReadPolicy::ReadIndex).await?,
+        }
+        for (reply, outcome) in replies {
+            let _ = reply.send(outcome);
+        }
+        Ok(())
+    }
+
+    /// Returns once the version is committed, signed and in this replica's store.
+    async fn commit_proposal(&mut self, proposal: Proposal) -> Result<()> {
+        ensure!(proposal.manifest.previous_hash == self.head.manifest_hash, "the store changed during planning");
+        let position = Position::from(&proposal.manifest);
+        let (responder, completion) = ProgressResponder::complete_only();
+        // `with_leader` refuses the entry in a later term, where it might not follow its predecessor.
+        self.raft.write(proposal).with_leader(self.leader_id).responder(responder).await?;
+        completion.await?.context("the Raft group did not accept the version")?;
+        self.head = position;
+        Ok(())
+    }
+}

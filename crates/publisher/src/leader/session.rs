@@ -1,0 +1,70 @@
+//! The period during which this replica accepts requests: from the mirror comparison until it stops leading.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use openraft::ReadPolicy;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use tpir_protocol::replication::SourceStatus;
+
+use super::queue::RequestQueue;
+use crate::raft::{LeaderId, Raft};
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Session {
+    raft: Raft,
+    leader_id: LeaderId,
+    pub queue: RequestQueue,
+    pub end_token: CancellationToken,
+}
+
+/// Holds the current session, if there is one.
+#[derive(Default)]
+pub struct Leadership(Mutex<Option<Arc<Session>>>);
+
+/// Ends the session when it is dropped.
+pub struct SessionGuard<'a> {
+    leadership: &'a Leadership,
+    pub session: Arc<Session>,
+}
+
+impl Leadership {
+    pub fn get_session(&self) -> Option<Arc<Session>> {
+        self.0.lock().clone()
+    }
+
+    pub async fn get_source_status(self: Arc<Self>) -> SourceStatus {
+        let is_confirmed_leader = match self.get_session() {
+            Some(session) => session.confirm_leadership(ReadPolicy::ReadIndex).await.is_ok(),
+            None => false,
+        };
+        SourceStatus { is_confirmed_leader, ..SourceStatus::default() }
+    }
+
+    pub(super) fn begin_session(&self, raft: Raft, leader_id: LeaderId) -> SessionGuard<'_> {
+        let (queue, end_token) = Default::default();
+        let session = Arc::new(Session { raft, leader_id, queue, end_token });
+        *self.0.lock() = Some(session.clone());
+        SessionGuard { leadership: self, session }
+    }
+}
+
+impl Drop for SessionGuard<'_> {
+    fn drop(&mut self) {
+        *self.leadership.0.lock() = None;
+        self.session.end_token.cancel();
+    }
+}
+
+impl Session {
+    /// Succeeds if the store has every version that any leader committed before the call.
+    pub async fn confirm_leadership(&self, policy: ReadPolicy) -> Result<()> {
+        let read_log_id = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.raft.ensure_linearizable(policy)).await??;
+        ensure!(*read_log_id.log_id().committed_leader_id() == self.leader_id, "the term has changed");
+        ensure!(!self.end_token.is_cancelled(), "it has stopped leading");
+        Ok(())
+    }
+}

@@ -1,0 +1,15 @@
+//! The Raft group, on openraft. Its members are the deployment's publishers, and never change.
+
+mod log_file;
+mod log_store;
+mod member;
+mod network;
+mod routes;
+mod state_machine;
+mod types;
+mod vote_floor;
+
+pub use member::Member;
+pub use routes::build_router;
+use state_machine::StateMachine;
+pub use types::{LeaderId, Proposal, Raft};

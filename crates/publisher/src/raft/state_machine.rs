@@ -1,0 +1,124 @@
+//! Applying committed entries: the only place where a version after genesis is signed.
+//!
+//! The checkpoint is stored only when the log is compacted. After a restart, entries are replayed from there, and
+//! those whose version the store already has are skipped.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::{Stream, TryStreamExt};
+use openraft::alias::StoredMembershipOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use tokio::sync::watch;
+use tpir_store::{Position, StoreError};
+use tpir_table::{SignedManifest, SigningKey, TableError, VersionRecord};
+
+use super::log_store::LogStore;
+use super::types::{Checkpoint, LogId, Proposal, Snapshot, SnapshotMeta, TypeConfig};
+use crate::catch_up::Sources;
+
+#[derive(Clone)]
+pub struct StateMachine {
+    log: LogStore,
+    sources: Arc<Sources>,
+    signing_key: SigningKey,
+    pub checkpoint: watch::Sender<Checkpoint>,
+}
+
+impl StateMachine {
+    pub fn new(log: LogStore, sources: Arc<Sources>, signing_key: SigningKey) -> Self {
+        let checkpoint = watch::Sender::new(log.get_header().checkpoint.unwrap_or_default());
+        Self { log, sources, signing_key, checkpoint }
+    }
+
+    /// Returns once the store has the version of `proposal` or a later one.
+    async fn apply_proposal(&self, proposal: &Proposal) -> Result<()> {
+        let is_applied = |head: Position| head.version >= proposal.manifest.version;
+        let is_sufficient = |head: Position| is_applied(head) || head.manifest_hash == proposal.manifest.previous_hash;
+        while !is_applied(self.sources.catch_up_until(is_sufficient).await) {
+            let manifest = SignedManifest::sign(proposal.manifest.clone(), &self.signing_key);
+            let (table, changes) = (self.sources.table.clone(), proposal.changes.clone());
+            let append = move || {
+                let record = VersionRecord::decode(manifest, &changes, table.store.get_publisher_key())?;
+                table.store.append(&record).map(|transition| table.advance_planner(&transition))
+            };
+            match tokio::task::spawn_blocking(append).await? {
+                // The store withdrew a damaged table, or a concurrent catch-up advanced it.
+                Err(StoreError::Damaged(_) | StoreError::NoTable)
+                | Err(StoreError::Invalid(TableError::InvalidSuccessor { .. })) => {}
+                result => result.with_context(|| format!("cannot apply {proposal}"))?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn store_checkpoint(&self) -> io::Result<Checkpoint> {
+        let checkpoint = self.checkpoint.borrow().clone();
+        let update = |header: &mut super::log_file::Header| {
+            // A snapshot that is built may finish after a newer one is installed.
+            if header.checkpoint.as_ref().is_none_or(|stored| stored.last_applied <= checkpoint.last_applied) {
+                header.checkpoint = Some(checkpoint.clone());
+            }
+        };
+        self.log.write_durably(update, Vec::new()).await?;
+        Ok(checkpoint)
+    }
+}
+
+impl RaftStateMachine<TypeConfig> for StateMachine {
+    type SnapshotData = Checkpoint;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<TypeConfig>)> {
+        let checkpoint = self.checkpoint.borrow();
+        Ok((checkpoint.last_applied, checkpoint.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let mut checkpoint = self.checkpoint.borrow().clone();
+            checkpoint.last_applied = Some(entry.log_id);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Membership(membership) => {
+                    checkpoint.membership = StoredMembership::new(Some(entry.log_id), membership);
+                }
+                EntryPayload::Normal(proposal) => {
+                    self.apply_proposal(&proposal).await.map_err(|error| io::Error::other(format!("{error:#}")))?;
+                    checkpoint.committed_position = Some(Position::from(&proposal.manifest));
+                }
+            }
+            self.checkpoint.send_replace(checkpoint);
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, checkpoint: Checkpoint) -> io::Result<()> {
+        self.checkpoint.send_replace(checkpoint);
+        self.store_checkpoint().await.map(drop)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.log.get_header().checkpoint.map(Checkpoint::into_snapshot))
+    }
+}
+
+impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
+    type SnapshotData = Checkpoint;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        self.store_checkpoint().await.map(Checkpoint::into_snapshot)
+    }
+}

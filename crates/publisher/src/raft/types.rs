@@ -1,0 +1,63 @@
+//! The types that the Raft group replicates.
+
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::EmptyNode;
+use openraft::alias::{EntryOf, LeaderIdOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
+use serde::{Deserialize, Serialize};
+use tpir_protocol::replication::Position;
+use tpir_table::Manifest;
+
+use super::StateMachine;
+
+openraft::declare_raft_types!(
+    /// A node id is a replica index. Addresses come from each replica's own deployment file.
+    pub TypeConfig: D = Proposal, R = (), Node = EmptyNode
+);
+
+pub type Raft = openraft::Raft<TypeConfig, StateMachine>;
+pub type Entry = EntryOf<TypeConfig>;
+pub type LogId = LogIdOf<TypeConfig>;
+pub type Vote = VoteOf<TypeConfig>;
+pub type LeaderId = LeaderIdOf<TypeConfig>;
+pub type SnapshotMeta = SnapshotMetaOf<TypeConfig>;
+pub type Snapshot = SnapshotOf<TypeConfig, Checkpoint>;
+
+/// An unsigned version. It fixes the manifest's bytes, so every replica signs the same manifest once it is committed.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub manifest: Manifest,
+    /// The output of `VersionRecord::encode_changes`.
+    pub changes: Bytes,
+}
+
+/// The whole Raft state machine. It names a version of the table and holds none of its rows: signed versions need no
+/// consensus, so a replica that lacks them copies them through the replication routes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub last_applied: Option<LogId>,
+    pub membership: StoredMembershipOf<TypeConfig>,
+    /// `None` until the group commits its first version.
+    pub committed_position: Option<Position>,
+}
+
+impl Checkpoint {
+    pub fn into_snapshot(self) -> Snapshot {
+        let meta = SnapshotMeta { last_log_id: self.last_applied, last_membership: self.membership.clone() };
+        Snapshot { meta, snapshot: self }
+    }
+}
+
+/// Omits the changes, so that no record reaches a log message.
+impl fmt::Debug for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "version {} ({} bytes)", self.manifest.version, self.changes.len())
+    }
+}

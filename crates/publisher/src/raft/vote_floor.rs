@@ -1,0 +1,72 @@
+//! Protection against an old or empty disk. See `journal/publisher-rejoin.md`.
+//!
+//! A replica cannot tell that it has lost votes or entries. Whatever it once helped to elect or commit is known to the
+//! rest of that majority, so it asks enough other replicas to intersect every majority, and then acts in elections as
+//! if it held their highest vote and last log id.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tpir_net::HttpClient;
+
+use super::network::call_peer;
+use super::routes::FLOOR_PATH;
+use super::types::{LogId, Vote};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const ATTEMPTS_PER_WARNING: u64 = 100;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct VoteFloor {
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+}
+
+impl VoteFloor {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            vote: if other.vote > self.vote { other.vote } else { self.vote },
+            last_log_id: self.last_log_id.max(other.last_log_id),
+        }
+    }
+}
+
+/// Waits, without a timeout, until enough of the replicas other than `own_index` have replied.
+pub async fn collect_vote_floor(clients: &[HttpClient], own_index: usize) -> VoteFloor {
+    let peer_indices = (0..clients.len()).filter(|&index| index != own_index);
+    let replies: FuturesUnordered<_> = peer_indices.map(|index| query_peer(&clients[index], clients.len())).collect();
+    let replies: Vec<_> = replies.take(count_required_replies(clients.len())).collect().await;
+    replies.into_iter().fold(VoteFloor::default(), VoteFloor::merge)
+}
+
+/// A majority that includes this replica has `replica_count / 2` other members, of which one must reply.
+fn count_required_replies(replica_count: usize) -> usize {
+    replica_count.div_ceil(2).min(replica_count - 1)
+}
+
+async fn query_peer(client: &HttpClient, replica_count: usize) -> VoteFloor {
+    let mut attempt_count = 0u64;
+    loop {
+        attempt_count += 1;
+        match call_peer(client, FLOOR_PATH, &replica_count).await {
+            Ok(floor) => return floor,
+            Err(error) if attempt_count.is_multiple_of(ATTEMPTS_PER_WARNING) => {
+                tracing::warn!(replica = client.address(), %error, "waiting for a replica's vote and last log id");
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn required_replies_intersect_every_majority() {
+        assert_eq!([1, 2, 3, 4, 5, 7].map(count_required_replies), [0, 1, 2, 2, 3, 4]);
+    }
+}

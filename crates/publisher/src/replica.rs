@@ -1,0 +1,107 @@
+//! One publisher process: start-up, shared state and shutdown.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use tpir_node::{Node, PeerIdentity};
+use tpir_protocol::edit::ReplicaStatus;
+use tpir_replication::Source;
+use tpir_store::Store;
+
+use crate::catch_up::Sources;
+use crate::leader::{Leadership, run_terms};
+use crate::local_table::LocalTable;
+use crate::metrics::Metrics;
+use crate::raft::Member;
+use crate::{Config, api, raft};
+
+pub(crate) struct Replica {
+    pub config: Config,
+    pub table: LocalTable,
+    pub sources: Arc<Sources>,
+    pub member: Arc<Member>,
+    pub leadership: Arc<Leadership>,
+    /// Serves the table to mirrors and collects their receipts.
+    pub source: Source,
+    pub metrics: Metrics,
+}
+
+/// Runs a replica until SIGTERM, SIGINT or a failed disk write.
+pub async fn run(config: Config) -> Result<()> {
+    let node = Node::start("publisher", &config.node).await?;
+    let opening_node = node.clone();
+    let replica = Arc::new(tokio::task::spawn_blocking(move || Replica::open(&opening_node, config)).await??);
+    let monitored_replica = replica.clone();
+    node.set_readiness_check(move || monitored_replica.check_readiness());
+    let router =
+        api::build_router(&replica).merge(raft::build_router(&replica.member)).merge(replica.source.build_router());
+
+    let participate = async {
+        let result = node.drain_token().run_until_cancelled(replica.participate()).await.unwrap_or(Ok(()));
+        replica.member.leave_group().await;
+        result
+    };
+    tokio::try_join!(node.serve(router), participate).map(drop)
+}
+
+impl Replica {
+    /// Blocks while the store is verified.
+    fn open(node: &Node, config: Config) -> Result<Self> {
+        let (deployment, identity) = (node.deployment(), node.own_identity());
+        ensure!(
+            identity == PeerIdentity::Owner,
+            "a publisher needs the owner's certificate, but node.identity belongs to {identity}"
+        );
+        config.validate(deployment)?;
+        let signing_key = config.load_signing_key(deployment)?;
+        let table =
+            LocalTable::new(Store::open(&config.data_directory, deployment.publisher_key, deployment.table_id)?);
+        table.preload_planner();
+        let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
+        let member = Arc::new(Member::open(&config, node, sources.clone(), signing_key)?);
+        let leadership = Arc::new(Leadership::default());
+        let source_leadership = leadership.clone();
+        let source = Source::new(table.store.clone(), move || source_leadership.clone().get_source_status());
+        Ok(Self { config, table, sources, member, leadership, source, metrics: Metrics::register(node) })
+    }
+
+    /// Returns only on a failure.
+    async fn participate(self: &Arc<Self>) -> Result<()> {
+        let run_group = async {
+            let raft = self.member.join_group().await?;
+            tokio::select! {
+                error = self.member.run(raft) => Err(error),
+                never = run_terms(self, raft) => match never {},
+            }
+        };
+        tokio::select! {
+            biased;
+            error = self.table.store.wait_for_failure() => Err(error.into()),
+            result = run_group => result,
+        }
+    }
+
+    /// Completes when `version` is acknowledged.
+    pub async fn wait_for_receipts(&self, version: u64) {
+        self.source.wait_for_receipts(version, self.config.edits.ack_quorum).await;
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus {
+        ReplicaStatus {
+            replica_index: self.config.replica_index,
+            is_leader: self.leadership.get_session().is_some(),
+            term: self.member.get_term(),
+            version: self.table.store.get_position().map(|position| position.version),
+        }
+    }
+
+    /// Also refreshes the gauges, since it runs before each scrape.
+    fn check_readiness(&self) -> bool {
+        let (status, metrics) = (self.get_status(), &self.metrics);
+        metrics.is_leader.set(status.is_leader.into());
+        metrics.term.set(status.term as i64);
+        metrics.version.set(status.version.unwrap_or(0) as i64);
+        metrics.table_damage.inner().store(self.table.store.get_damage_count(), std::sync::atomic::Ordering::Relaxed);
+        status.version.is_some() && self.member.is_electable()
+    }
+}
