@@ -1,5 +1,9 @@
 //! Helpers for tests that start servers.
 
+pub mod deployment;
+pub mod files;
+pub mod table;
+
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::time::{Duration, Instant};

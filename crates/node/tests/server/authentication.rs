@@ -33,7 +33,7 @@ async fn node_rejects_its_own_certificate_from_an_unknown_authority() {
 
 #[test]
 fn two_organisations_cannot_share_a_ca_key() {
-    let mut deployment = Fixture::new().deployment;
+    let mut deployment = Fixture::new().deployment.clone();
     deployment.operators[0].ca_certificate_pem = deployment.operators[3].ca_certificate_pem.clone();
     assert!(PeerVerifier::new(&deployment).err().unwrap().to_string().contains("same CA key"));
 }

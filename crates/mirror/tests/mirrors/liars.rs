@@ -1,0 +1,126 @@
+use std::convert::Infallible;
+
+use axum::Router;
+use axum::body::Body;
+use axum::routing::post;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tpir_protocol::encode;
+use tpir_protocol::replication::{EncodedVersion, HEAD_PATH, SNAPSHOT_PATH, VERSIONS_PATH};
+use tpir_replication::{HeadReply, Position, SourceClient, SourceStatus, VersionsReply};
+use tpir_testing::deployment::OWNER;
+
+use crate::cluster::Cluster;
+
+#[derive(Clone, Copy)]
+enum Behaviour {
+    FlipBits,
+    Stall,
+    RepeatEndlessly,
+    /// Claims to have no log, and delivers a valid snapshot.
+    DemandSnapshot,
+}
+
+/// Returns a source that claims the highest possible version, and serves the publisher's table with `behaviour`.
+fn create_liar(cluster: &Cluster, behaviour: Behaviour) -> Router {
+    let head = encode(&HeadReply {
+        position: Some(Position { version: u64::MAX, manifest_hash: [7; 32] }),
+        status: SourceStatus { is_confirmed_leader: true, is_disk_intact: true },
+        token: 0,
+    });
+    let versions = encode(&match behaviour {
+        Behaviour::FlipBits => {
+            let record = cluster.table.clone().apply_random_edits(10);
+            let mut changes = record.encode_changes();
+            changes[1000] ^= 1;
+            VersionsReply::Versions(vec![EncodedVersion { manifest: record.manifest, changes }])
+        }
+        _ => VersionsReply::SnapshotRequired { head: cluster.store.get_view().unwrap().get_manifest().clone().into() },
+    });
+    let send_versions = async move || match behaviour {
+        Behaviour::Stall => std::future::pending().await,
+        _ => versions,
+    };
+    let mut frames: Vec<_> = cluster.store.export_snapshot().unwrap().map(Result::unwrap).collect();
+    frames[1][10_000] ^= u8::from(matches!(behaviour, Behaviour::FlipBits));
+    let send_snapshot = async move || {
+        let header = stream::iter([frames[0].clone()]);
+        let frames = match behaviour {
+            Behaviour::Stall => header.chain(stream::pending()).boxed(),
+            Behaviour::RepeatEndlessly => header.chain(stream::repeat(frames[1].clone())).boxed(),
+            _ => stream::iter(frames).boxed(),
+        };
+        Body::new(tpir_net::create_frame_body(frames.map(|frame| Ok::<_, Infallible>(Bytes::from(frame)))))
+    };
+    Router::new()
+        .route(HEAD_PATH, post(async move || head))
+        .route(VERSIONS_PATH, post(send_versions))
+        .route(SNAPSHOT_PATH, post(send_snapshot))
+}
+
+fn assert_mirrors_recover_despite(behaviours: [Behaviour; 2]) {
+    let mut cluster = Cluster::start(2..=5);
+    (OWNER..=5).for_each(|index| cluster.stop_node(index));
+    for (index, behaviour) in (6..).zip(behaviours) {
+        cluster.start_server(index, create_liar(&cluster, behaviour));
+    }
+    // The liars are the empty mirror's first sources.
+    cluster.start_mirror(1);
+    cluster.wait_for_pull_failures(1, OWNER, 8);
+    assert_eq!(cluster.fetch_metric(1, "tpir_mirror_version"), Some(0));
+    cluster.start_publisher(true);
+    cluster.wait_for_heads([1]);
+    cluster.stop_node(1);
+
+    (2..=5).for_each(|index| cluster.start_mirror(index));
+    let version = cluster.publish_versions(3);
+    cluster.wait_for_heads(2..=5);
+    (OWNER..=5).for_each(|index| cluster.stop_node(index));
+    cluster.start_mirror(1);
+    cluster.wait_for_pull_failures(1, OWNER, 8);
+    assert_eq!(cluster.fetch_head(1), None);
+    (2..=5).for_each(|index| cluster.start_mirror(index));
+    assert!((1..=5).all(|index| cluster.wait_for_first_head(index) == version));
+}
+
+#[test]
+fn poisoned_and_endless_sources_do_not_block_recovery() {
+    assert_mirrors_recover_despite([Behaviour::FlipBits, Behaviour::RepeatEndlessly]);
+}
+
+#[test]
+fn stalling_sources_do_not_block_recovery() {
+    assert_mirrors_recover_despite([Behaviour::Stall; 2]);
+}
+
+#[test]
+fn serving_mirror_reinstalls_at_once_only_if_three_mirrors_demand_it() {
+    let mut cluster = Cluster::start([1]);
+    cluster.stop_node(OWNER);
+    cluster.publish_versions(1);
+    (6..=7).for_each(|index| cluster.start_server(index, create_liar(&cluster, Behaviour::DemandSnapshot)));
+    cluster.wait_for_pull_failures(1, OWNER, 25);
+    assert_eq!(cluster.fetch_head(1), Some(1));
+    cluster.start_server(5, create_liar(&cluster, Behaviour::DemandSnapshot));
+    cluster.wait_for_heads([1]);
+}
+
+#[test]
+fn receipt_needs_an_operator_certificate_and_the_right_hash() {
+    let mut cluster = Cluster::start([]);
+    let genesis = cluster.table.get_position();
+    cluster.publish_versions(2);
+    let head = cluster.table.get_position();
+    let send_receipt = |issuer_index, position| {
+        let client = SourceClient::new(cluster.deployment.connect_to_node(OWNER, issuer_index));
+        // The first request obtains a token.
+        (0..2).all(|_| cluster.runtime.block_on(client.poll_head(Some(position), true)).is_ok())
+    };
+    assert!(!send_receipt(None, head));
+    assert!(send_receipt(Some(OWNER), head));
+    assert!(send_receipt(Some(1), Position { manifest_hash: genesis.manifest_hash, ..head }));
+    assert!(send_receipt(Some(2), Position { version: u64::MAX, ..head }));
+    assert!(send_receipt(Some(3), genesis));
+    assert!(send_receipt(Some(4), head));
+    assert_eq!(cluster.source.get_receipt_versions(), [None, None, Some(1), Some(3), None, None, None]);
+}

@@ -1,0 +1,6 @@
+//! Real mirrors on loopback sockets, with a scripted publisher and lying peers.
+
+mod catch_up;
+mod cluster;
+mod feed;
+mod liars;
