@@ -1,3 +1,7 @@
+//! The editor's side: a client for the edit API, table files, and bulk import and export.
+
 mod api_client;
+mod table_file;
 
 pub use api_client::{ApiClient, ApiError, RecordStream};
+pub use table_file::{FileFormat, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};

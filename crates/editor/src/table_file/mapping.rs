@@ -1,0 +1,177 @@
+//! Which fields of a row become the key, the title and the value.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use tpir_table::Record;
+
+use super::TableFileArgs;
+
+pub(super) const KEY_FIELD: &str = "key";
+pub(super) const TITLE_FIELD: &str = "title";
+pub(super) const VALUE_FIELD: &str = "value";
+pub(super) const BASE64_FIELD: &str = "value_base64";
+
+const DEFAULT_KEY_FIELDS: [&str; 2] = [KEY_FIELD, "id"];
+const DEFAULT_TITLE_FIELDS: [&str; 3] = [TITLE_FIELD, "question", "name"];
+const DEFAULT_VALUE_FIELDS: [&str; 6] = [VALUE_FIELD, BASE64_FIELD, "answer", "body", "text", "content"];
+const MAX_LISTED_NAME_COUNT: usize = 40;
+
+/// The fields of one row.
+pub(super) trait Fields {
+    /// Returns `None` if the row has no such field.
+    fn get_text(&self, name: &str) -> Result<Option<Cow<'_, str>>>;
+
+    /// Like [`Self::get_text`], for a key or a title. A format may drop padding around it.
+    fn get_label(&self, name: &str) -> Result<Option<Cow<'_, str>>>;
+
+    /// Returns a JSON object of the fields `names`, or of all fields.
+    fn encode_object(&self, names: Option<&[String]>) -> Result<Vec<u8>>;
+}
+
+pub(super) struct FieldMapping {
+    key_field: String,
+    title_field: Option<String>,
+    value_source: ValueSource,
+}
+
+enum ValueSource {
+    /// [`VALUE_FIELD`] or [`BASE64_FIELD`], whichever the row has.
+    TextOrBase64,
+    Field(String),
+    Fields(Vec<String>),
+    WholeRow,
+}
+
+impl FieldMapping {
+    /// Selects among the field `names` of a file.
+    pub fn resolve(names: &[&str], arguments: &TableFileArgs) -> Result<Self> {
+        let key_field = resolve_key_field(names, arguments)?;
+        let title_field = match &arguments.title_field {
+            Some(name) => Some(require_field(names, name, "--title-field")?),
+            None if arguments.no_title => None,
+            None => find_default_field(names, &DEFAULT_TITLE_FIELDS).or_else(|| find_by_last_word(names, "name")),
+        };
+        let value_fields = arguments.value_fields.iter().map(|name| require_field(names, name, "--value-field"));
+        let mut value_fields = value_fields.collect::<Result<Vec<_>>>()?;
+        if value_fields.is_empty() && !arguments.whole_row {
+            value_fields.extend(find_default_field(names, &DEFAULT_VALUE_FIELDS));
+        }
+        let value_source = match value_fields.as_slice() {
+            [] => ValueSource::WholeRow,
+            [name] if is_same_name(name, VALUE_FIELD) || is_same_name(name, BASE64_FIELD) => ValueSource::TextOrBase64,
+            [name] => ValueSource::Field(name.clone()),
+            _ => ValueSource::Fields(value_fields),
+        };
+        Ok(Self { key_field, title_field, value_source })
+    }
+
+    /// Takes titles from [`TITLE_FIELD`] if no other field was selected.
+    pub fn enable_titles(&mut self) {
+        self.title_field.get_or_insert_with(|| TITLE_FIELD.to_owned());
+    }
+
+    pub fn build_record(&self, fields: &impl Fields) -> Result<Record> {
+        let key = fields.get_label(&self.key_field)?.filter(|key| !key.is_empty());
+        let key = key.with_context(|| format!("key field {:?} is missing or empty", self.key_field))?;
+        let title = self.title_field.as_deref().map(|name| fields.get_label(name)).transpose()?.flatten();
+        let value = match &self.value_source {
+            ValueSource::TextOrBase64 => decode_text_or_base64(fields)?,
+            ValueSource::Field(name) => fields
+                .get_text(name)?
+                .with_context(|| format!("value field {name:?} is missing or null"))?
+                .into_owned()
+                .into_bytes(),
+            ValueSource::Fields(names) => fields.encode_object(Some(names))?,
+            ValueSource::WholeRow => fields.encode_object(None)?,
+        };
+        Ok(Record { key: key.into_owned().into_bytes(), title: title.map(Cow::into_owned), value })
+    }
+}
+
+impl fmt::Display for FieldMapping {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let title = self.title_field.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
+        write!(formatter, "key: {:?}; title: {title}; value: ", self.key_field)?;
+        match &self.value_source {
+            ValueSource::TextOrBase64 => write!(formatter, "{VALUE_FIELD:?} or {BASE64_FIELD:?}"),
+            ValueSource::Field(name) => write!(formatter, "{name:?}"),
+            ValueSource::Fields(names) => write!(formatter, "{names:?} as a JSON object"),
+            ValueSource::WholeRow => write!(formatter, "the whole row as a JSON object"),
+        }
+    }
+}
+
+pub(super) fn resolve_key_field(names: &[&str], arguments: &TableFileArgs) -> Result<String> {
+    match &arguments.key_field {
+        Some(name) => require_field(names, name, "--key-field"),
+        None => find_default_field(names, &DEFAULT_KEY_FIELDS).or_else(|| find_by_last_word(names, "id")).with_context(
+            || format!("no field is named key or id; pass --key-field with one of {}", list_names(names)),
+        ),
+    }
+}
+
+/// Returns the index of the only field called `name`. An exact match takes precedence.
+pub(super) fn find_field_index<'a>(names: impl Iterator<Item = &'a str> + Clone, name: &str) -> Result<Option<usize>> {
+    for is_match in [str::eq, is_same_name] {
+        let mut matches = names.clone().enumerate().filter(|(_, other)| is_match(other, name));
+        if let Some((index, _)) = matches.next() {
+            ensure!(matches.next().is_none(), "field {name:?} occurs more than once");
+            return Ok(Some(index));
+        }
+    }
+    Ok(None)
+}
+
+/// Encodes `members` as a JSON object, in order.
+pub(super) fn encode_members<V: serde::Serialize>(members: &[(&str, V)]) -> Result<Vec<u8>> {
+    let mut serializer = serde_json::Serializer::new(Vec::new());
+    tuple_vec_map::serialize(members, &mut serializer)?;
+    Ok(serializer.into_inner())
+}
+
+fn decode_text_or_base64(fields: &impl Fields) -> Result<Vec<u8>> {
+    match (fields.get_text(VALUE_FIELD)?, fields.get_label(BASE64_FIELD)?) {
+        (Some(text), None) => Ok(text.into_owned().into_bytes()),
+        (Some(text), Some(_)) if !text.is_empty() => bail!("both {VALUE_FIELD:?} and {BASE64_FIELD:?} are set"),
+        (_, Some(encoded)) => BASE64.decode(&*encoded).with_context(|| format!("invalid {BASE64_FIELD:?}")),
+        (None, None) => bail!("value field {VALUE_FIELD:?} or {BASE64_FIELD:?} is missing or null"),
+    }
+}
+
+fn require_field(names: &[&str], name: &str, option: &str) -> Result<String> {
+    let index = find_field_index(names.iter().copied(), name)?;
+    Ok(names[index.with_context(|| format!("{option} {name:?} is not one of the fields {}", list_names(names)))?]
+        .to_owned())
+}
+
+fn find_default_field(names: &[&str], defaults: &[&str]) -> Option<String> {
+    defaults
+        .iter()
+        .find_map(|default| names.iter().find(|name| is_same_name(name, default)))
+        .map(|&name| name.to_owned())
+}
+
+fn find_by_last_word(names: &[&str], word: &str) -> Option<String> {
+    let suffix = format!(" {word}");
+    let mut matches = names.iter().filter(|name| String::from_iter(normalize_name(name)).ends_with(&suffix));
+    matches.next().filter(|_| matches.next().is_none()).map(|&name| name.to_owned())
+}
+
+fn is_same_name(left: &str, right: &str) -> bool {
+    normalize_name(left).eq(normalize_name(right))
+}
+
+fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+    let characters = name.trim().chars().flat_map(char::to_lowercase);
+    characters
+        .map(|character| if character.is_whitespace() || matches!(character, '_' | '-') { ' ' } else { character })
+}
+
+fn list_names(names: &[&str]) -> String {
+    let listed_names = names.iter().take(MAX_LISTED_NAME_COUNT).map(|name| &name[..name.floor_char_boundary(60)]);
+    format!("{:?}", Vec::from_iter(listed_names))
+}

@@ -1,0 +1,84 @@
+//! Writes table files that [`super::TableFile`] reads back to the same records.
+
+use std::io::Write;
+
+use anyhow::Result;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use tpir_protocol::edit::UserRecord;
+
+use super::FileFormat;
+use super::line_reader::BYTE_ORDER_MARK;
+use super::mapping::{BASE64_FIELD, KEY_FIELD, TITLE_FIELD, VALUE_FIELD, encode_members};
+
+/// The CSV column that names the fields to which [`ESCAPE_CHARACTER`] was prepended.
+pub(super) const ESCAPED_FIELDS_FIELD: &str = "escaped_fields";
+/// Stops a spreadsheet from reading a cell as a formula, a number or a date.
+pub(super) const ESCAPE_CHARACTER: char = '\'';
+
+const FIELD_NAMES: [&str; 4] = [KEY_FIELD, TITLE_FIELD, VALUE_FIELD, BASE64_FIELD];
+
+pub struct TableFileWriter<W: Write>(Output<W>);
+
+enum Output<W: Write> {
+    JsonLines(W),
+    Delimited(Box<csv::Writer<W>>),
+}
+
+impl<W: Write> TableFileWriter<W> {
+    pub fn new(mut output: W, format: FileFormat) -> Result<Self> {
+        let delimiter = match format {
+            FileFormat::Jsonl => return Ok(Self(Output::JsonLines(output))),
+            FileFormat::Csv => b',',
+            FileFormat::Tsv => b'\t',
+        };
+        // Excel needs the mark to read the file as UTF-8.
+        output.write_all(BYTE_ORDER_MARK)?;
+        let mut writer =
+            csv::WriterBuilder::new().delimiter(delimiter).quote_style(csv::QuoteStyle::Always).from_writer(output);
+        writer.write_record(FIELD_NAMES.into_iter().chain([ESCAPED_FIELDS_FIELD]))?;
+        Ok(Self(Output::Delimited(Box::new(writer))))
+    }
+
+    /// A value is written in Base64 unless it is UTF-8 with no control characters other than tabs and line breaks.
+    pub fn write_record(&mut self, record: &UserRecord) -> Result<()> {
+        let is_printable = |character: char| !character.is_control() || matches!(character, '\t' | '\n' | '\r');
+        let text = str::from_utf8(&record.value).ok().filter(|text| text.chars().all(is_printable));
+        let encoded = text.is_none().then(|| BASE64.encode(&record.value));
+        let fields =
+            FIELD_NAMES.into_iter().zip([Some(record.key.as_str()), record.title.as_deref(), text, encoded.as_deref()]);
+        match &mut self.0 {
+            Output::JsonLines(output) => {
+                output.write_all(&encode_members(&Vec::from_iter(fields.filter(|(_, text)| text.is_some())))?)?;
+                output.write_all(b"\n")?;
+            }
+            Output::Delimited(writer) => {
+                let mut escaped_fields = Vec::new();
+                for (name, text) in fields {
+                    let text = text.unwrap_or_default();
+                    if needs_escape(text) {
+                        escaped_fields.push(name);
+                        writer.write_field(format!("{ESCAPE_CHARACTER}{text}"))?;
+                    } else {
+                        writer.write_field(text)?;
+                    }
+                }
+                writer.write_record([escaped_fields.join(" ")])?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<()> {
+        match self.0 {
+            Output::JsonLines(mut output) => Ok(output.flush()?),
+            Output::Delimited(mut writer) => Ok(writer.flush()?),
+        }
+    }
+}
+
+fn needs_escape(text: &str) -> bool {
+    text.starts_with(|character: char| {
+        character.is_ascii_digit() || character.is_whitespace() || "=+-@'".contains(character)
+    })
+}
