@@ -13,6 +13,7 @@ mod text;
 mod writer;
 
 pub use reader::{LOOKUPS_PER_LEVEL, MAX_HIT_COUNT, ROUND_DELAY, Search, SearchHit, SearchResults, SearchStep};
+pub use text::{select_indexed_words, split_words};
 pub use writer::{IndexEdit, IndexRecord, TitleChange, build_index, update_index};
 
 /// First byte of every index record's key. No UTF-8 key starts with it.

@@ -12,7 +12,7 @@ const STOP_WORDS: [&str; 27] = [
 ];
 
 /// Splits `text` into lowercase words without accents or apostrophes.
-pub(crate) fn split_words(text: &str) -> Vec<String> {
+pub fn split_words(text: &str) -> Vec<String> {
     let mut folded = String::with_capacity(text.len());
     for character in text.nfkd().flat_map(char::to_lowercase) {
         match character {
@@ -42,7 +42,7 @@ pub(crate) fn split_words(text: &str) -> Vec<String> {
 }
 
 /// Returns the words that order the index: all but the stop words, or the stop words if there are no others.
-pub(crate) fn select_indexed_words(words: &[String]) -> Vec<&str> {
+pub fn select_indexed_words(words: &[String]) -> Vec<&str> {
     let is_stop_word = |word: &str| STOP_WORDS.binary_search(&word).is_ok();
     let keep_all = words.iter().all(|word| is_stop_word(word));
     words
