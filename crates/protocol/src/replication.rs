@@ -15,7 +15,7 @@ pub const VERSIONS_PATH: &str = "/v1/replication/versions";
 pub const SNAPSHOT_PATH: &str = "/v1/replication/snapshot";
 
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
-pub const MAX_VERSIONS_REPLY_BYTES: usize = 256 << 20;
+pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
 pub const MAX_SNAPSHOT_FRAME_BYTES: usize = 32 << 20;
 /// Every copy of the table remembers at least this many of the newest request ids.
 pub const RETAINED_REQUEST_COUNT: u64 = 1 << 20;
