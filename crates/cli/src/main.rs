@@ -1,6 +1,7 @@
 //! The `tpir` command.
 
 mod commands;
+mod editing;
 mod exit_code;
 mod runtime;
 
@@ -17,6 +18,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Privately fetch one record. Exits with 0 if found, 1 if not found, 2 on bad usage and 3 if refused.
     Get(commands::get::Arguments),
+    /// Insert or replace one record.
+    Put(commands::put::Arguments),
+    /// Delete one record.
+    Delete(commands::delete::Arguments),
+    /// Write the differences between a CSV, TSV or JSON Lines file and the table. Run it again to resume.
+    Import(commands::import::Arguments),
+    /// Write every record of the newest version to a file that `import` reads back.
+    Export(commands::export::Arguments),
     /// Generate open-loop load and check every answer. Exits with 1 if a promise is violated.
     Bench(Box<commands::bench::Arguments>),
     /// Check and merge histories recorded by `tpir bench`. Exits with 1 if a promise is violated.
@@ -26,6 +35,10 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Get(arguments) => commands::get::run(arguments),
+        Command::Put(arguments) => commands::put::run(arguments),
+        Command::Delete(arguments) => commands::delete::run(arguments),
+        Command::Import(arguments) => commands::import::run(arguments),
+        Command::Export(arguments) => commands::export::run(arguments),
         Command::Bench(arguments) => commands::bench::run(*arguments),
         Command::Check(arguments) => commands::check::run(arguments),
     }

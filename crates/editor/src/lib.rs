@@ -1,7 +1,9 @@
 //! The editor's side: a client for the edit API, table files, and bulk import and export.
 
 mod api_client;
+mod import;
 mod table_file;
 
 pub use api_client::{ApiClient, ApiError, RecordStream};
+pub use import::{ImportCounts, ImportPlan, ScannedFile, apply_import};
 pub use table_file::{FileFormat, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};

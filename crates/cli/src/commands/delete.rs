@@ -1,0 +1,19 @@
+//! `tpir delete`: removes one record.
+
+use std::process::ExitCode;
+
+use tpir_protocol::edit::Operation;
+
+use crate::editing::OperationArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The key of the record. Deleting an absent key succeeds.
+    key: String,
+    #[command(flatten)]
+    operation: OperationArguments,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    arguments.operation.apply_operation(Operation::delete(arguments.key))
+}

@@ -1,0 +1,80 @@
+//! `tpir export`: writes every record of one version to a table file.
+
+use std::fs::Permissions;
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use serde_json::json;
+use tpir_editor::{ApiClient, FileFormat, TableFileWriter};
+
+use crate::editing::{EditorArguments, run_editor_task, start_progress};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The output file, which is replaced only by a complete export [default: standard output]
+    #[arg(value_name = "FILE", conflicts_with = "file")]
+    path: Option<PathBuf>,
+    /// The same as FILE.
+    #[arg(long, alias = "output")]
+    file: Option<PathBuf>,
+    /// The output format [default: from the file extension, or else jsonl]
+    #[arg(long)]
+    format: Option<FileFormat>,
+    #[command(flatten)]
+    editor: EditorArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let path = arguments.path.or(arguments.file).filter(|path| path != "-");
+    let format = arguments.format.or_else(|| FileFormat::from_path(path.as_ref()?)).unwrap_or(FileFormat::Jsonl);
+    run_editor_task(async {
+        let client = arguments.editor.create_client()?;
+        let progress = if path.is_none() && io::stdout().is_terminal() {
+            ProgressBar::hidden()
+        } else {
+            start_progress("Exporting", Some(client.get_table_info().await?.record_count))
+        };
+        let Some(path) = path else { return write_records(&client, io::stdout(), format, &progress).await.map(drop) };
+        let version = replace_file(&client, &path, format, &progress)
+            .await
+            .with_context(|| format!("cannot export to {}", path.display()))?;
+        let record_count = progress.position();
+        progress.finish_and_clear();
+        arguments.editor.print_result(
+            json!({"version": version, "record_count": record_count}),
+            format!("version {version}: {record_count} records written to {}", path.display()),
+        )
+    })
+}
+
+async fn replace_file(client: &ApiClient, path: &Path, format: FileFormat, progress: &ProgressBar) -> Result<u64> {
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    ensure!(path.is_file() || !path.exists(), "expected a regular file; omit FILE to write to standard output");
+    let permissions = path.metadata().map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
+    let file = tempfile::Builder::new().permissions(permissions).tempfile_in(path.parent().unwrap_or(&path))?;
+    let version = write_records(client, file.as_file(), format, progress).await?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(version)
+}
+
+/// Returns the exported version.
+async fn write_records(
+    client: &ApiClient,
+    output: impl Write,
+    format: FileFormat,
+    progress: &ProgressBar,
+) -> Result<u64> {
+    let mut records = client.export_records().await?;
+    let mut writer = TableFileWriter::new(BufWriter::with_capacity(1 << 20, output), format)?;
+    while let Some(record) = records.next().await? {
+        writer.write_record(&record)?;
+        progress.inc(1);
+    }
+    writer.finish()?;
+    Ok(records.version)
+}

@@ -1,0 +1,100 @@
+//! `tpir import`: brings the table in line with a table file.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tpir_editor::{ApiClient, ImportCounts, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import};
+
+use crate::editing::{EditorArguments, run_editor_task, start_progress};
+
+/// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The CSV, TSV or JSON Lines file.
+    #[arg(value_name = "FILE", required_unless_present = "file", conflicts_with = "file")]
+    path: Option<PathBuf>,
+    /// The same as FILE.
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Validate the file and count the differences, but write nothing.
+    #[arg(long)]
+    dry_run: bool,
+    /// Delete the records whose keys are not in the file.
+    #[arg(long)]
+    delete_missing: bool,
+    /// Write nothing if more than this percentage of the table's records would be deleted.
+    #[arg(long, value_name = "PERCENT", default_value_t = 50, value_parser = clap::value_parser!(u64).range(..=100))]
+    max_delete_percent: u64,
+    /// Raise the table's limit on the size of a value.
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u32).range(..=i64::from(tpir_table::MAX_VALUE_BYTES)))]
+    max_value_bytes: Option<u32>,
+    #[command(flatten)]
+    editor: EditorArguments,
+    #[command(flatten)]
+    table_file: TableFileArgs,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let path = arguments.path.as_ref().or(arguments.file.as_ref()).context("FILE is required")?;
+    let file = TableFile::open(path, &arguments.table_file)?;
+    eprintln!("{}: {}", path.display(), file.describe_mapping());
+    run_editor_task(async {
+        let client = arguments.editor.create_client()?;
+        let plan = plan_import(&client, &file, &arguments).await?;
+        let (counts, mut version) = (plan.counts, plan.base_version);
+        if !arguments.dry_run {
+            let progress = start_progress("Writing", Some(counts.count_edits()));
+            let client = client.with_timeout(WRITE_TIMEOUT);
+            version = apply_import(&client, &file, plan, arguments.max_value_bytes, |count| progress.inc(count))
+                .await
+                .with_context(|| {
+                    format!(
+                        "stopped after {} of {} edits; run the command again to resume",
+                        progress.position(),
+                        counts.count_edits()
+                    )
+                })?;
+        }
+        print_summary(&arguments, counts, version)
+    })
+}
+
+async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments) -> Result<ImportPlan> {
+    let table_limit = u32::try_from(client.get_table_info().await?.max_value_bytes)?;
+    let progress = start_progress("Validating", Some(file.get_byte_count()?));
+    let scanned_file = ScannedFile::new(file, table_limit.max(arguments.max_value_bytes.unwrap_or(0)), |offset| {
+        progress.set_position(offset)
+    })?;
+    progress.finish_and_clear();
+    for warning in &scanned_file.warnings {
+        eprintln!("warning: {warning}");
+    }
+    let _progress = start_progress("Comparing", None);
+    let plan = ImportPlan::new(client, scanned_file, arguments.delete_missing).await?;
+    let (deleted_count, existing_count) = (plan.counts.deleted, plan.counts.count_existing_records());
+    ensure!(
+        100 * deleted_count <= arguments.max_delete_percent * existing_count,
+        "the import would delete {deleted_count} of {existing_count} records; if that is intended, pass --max-delete-percent {}",
+        (100 * deleted_count).div_ceil(existing_count)
+    );
+    Ok(plan)
+}
+
+fn print_summary(arguments: &Arguments, counts: ImportCounts, version: u64) -> Result<()> {
+    let mut report = json!(counts);
+    report["version"] = version.into();
+    report["dry_run"] = arguments.dry_run.into();
+    let ImportCounts { added, changed, unchanged, deleted, kept } = counts;
+    let prefix = if arguments.dry_run { "dry run against version" } else { "version" };
+    let mut text =
+        format!("{prefix} {version}: {added} added, {changed} changed, {unchanged} unchanged, {deleted} deleted");
+    if kept > 0 {
+        text += &format!(", {kept} not in the file (--delete-missing deletes them)");
+    }
+    arguments.editor.print_result(report, text)
+}

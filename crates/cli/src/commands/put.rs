@@ -1,0 +1,54 @@
+//! `tpir put`: inserts or replaces one record.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use tpir_protocol::edit::{Operation, Precondition};
+use tpir_table::MAX_VALUE_BYTES;
+
+use crate::editing::OperationArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The key of the record.
+    key: String,
+    /// The file that holds the value, or - for standard input.
+    #[arg(long, required_unless_present = "value", conflicts_with = "value")]
+    file: Option<PathBuf>,
+    /// The value itself.
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    value: Option<String>,
+    /// The searchable title. Without it, the record has none, even if the replaced record had one.
+    #[arg(long)]
+    title: Option<String>,
+    /// Refuse if the key exists.
+    #[arg(long, conflicts_with = "if_content_hash")]
+    if_absent: bool,
+    #[command(flatten)]
+    operation: OperationArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let value = match &arguments.file {
+        Some(path) => read_value(path).with_context(|| format!("cannot read {}", path.display()))?,
+        None => arguments.value.unwrap_or_default().into_bytes(),
+    };
+    let precondition = arguments.if_absent.then_some(Precondition::Absent);
+    arguments
+        .operation
+        .apply_operation(Operation { precondition, ..Operation::put(arguments.key, arguments.title, value) })
+}
+
+fn read_value(path: &Path) -> Result<Vec<u8>> {
+    let source: Box<dyn Read> = if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+    let mut value = Vec::new();
+    source.take(u64::from(MAX_VALUE_BYTES) + 1).read_to_end(&mut value)?;
+    ensure!(
+        value.len() <= MAX_VALUE_BYTES as usize,
+        "the value exceeds {MAX_VALUE_BYTES} bytes, the limit of any table"
+    );
+    Ok(value)
+}

@@ -1,0 +1,94 @@
+//! What `put`, `delete`, `import` and `export` have in common.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::json;
+use tpir_editor::{ApiClient, ApiError};
+use tpir_protocol::edit::{EditRequest, ErrorCode, HexHash, Operation, Precondition};
+
+use crate::exit_code;
+
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct EditorArguments {
+    /// The editor configuration, such as DIR/editor.toml.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+impl EditorArguments {
+    pub fn create_client(&self) -> Result<ApiClient> {
+        Ok(ApiClient::new(&tpir_net::load_config(&self.config)?)?)
+    }
+
+    pub fn print_result(&self, json: serde_json::Value, text: String) -> Result<()> {
+        writeln!(io::stdout(), "{}", if self.json { json.to_string() } else { text })
+            .context("cannot write to standard output")
+    }
+}
+
+/// The options of a command that edits one record.
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct OperationArguments {
+    /// Refuse unless the record has this content hash.
+    #[arg(long, value_name = "HEX", value_parser = parse_content_hash)]
+    if_content_hash: Option<HexHash>,
+    /// Apply the edit only once, however often the command runs with this text.
+    #[arg(long, value_name = "TEXT")]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    editor: EditorArguments,
+}
+
+impl OperationArguments {
+    /// Applies `operation` and prints the version that contains it.
+    pub fn apply_operation(&self, mut operation: Operation) -> Result<ExitCode> {
+        tpir_table::validate_key(operation.key.as_bytes())?;
+        operation.precondition = operation.precondition.or(self.if_content_hash.map(Precondition::ContentHash));
+        run_editor_task(async {
+            let (client, request) = (self.editor.create_client()?, EditRequest { operations: vec![operation] });
+            let version = client.apply_edits(&request, self.idempotency_key.as_deref()).await?.version;
+            self.editor.print_result(json!({"version": version}), format!("version {version}"))
+        })
+    }
+}
+
+/// Runs `task`. A refusal by the publisher exits with [`exit_code::REFUSED`], unless the input is at fault.
+pub fn run_editor_task(task: impl Future<Output = Result<()>>) -> Result<ExitCode> {
+    let Err(error) = crate::runtime::block_on(task) else { return Ok(ExitCode::SUCCESS) };
+    match error.downcast_ref() {
+        Some(ApiError::Rejected(reply)) if matches!(reply.code, ErrorCode::InvalidRequest | ErrorCode::TooLarge) => {
+            Err(error)
+        }
+        Some(ApiError::Rejected(_) | ApiError::Unavailable(_)) => {
+            eprintln!("error: {error:#}");
+            Ok(exit_code::REFUSED.into())
+        }
+        Some(ApiError::InvalidArgument(_)) | None => Err(error),
+    }
+}
+
+/// Shows a progress bar on standard error, if that is a terminal, until it is dropped.
+pub fn start_progress(message: &'static str, length: Option<u64>) -> ProgressBar {
+    let (progress, template) = match length {
+        Some(length) => (ProgressBar::new(length), "{msg} {wide_bar} {percent}%, {eta} left"),
+        None => (ProgressBar::no_length(), "{msg} {spinner} {elapsed}"),
+    };
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    let progress = progress.with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
+    progress.enable_steady_tick(Duration::from_millis(200));
+    progress
+}
+
+fn parse_content_hash(text: &str) -> Result<HexHash, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "expected 64 hexadecimal digits")
+}

@@ -1,0 +1,63 @@
+//! Bulk import: compare a table file with the table, then write only the differences.
+//!
+//! An import keeps no state of its own. Repeating an interrupted one finds, and writes, only what is still missing.
+
+mod batches;
+mod plan;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use tpir_protocol::edit::{EditRequest, Operation, ReserveRequest};
+use tpir_table::Directory;
+
+use self::batches::split_into_batches;
+use self::plan::PendingEdit;
+pub use self::plan::{ImportCounts, ImportPlan, ScannedFile};
+use crate::{ApiClient, TableFile};
+
+/// Enough to fill the publisher's next version while earlier ones await their receipts.
+const CONCURRENT_REQUEST_COUNT: usize = 16;
+
+/// Writes the edits of `plan`, deletions last. Returns a version that contains them all.
+///
+/// `max_value_bytes` raises the table's value limit. `report_progress` receives the size of each acknowledged batch.
+pub async fn apply_import(
+    client: &ApiClient,
+    file: &TableFile,
+    plan: ImportPlan,
+    max_value_bytes: Option<u32>,
+    report_progress: impl Fn(u64),
+) -> Result<u64> {
+    let mut version = plan.base_version;
+    if plan.added_bytes > 0 || max_value_bytes.is_some() {
+        let request =
+            ReserveRequest { record_count: plan.counts.added, total_bytes: plan.added_bytes, max_value_bytes };
+        version = client.reserve_capacity(request).await?.version;
+    }
+    for mut edits in [plan.puts, plan.deletions].into_iter().filter(|edits| !edits.is_empty()) {
+        let table = client.get_table_info().await?;
+        let directory: Directory =
+            tpir_protocol::decode(&table.directory).context("cannot decode the table's directory")?;
+        let mut acknowledgments = stream::iter(split_into_batches(&mut edits, &directory, table.row_bytes))
+            .map(async |batch| {
+                let reply = client.apply_edits(&build_request(file, batch)?, None).await?;
+                report_progress(batch.len() as u64);
+                anyhow::Ok(reply.version)
+            })
+            .buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        while let Some(batch_version) = acknowledgments.try_next().await? {
+            version = version.max(batch_version);
+        }
+    }
+    Ok(version)
+}
+
+fn build_request(file: &TableFile, batch: &[PendingEdit]) -> Result<EditRequest> {
+    let operations = batch.iter().map(|edit| match edit.location {
+        Some(location) => {
+            file.read_record(location).map(|record| Operation::put(&*edit.key, record.title, record.value))
+        }
+        None => Ok(Operation::delete(&*edit.key)),
+    });
+    Ok(EditRequest { operations: operations.collect::<Result<_>>()? })
+}

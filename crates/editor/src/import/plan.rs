@@ -1,0 +1,127 @@
+//! The difference between a table file and the table.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use serde::Serialize;
+use tpir_protocol::edit::{HexHash, compute_content_hash, compute_value_hash};
+
+use crate::{ApiClient, ApiError, RecordLocation, TableFile};
+
+/// The keys and content hashes of a valid table file.
+pub struct ScannedFile {
+    pub warnings: Vec<String>,
+    records: HashMap<Box<str>, ScannedRecord>,
+}
+
+struct ScannedRecord {
+    location: RecordLocation,
+    content_hash: HexHash,
+    value_bytes: u32,
+    content_bytes: u32,
+}
+
+pub struct ImportPlan {
+    /// The version that the file was compared with.
+    pub base_version: u64,
+    pub counts: ImportCounts,
+    pub(super) puts: Vec<PendingEdit>,
+    pub(super) deletions: Vec<PendingEdit>,
+    /// The net growth of the table that `puts` cause.
+    pub(super) added_bytes: u64,
+}
+
+/// Numbers of records, by what the import does with them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ImportCounts {
+    pub added: u64,
+    pub changed: u64,
+    pub unchanged: u64,
+    pub deleted: u64,
+    /// Absent from the file and left in the table.
+    pub kept: u64,
+}
+
+pub(super) struct PendingEdit {
+    pub key: Box<str>,
+    /// `None` deletes the key.
+    pub location: Option<RecordLocation>,
+    /// The length of the key, the title and the value.
+    pub content_bytes: u32,
+}
+
+impl ScannedFile {
+    /// Validates and hashes every record. `report_progress` receives the offset reached in the file.
+    pub fn new(file: &TableFile, max_value_bytes: u32, report_progress: impl Fn(u64)) -> Result<Self> {
+        let mut records = HashMap::new();
+        let summary = file.scan(max_value_bytes, |location, record| {
+            let scanned_record = ScannedRecord {
+                location,
+                content_hash: compute_content_hash(record.title.as_deref(), compute_value_hash(&record.value)),
+                value_bytes: record.value.len() as u32,
+                content_bytes: (record.encoded_bytes() - tpir_table::RECORD_HEADER_BYTES) as u32,
+            };
+            records.insert(String::from_utf8_lossy(&record.key).into(), scanned_record);
+            report_progress(location.offset());
+        })?;
+        Ok(Self { warnings: summary.warnings, records })
+    }
+}
+
+impl ImportPlan {
+    /// Compares `file` with the table's newest version. Writes nothing.
+    pub async fn new(client: &ApiClient, file: ScannedFile, delete_missing: bool) -> Result<Self, ApiError> {
+        let mut records = file.records;
+        let (mut counts, mut puts, mut deletions) = (ImportCounts::default(), Vec::new(), Vec::new());
+        let (mut written_bytes, mut replaced_bytes) = (0, 0);
+        let mut entries = client.list_keys().await?;
+        while let Some(entry) = entries.next().await? {
+            match records.remove_entry(entry.key.as_str()) {
+                Some((_, record)) if record.content_hash == entry.content_hash => counts.unchanged += 1,
+                Some((key, record)) => {
+                    counts.changed += 1;
+                    written_bytes += u64::from(record.value_bytes);
+                    replaced_bytes += entry.value_bytes;
+                    puts.push(record.to_edit(key));
+                }
+                None if delete_missing => {
+                    counts.deleted += 1;
+                    deletions.push(PendingEdit {
+                        content_bytes: entry.key.len() as u32,
+                        key: entry.key.into(),
+                        location: None,
+                    });
+                }
+                None => counts.kept += 1,
+            }
+        }
+        for (key, record) in records {
+            counts.added += 1;
+            written_bytes += u64::from(record.content_bytes);
+            puts.push(record.to_edit(key));
+        }
+        Ok(Self {
+            base_version: entries.version,
+            counts,
+            puts,
+            deletions,
+            added_bytes: written_bytes.saturating_sub(replaced_bytes),
+        })
+    }
+}
+
+impl ImportCounts {
+    pub fn count_edits(&self) -> u64 {
+        self.added + self.changed + self.deleted
+    }
+
+    pub fn count_existing_records(&self) -> u64 {
+        self.changed + self.unchanged + self.deleted + self.kept
+    }
+}
+
+impl ScannedRecord {
+    fn to_edit(&self, key: Box<str>) -> PendingEdit {
+        PendingEdit { key, location: Some(self.location), content_bytes: self.content_bytes }
+    }
+}
