@@ -70,6 +70,7 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Precondition {
     Absent,
+    Present,
     ContentHash(HexHash),
 }
 
@@ -107,6 +108,8 @@ struct WireOperation {
     value_base64: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     if_absent: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    if_present: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     if_content_hash: Option<HexHash>,
 }
@@ -125,10 +128,11 @@ impl TryFrom<WireOperation> for Operation {
             (OperationKind::Delete, None, None, None) => Action::Delete,
             (OperationKind::Delete, ..) => return Err("delete takes no title, value or value_base64".into()),
         };
-        let precondition = match (wire.if_absent, wire.if_content_hash) {
-            (true, Some(_)) => return Err("if_absent and if_content_hash are mutually exclusive".into()),
-            (true, None) => Some(Precondition::Absent),
-            (false, hash) => hash.map(Precondition::ContentHash),
+        let precondition = match (wire.if_absent, wire.if_present, wire.if_content_hash) {
+            (true, false, None) => Some(Precondition::Absent),
+            (false, true, None) => Some(Precondition::Present),
+            (false, false, hash) => hash.map(Precondition::ContentHash),
+            _ => return Err("if_absent, if_present and if_content_hash are mutually exclusive".into()),
         };
         Ok(Self { key: wire.key, action, precondition })
     }
@@ -140,12 +144,13 @@ impl From<Operation> for WireOperation {
             Action::Put { title, value } => (OperationKind::Put, title, Some(BASE64.encode(value))),
             Action::Delete => (OperationKind::Delete, None, None),
         };
-        let (if_absent, if_content_hash) = match precondition {
-            None => (false, None),
-            Some(Precondition::Absent) => (true, None),
-            Some(Precondition::ContentHash(hash)) => (false, Some(hash)),
+        let (if_absent, if_present, if_content_hash) = match precondition {
+            None => (false, false, None),
+            Some(Precondition::Absent) => (true, false, None),
+            Some(Precondition::Present) => (false, true, None),
+            Some(Precondition::ContentHash(hash)) => (false, false, Some(hash)),
         };
-        Self { op, key, title, value: None, value_base64, if_absent, if_content_hash }
+        Self { op, key, title, value: None, value_base64, if_absent, if_present, if_content_hash }
     }
 }
 

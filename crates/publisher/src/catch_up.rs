@@ -31,12 +31,11 @@ impl Sources {
         let publishers = addresses.map(|(_, address)| node.create_owner_client(address));
         let mirrors =
             deployment.operators.iter().map(|peer| node.create_operator_client(peer.id, &peer.mirror_address));
-        Self {
-            table,
-            publishers: publishers.map(SourceClient::new).collect(),
-            mirrors: mirrors.map(SourceClient::new).collect(),
-            download_lock: Default::default(),
-        }
+        Self::with_clients(table, publishers.map(SourceClient::new).collect(), mirrors.map(SourceClient::new).collect())
+    }
+
+    pub fn with_clients(table: LocalTable, publishers: Vec<SourceClient>, mirrors: Vec<SourceClient>) -> Self {
+        Self { table, publishers, mirrors, download_lock: Default::default() }
     }
 
     /// Returns the store's position once it satisfies `is_sufficient`, copying from any source whose head does.

@@ -70,7 +70,8 @@ impl Default for RaftSettings {
 }
 
 impl EditSettings {
-    pub(crate) fn check_table_bytes(&self, table_bytes: u64) -> Result<()> {
+    /// Fails if `table_bytes` exceeds [`Self::max_table_bytes`].
+    pub fn check_table_bytes(&self, table_bytes: u64) -> Result<()> {
         let limit = self.max_table_bytes;
         ensure!(table_bytes <= limit, "the table would have {table_bytes} bytes; edits.max_table_bytes is {limit}");
         Ok(())

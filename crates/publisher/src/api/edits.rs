@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tpir_placement::Edit;
 use tpir_protocol::edit::{
     Action, CredentialRequest, EditReply, EditRequest, ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER,
-    MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation,
+    MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation, Precondition,
 };
 use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
@@ -61,11 +61,11 @@ fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, Erro
 fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> {
     let (CredentialRequest::Issue { name, .. } | CredentialRequest::Revoke { name }) = &request;
     validate_name(name).map_err(create_invalid_error)?;
-    let edit = match request {
-        CredentialRequest::Issue { name, token_hash } => Edit::Put(Credential { name, token_hash }.to_record()),
-        CredentialRequest::Revoke { name } => Edit::Delete(create_credential_key(&name)),
+    let (edit, precondition) = match request {
+        CredentialRequest::Issue { name, token_hash } => (Edit::Put(Credential { name, token_hash }.to_record()), None),
+        CredentialRequest::Revoke { name } => (Edit::Delete(create_credential_key(&name)), Some(Precondition::Present)),
     };
-    Ok(Change::Edits(vec![ConditionalEdit { edit, precondition: None }]))
+    Ok(Change::Edits(vec![ConditionalEdit { edit, precondition }]))
 }
 
 /// Parses the body of `request` as a `T`, queues the result of `convert`, and waits for the acknowledgment.

@@ -230,6 +230,7 @@ fn check_precondition(precondition: Option<Precondition>, record: Option<&Record
     let actual = record.map(|record| compute_content_hash(record.title.as_deref(), compute_value_hash(&record.value)));
     let message = match actual {
         _ if precondition == actual.map_or(Precondition::Absent, Precondition::ContentHash) => return Ok(()),
+        Some(_) if precondition == Precondition::Present => return Ok(()),
         Some(hash) => format!("precondition failed: the record exists with content hash {}", hex::encode(hash.0)),
         None => "precondition failed: the record does not exist".into(),
     };

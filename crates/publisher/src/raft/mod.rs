@@ -6,6 +6,8 @@ mod member;
 mod network;
 mod routes;
 mod state_machine;
+#[cfg(test)]
+mod storage_tests;
 mod types;
 mod vote_floor;
 

@@ -1,0 +1,99 @@
+//! The loss and return of single replicas.
+
+use std::fs;
+
+use tpir_protocol::edit::{EditRequest, Precondition, compute_value_hash};
+use tpir_table::get_epoch;
+
+use crate::fixture::{Fixture, create_put};
+
+#[test]
+fn edits_in_flight_are_applied_once_while_leaders_are_killed() {
+    const EDIT_COUNT: u64 = 90;
+    let mut fixture = Fixture::start();
+    fixture.put_value("counter", "0");
+    let client = fixture.client.clone();
+    // Each edit requires its predecessor's value, so a lost or repeated edit fails a precondition.
+    let editor = fixture.runtime.spawn(async move {
+        for count in 1..=EDIT_COUNT {
+            let precondition = Precondition::ContentHash(compute_value_hash((count - 1).to_string().as_bytes()));
+            let operations = vec![create_put("counter", &count.to_string()).with_precondition(precondition)];
+            assert_eq!(client.apply_edits(&EditRequest { operations }, None).await.unwrap().version, count + 2);
+        }
+    });
+    for version in [5, 30, 55] {
+        (0..3).for_each(|index| fixture.wait_for_version(index, version));
+        let leader = fixture.wait_for_leader();
+        fixture.kill_publisher(leader);
+        assert_ne!(fixture.wait_for_leader(), leader);
+        fixture.start_publisher(leader);
+    }
+    fixture.runtime.block_on(editor).unwrap();
+    assert_eq!(fixture.read_value("counter").unwrap(), EDIT_COUNT.to_string());
+}
+
+#[test]
+fn the_group_continues_in_the_same_epoch_after_every_node_is_killed() {
+    let mut fixture = Fixture::start();
+    let version = (0..10).map(|count| fixture.put_value("a", &count.to_string())).max().unwrap();
+    (0..3).for_each(|index| fixture.kill_publisher(index));
+    (0..7).for_each(|index| fixture.kill_mirror(index));
+    (0..3).for_each(|index| fixture.start_publisher(index));
+    (0..7).for_each(|index| fixture.start_mirror(index));
+    assert_eq!(fixture.read_value("a").unwrap(), "9");
+    assert_eq!(fixture.put_value("a", "10"), version + 1);
+}
+
+#[test]
+fn a_replica_rejoins_and_votes_after_its_disk_is_outdated_erased_or_corrupted() {
+    let corrupt_files = |fixture: &mut Fixture, index| {
+        let mut paths = vec![fixture.get_data_directory(index).to_owned()];
+        while let Some(path) = paths.pop() {
+            match fs::read(&path) {
+                Ok(mut bytes) => {
+                    bytes.iter_mut().skip(1000).step_by(61).for_each(|byte| *byte ^= 4);
+                    fs::write(path, bytes).unwrap();
+                }
+                Err(_) => paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path())),
+            }
+        }
+    };
+    let mut fixture = Fixture::start();
+    let mut version = fixture.put_value("first", "1");
+    for damage_disk in [|_: &mut Fixture, _| (), Fixture::erase_publisher, corrupt_files] {
+        version = fixture.wait_until_all_joined();
+        let follower = (fixture.wait_for_leader() + 1) % 3;
+        fixture.kill_publisher(follower);
+        damage_disk(&mut fixture, follower);
+        // More entries than the log retains, so that the follower needs a Raft snapshot.
+        (0..12).for_each(|count| version = fixture.put_value("a", &count.to_string()));
+        fixture.start_publisher(follower);
+        fixture.wait_for_version(follower, version);
+
+        fixture.wait_until_all_joined();
+        fixture.kill_publisher((follower + 2) % 3);
+        version = fixture.put_value("a", "needs the follower's vote");
+        fixture.start_publisher((follower + 2) % 3);
+    }
+    assert_eq!((get_epoch(version), fixture.read_value("first").unwrap()), (0, "1".into()));
+}
+
+/// The scenario in which openraft documents that an erased follower loses a committed entry.
+#[test]
+fn an_erased_replica_does_not_elect_an_outdated_one() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    let (outdated, erased) = ((leader + 1) % 3, (leader + 2) % 3);
+    fixture.kill_publisher(outdated);
+    let version = fixture.put_value("a", "only on two replicas");
+    fixture.kill_publisher(leader);
+    fixture.erase_publisher(erased);
+    fixture.start_publisher(outdated);
+    fixture.start_publisher(erased);
+    fixture.assert_unacknowledged("b", 4);
+
+    fixture.start_publisher(leader);
+    assert_eq!(fixture.put_value("b", "1"), version + 1);
+    assert_eq!(fixture.read_value("a").unwrap(), "only on two replicas");
+}

@@ -1,0 +1,9 @@
+//! Three publisher replicas and seven mirrors on loopback sockets, driven through the edit API.
+
+mod credentials;
+mod edits;
+mod failover;
+mod fixture;
+mod genesis;
+mod openapi;
+mod recovery;
