@@ -11,6 +11,8 @@ use super::request::{Event, REQUEST_TIMEOUT, Reply, Ticket};
 /// slower than one. The deadline thereby adapts to slow links and loaded servers.
 const STALL_LATENCY_FACTOR: u32 = 4;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a version refusal, the outstanding replies may be those of the liars whose claims selected the version.
+const MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Round {
     id: u64,
@@ -86,8 +88,10 @@ impl Round {
 
     /// Returns the time after which the outstanding requests count as unanswered.
     pub(super) fn compute_stall_deadline(&self) -> Duration {
+        let has_refusal = self.replies.iter().any(|reply| matches!(reply, Some(Reply::VersionRefused)));
+        let min_timeout = if has_refusal { MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL } else { MIN_STALL_TIMEOUT };
         let timeout = match self.success_latencies.get(MAX_FAULT_COUNT) {
-            Some(&latency) => MIN_STALL_TIMEOUT.max(latency * STALL_LATENCY_FACTOR),
+            Some(&latency) => min_timeout.max(latency * STALL_LATENCY_FACTOR),
             None => REQUEST_TIMEOUT,
         };
         self.started_at + timeout

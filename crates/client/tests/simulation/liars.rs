@@ -184,7 +184,7 @@ fn two_liars_with_any_fixed_strategy_fail_no_lookup() {
     let slowest = completions.iter().max_by_key(|(_, completion)| completion.latency).unwrap();
     let summary = format!("{refusal_count} of {} refused, slowest: {slowest:?}", completions.len());
     println!("{summary}");
-    assert!(refusal_count == 0 && slowest.1.latency < Duration::from_secs(6), "{summary}");
+    assert!(refusal_count == 0 && slowest.1.latency < Duration::from_secs(1), "{summary}");
 }
 
 /// These liars can raise the floor above the two slowest honest operators, so a lookup may wait for their lag.
