@@ -1,9 +1,10 @@
 //! The public map from keys to rows, by separator hashing (Larson and Kajla, 1984).
 
 use std::fmt;
+use std::hint::black_box;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
+use subtle::{Choice, ConditionallySelectable};
 
 use crate::probe::is_less;
 use crate::{Hash, KeyHash, MAX_ROW_COUNT, PROBE_COUNT, Probe, TableError};
@@ -13,7 +14,8 @@ pub const OPEN_SEPARATOR: u8 = u8::MAX;
 
 const HASH_DOMAIN: &[u8; 32] = b"tpir 1 directory                ";
 /// The constant-time probe first selects a chunk of this size, then a byte of that chunk.
-const CHUNK_BYTES: usize = 512;
+/// A chunk fits in eight 128-bit registers.
+const CHUNK_BYTES: usize = 128;
 
 /// A hash seed and one separator per row. A key belongs to the first row of its probe sequence that accepts it.
 ///
@@ -69,9 +71,11 @@ impl Directory {
     pub fn locate(&self, key: &[u8]) -> u32 {
         let key_hash = KeyHash::new(&self.seed, key);
         let probes: [Probe; PROBE_COUNT] = std::array::from_fn(|index| key_hash.compute_probe(index, self.row_count()));
+        let mut separators = self.separators.clone();
+        separators.resize(separators.len().next_multiple_of(CHUNK_BYTES), 0);
         let mut row_index = probes[0].row_index;
-        for (probe, chunk) in probes.iter().zip(&mut self.select_chunks(&probes)).rev() {
-            let separator = select_byte(chunk, probe.row_index);
+        for probe in probes.iter().rev() {
+            let separator = select_byte(select_chunk(separators.as_chunks().0, probe.row_index), probe.row_index);
             row_index.conditional_assign(&probe.row_index, is_less(probe.signature.into(), separator.into()));
         }
         row_index
@@ -115,20 +119,6 @@ impl Directory {
         }
         Ok(())
     }
-
-    /// Copies out the chunk that holds each probe's separator, reading every chunk for every probe.
-    fn select_chunks(&self, probes: &[Probe; PROBE_COUNT]) -> [[u8; CHUNK_BYTES]; PROBE_COUNT] {
-        let mut selected_chunks = [[0; CHUNK_BYTES]; PROBE_COUNT];
-        let (chunks, remainder) = self.separators.as_chunks::<CHUNK_BYTES>();
-        let mut last_chunk = [0; CHUNK_BYTES];
-        last_chunk[..remainder.len()].copy_from_slice(remainder);
-        for (chunk_index, chunk) in (0u32..).zip(chunks.iter().chain([&last_chunk])) {
-            for (probe, selected_chunk) in probes.iter().zip(&mut selected_chunks) {
-                assign_bytes(selected_chunk, chunk, chunk_index.ct_eq(&(probe.row_index / CHUNK_BYTES as u32)));
-            }
-        }
-        selected_chunks
-    }
 }
 
 impl DirectoryDiff {
@@ -138,20 +128,32 @@ impl DirectoryDiff {
     }
 }
 
-/// Returns `chunk[row_index % CHUNK_BYTES]` in constant time, by halving `chunk` in place once per index bit.
-fn select_byte(chunk: &mut [u8; CHUNK_BYTES], row_index: u32) -> u8 {
-    for bit in (0..CHUNK_BYTES.ilog2()).rev() {
-        let (lower_half, upper_half) = chunk.split_at_mut(1 << bit);
-        assign_bytes(lower_half, upper_half, Choice::from((row_index >> bit & 1) as u8));
+/// Returns the chunk that holds byte `row_index`, as little-endian words. Reads every chunk.
+#[inline(never)]
+fn select_chunk(chunks: &[[u8; CHUNK_BYTES]], row_index: u32) -> [u32; CHUNK_BYTES / 4] {
+    let target_index = row_index / CHUNK_BYTES as u32;
+    let masks = (0..chunks.len() as u32).map(|index| ((index ^ target_index).wrapping_sub(1) as i32 >> 31) as u32);
+    // The barrier hides that only one mask is set, so that the compiler cannot skip the other chunks.
+    let masks = black_box(Vec::from_iter(masks));
+    let mut words = [0; CHUNK_BYTES / 4];
+    for (chunk, mask) in chunks.iter().zip(masks) {
+        for (word, bytes) in words.iter_mut().zip(chunk.as_chunks().0) {
+            *word |= u32::from_le_bytes(*bytes) & mask;
+        }
     }
-    chunk[0]
+    words
 }
 
-#[inline]
-fn assign_bytes(target: &mut [u8], source: &[u8], condition: Choice) {
-    for (target_byte, source_byte) in target.iter_mut().zip(source) {
-        target_byte.conditional_assign(source_byte, condition);
+/// Returns byte `row_index % CHUNK_BYTES` of `words` in constant time, by halving them once per index bit.
+fn select_byte(mut words: [u32; CHUNK_BYTES / 4], row_index: u32) -> u8 {
+    for bit in (0..words.len().ilog2()).rev() {
+        let is_upper_half = Choice::from(((row_index / 4) >> bit & 1) as u8);
+        let (lower_half, upper_half) = words.split_at_mut(1 << bit);
+        for (word, upper_word) in lower_half.iter_mut().zip(upper_half) {
+            word.conditional_assign(upper_word, is_upper_half);
+        }
     }
+    (words[0] >> (row_index % 4 * 8)) as u8
 }
 
 fn validate_row_count(row_count: usize) -> Result<(), TableError> {
