@@ -15,9 +15,10 @@ pub(crate) const MAX_SATURATION: f64 = 0.85;
 const MIN_STEP_BYTES: usize = 2 << 20;
 /// The capacity that a growth step adds, relative to the bytes that its request adds.
 const STEP_HEADROOM: f64 = 1.25;
-/// Widening moves no record, but scan servers reallocate their matrix. This bounds the ratio of new to old width,
-/// after dividing by the capacity increase in the case of the upper bound.
-const WIDENING_RATIOS: [f64; 2] = [1.04, 1.12];
+/// Widening moves no record, but scan servers reallocate their matrix, so it must multiply the capacity by this much.
+const MIN_WIDENING_GAIN: f64 = 1.04;
+/// The limit on the capacity after widening, relative to the capacity needed. It binds after a narrow manual width.
+const MAX_WIDENING_EXCESS: f64 = 1.3;
 
 /// The dimensions of a layout. Unlike in a [`Geometry`], `row_count` may be any number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,16 +53,15 @@ impl Dimensions {
         if equivalent_row_count <= self.row_count {
             return Ok(self);
         }
-        let ideal_width =
-            f64::from(Geometry::choose(size, None).map_err(|_| PlacementError::TableFull)?.row_block_count);
-        let width = f64::from(self.row_block_count);
-        if ideal_width < WIDENING_RATIOS[0] * width {
+        let ideal_block_count = Geometry::choose(size, None).map_err(|_| PlacementError::TableFull)?.row_block_count;
+        let capacity_ratio = f64::from(equivalent_row_count) / f64::from(self.row_count);
+        let max_block_count = (MAX_WIDENING_EXCESS * capacity_ratio * f64::from(self.row_block_count)) as u32;
+        let row_block_count = ideal_block_count.clamp(self.row_block_count, max_block_count);
+        let [old_estimate, new_estimate] = [self.row_block_count, row_block_count]
+            .map(|block_count| f64::from(size.estimate_row_count(block_count).max(1)));
+        if old_estimate < MIN_WIDENING_GAIN * new_estimate {
             return Self { row_count: equivalent_row_count, ..self }.fit_limits();
         }
-        let capacity_ratio = f64::from(equivalent_row_count) / f64::from(self.row_count);
-        let row_block_count = ideal_width.min(WIDENING_RATIOS[1] * capacity_ratio * width) as u32;
-        let [old_estimate, new_estimate] =
-            [self.row_block_count, row_block_count].map(|block_count| f64::from(size.estimate_row_count(block_count)));
         let row_count = (f64::from(equivalent_row_count) * new_estimate / old_estimate).ceil() as u32;
         Self { row_count: row_count.max(self.row_count), row_block_count }.fit_limits()
     }

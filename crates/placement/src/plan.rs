@@ -14,10 +14,12 @@ use crate::rebalance::{Overflow, Rebalancer};
 use crate::row::Item;
 use crate::{PlacementError, Planner};
 
-/// The limit on the records that return to an earlier probe, for each record that a request removes or remaps.
+/// The limit on the records that return to an earlier probe, for each record that a request removes.
 const RETURN_MOVES_PER_REMOVAL: usize = 16;
-/// The size of the rows that one call of [`Plan::reserve`] rewrites.
-const RESERVE_STEP_BYTES: usize = 12 << 20;
+/// The same for each record that moves to an added row. These come in hundreds, so the limit is nearer the mean.
+const RETURN_MOVES_PER_REMAP: usize = 4;
+/// The size of the rows from which one call of [`Plan::reserve`] moves records to added rows.
+const RESERVE_STEP_BYTES: usize = 6 << 20;
 /// Reserved capacity relative to that of a new table. Inserts into the last few percent rewrite the most rows.
 const RESERVE_HEADROOM: f64 = 1.03;
 
@@ -271,8 +273,10 @@ impl<'a> Plan<'a> {
 
 fn place_items(mut rebalancer: Rebalancer, items: &[Item], dimensions: Dimensions) -> Result<Rebalancer, Overflow> {
     rebalancer.layout.row_block_count = dimensions.row_block_count;
+    let removal_count = rebalancer.source_rows.len();
     rebalancer.add_rows(dimensions.row_count)?;
-    let max_move_count = RETURN_MOVES_PER_REMOVAL * rebalancer.source_rows.len();
+    let remap_count = rebalancer.source_rows.len() - removal_count;
+    let max_move_count = RETURN_MOVES_PER_REMOVAL * removal_count + RETURN_MOVES_PER_REMAP * remap_count;
     items.iter().try_for_each(|&item| rebalancer.add_item(item))?;
     rebalancer.lower_separators()?;
     rebalancer.raise_separators(max_move_count)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tpir_table::{Directory, Manifest, TableError, Transition, decode_row};
+use tpir_table::{Directory, Manifest, RecordRef, TableError, Transition, decode_row};
 
 use crate::layout::Layout;
 use crate::plan::{Plan, RowReader};
@@ -28,7 +28,8 @@ impl Planner {
     }
 
     pub fn add_row(&mut self, row: &[u8]) -> Result<(), TableError> {
-        for item in self.decode_items([row])? {
+        for record in decode_row(row)? {
+            let item = Item::from_record(self.directory.seed(), record);
             self.layout.add_item(item).ok_or(TableError::ManifestMismatch { version: self.manifest.version })?;
         }
         Ok(())
@@ -45,8 +46,12 @@ impl Planner {
         if transition.manifest.previous_hash != self.manifest.compute_hash() {
             return Err(mismatch);
         }
-        let old_items = self.decode_items(transition.rows.iter().map(|row| row.old_row.as_slice()))?;
-        let new_items = self.decode_items(transition.rows.iter().map(|row| row.new_row.as_slice()))?;
+        let (mut old_items, mut new_items) = (Vec::new(), Vec::new());
+        for row in &transition.rows {
+            let (old_records, new_records) = (decode_row(&row.old_row)?, decode_row(&row.new_row)?);
+            old_items.extend(self.subtract_records(&old_records, &new_records));
+            new_items.extend(self.subtract_records(&new_records, &old_records));
+        }
         self.layout = self.build_next_layout(transition, old_items, new_items).ok_or(mismatch)?;
         self.manifest = transition.manifest.clone();
         self.directory = Arc::new(transition.directory.clone());
@@ -59,7 +64,7 @@ impl Planner {
             layout.remove_item(item)?;
         }
 
-        // An item in an unchanged row may still reach that row through different probes.
+        // An item that stays in its row may still reach that row through different probes.
         let old_separators = self.directory.separators();
         let mut changed_separators: Vec<_> = (0..).zip(transition.directory.separators().iter().copied()).collect();
         changed_separators.retain(|(row_index, separator)| old_separators.get(*row_index as usize) != Some(separator));
@@ -82,11 +87,13 @@ impl Planner {
         Some(layout)
     }
 
-    fn decode_items<'a>(&self, rows: impl IntoIterator<Item = &'a [u8]>) -> Result<Vec<Item>, TableError> {
-        let mut items = Vec::new();
-        for row in rows {
-            items.extend(decode_row(row)?.into_iter().map(|record| Item::from_record(self.directory.seed(), record)));
-        }
-        Ok(items)
+    /// Returns the items of `records` for which `others`, sorted by key, has no record of the same key and size.
+    fn subtract_records(&self, records: &[RecordRef], others: &[RecordRef]) -> impl Iterator<Item = Item> {
+        let is_absent = |record: &&RecordRef| {
+            others
+                .binary_search_by_key(&(record.key, record.encoded_bytes()), |other| (other.key, other.encoded_bytes()))
+                .is_err()
+        };
+        records.iter().filter(is_absent).map(|&record| Item::from_record(self.directory.seed(), record))
     }
 }

@@ -29,9 +29,13 @@ impl MemoryTable {
         Self { planner: build_planner(&state, &rows), state, rows }
     }
 
+    pub fn read_row(&self, row_index: u32) -> anyhow::Result<Vec<u8>> {
+        Ok(self.rows.get(row_index as usize).cloned().unwrap_or_default())
+    }
+
     /// Commits the version that `fill_plan` describes, and returns the number of rewritten rows.
     pub fn commit_plan(&mut self, fill_plan: impl FnOnce(&mut Plan)) -> usize {
-        let read_row = |row_index: u32| anyhow::Ok(self.rows.get(row_index as usize).cloned().unwrap_or_default());
+        let read_row = |row_index| self.read_row(row_index);
         let mut plan = self.planner.start_plan(&read_row);
         fill_plan(&mut plan);
         let max_row_count = plan.changed_row_count();

@@ -1,0 +1,175 @@
+mod common;
+
+use std::collections::BTreeMap;
+
+use common::{MemoryTable, Sizes, build_planner};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tpir_placement::{Edit, PlacementError, Planner};
+use tpir_table::{Record, find_record, summarize_row, synthetic};
+
+const ALL_SIZES: [Sizes; 7] = [
+    Sizes::Equal(0),
+    Sizes::Equal(1024),
+    Sizes::Equal(32 << 10),
+    Sizes::Uniform(4096),
+    Sizes::Uniform(32 << 10),
+    Sizes::LogNormal,
+    Sizes::Bimodal,
+];
+
+fn assert_content<'a>(table: &MemoryTable, expected: impl ExactSizeIterator<Item = &'a Record>) {
+    let (manifest, directory) = (table.state.manifest(), table.state.directory());
+    let counts =
+        (0..).zip(&table.rows).map(|(index, row)| summarize_row(manifest, directory, index, row).unwrap().record_count);
+    assert_eq!([counts.sum(), manifest.record_count], [expected.len() as u64; 2]);
+    for record in expected {
+        let row = &table.rows[directory.locate_variable_time(&record.key) as usize];
+        assert_eq!(find_record(row, &record.key), Ok(Some(record.to_ref())));
+    }
+}
+
+fn delete_index(index: u64) -> Edit {
+    Edit::Delete(synthetic::generate_key(index).into_bytes())
+}
+
+#[test]
+fn genesis_places_every_size_distribution() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for sizes in ALL_SIZES {
+        for record_count in [0, 1, 100, 2000] {
+            let records = sizes.generate_records(0..record_count, &mut rng);
+            assert_content(&MemoryTable::create(&records, sizes.get_value_limit(), None), records.iter());
+        }
+    }
+}
+
+#[test]
+fn genesis_keeps_an_explicit_width_that_barely_holds_one_record() {
+    let records = Sizes::Uniform(4096).generate_records(0..3000, &mut StdRng::seed_from_u64(2));
+    let table = MemoryTable::create(&records, 4096, Some(4992));
+    assert_eq!(table.state.manifest().geometry.row_bytes(), 4992);
+    assert_content(&table, records.iter());
+}
+
+#[test]
+fn random_edits_match_a_map_and_a_rebuilt_planner() {
+    let mut rng = StdRng::seed_from_u64(3);
+    for sizes in ALL_SIZES {
+        let mut table = MemoryTable::create(&[], sizes.get_value_limit(), None);
+        let mut expected = BTreeMap::new();
+        for _ in 0..30 {
+            let edits = Vec::from_iter((0..rng.random_range(1..300)).map(|_| {
+                let index = rng.random_range(0..4000);
+                if rng.random_bool(0.2) {
+                    delete_index(index)
+                } else {
+                    Edit::Put(sizes.generate_record(index, &mut rng))
+                }
+            }));
+            for edit in edits.iter().cloned() {
+                match edit {
+                    Edit::Put(record) => expected.insert(record.key.clone(), record),
+                    Edit::Delete(key) => expected.remove(&key),
+                };
+            }
+            let requests = edits.chunks(rng.random_range(1..100));
+            let fill_plan = |plan: &mut tpir_placement::Plan| {
+                requests.clone().for_each(|request| plan.add_request(request.to_vec()).unwrap())
+            };
+            let read_row = |row_index| table.read_row(row_index);
+            let plan_change = |planner: &Planner| {
+                let mut plan = planner.start_plan(&read_row);
+                fill_plan(&mut plan);
+                plan.finish().unwrap()
+            };
+            assert!(plan_change(&table.planner) == plan_change(&build_planner(&table.state, &table.rows)));
+            table.commit_plan(fill_plan);
+        }
+        assert_content(&table, expected.values());
+    }
+}
+
+#[test]
+fn a_rejected_request_leaves_the_plan_unchanged() {
+    let mut table = MemoryTable::create(&[], 4096, None);
+    let [first, second, oversized] =
+        [(1, 10), (2, 10), (3, 4097)].map(|(index, size)| synthetic::generate_record(index, size));
+    table.commit_plan(|plan| {
+        plan.add_request([Edit::Put(first.clone())]).unwrap();
+        let result = plan.add_request([delete_index(1), Edit::Put(second), Edit::Put(oversized)]);
+        assert!(matches!(result, Err(PlacementError::Invalid(_))));
+        assert!(matches!(plan.reserve(u64::MAX, u64::MAX), Err(PlacementError::TableFull)));
+        assert!(plan.raise_value_limit(u32::MAX).is_err());
+        assert_eq!(plan.get_record(&first.key).unwrap().as_ref(), Some(&first));
+    });
+    assert_content(&table, [first].iter());
+}
+
+#[test]
+fn a_storage_failure_is_not_blamed_on_the_request() {
+    let table = MemoryTable::create(&[], 4096, None);
+    let result = table.planner.start_plan(&|_| anyhow::bail!("I/O error")).add_request([delete_index(1)]);
+    assert!(matches!(result, Err(PlacementError::Storage { .. })));
+}
+
+#[test]
+fn churn_neither_lowers_separators_nor_inflates_the_table() {
+    let mut rng = StdRng::seed_from_u64(4);
+    let (sizes, record_count) = (Sizes::Uniform(1000), 8000);
+    let mut table = MemoryTable::create(&sizes.generate_records(0..record_count, &mut rng), 4096, None);
+    let initial_row_count = table.state.directory().row_count();
+    for start in (0..8 * record_count).step_by(200) {
+        table.commit_edits((start..start + 200).map(delete_index));
+        table.commit_edits(
+            sizes
+                .generate_records(record_count + start..record_count + start + 200, &mut rng)
+                .into_iter()
+                .map(Edit::Put),
+        );
+    }
+    assert!(table.compute_mean_separator() > 190.0);
+    assert!(table.state.directory().row_count() <= initial_row_count * 105 / 100);
+}
+
+#[test]
+fn growth_keeps_the_fill_high_and_versions_bounded() {
+    let records = Sizes::Equal(1024).generate_records(0..30_000, &mut StdRng::seed_from_u64(5));
+    assert!(MemoryTable::create(&records, 4096, None).compute_fill() > 0.87);
+    let mut table = MemoryTable::create(&[], 4096, None);
+    for request in records.chunks(100) {
+        let row_count = table.commit_edits(request.iter().cloned().map(Edit::Put));
+        assert!(row_count * table.state.manifest().geometry.row_bytes() < 16 << 20);
+    }
+    assert!(table.compute_fill() > 0.87);
+    assert_content(&table, records.iter());
+}
+
+#[test]
+fn reserve_grows_in_bounded_steps_and_the_reserved_records_fit() {
+    let records = Sizes::Equal(1024).generate_records(0..30_000, &mut StdRng::seed_from_u64(6));
+    let (existing, added) = records.split_at(20_000);
+    let mut table = MemoryTable::create(existing, 4096, None);
+    let (mut is_reached, mut step_count) = (false, 0);
+    while !is_reached {
+        let row_count = table.commit_plan(|plan| is_reached = plan.reserve(10_000, 10_000 * 1033).unwrap());
+        assert!(row_count * table.state.manifest().geometry.row_bytes() < 16 << 20);
+        step_count += 1;
+    }
+    assert!(step_count > 1);
+    assert_content(&table, existing.iter());
+    let reserved_geometry = table.state.manifest().geometry;
+    added.chunks(2000).for_each(|request| _ = table.commit_edits(request.iter().cloned().map(Edit::Put)));
+    assert_eq!(table.state.manifest().geometry, reserved_geometry);
+    assert_content(&table, records.iter());
+}
+
+#[test]
+fn raising_the_value_limit_admits_a_large_record_into_a_full_table() {
+    let mut records = Sizes::Equal(1024).generate_records(0..3000, &mut StdRng::seed_from_u64(7));
+    let mut table = MemoryTable::create(&records, 4096, None);
+    assert_eq!(table.commit_plan(|plan| plan.raise_value_limit(32 << 10).unwrap()), 0);
+    records[0].value = vec![1; 32 << 10];
+    table.commit_edits([Edit::Put(records[0].clone())]);
+    assert_content(&table, records.iter());
+}
