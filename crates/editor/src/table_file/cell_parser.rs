@@ -8,7 +8,14 @@ use super::line_reader::LineReader;
 
 pub(super) struct Cell {
     pub text: String,
-    is_quoted: bool,
+    style: CellStyle,
+}
+
+#[derive(PartialEq)]
+enum CellStyle {
+    Plain,
+    Quoted,
+    Escaped,
 }
 
 pub(super) struct CellParser {
@@ -19,13 +26,15 @@ pub(super) struct CellParser {
 }
 
 impl Cell {
-    pub fn from_quoted_text(text: &str) -> Self {
-        Self { text: text.to_owned(), is_quoted: true }
+    /// Creates a cell whose label is exactly `text`, even if that is empty.
+    pub fn from_escaped_text(text: &str) -> Self {
+        Self { text: text.to_owned(), style: CellStyle::Escaped }
     }
 
-    /// Returns the text without surrounding whitespace, unless quotes protect it.
-    pub fn trim_padding(&self) -> &str {
-        if self.is_quoted { &self.text } else { self.text.trim() }
+    /// Returns the text without surrounding whitespace, unless quotes protect it. An empty cell has no label.
+    pub fn get_label(&self) -> Option<&str> {
+        let label = if self.style == CellStyle::Plain { self.text.trim() } else { &self.text };
+        (self.style == CellStyle::Escaped || !label.is_empty()).then_some(label)
     }
 }
 
@@ -68,7 +77,10 @@ impl CellParser {
                 "field {} has an unclosed quote or text after its closing quote; write a quote inside quotes as \"\"",
                 cells.len() + 1
             );
-            cells.push(Cell { text: text.to_owned(), is_quoted });
+            cells.push(Cell {
+                text: text.to_owned(),
+                style: if is_quoted { CellStyle::Quoted } else { CellStyle::Plain },
+            });
             if !has_delimiter {
                 return Ok(cells);
             }

@@ -127,7 +127,7 @@ impl Row<'_> {
             if let Some(index) = self.find_index(name)?
                 && self.cells[index].text.starts_with(ESCAPE_CHARACTER)
             {
-                self.cells[index] = Cell::from_quoted_text(&self.cells[index].text[1..]);
+                self.cells[index] = Cell::from_escaped_text(&self.cells[index].text[1..]);
             }
         }
         Ok(())
@@ -140,19 +140,24 @@ impl Fields for Row<'_> {
     }
 
     fn get_label(&self, name: &str) -> Result<Option<Cow<'_, str>>> {
-        let label = self.find_index(name)?.map(|index| self.cells[index].trim_padding());
-        Ok(label.filter(|label| !label.is_empty()).map(Cow::from))
+        Ok(self.find_index(name)?.and_then(|index| self.cells[index].get_label()).map(Cow::from))
     }
 
     fn encode_object(&self, names: Option<&[String]>) -> Result<Vec<u8>> {
-        let mut columns = self.names.iter().zip(&self.cells);
-        if names.is_none()
-            && let Some(index) = columns.position(|(name, cell)| name.is_empty() && !cell.trim_padding().is_empty())
-        {
-            bail!("field {} has text but no name in the header", index + 1);
+        let mut members = Vec::new();
+        if let Some(names) = names {
+            for name in names {
+                members.push((name.as_str(), self.get_label(name)?.unwrap_or_default()));
+            }
+            return encode_members(&members);
         }
-        let names = names.unwrap_or(self.names).iter().filter(|name| !name.is_empty());
-        let members = names.map(|name| Ok((name.as_str(), self.get_label(name)?.unwrap_or_default())));
-        encode_members(&members.collect::<Result<Vec<_>>>()?)
+        for (index, (name, cell)) in self.names.iter().zip(&self.cells).enumerate() {
+            match (name.as_str(), cell.get_label()) {
+                ("", None) => {}
+                ("", Some(_)) => bail!("field {} has text but no name in the header", index + 1),
+                (name, label) => members.push((name, label.unwrap_or_default().into())),
+            }
+        }
+        encode_members(&members)
     }
 }

@@ -61,7 +61,10 @@ impl FieldMapping {
             value_fields.extend(find_default_field(names, &DEFAULT_VALUE_FIELDS));
         }
         let value_source = match value_fields.as_slice() {
-            [] => ValueSource::WholeRow,
+            [] => {
+                names.iter().try_for_each(|name| find_field_index(names.iter().copied(), name).map(drop))?;
+                ValueSource::WholeRow
+            }
             [name] if is_same_name(name, VALUE_FIELD) || is_same_name(name, BASE64_FIELD) => ValueSource::TextOrBase64,
             [name] => ValueSource::Field(name.clone()),
             _ => ValueSource::Fields(value_fields),

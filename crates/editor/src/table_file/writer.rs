@@ -55,12 +55,12 @@ impl<W: Write> TableFileWriter<W> {
             Output::Delimited(writer) => {
                 let mut escaped_fields = Vec::new();
                 for (name, text) in fields {
-                    let text = text.unwrap_or_default();
-                    if needs_escape(text) {
-                        escaped_fields.push(name);
-                        writer.write_field(format!("{ESCAPE_CHARACTER}{text}"))?;
-                    } else {
-                        writer.write_field(text)?;
+                    match text {
+                        Some(text) if needs_escape(name, text) => {
+                            escaped_fields.push(name);
+                            writer.write_field(format!("{ESCAPE_CHARACTER}{text}"))?;
+                        }
+                        _ => writer.write_field(text.unwrap_or_default())?,
                     }
                 }
                 writer.write_record([escaped_fields.join(" ")])?;
@@ -77,8 +77,9 @@ impl<W: Write> TableFileWriter<W> {
     }
 }
 
-fn needs_escape(text: &str) -> bool {
-    text.starts_with(|character: char| {
-        character.is_ascii_digit() || character.is_whitespace() || "=+-@'".contains(character)
-    })
+/// An empty title is escaped too, since an empty cell means no title.
+fn needs_escape(name: &str, text: &str) -> bool {
+    let is_special =
+        |character: char| character.is_ascii_digit() || character.is_whitespace() || "=+-@'".contains(character);
+    text.starts_with(is_special) || (name == TITLE_FIELD && text.is_empty())
 }
