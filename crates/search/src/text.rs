@@ -1,7 +1,5 @@
 //! Case folding, accent folding and word splitting. Any change here changes the index format.
 
-use unicode_normalization::UnicodeNormalization;
-
 /// Words after this many indexed words are matched, but do not lead to a title.
 const MAX_INDEXED_WORD_COUNT: usize = 16;
 
@@ -14,7 +12,8 @@ const STOP_WORDS: [&str; 27] = [
 /// Splits `text` into lowercase words without accents or apostrophes.
 pub fn split_words(text: &str) -> Vec<String> {
     let mut folded = String::with_capacity(text.len());
-    for character in text.nfkd().flat_map(char::to_lowercase) {
+    let decomposed = if text.is_ascii() { text } else { &decompose_text(text) };
+    for character in decomposed.chars().flat_map(char::to_lowercase) {
         match character {
             // Apostrophes, the soft hyphen, joiners, and Latin, Hebrew, Arabic and kana diacritics.
             '\'' | '\u{2019}' | '\u{2BC}' | '\u{AD}' | '\u{200C}' | '\u{200D}' => {}
@@ -51,4 +50,15 @@ pub fn select_indexed_words(words: &[String]) -> Vec<&str> {
         .filter(|word| keep_all || !is_stop_word(word))
         .take(MAX_INDEXED_WORD_COUNT)
         .collect()
+}
+
+#[cfg(not(target_family = "wasm"))]
+fn decompose_text(text: &str) -> String {
+    unicode_normalization::UnicodeNormalization::nfkd(text).collect()
+}
+
+/// Uses the JavaScript host's Unicode tables, which keeps them out of the download.
+#[cfg(target_family = "wasm")]
+fn decompose_text(text: &str) -> String {
+    js_sys::JsString::from(text).normalize("NFKD").into()
 }
