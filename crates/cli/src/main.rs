@@ -3,6 +3,7 @@
 mod commands;
 mod editing;
 mod exit_code;
+mod reader;
 mod runtime;
 
 use std::process::ExitCode;
@@ -18,6 +19,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Privately fetch one record. Exits with 0 if found, 1 if not found, 2 on bad usage and 3 if refused.
     Get(commands::get::Arguments),
+    /// Privately search the titles. Exits with 0 if some title matches, 1 if none is found and 3 if refused.
+    Search(commands::search::Arguments),
+    /// Serve or export the readers' web page.
+    Web(commands::web::Arguments),
     /// Insert or replace one record.
     Put(commands::put::Arguments),
     /// Delete one record.
@@ -35,6 +40,8 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Get(arguments) => commands::get::run(arguments),
+        Command::Search(arguments) => commands::search::run(arguments),
+        Command::Web(arguments) => commands::web::run(arguments),
         Command::Put(arguments) => commands::put::run(arguments),
         Command::Delete(arguments) => commands::delete::run(arguments),
         Command::Import(arguments) => commands::import::run(arguments),

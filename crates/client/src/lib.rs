@@ -11,10 +11,12 @@ mod outcome;
 pub mod sans_io;
 
 #[cfg(feature = "native")]
-pub use native::{Client, ClientError, ClientFactory, ClientOptions, HttpTransport, Transport};
+pub use native::{Client, ClientError, ClientFactory, ClientOptions, HttpTransport, SearchError, Transport};
 pub use outcome::{Outcome, Refusal, RefusalReason};
 pub use sans_io::EndpointPolicy;
 #[cfg(feature = "native")]
 pub use tpir_net::{NetError, Traffic};
 pub use tpir_protocol::deployment::ClientConfig;
+#[cfg(feature = "native")]
+pub use tpir_search::{SearchHit, SearchResults};
 pub use tpir_table::Record;

@@ -6,3 +6,5 @@ pub mod export;
 pub mod get;
 pub mod import;
 pub mod put;
+pub mod search;
+pub mod web;

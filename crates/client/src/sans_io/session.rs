@@ -14,6 +14,7 @@ use tpir_protocol::lookup::{
 use tpir_protocol::{decode, encode};
 use tpir_table::Directory;
 
+use super::browser_url::is_valid_browser_url;
 use super::directory_cache::{DirectoryCache, Snapshot};
 use super::directory_fetch::PendingDownload;
 use super::endpoints::{EndpointPolicy, EndpointPool, Health};
@@ -37,6 +38,8 @@ pub enum InvalidConfig {
     OperatorSet,
     #[error("operator {operator} has an empty `{field}` list")]
     NoEndpoint { operator: OperatorId, field: &'static str },
+    #[error("browser URL {0:?} must be https://HOST[:PORT][/PATH] without a trailing slash, or http:// on loopback")]
+    InvalidBrowserUrl(String),
 }
 
 pub(super) struct SessionState {
@@ -61,6 +64,11 @@ impl Session {
                 EndpointPolicy::Browser => ("browser_urls", &descriptor.browser_urls),
                 EndpointPolicy::Sticky | EndpointPolicy::Spread => ("endpoints", &descriptor.endpoints),
             };
+            if policy == EndpointPolicy::Browser
+                && let Some(url) = addresses.iter().find(|url| !is_valid_browser_url(url))
+            {
+                return Err(InvalidConfig::InvalidBrowserUrl(url.clone()));
+            }
             EndpointPool::new(addresses, policy).ok_or(InvalidConfig::NoEndpoint { operator: descriptor.id, field })
         };
         Ok(Self(Arc::new(Mutex::new(SessionState {

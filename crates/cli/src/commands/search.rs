@@ -1,0 +1,74 @@
+//! `tpir search`: one private title search.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Context;
+use serde_json::json;
+use tpir_client::{Refusal, SearchError, SearchResults};
+
+use crate::exit_code;
+use crate::reader::{ReaderArguments, run_reader};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Words of a title, or their beginnings, in any order.
+    #[arg(required = true)]
+    words: Vec<String>,
+    #[command(flatten)]
+    reader: ReaderArguments,
+    /// Print {status, hits: [{key, title}], is_exhaustive, is_approximate} instead of KEY<TAB>TITLE lines.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let report_output = |output: Result<SearchResults, SearchError>| {
+        let (code, print_result) = match output {
+            Ok(results) => {
+                let code = if results.hits.is_empty() { exit_code::NOT_FOUND.into() } else { ExitCode::SUCCESS };
+                (code, if arguments.json { print_json(&results) } else { print_lines(&results) })
+            }
+            Err(SearchError::Refused(refusal)) => (exit_code::REFUSED.into(), print_refusal(&refusal, arguments.json)),
+            Err(SearchError::Index(error)) => return Err(error.into()),
+        };
+        print_result.context("cannot write to standard output")?;
+        Ok(code)
+    };
+    run_reader(&arguments.reader, async |client| client.search(&arguments.words.join(" ")).await, report_output)
+}
+
+fn print_lines(results: &SearchResults) -> io::Result<()> {
+    for hit in &results.hits {
+        let [key, title] =
+            [&*String::from_utf8_lossy(&hit.key), &hit.title].map(|text| text.replace(char::is_control, " "));
+        writeln!(io::stdout(), "{key}\t{title}")?;
+    }
+    if results.hits.is_empty() {
+        eprintln!("no titles found");
+    } else if results.is_approximate {
+        eprintln!("no title found with all the words; these have some of them");
+    } else if !results.is_exhaustive {
+        eprintln!("more titles may match; type more of the title");
+    }
+    Ok(())
+}
+
+fn print_json(results: &SearchResults) -> io::Result<()> {
+    let hits = results.hits.iter().map(|hit| json!({"key": String::from_utf8_lossy(&hit.key), "title": hit.title}));
+    let report = json!({
+        "status": if results.hits.is_empty() { "not_found" } else { "found" },
+        "hits": hits.collect::<Vec<_>>(),
+        "is_exhaustive": results.is_exhaustive,
+        "is_approximate": results.is_approximate,
+    });
+    writeln!(io::stdout(), "{report}")
+}
+
+fn print_refusal(refusal: &Refusal, as_json: bool) -> io::Result<()> {
+    if !as_json {
+        return writeln!(io::stderr(), "refused: {refusal}");
+    }
+    let report = json!({"status": "refused", "code": refusal.reason.get_code(), "reason": refusal.to_string()});
+    writeln!(io::stdout(), "{report}")
+}

@@ -1,0 +1,44 @@
+//! `tpir web`: the readers' page. Whoever serves it can read the keys, so only the table's owner does.
+
+mod server;
+mod site;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use site::{Site, SiteArguments};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Serve the page over HTTP on a loopback address.
+    Serve {
+        #[command(flatten)]
+        site: SiteArguments,
+        /// Port 0 selects a free port.
+        #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8080")]
+        listen: SocketAddr,
+    },
+    /// Write the page as static files, for any HTTPS server.
+    Export {
+        #[command(flatten)]
+        site: SiteArguments,
+        /// A directory that is empty or does not exist.
+        #[arg(long, value_name = "DIR")]
+        output: PathBuf,
+    },
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match arguments.action {
+        Action::Serve { site, listen } => crate::runtime::block_on(server::serve_site(Site::load(site)?, listen))?,
+        Action::Export { site, output } => Site::load(site)?.export_files(&output)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

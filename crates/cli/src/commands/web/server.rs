@@ -1,0 +1,41 @@
+//! Serves a [`Site`] on loopback.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, ensure};
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use axum::{Router, middleware};
+use tokio::net::TcpListener;
+use tower_http::services::ServeDir;
+
+use super::site::Site;
+
+pub async fn serve_site(site: Site, address: SocketAddr) -> Result<()> {
+    ensure!(
+        address.ip().is_loopback(),
+        "--listen {address} is not a loopback address, and a page sent without TLS can be altered to reveal keys; \
+         serve the output of `tpir web export` over HTTPS instead"
+    );
+    let index_route = get(Html(site.index_html));
+    let router = Router::new()
+        .route("/", index_route.clone())
+        .route("/index.html", index_route)
+        .fallback_service(ServeDir::new(site.asset_directory).precompressed_gzip())
+        .layer(middleware::map_response(add_headers));
+    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    println!("Serving the page at http://{}/", listener.local_addr()?);
+    Ok(axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), router).await?)
+}
+
+/// The rest of the policy is in the page's `meta` element, where browsers ignore `frame-ancestors`.
+async fn add_headers(response: Response) -> impl IntoResponse {
+    let headers = [
+        (CONTENT_SECURITY_POLICY, "frame-ancestors 'none'"),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (CACHE_CONTROL, "no-cache"),
+    ];
+    (headers, response)
+}

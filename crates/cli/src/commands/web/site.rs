@@ -1,0 +1,93 @@
+//! The page for one deployment: the assets that `web/build.sh` produces, with `index.html` filled in.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use anyhow::{Context, Result, ensure};
+use tpir_client::sans_io::Session;
+use tpir_client::{ClientConfig, EndpointPolicy};
+
+const INDEX_FILE: &str = "index.html";
+const MODULE_FILE: &str = "tpir_wasm_bg.wasm";
+
+#[derive(clap::Args)]
+pub struct SiteArguments {
+    /// The client configuration, such as DIR/client.toml. Every operator needs `browser_urls`.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The heading of the page.
+    #[arg(long, default_value = "Private guides")]
+    title: String,
+    /// The output of web/build.sh. The default is `web` beside this executable, or web/dist/site in its checkout.
+    #[arg(long, value_name = "DIR", env = "TPIR_WEB_ASSETS")]
+    assets: Option<PathBuf>,
+}
+
+pub struct Site {
+    pub asset_directory: PathBuf,
+    pub index_html: String,
+}
+
+impl Site {
+    pub fn load(arguments: SiteArguments) -> Result<Self> {
+        let config = ClientConfig { floor_file: None, ..tpir_net::load_config(&arguments.config)? };
+        Session::new(&config, EndpointPolicy::Browser)
+            .with_context(|| format!("a browser cannot use {}", arguments.config.display()))?;
+        let asset_directory = find_asset_directory(arguments.assets)?;
+        let template_path = asset_directory.join(INDEX_FILE);
+        let mut index_html =
+            fs::read_to_string(&template_path).with_context(|| format!("cannot read {}", template_path.display()))?;
+        for (placeholder, text) in [
+            ("%CONTENT_SECURITY_POLICY%", format_security_policy(&config)),
+            ("%CONFIG%", serde_json::to_string(&config)?),
+            ("%TITLE%", arguments.title),
+        ] {
+            // Escaping `%` keeps an operator's name from forming a later placeholder.
+            let html = html_escape::encode_double_quoted_attribute(&text).replace('%', "&#37;");
+            index_html = index_html.replace(placeholder, &html);
+        }
+        Ok(Self { asset_directory, index_html })
+    }
+
+    pub fn export_files(&self, output_directory: &Path) -> Result<()> {
+        let has_entries = fs::read_dir(output_directory).is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(!has_entries, "--output {} is not empty", output_directory.display());
+        self.copy_files(output_directory).with_context(|| format!("cannot export to {}", output_directory.display()))
+    }
+
+    fn copy_files(&self, output_directory: &Path) -> io::Result<()> {
+        fs::create_dir_all(output_directory)?;
+        for entry in fs::read_dir(&self.asset_directory)? {
+            let entry = entry?;
+            fs::copy(entry.path(), output_directory.join(entry.file_name()))?;
+        }
+        fs::write(output_directory.join(INDEX_FILE), &self.index_html)
+    }
+}
+
+/// Allows the page's own assets and requests to the operators, and nothing else.
+fn format_security_policy(config: &ClientConfig) -> String {
+    let urls = config.operators.iter().flat_map(|operator| &operator.browser_urls);
+    format!(
+        "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; \
+         connect-src 'self' {}; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; \
+         trusted-types 'none'",
+        urls.map(|url| format!("{url}/")).collect::<Vec<_>>().join(" ")
+    )
+}
+
+fn find_asset_directory(explicit_directory: Option<PathBuf>) -> Result<PathBuf> {
+    let has_module = |directory: &PathBuf| directory.join(MODULE_FILE).is_file();
+    if let Some(directory) = explicit_directory {
+        ensure!(has_module(&directory), "--assets {} has no {MODULE_FILE}", directory.display());
+        return Ok(directory);
+    }
+    let executable = env::current_exe().context("cannot locate the tpir executable")?;
+    // In a checkout, the executable is target/PROFILE/tpir.
+    let checkout_directory = executable.ancestors().nth(3).map(|root| root.join("web/dist/site"));
+    [executable.with_file_name("web")]
+        .into_iter()
+        .chain(checkout_directory)
+        .find(has_module)
+        .context("the page is not built: run web/build.sh in a tpir checkout, and pass its web/dist/site as --assets")
+}

@@ -1,0 +1,44 @@
+//! What the commands that read privately have in common.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::time::{Instant, timeout_at};
+use tpir_client::{Client, ClientConfig, ClientFactory, ClientOptions};
+
+#[derive(clap::Args)]
+pub struct ReaderArguments {
+    /// The client configuration, such as DIR/client.toml.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Refuse a lookup after this long without a verified result.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(default_value_t = ClientOptions::default().lookup_timeout.as_secs() as u32)]
+    timeout: u32,
+}
+
+/// Runs `request` on a new client, passes its output to `report_output`, and lets outstanding requests finish.
+pub fn run_reader<T>(
+    arguments: &ReaderArguments,
+    request: impl AsyncFnOnce(&Client) -> T,
+    report_output: impl FnOnce(T) -> Result<ExitCode>,
+) -> Result<ExitCode> {
+    let config: ClientConfig = tpir_net::load_config(&arguments.config)?;
+    let factory = ClientFactory::new(&config)?;
+    let lookup_timeout = Duration::from_secs(arguments.timeout.into());
+    let options = ClientOptions { lookup_timeout, floor_file: config.floor_file, ..ClientOptions::default() };
+    let client = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)?;
+    crate::runtime::block_on(async {
+        let started_at = Instant::now();
+        let output = request(&client).await;
+        // Exiting cancels the outstanding requests. If some never finish, exit on a whole second from the start,
+        // so that the time of cancellation does not show when the result verified or how long it took to print.
+        let exit_deadline = started_at + Duration::from_secs(started_at.elapsed().as_secs() + 1);
+        let result = report_output(output);
+        _ = timeout_at(exit_deadline, client.wait_until_idle()).await;
+        result
+    })
+}

@@ -1,0 +1,14 @@
+//! JavaScript bindings of the lookup and search state machines. Their driver is `web/src/client.ts`.
+//!
+//! Times are milliseconds on one monotonic clock, and versions are `bigint`.
+
+mod lookup;
+mod search;
+
+use serde::Serialize;
+use wasm_bindgen::prelude::*;
+
+fn convert_to_js(value: &impl Serialize) -> Result<JsValue, JsValue> {
+    let serializer = serde_wasm_bindgen::Serializer::new().serialize_large_number_types_as_bigints(true);
+    Ok(value.serialize(&serializer)?)
+}

@@ -1,0 +1,86 @@
+//! Bindings of [`tpir_search::Search`].
+
+use serde::Serialize;
+use serde_bytes::ByteBuf;
+use tpir_search::{ROUND_DELAY, SearchStep};
+use wasm_bindgen::prelude::*;
+
+use crate::convert_to_js;
+
+#[wasm_bindgen(typescript_custom_section)]
+const SEARCH_RESULTS_TYPE: &str = r#"
+export interface SearchHit {
+  key: string;
+  title: string;
+}
+
+export interface SearchResults {
+  /** At most 50 records, best match first. */
+  hits: SearchHit[];
+  /** Whether `hits` has every title in the table that matches all words of the term. */
+  isExhaustive: boolean;
+  /** Whether `hits` match only some of the words, because no fetched title matches all. */
+  isApproximate: boolean;
+}
+"#;
+
+#[derive(Serialize)]
+struct SearchHit {
+    key: String,
+    title: String,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct SearchResults {
+    hits: Vec<SearchHit>,
+    is_exhaustive: bool,
+    is_approximate: bool,
+}
+
+const ENDED_MESSAGE: &str = "the search has ended";
+
+#[wasm_bindgen]
+pub struct Search(Option<tpir_search::Search>);
+
+#[wasm_bindgen]
+impl Search {
+    #[wasm_bindgen(constructor)]
+    pub fn new(term: &str) -> Self {
+        Self(Some(tpir_search::Search::new(term)))
+    }
+
+    #[wasm_bindgen(js_name = getRoundDelayMs)]
+    pub fn get_round_delay_ms() -> u32 {
+        ROUND_DELAY.as_millis() as u32
+    }
+
+    #[wasm_bindgen(js_name = listKeys, unchecked_return_type = "Uint8Array[]")]
+    pub fn list_keys(&self) -> Result<JsValue, JsValue> {
+        let keys = self.0.as_ref().ok_or_else(|| JsError::new(ENDED_MESSAGE))?.list_keys();
+        convert_to_js(&keys.into_iter().map(ByteBuf::from).collect::<Vec<_>>())
+    }
+
+    /// Returns the results after the last round.
+    #[wasm_bindgen(unchecked_return_type = "SearchResults | undefined")]
+    pub fn advance(
+        &mut self,
+        #[wasm_bindgen(unchecked_param_type = "(Uint8Array | undefined)[]")] values: JsValue,
+    ) -> Result<JsValue, JsValue> {
+        let values: Vec<Option<ByteBuf>> = serde_wasm_bindgen::from_value(values)?;
+        let values: Vec<_> = values.into_iter().map(|value| value.map(ByteBuf::into_vec)).collect();
+        let search = self.0.take().ok_or_else(|| JsError::new(ENDED_MESSAGE))?;
+        match search.advance(&values).map_err(JsError::from)? {
+            SearchStep::Continue(search) => {
+                self.0 = Some(search);
+                Ok(JsValue::UNDEFINED)
+            }
+            SearchStep::Done(tpir_search::SearchResults { hits, is_exhaustive, is_approximate }) => {
+                let hits = hits
+                    .into_iter()
+                    .map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title });
+                convert_to_js(&SearchResults { hits: hits.collect(), is_exhaustive, is_approximate })
+            }
+        }
+    }
+}

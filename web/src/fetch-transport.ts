@@ -1,0 +1,26 @@
+// The browser's transport.
+
+import type { OperatorRequest, Transport } from "./transport.js";
+
+export class FetchTransport implements Transport {
+  readonly usesBrowserUrls = true;
+
+  async *postRequest(request: OperatorRequest, signal: AbortSignal): AsyncIterable<Uint8Array> {
+    // A POST of bytes without a Content-Type or any other custom header needs no CORS preflight.
+    const response = await fetch(request.endpoint + request.path, {
+      method: "POST",
+      body: request.body,
+      credentials: "omit",
+      referrerPolicy: "no-referrer",
+      // A redirect could deliver a second share to another operator.
+      redirect: "error",
+      cache: "no-store",
+      signal,
+    });
+    if (response.status !== 200 || !response.body) throw new Error(`HTTP status ${response.status}`);
+    const reader = response.body.getReader();
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      yield chunk.value;
+    }
+  }
+}

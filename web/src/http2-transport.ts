@@ -1,0 +1,70 @@
+// The Node.js transport: HTTP/2 over TLS 1.3, trusting only each operator's own CA.
+
+import { type ClientHttp2Session, connect } from "node:http2";
+import type { OperatorRequest, Transport } from "./transport.js";
+import type { ClientConfig } from "./types.js";
+
+/** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-net` crate. */
+const SERVER_NAME = "tpir.invalid";
+/** Larger than an answer, so that flow control adds no round trip. */
+const WINDOW_BYTES = 4 << 20;
+const IDLE_TIMEOUT_MS = 60_000;
+/** Bounds the sockets of an operator that keeps advertising new addresses. */
+const MAX_SESSIONS_PER_OPERATOR = 16;
+
+export class Http2Transport implements Transport {
+  readonly usesBrowserUrls = false;
+  readonly #config: ClientConfig;
+  /** Oldest first. A session is authenticated as one operator, and never used for another at the same address. */
+  #connections: { operator: number; endpoint: string; session: ClientHttp2Session }[] = [];
+
+  constructor(config: ClientConfig) {
+    this.#config = structuredClone(config);
+  }
+
+  async *postRequest(request: OperatorRequest, signal: AbortSignal): AsyncIterable<Uint8Array> {
+    const session = this.#getSession(request);
+    // After a timeout the connection may be half open, so later requests use a new one.
+    signal.addEventListener("abort", () => (session.connecting ? session.destroy() : session.close()));
+    const stream = session.request({ ":method": "POST", ":path": request.path }, { signal });
+    const status = await new Promise<number | undefined>((resolve, reject) => {
+      stream.on("response", (headers) => resolve(headers[":status"]));
+      stream.on("error", reject);
+      stream.on("close", () => reject(new Error("the stream closed without a response")));
+      stream.end(request.body);
+    });
+    if (status !== 200) throw new Error(`HTTP status ${status}`);
+    yield* stream;
+  }
+
+  close(): void {
+    for (const { session } of this.#connections.splice(0)) session.destroy();
+  }
+
+  #getSession({ operator, endpoint }: OperatorRequest): ClientHttp2Session {
+    this.#connections = this.#connections.filter(({ session }) => !session.closed && !session.destroyed);
+    const candidates = this.#connections.filter((connection) => connection.operator === operator);
+    const existing = candidates.find((connection) => connection.endpoint === endpoint);
+    if (existing) return existing.session;
+    if (candidates.length >= MAX_SESSIONS_PER_OPERATOR) candidates[0]?.session.destroy();
+
+    const ca = this.#config.operators[operator - 1]?.ca_certificate_pem;
+    // Without `ca`, Node.js would trust the public authorities.
+    if (!ca) throw new Error(`operator ${operator} has no ca_certificate_pem`);
+    const session = connect(`https://${endpoint}`, {
+      ca,
+      servername: SERVER_NAME,
+      minVersion: "TLSv1.3",
+      rejectUnauthorized: true,
+      settings: { enablePush: false, initialWindowSize: WINDOW_BYTES },
+    });
+    session.once("connect", () => session.destroyed || session.setLocalWindowSize(WINDOW_BYTES));
+    // A session's error also fails each of its streams.
+    session.on("error", () => {});
+    session.setTimeout(IDLE_TIMEOUT_MS, () => session.destroy());
+    // Each request's timer keeps the process running; an idle connection does not.
+    session.unref();
+    this.#connections.push({ operator, endpoint, session });
+    return session;
+  }
+}

@@ -1,0 +1,43 @@
+// What the client needs from a platform's network.
+
+export interface OperatorRequest {
+  /** 1 to 7. */
+  operator: number;
+  endpoint: string;
+  path: string;
+  body: Uint8Array<ArrayBuffer>;
+}
+
+export interface Transport {
+  /** Whether `endpoint` comes from an operator's `browser_urls` instead of its `endpoints`. */
+  readonly usesBrowserUrls: boolean;
+
+  /** Posts `request` and yields the chunks of a reply with status 200. Throws on any other outcome. */
+  postRequest(request: OperatorRequest, signal: AbortSignal): AsyncIterable<Uint8Array>;
+
+  close?(): void;
+}
+
+/** Returns the body of the reply, or `undefined` if the request fails or exceeds one of its limits. */
+export async function sendRequest(
+  transport: Transport,
+  request: OperatorRequest & { maxReplyBytes: number; timeoutMs: number },
+): Promise<Uint8Array | undefined> {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), request.timeoutMs);
+  try {
+    const body = new Uint8Array(request.maxReplyBytes);
+    let length = 0;
+    for await (const chunk of transport.postRequest(request, controller.signal)) {
+      // Throws a RangeError once the reply exceeds maxReplyBytes.
+      body.set(chunk, length);
+      length += chunk.length;
+    }
+    return body.subarray(0, length);
+  } catch {
+    controller.abort();
+    return undefined;
+  } finally {
+    clearTimeout(timer);
+  }
+}

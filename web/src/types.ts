@@ -1,0 +1,59 @@
+// The types that both entry points export.
+
+export type { SearchHit, SearchResults } from "../wasm/tpir_wasm.js";
+
+/** One `[[operators]]` table of `client.toml`. */
+export interface OperatorDescriptor {
+  id: number;
+  name: string;
+  mirror_address: string;
+  endpoints: string[];
+  browser_urls?: string[];
+  ca_certificate_pem: string;
+}
+
+/** The content of `client.toml`. All of it is public. */
+export interface ClientConfig {
+  table_id: string;
+  publisher_key: string;
+  floor_file?: string;
+  operators: OperatorDescriptor[];
+}
+
+/** Keeps the highest version that a client has returned. */
+export interface FloorStore {
+  /** Atomically and durably stores the maximum of `version` and the stored version, and returns that maximum. */
+  raiseVersion(version: bigint): Promise<bigint>;
+}
+
+export interface ClientOptions {
+  /** Time after which a lookup is refused. The default is 30,000. */
+  timeoutMs?: number;
+  /** Replaces the platform's store. With `null`, versions may go backwards after a restart or in another tab. */
+  floorStore?: FloorStore | null;
+}
+
+export interface GetOptions {
+  /** Waits for this version or a later one, for example to read an acknowledged edit. */
+  minVersion?: bigint;
+}
+
+/** A verified record, or its verified absence, as of `version`. */
+export type LookupResult =
+  | { status: "found"; version: bigint; title: string | undefined; value: Uint8Array<ArrayBuffer> }
+  | { status: "not_found"; version: bigint };
+
+export type RefusalCode =
+  "invalid_key" | "overloaded" | "unavailable" | "unverifiable" | "no_common_version" | "timed_out" | "floor_storage";
+
+/** A lookup that ended without a verified result. */
+export class RefusalError extends Error {
+  override readonly name = "RefusalError";
+
+  constructor(
+    readonly code: RefusalCode,
+    message: string,
+  ) {
+    super(message);
+  }
+}
