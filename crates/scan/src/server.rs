@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::RwLock;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tpir_kernel::Kernel;
 use tpir_node::Node;
 use tpir_protocol::deployment::split_address;
@@ -72,8 +72,14 @@ pub async fn run(config: Config) -> Result<()> {
         membership.add_peer(address, true);
     }
 
-    let dispatcher =
-        Arc::new(Dispatcher { shard: scan.shard, local, membership, metrics, request_count: Arc::default() });
+    let dispatcher = Arc::new(Dispatcher {
+        shard: scan.shard,
+        local,
+        membership,
+        metrics,
+        request_count: Arc::default(),
+        upload_budget: Arc::new(Semaphore::new(max_memory_bytes)),
+    });
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {
         update_gauges(&dispatcher);

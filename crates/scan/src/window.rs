@@ -114,7 +114,7 @@ impl VersionWindow {
 
     /// Returns the held version with `manifest_hash`, whether or not it is leased.
     pub fn find_version(&self, manifest_hash: &Hash) -> Option<&Arc<Version>> {
-        self.older_versions.iter().chain([&self.newest]).rfind(|version| version.manifest_hash == *manifest_hash)
+        self.iterate_versions().rfind(|version| version.manifest_hash == *manifest_hash)
     }
 
     /// Returns the version with `manifest_hash` if queries may be answered at it now. `claimed_number` is untrusted
@@ -129,18 +129,30 @@ impl VersionWindow {
     }
 
     pub fn create_directory_update(&self, target: &Version, base_hash: Option<Hash>) -> DirectoryUpdate {
-        let end_index = self.directory_steps.partition_point(|step| step.version <= target.manifest().version);
-        let start_index = base_hash.and_then(|base_hash| {
-            if base_hash == target.manifest().directory_hash {
-                return Some(end_index);
-            }
-            self.directory_steps.range(..end_index).rposition(|step| step.base_hash == base_hash)
-        });
-        let content = match start_index.map(|start_index| self.directory_steps.range(start_index..end_index)) {
-            Some(steps) => DirectoryContent::Diffs(steps.map(|step| step.diff.clone()).collect()),
+        let content = match base_hash.and_then(|base_hash| self.find_diffs(base_hash, target)) {
+            Some(diffs) => DirectoryContent::Diffs(diffs),
             None => DirectoryContent::Whole(Directory::clone(&target.directory)),
         };
         DirectoryUpdate { manifest: target.signed_manifest.clone(), content }
+    }
+
+    /// Returns diffs from the directory with `base_hash` to that of `target`, if they are smaller than the latter.
+    fn find_diffs(&self, base_hash: Hash, target: &Version) -> Option<Vec<DirectoryDiff>> {
+        if base_hash == target.manifest().directory_hash {
+            return Some(Vec::new());
+        }
+        let end_index = self.directory_steps.partition_point(|step| step.version <= target.manifest().version);
+        if let Some(index) = self.directory_steps.range(..end_index).rposition(|step| step.base_hash == base_hash) {
+            return Some(self.directory_steps.range(index..end_index).map(|step| step.diff.clone()).collect());
+        }
+        // A cold client fetches the newest directory before it knows which version five operators serve.
+        let base = self.iterate_versions().rfind(|version| version.manifest().directory_hash == base_hash)?;
+        let diff = base.directory.diff(&target.directory);
+        (tpir_protocol::encode(&diff).len() <= target.directory.separators().len()).then(|| vec![diff])
+    }
+
+    fn iterate_versions(&self) -> impl DoubleEndedIterator<Item = &Arc<Version>> {
+        self.older_versions.iter().chain([&self.newest])
     }
 
     fn get_oldest_held_version(&self) -> u64 {
