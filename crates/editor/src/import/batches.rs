@@ -8,6 +8,11 @@ const MAX_BATCH_EDIT_COUNT: usize = 2000;
 const MAX_BATCH_CONTENT_BYTES: u64 = 1 << 20;
 /// The limit on the total width of the rows that a request's keys map to.
 const MAX_BATCH_ROW_BYTES: u64 = 2 << 20;
+/// The limit on the estimated total width of the search index rows that a request rewrites. It is high because the
+/// titles of one request share index pages.
+const MAX_BATCH_INDEX_BYTES: u64 = 64 << 20;
+/// A title has an index entry for each word.
+const INDEX_ROWS_PER_TITLE: u64 = 8;
 
 /// Sorts `edits` by row and splits them. A batch ends with the edit that reaches a limit.
 pub(super) fn split_into_batches<'a>(
@@ -18,22 +23,36 @@ pub(super) fn split_into_batches<'a>(
     let locate_edit = |edit: &PendingEdit| directory.locate_variable_time(edit.key.as_bytes());
     edits.sort_by_cached_key(locate_edit);
     let mut batches = Vec::new();
-    let (mut start, mut content_bytes, mut row_count, mut last_row_index) = (0, 0, 0, None);
+    let (mut size, mut last_row_index) = (BatchSize::default(), None);
     for (index, edit) in edits.iter().enumerate() {
-        let row_index = Some(locate_edit(edit));
-        row_count += u64::from(row_index != last_row_index);
-        content_bytes += u64::from(edit.content_bytes);
-        last_row_index = row_index;
-        let batch = &edits[start..=index];
-        let is_full = batch.len() >= MAX_BATCH_EDIT_COUNT
-            || content_bytes >= MAX_BATCH_CONTENT_BYTES
-            || row_count * row_bytes >= MAX_BATCH_ROW_BYTES;
-        if is_full || index + 1 == edits.len() {
-            batches.push(batch);
-            (start, content_bytes, row_count, last_row_index) = (index + 1, 0, 0, None);
+        let row_index = locate_edit(edit);
+        size.edit_count += 1;
+        size.content_bytes += u64::from(edit.content_bytes);
+        size.row_count += u64::from(last_row_index.replace(row_index) != Some(row_index));
+        size.title_change_count += u64::from(edit.title_change_count);
+        if size.is_full(row_bytes) || index + 1 == edits.len() {
+            batches.push(&edits[index + 1 - size.edit_count..=index]);
+            size = BatchSize::default();
         }
     }
     batches
+}
+
+#[derive(Default)]
+struct BatchSize {
+    edit_count: usize,
+    content_bytes: u64,
+    row_count: u64,
+    title_change_count: u64,
+}
+
+impl BatchSize {
+    fn is_full(&self, row_bytes: u64) -> bool {
+        self.edit_count >= MAX_BATCH_EDIT_COUNT
+            || self.content_bytes >= MAX_BATCH_CONTENT_BYTES
+            || self.row_count * row_bytes >= MAX_BATCH_ROW_BYTES
+            || self.title_change_count * INDEX_ROWS_PER_TITLE * row_bytes >= MAX_BATCH_INDEX_BYTES
+    }
 }
 
 #[cfg(test)]
@@ -49,6 +68,7 @@ mod tests {
             key: format!("key-{index}").into(),
             location: None,
             content_bytes: 1000,
+            title_change_count: 0,
         }));
         let batches = split_into_batches(&mut edits, &directory, 20_000);
         let keys = BTreeSet::from_iter(batches.iter().copied().flatten().map(|edit| &edit.key));
@@ -58,5 +78,8 @@ mod tests {
         };
         assert_eq!(batches.len(), 20);
         assert!(batches.iter().map(count_rows).sum::<usize>() < 1000 + batches.len());
+
+        edits.iter_mut().for_each(|edit| edit.title_change_count = 2);
+        assert_eq!(split_into_batches(&mut edits, &directory, 20_000)[0].len(), 210);
     }
 }

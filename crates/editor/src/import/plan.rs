@@ -4,11 +4,11 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use serde::Serialize;
-use tpir_protocol::edit::{HexHash, compute_content_hash, compute_value_hash};
+use tpir_protocol::edit::{HexHash, KeyEntry, compute_content_hash, compute_value_hash};
 
 use crate::{ApiClient, ApiError, RecordLocation, TableFile};
 
-/// The keys and content hashes of a valid table file.
+/// The keys, titles and value hashes of a valid table file.
 pub struct ScannedFile {
     pub warnings: Vec<String>,
     records: HashMap<Box<str>, ScannedRecord>,
@@ -16,7 +16,8 @@ pub struct ScannedFile {
 
 struct ScannedRecord {
     location: RecordLocation,
-    content_hash: HexHash,
+    title: Option<Box<str>>,
+    value_hash: HexHash,
     value_bytes: u32,
     content_bytes: u32,
 }
@@ -48,6 +49,8 @@ pub(super) struct PendingEdit {
     pub location: Option<RecordLocation>,
     /// The length of the key, the title and the value.
     pub content_bytes: u32,
+    /// The number of titles that the edit adds to or removes from the search index.
+    pub title_change_count: u8,
 }
 
 impl ScannedFile {
@@ -57,7 +60,8 @@ impl ScannedFile {
         let summary = file.scan(max_value_bytes, |location, record| {
             let scanned_record = ScannedRecord {
                 location,
-                content_hash: compute_content_hash(record.title.as_deref(), compute_value_hash(&record.value)),
+                title: record.title.as_deref().map(Box::from),
+                value_hash: compute_value_hash(&record.value),
                 value_bytes: record.value.len() as u32,
                 content_bytes: (record.encoded_bytes() - tpir_table::RECORD_HEADER_BYTES) as u32,
             };
@@ -77,17 +81,20 @@ impl ImportPlan {
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
             match records.remove_entry(entry.key.as_str()) {
-                Some((_, record)) if record.content_hash == entry.content_hash => counts.unchanged += 1,
+                Some((_, record)) if record.value_hash == entry.value_hash && record.has_same_title(&entry) => {
+                    counts.unchanged += 1
+                }
                 Some((key, record)) => {
                     counts.changed += 1;
                     written_bytes += u64::from(record.value_bytes);
                     replaced_bytes += entry.value_bytes;
-                    puts.push(record.to_edit(key));
+                    puts.push(record.to_edit(key, Some(&entry)));
                 }
                 None if delete_missing => {
                     counts.deleted += 1;
                     deletions.push(PendingEdit {
                         content_bytes: entry.key.len() as u32,
+                        title_change_count: has_title(&entry).into(),
                         key: entry.key.into(),
                         location: None,
                     });
@@ -98,7 +105,7 @@ impl ImportPlan {
         for (key, record) in records {
             counts.added += 1;
             written_bytes += u64::from(record.content_bytes);
-            puts.push(record.to_edit(key));
+            puts.push(record.to_edit(key, None));
         }
         Ok(Self {
             base_version: entries.version,
@@ -121,7 +128,19 @@ impl ImportCounts {
 }
 
 impl ScannedRecord {
-    fn to_edit(&self, key: Box<str>) -> PendingEdit {
-        PendingEdit { key, location: Some(self.location), content_bytes: self.content_bytes }
+    fn has_same_title(&self, entry: &KeyEntry) -> bool {
+        compute_content_hash(self.title.as_deref(), entry.value_hash) == entry.content_hash
     }
+
+    fn to_edit(&self, key: Box<str>, replaced_entry: Option<&KeyEntry>) -> PendingEdit {
+        let title_change_count = match replaced_entry {
+            Some(entry) if self.has_same_title(entry) => 0,
+            _ => u8::from(replaced_entry.is_some_and(has_title)) + u8::from(self.title.is_some()),
+        };
+        PendingEdit { key, location: Some(self.location), content_bytes: self.content_bytes, title_change_count }
+    }
+}
+
+fn has_title(entry: &KeyEntry) -> bool {
+    compute_content_hash(None, entry.value_hash) != entry.content_hash
 }
