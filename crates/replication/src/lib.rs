@@ -3,11 +3,13 @@
 mod client;
 mod head_claims;
 pub mod http;
+mod mirror_tally;
 mod receipts;
 mod source;
 
 pub use client::{PullError, PullOutcome, SourceClient, Tolerance};
 pub use head_claims::HeadClaims;
+pub use mirror_tally::MirrorTally;
 pub use receipts::RECEIPT_LIFETIME;
 pub use source::Source;
 pub use tpir_protocol::replication::{HeadReply, Position, SourceStatus, VersionsReply};

@@ -15,9 +15,9 @@ const BOOT_CLOCK: ClockId = ClockId::Monotonic;
 
 /// A reading of both clocks. The wall clock covers a paused virtual machine, whose boot clock may stop.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Timestamp {
-    since_boot: Duration,
-    wall: SystemTime,
+pub struct Timestamp {
+    pub since_boot: Duration,
+    pub wall: SystemTime,
 }
 
 impl Timestamp {
@@ -38,7 +38,7 @@ pub(crate) fn read_clock(clock: ClockId) -> Duration {
 }
 
 #[derive(Default)]
-pub(crate) struct Lease {
+pub struct Lease {
     /// When each head request was sent and the head that it showed, in ascending order of both.
     grants: VecDeque<(Timestamp, u64)>,
 }

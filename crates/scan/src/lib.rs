@@ -9,7 +9,7 @@ mod dispatch;
 mod engine;
 mod feed;
 mod forward;
-mod lease;
+pub mod lease;
 mod local;
 mod membership;
 mod metrics;

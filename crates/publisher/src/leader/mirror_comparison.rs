@@ -10,44 +10,14 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
-use tpir_protocol::replication::HeadReply;
-use tpir_table::GENESIS_VERSION;
+use tpir_pir::QUORUM_SIZE;
+use tpir_replication::MirrorTally;
 
 use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, Sources};
 
 /// How long the last two mirrors may take to reply, and again to deliver an unacknowledged version that they claim.
 const GRACE_PERIOD: Duration = Duration::from_millis(300);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-
-/// The mirrors' replies, relative to the leader's head.
-#[derive(Default)]
-struct Tally {
-    /// The mirrors that claim no newer version.
-    agreeing_count: usize,
-    /// Those among them that have an intact disk.
-    intact_count: usize,
-    /// The indices of the mirrors that claim a newer version.
-    newer_indices: Vec<usize>,
-}
-
-impl Tally {
-    fn add_reply(&mut self, mirror_index: usize, reply: &HeadReply, own_version: u64) {
-        if reply.position.is_some_and(|position| position.version > own_version) {
-            self.newer_indices.push(mirror_index);
-        } else {
-            self.agreeing_count += 1;
-            self.intact_count += usize::from(reply.status.is_disk_intact);
-        }
-    }
-
-    /// Mirrors become intact only through a confirmed leader, so empty ones count for a new table. They also count if
-    /// all seven agree, since no newer copy then exists.
-    fn has_quorum(&self, own_version: u64) -> bool {
-        let required_count = if own_version == GENESIS_VERSION { QUORUM_SIZE } else { OPERATOR_COUNT };
-        self.intact_count >= QUORUM_SIZE || self.agreeing_count >= required_count
-    }
-}
 
 /// Returns once the store has every acknowledged version, adopting from the mirrors whatever is newer than its head.
 pub async fn compare_with_mirrors(sources: &Sources) -> Result<()> {
@@ -80,10 +50,10 @@ pub async fn compare_with_mirrors(sources: &Sources) -> Result<()> {
     }
 }
 
-async fn poll_mirrors(sources: &Sources, own_version: u64) -> Tally {
+async fn poll_mirrors(sources: &Sources, own_version: u64) -> MirrorTally {
     let get_head = |index: usize| async move { (index, sources.mirrors[index].get_head().await) };
     let mut replies: FuturesUnordered<_> = (0..sources.mirrors.len()).map(get_head).collect();
-    let (mut tally, mut deadline) = (Tally::default(), Instant::now() + HEAD_TIMEOUT);
+    let (mut tally, mut deadline) = (MirrorTally::default(), Instant::now() + HEAD_TIMEOUT);
     while let Ok(Some((mirror_index, reply))) = timeout_at(deadline, replies.next()).await {
         if let Ok(reply) = reply {
             tally.add_reply(mirror_index, &reply, own_version);
