@@ -1,0 +1,36 @@
+//! An organisation's key directory and the certificates issued from it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use tpir_node::{CertificateAuthority, IssuedIdentity};
+
+use crate::file_names::{CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, NODE_KEY};
+use crate::files::{FileMode, read_text, write_text};
+
+#[derive(Clone, Debug)]
+pub struct CertificateOptions {
+    /// The directory made by [`crate::create_operator`] or [`crate::create_owner`].
+    pub key_directory: PathBuf,
+    pub host_names: Vec<String>,
+    pub validity_days: u16,
+}
+
+impl CertificateOptions {
+    pub const DEFAULT_VALIDITY_DAYS: u16 = 730;
+}
+
+pub(crate) fn load_authority(key_directory: &Path) -> Result<CertificateAuthority> {
+    let certificate_pem = read_text(&key_directory.join(CA_CERTIFICATE))?;
+    CertificateAuthority::from_pem(&certificate_pem, &read_text(&key_directory.join(CA_KEY))?)
+}
+
+pub(crate) fn write_authority(key_directory: &Path, authority: &CertificateAuthority) -> Result<()> {
+    write_text(&key_directory.join(CA_KEY), &authority.serialize_key_pem(), FileMode::Secret)?;
+    write_text(&key_directory.join(CA_CERTIFICATE), authority.certificate_pem(), FileMode::Public)
+}
+
+pub(crate) fn write_identity(node_directory: &Path, identity: &IssuedIdentity) -> Result<()> {
+    write_text(&node_directory.join(NODE_KEY), &identity.key_pem, FileMode::Secret)?;
+    write_text(&node_directory.join(NODE_CERTIFICATE), &identity.certificate_pem, FileMode::Public)
+}

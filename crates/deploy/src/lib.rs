@@ -1,0 +1,30 @@
+//! Creating the keys, configuration files and data directories of a deployment. See `docs/deployment.md`.
+
+mod files;
+mod keys;
+pub mod local;
+mod node_directory;
+mod operator;
+mod owner;
+mod role;
+
+pub use keys::CertificateOptions;
+pub use node_directory::{NodeOptions, create_node_directory, renew_certificate};
+pub use operator::{OperatorOptions, create_operator};
+pub use owner::{create_owner, update_deployment};
+pub use role::{Role, RoleConfig, RoleOptions};
+
+/// File names within the directories that this crate creates.
+pub mod file_names {
+    pub const CA_CERTIFICATE: &str = "ca.crt";
+    pub const CA_KEY: &str = "ca.key";
+    pub const CLIENT_CONFIG: &str = "client.toml";
+    pub const DATA_DIRECTORY: &str = "data";
+    pub const DEPLOYMENT: &str = "deployment.toml";
+    pub const DESCRIPTOR: &str = "descriptor.toml";
+    pub const EDITOR_CONFIG: &str = "editor.toml";
+    pub const NODE_CERTIFICATE: &str = "node.crt";
+    pub const NODE_CONFIG: &str = "config.toml";
+    pub const NODE_KEY: &str = "node.key";
+    pub const SIGNING_KEY: &str = "signing.key";
+}

@@ -1,0 +1,198 @@
+//! Creating a local cluster's directory, with the functions that real operators and owners use.
+
+use std::fs::{self, File};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::num::{NonZeroU8, NonZeroUsize};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tpir_kernel::Kernel;
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_protocol::deployment::EditorConfig;
+use tpir_protocol::feed::Shard;
+
+use super::{CLUSTER_FILE, Cluster, Process};
+use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG};
+use crate::files::{FileMode, read_text, sync_directory, write_text, write_toml};
+use crate::{
+    CertificateOptions, NodeOptions, OperatorOptions, Role, RoleOptions, create_node_directory, create_operator,
+    create_owner,
+};
+
+const PUBLISHER_COUNT: usize = 3;
+const STAGING_DIRECTORY: &str = ".tpir-staging";
+const DEFAULT_BASE_PORTS: RangeInclusive<u16> = 7700..=9900;
+const BASE_PORT_STEP: usize = 100;
+/// Each operator has one plaintext listener on its first scan server and one on its last.
+const MAX_PLAINTEXT_LISTENER_COUNT: usize = 2;
+
+pub struct ClusterOptions {
+    pub shard_count: NonZeroU8,
+    pub replica_count: NonZeroU8,
+    /// The address of the TLS listeners. Metrics and plaintext listeners are always on loopback.
+    pub host: IpAddr,
+    /// The first of the consecutive ports. Defaults to the first free range from 7700.
+    pub base_port: Option<u16>,
+    /// Threads of each scan server. By default one replica of every operator can use all cores.
+    pub scan_thread_count: Option<NonZeroUsize>,
+    pub kernel: Option<Kernel>,
+}
+
+impl Cluster {
+    /// Writes the keys and node directories, and calls `create_table` with the first publisher's configuration and
+    /// the editor's token. Starts nothing. After an error, `directory` holds what it held before.
+    pub fn create(
+        directory: &Path,
+        options: &ClusterOptions,
+        create_table: impl FnOnce(&tpir_publisher::Config, String) -> Result<()>,
+    ) -> Result<Self> {
+        ensure!(!options.host.is_unspecified(), "the host must be an address that clients can connect to");
+        let ports = find_free_ports(options)?;
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        let lock = File::open(directory)?;
+        lock.try_lock().with_context(|| format!("another process is creating a cluster in {}", directory.display()))?;
+        let staging_directory = directory.join(STAGING_DIRECTORY);
+        if staging_directory.exists() {
+            fs::remove_dir_all(&staging_directory)?;
+        }
+        fs::create_dir(&staging_directory).with_context(|| format!("cannot write to {}", directory.display()))?;
+        let result =
+            write_nodes(&staging_directory, plan_nodes(&staging_directory, options, ports)).and_then(|processes| {
+                let editor_config: EditorConfig = tpir_net::load_toml(&staging_directory.join(EDITOR_CONFIG))?;
+                create_table(&tpir_net::load_config(&processes[0].get_config_file())?, editor_config.token)?;
+                for process in processes[1..].iter().filter(|process| process.role != Role::Scan) {
+                    process.load_config()?.initialize_data_directory()?;
+                }
+                move_entries(&staging_directory, directory)?;
+                let cluster = Self { directory: directory.into(), processes };
+                write_toml(&directory.join(CLUSTER_FILE), &cluster, FileMode::Public)
+            });
+        fs::remove_dir_all(&staging_directory)?;
+        result.and_then(|()| Self::open(directory))
+    }
+}
+
+fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn get_key_directory(directory: &Path, operator: Option<OperatorId>) -> PathBuf {
+    directory.join("keys").join(operator.map_or("owner".into(), |id| format!("operator-{id}")))
+}
+
+fn find_free_ports(options: &ClusterOptions) -> Result<RangeInclusive<u16>> {
+    let scan_count = usize::from(options.shard_count.get()) * usize::from(options.replica_count.get());
+    let node_count = PUBLISHER_COUNT + OPERATOR_COUNT * (1 + scan_count);
+    let port_count = 2 * node_count + OPERATOR_COUNT * scan_count.min(MAX_PLAINTEXT_LISTENER_COUNT);
+    let check_range = |base_port: u16| {
+        let last_port = u16::try_from(usize::from(base_port) + port_count - 1).ok();
+        let ports = base_port..=last_port.with_context(|| format!("{port_count} ports do not fit from {base_port}"))?;
+        for port in ports.clone() {
+            let address = SocketAddr::new(options.host, port);
+            TcpListener::bind(address)
+                .with_context(|| format!("the cluster needs ports {ports:?}: cannot listen on {address}"))?;
+        }
+        Ok(ports)
+    };
+    let find_base_port = || DEFAULT_BASE_PORTS.step_by(BASE_PORT_STEP).find(|&port| check_range(port).is_ok());
+    check_range(options.base_port.or_else(find_base_port).unwrap_or(*DEFAULT_BASE_PORTS.start()))
+}
+
+/// Returns the publishers first.
+fn plan_nodes(
+    directory: &Path,
+    options: &ClusterOptions,
+    mut ports: RangeInclusive<u16>,
+) -> Vec<(Process, NodeOptions)> {
+    let mut allocate_address =
+        |host| SocketAddr::new(host, ports.next().expect("find_free_ports counts every listener"));
+    let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
+    let mut nodes = Vec::new();
+    let mut add_node = |name: String, operator, role: RoleOptions, serves_browsers: bool| {
+        let process = Process { directory: directory.join(&name), name, role: role.get_role(), operator };
+        let node_options = NodeOptions {
+            role,
+            certificate: CertificateOptions {
+                key_directory: get_key_directory(directory, operator),
+                host_names: vec![options.host.to_string()],
+                validity_days: CertificateOptions::DEFAULT_VALIDITY_DAYS,
+            },
+            deployment_file: get_key_directory(directory, None).join(DEPLOYMENT),
+            listen: allocate_address(options.host),
+            metrics_listen: Some(allocate_address(loopback)),
+            plaintext_listen: serves_browsers.then(|| allocate_address(loopback)),
+        };
+        nodes.push((process, node_options));
+    };
+
+    for replica_index in 0..PUBLISHER_COUNT {
+        add_node(
+            format!("publisher-{replica_index}"),
+            None,
+            RoleOptions::Publisher { replica_index, data_directory: None },
+            false,
+        );
+    }
+    let shard_count = u32::from(options.shard_count.get());
+    let scan_count = shard_count * u32::from(options.replica_count.get());
+    let default_thread_count = NonZeroUsize::new(get_core_count().div_ceil(OPERATOR_COUNT * shard_count as usize));
+    for id in OperatorId::all() {
+        add_node(format!("mirror-{id}"), Some(id), RoleOptions::Mirror { data_directory: None }, false);
+        for scan_index in 0..scan_count {
+            let shard = Shard { index: scan_index % shard_count, count: shard_count };
+            let role = RoleOptions::Scan {
+                shard,
+                thread_count: options.scan_thread_count.or(default_thread_count),
+                kernel: options.kernel,
+                advertised_address: None,
+            };
+            let name = format!("scan-{id}-r{}-s{}", scan_index / shard_count, shard.index);
+            add_node(name, Some(id), role, scan_index == 0 || scan_index == scan_count - 1);
+        }
+    }
+    nodes
+}
+
+fn write_nodes(directory: &Path, nodes: Vec<(Process, NodeOptions)>) -> Result<Vec<Process>> {
+    let select_nodes = |operator, role| {
+        let matches = nodes.iter().filter(move |(process, _)| process.operator == operator && process.role == role);
+        matches.map(|(_, node)| node)
+    };
+    let list_addresses =
+        |operator, role| select_nodes(operator, role).map(|node| node.listen.to_string()).collect::<Vec<_>>();
+    let descriptors = OperatorId::all().map(|id| {
+        let plaintext_addresses = select_nodes(Some(id), Role::Scan).filter_map(|node| node.plaintext_listen);
+        let options = OperatorOptions {
+            id,
+            name: format!("operator-{id}"),
+            mirror_address: list_addresses(Some(id), Role::Mirror).remove(0),
+            endpoints: list_addresses(Some(id), Role::Scan),
+            browser_urls: plaintext_addresses.map(|address| format!("http://{address}")).collect(),
+        };
+        create_operator(&get_key_directory(directory, Some(id)), options)
+    });
+    let owner_directory = get_key_directory(directory, None);
+    create_owner(&owner_directory, list_addresses(None, Role::Publisher), descriptors.collect::<Result<_>>()?)?;
+    for (name, mode) in
+        [(DEPLOYMENT, FileMode::Public), (CLIENT_CONFIG, FileMode::Public), (EDITOR_CONFIG, FileMode::Secret)]
+    {
+        write_text(&directory.join(name), &read_text(&owner_directory.join(name))?, mode)?;
+    }
+    nodes
+        .into_iter()
+        .map(|(process, options)| create_node_directory(&process.directory, options).map(|()| process))
+        .collect()
+}
+
+/// Moves nothing if any name already exists in `target_directory`.
+fn move_entries(source_directory: &Path, target_directory: &Path) -> Result<()> {
+    let names = fs::read_dir(source_directory)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
+    for target in names.iter().map(|name| target_directory.join(name)) {
+        ensure!(!target.exists(), "{} already exists but is not part of a cluster", target.display());
+    }
+    for name in names {
+        fs::rename(source_directory.join(&name), target_directory.join(&name))?;
+    }
+    Ok(sync_directory(target_directory)?)
+}

@@ -1,0 +1,41 @@
+//! A whole deployment on one machine, for trials, tests and benchmarks. It gives no privacy: one user runs all seven
+//! operators.
+
+mod layout;
+mod lifecycle;
+mod process;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+pub use layout::ClusterOptions;
+pub use lifecycle::Launcher;
+pub use process::Process;
+
+/// Lists the processes. Written last, so its presence means that the directory is complete.
+const CLUSTER_FILE: &str = "cluster.toml";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cluster {
+    #[serde(skip)]
+    pub directory: PathBuf,
+    pub processes: Vec<Process>,
+}
+
+impl Cluster {
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(CLUSTER_FILE).exists()
+    }
+
+    pub fn open(directory: &Path) -> Result<Self> {
+        ensure!(Self::exists(directory), "{} holds no cluster; `tpir cluster up` creates one", directory.display());
+        let mut cluster: Self = tpir_net::load_toml(&directory.join(CLUSTER_FILE))?;
+        cluster.directory = std::path::absolute(directory)?;
+        for process in &mut cluster.processes {
+            process.directory = cluster.directory.join(&process.name);
+        }
+        Ok(cluster)
+    }
+}

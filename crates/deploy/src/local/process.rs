@@ -1,0 +1,107 @@
+//! One process of a local cluster.
+//!
+//! A node inherits its pid file, exclusively locked, as standard input. The lock therefore lasts exactly as long as
+//! the process, and a stale pid is never signalled.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+use tpir_pir::OperatorId;
+
+use crate::file_names::NODE_CONFIG;
+use crate::{Role, RoleConfig};
+
+const PID_FILE: &str = "pid";
+const LOG_FILE: &str = "node.log";
+const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Process {
+    pub name: String,
+    pub role: Role,
+    pub operator: Option<OperatorId>,
+    /// The node directory.
+    #[serde(skip)]
+    pub directory: PathBuf,
+}
+
+impl Process {
+    pub fn get_config_file(&self) -> PathBuf {
+        self.directory.join(NODE_CONFIG)
+    }
+
+    pub fn get_log_file(&self) -> PathBuf {
+        self.directory.join(LOG_FILE)
+    }
+
+    pub fn load_config(&self) -> Result<RoleConfig> {
+        RoleConfig::load(self.role, &self.get_config_file())
+    }
+
+    /// Returns `None` unless the process is running.
+    pub fn find_pid(&self) -> Result<Option<i32>> {
+        let path = self.directory.join(PID_FILE);
+        let read_pid = || match File::open(&path)?.try_lock_shared() {
+            Ok(()) => Ok(None),
+            Err(TryLockError::WouldBlock) => Ok(fs::read_to_string(&path)?.trim().parse().ok()),
+            Err(TryLockError::Error(error)) => Err(error),
+        };
+        match read_pid() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    /// Starts the process in its own process group. Returns `None` if its pid file is locked.
+    pub(super) fn try_spawn(&self, executable: &Path) -> Result<Option<Child>> {
+        let mut pid_file = File::options().create(true).append(true).open(self.directory.join(PID_FILE))?;
+        match pid_file.try_lock() {
+            Err(TryLockError::WouldBlock) => return Ok(None),
+            result => result?,
+        }
+        pid_file.set_len(0)?;
+        let config = self.load_config()?;
+        if config.get_data_directory().is_some_and(is_absent_or_empty) {
+            config.initialize_data_directory()?;
+        }
+        let log = File::options().create(true).append(true).open(self.get_log_file())?;
+        let mut command = Command::new(executable);
+        command.args([self.role.name(), "--config"]).arg(self.get_config_file());
+        let child =
+            command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log).process_group(0).spawn()?;
+        pid_file.write_all(format!("{}\n", child.id()).as_bytes())?;
+        Ok(Some(child))
+    }
+
+    /// Does nothing unless the process is running.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        match self.find_pid()?.filter(|&pid| pid > 0).and_then(Pid::from_raw).map(|pid| kill_process(pid, signal)) {
+            None | Some(Err(rustix::io::Errno::SRCH)) => Ok(()),
+            Some(result) => result.with_context(|| format!("cannot signal {}", self.name)),
+        }
+    }
+
+    /// Asks the node's `/readyz`. A node without a metrics listener counts as ready.
+    pub fn check_readiness(&self) -> Result<bool> {
+        Ok(self.load_config()?.get_node_config().metrics_listen.is_none_or(|address| {
+            let request = ureq::get(format!("http://{address}/readyz"));
+            request.config().proxy(None).timeout_global(Some(READINESS_TIMEOUT)).build().call().is_ok()
+        }))
+    }
+
+    pub(super) fn read_last_log_line(&self) -> String {
+        fs::read_to_string(self.get_log_file()).unwrap_or_default().lines().next_back().unwrap_or_default().into()
+    }
+}
+
+fn is_absent_or_empty(directory: &Path) -> bool {
+    fs::read_dir(directory)
+        .map_or_else(|error| error.kind() == ErrorKind::NotFound, |mut entries| entries.next().is_none())
+}

@@ -1,0 +1,79 @@
+//! A node directory: one node's configuration, certificate and deployment file. Its paths are relative, so it can be
+//! created beside the CA key and copied to the node's host.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use tpir_net::IdentityFiles;
+use tpir_node::{IssuedIdentity, NodeConfig};
+use tpir_protocol::deployment::Deployment;
+
+use crate::file_names::{CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, SIGNING_KEY};
+use crate::files::{FileMode, create_empty_directory, read_text, write_text, write_toml};
+use crate::keys::{load_authority, write_identity};
+use crate::{CertificateOptions, Role, RoleOptions};
+
+pub struct NodeOptions {
+    pub role: RoleOptions,
+    pub certificate: CertificateOptions,
+    /// The deployment file to copy.
+    pub deployment_file: PathBuf,
+    pub listen: SocketAddr,
+    pub metrics_listen: Option<SocketAddr>,
+    pub plaintext_listen: Option<SocketAddr>,
+}
+
+/// Creates `directory`, which must be absent or empty. Does not create the node's data directory.
+pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<()> {
+    let deployment: Deployment = tpir_net::load_toml(&options.deployment_file)?;
+    let is_publisher = options.role.get_role() == Role::Publisher;
+    let identity = if is_publisher {
+        issue_identity(&options.certificate, &[&deployment.owner_ca_certificate_pem], "the deployment's owner")
+    } else {
+        let authorities: Vec<_> = deployment.operators.iter().map(|operator| &*operator.ca_certificate_pem).collect();
+        issue_identity(&options.certificate, &authorities, "an operator in the deployment file")
+    }?;
+    let signing_key =
+        is_publisher.then(|| read_text(&options.certificate.key_directory.join(SIGNING_KEY))).transpose()?;
+    let identity_files = IdentityFiles { certificate_file: NODE_CERTIFICATE.into(), key_file: NODE_KEY.into() };
+    let config = options.role.into_config(
+        NodeConfig {
+            metrics_listen: options.metrics_listen,
+            plaintext_listen: options.plaintext_listen,
+            ..NodeConfig::new(options.listen, DEPLOYMENT.into(), identity_files)
+        },
+        &deployment,
+    )?;
+
+    create_empty_directory(directory)?;
+    write_identity(directory, &identity)?;
+    if let Some(signing_key) = signing_key {
+        write_text(&directory.join(SIGNING_KEY), &signing_key, FileMode::Secret)?;
+    }
+    let ca_certificate_pem = read_text(&options.certificate.key_directory.join(CA_CERTIFICATE))?;
+    write_text(&directory.join(CA_CERTIFICATE), &ca_certificate_pem, FileMode::Public)?;
+    write_toml(&directory.join(DEPLOYMENT), &deployment, FileMode::Public)?;
+    write_toml(&directory.join(NODE_CONFIG), &config, FileMode::Public)
+}
+
+/// Replaces the key and certificate in a node directory. A running node loads them on SIGHUP.
+pub fn renew_certificate(directory: &Path, options: &CertificateOptions) -> Result<()> {
+    let ca_certificate_pem = read_text(&directory.join(CA_CERTIFICATE))?;
+    write_identity(directory, &issue_identity(options, &[&ca_certificate_pem], "this node's organisation")?)
+}
+
+/// Fails unless the CA in the key directory is one of `expected_authorities`, which belong to `expected_holder`.
+fn issue_identity(
+    options: &CertificateOptions,
+    expected_authorities: &[&str],
+    expected_holder: &str,
+) -> Result<IssuedIdentity> {
+    let authority = load_authority(&options.key_directory)?;
+    ensure!(
+        expected_authorities.contains(&authority.certificate_pem()),
+        "the keys in {} do not belong to {expected_holder}",
+        options.key_directory.display()
+    );
+    authority.issue_identity(&options.host_names, options.validity_days)
+}

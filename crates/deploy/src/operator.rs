@@ -1,0 +1,41 @@
+//! An operator's keys and public descriptor.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use tpir_node::CertificateAuthority;
+use tpir_pir::OperatorId;
+use tpir_protocol::deployment::{OperatorDescriptor, split_address};
+
+use crate::file_names::DESCRIPTOR;
+use crate::files::{FileMode, create_empty_directory, write_toml};
+use crate::keys::write_authority;
+
+/// The fields of an [`OperatorDescriptor`] that the operator chooses.
+pub struct OperatorOptions {
+    pub id: OperatorId,
+    pub name: String,
+    pub mirror_address: String,
+    pub endpoints: Vec<String>,
+    pub browser_urls: Vec<String>,
+}
+
+/// Writes a new CA and the descriptor into `key_directory`, which must be absent or empty.
+pub fn create_operator(key_directory: &Path, options: OperatorOptions) -> Result<OperatorDescriptor> {
+    let OperatorOptions { id, name, mirror_address, endpoints, mut browser_urls } = options;
+    for address in endpoints.iter().chain([&mirror_address]) {
+        split_address(address)?;
+    }
+    for url in &mut browser_urls {
+        url.truncate(url.trim_end_matches('/').len());
+        let is_loopback = url.strip_prefix("http://127.0.0.1:").is_some_and(|port| port.parse::<u16>().is_ok());
+        ensure!(url.starts_with("https://") || is_loopback, "browser URL {url:?} must start with https://");
+    }
+    let authority = CertificateAuthority::generate(&format!("tpir operator {id}"))?;
+    let ca_certificate_pem = authority.certificate_pem().into();
+    let descriptor = OperatorDescriptor { id, name, mirror_address, endpoints, browser_urls, ca_certificate_pem };
+    create_empty_directory(key_directory)?;
+    write_authority(key_directory, &authority)?;
+    write_toml(&key_directory.join(DESCRIPTOR), &descriptor, FileMode::Public)?;
+    Ok(descriptor)
+}

@@ -1,0 +1,157 @@
+//! The three roles and their configuration files.
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tpir_kernel::Kernel;
+use tpir_net::load_config;
+use tpir_node::NodeConfig;
+use tpir_protocol::deployment::{Deployment, split_address};
+use tpir_protocol::feed::Shard;
+use tpir_scan::ScanSettings;
+
+use crate::file_names::{DATA_DIRECTORY, SIGNING_KEY};
+
+/// Long enough for busy clients and the operator's other scan servers to learn of a drain.
+const SCAN_DRAIN_SECONDS: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Publisher,
+    Mirror,
+    Scan,
+}
+
+impl Role {
+    /// The role's subcommand.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Publisher => "publisher",
+            Self::Mirror => "mirror",
+            Self::Scan => "scan",
+        }
+    }
+}
+
+impl FromStr for Role {
+    type Err = anyhow::Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let mut roles = [Self::Publisher, Self::Mirror, Self::Scan].into_iter();
+        roles.find(|role| role.name() == name).context("expected publisher, mirror or scan")
+    }
+}
+
+/// The role-specific settings of a new node. `None` selects the default.
+pub enum RoleOptions {
+    Publisher {
+        replica_index: usize,
+        data_directory: Option<PathBuf>,
+    },
+    Mirror {
+        data_directory: Option<PathBuf>,
+    },
+    Scan {
+        shard: Shard,
+        thread_count: Option<NonZeroUsize>,
+        kernel: Option<Kernel>,
+        advertised_address: Option<String>,
+    },
+}
+
+impl RoleOptions {
+    pub fn get_role(&self) -> Role {
+        match self {
+            Self::Publisher { .. } => Role::Publisher,
+            Self::Mirror { .. } => Role::Mirror,
+            Self::Scan { .. } => Role::Scan,
+        }
+    }
+
+    pub(crate) fn into_config(self, node: NodeConfig, deployment: &Deployment) -> Result<RoleConfig> {
+        Ok(match self {
+            Self::Publisher { replica_index, data_directory } => {
+                let replica_count = deployment.publishers.len();
+                ensure!(replica_index < replica_count, "replica index {replica_index} must be below {replica_count}");
+                let data_directory = data_directory.unwrap_or(DATA_DIRECTORY.into());
+                RoleConfig::Publisher(tpir_publisher::Config::new(
+                    node,
+                    replica_index,
+                    data_directory,
+                    SIGNING_KEY.into(),
+                ))
+            }
+            Self::Mirror { data_directory } => {
+                RoleConfig::Mirror(tpir_mirror::Config::new(node, data_directory.unwrap_or(DATA_DIRECTORY.into())))
+            }
+            Self::Scan { shard, thread_count, kernel, advertised_address } => {
+                ensure!(shard.is_valid(), "shard index {} must be below the shard count {}", shard.index, shard.count);
+                ensure!(
+                    advertised_address.is_some() || !node.listen.ip().is_unspecified(),
+                    "a scan server that listens on {} needs an address to advertise",
+                    node.listen
+                );
+                let public_address = advertised_address.unwrap_or(node.listen.to_string());
+                split_address(&public_address)?;
+                let scan = ScanSettings {
+                    shard,
+                    thread_count,
+                    kernel: kernel.map(|kernel| kernel.name().into()),
+                    public_address: Some(public_address),
+                    ..ScanSettings::default()
+                };
+                RoleConfig::Scan(tpir_scan::Config {
+                    scan,
+                    node: NodeConfig { drain_seconds: SCAN_DRAIN_SECONDS, ..node },
+                })
+            }
+        })
+    }
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum RoleConfig {
+    Publisher(tpir_publisher::Config),
+    Mirror(tpir_mirror::Config),
+    Scan(tpir_scan::Config),
+}
+
+impl RoleConfig {
+    pub fn load(role: Role, path: &Path) -> Result<Self> {
+        Ok(match role {
+            Role::Publisher => Self::Publisher(load_config(path)?),
+            Role::Mirror => Self::Mirror(load_config(path)?),
+            Role::Scan => Self::Scan(load_config(path)?),
+        })
+    }
+
+    pub fn get_node_config(&self) -> &NodeConfig {
+        match self {
+            Self::Publisher(config) => &config.node,
+            Self::Mirror(config) => &config.node,
+            Self::Scan(config) => &config.node,
+        }
+    }
+
+    pub fn get_data_directory(&self) -> Option<&Path> {
+        match self {
+            Self::Publisher(config) => Some(&config.data_directory),
+            Self::Mirror(config) => Some(&config.data_directory),
+            Self::Scan(_) => None,
+        }
+    }
+
+    /// Creates an empty store, which the node fills from the other nodes.
+    pub fn initialize_data_directory(&self) -> Result<()> {
+        match self {
+            Self::Publisher(config) => tpir_publisher::initialize_data_directory(config),
+            Self::Mirror(config) => tpir_mirror::initialize_data_directory(config),
+            Self::Scan(_) => bail!("a scan server has no data directory"),
+        }
+    }
+}
