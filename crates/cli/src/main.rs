@@ -3,12 +3,14 @@
 mod commands;
 mod editing;
 mod exit_code;
+mod output;
 mod reader;
 mod runtime;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use tpir_deploy::Role;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,6 +37,26 @@ enum Command {
     Bench(Box<commands::bench::Arguments>),
     /// Check and merge histories recorded by `tpir bench`. Exits with 1 if a promise is violated.
     Check(commands::check::Arguments),
+    /// Show the version and lag of each operator. Exits with 3 if fewer than five serve.
+    Status(commands::status::Arguments),
+    /// Run a whole deployment on this machine.
+    #[command(subcommand)]
+    Cluster(commands::cluster::Arguments),
+    /// Set up an operator of a real deployment.
+    #[command(subcommand)]
+    Operator(commands::operator::Arguments),
+    /// Set up the owner of a real deployment.
+    #[command(subcommand)]
+    Owner(commands::owner::Arguments),
+    /// Set up one node of a real deployment.
+    #[command(subcommand)]
+    Node(commands::node::Arguments),
+    /// Run a publisher replica.
+    Publisher(commands::serve::Arguments),
+    /// Run a mirror.
+    Mirror(commands::serve::Arguments),
+    /// Run a scan server.
+    Scan(commands::serve::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -48,6 +70,14 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(arguments) => commands::export::run(arguments),
         Command::Bench(arguments) => commands::bench::run(*arguments),
         Command::Check(arguments) => commands::check::run(arguments),
+        Command::Status(arguments) => commands::status::run(arguments),
+        Command::Cluster(arguments) => commands::cluster::run(arguments),
+        Command::Operator(arguments) => commands::operator::run(arguments),
+        Command::Owner(arguments) => commands::owner::run(arguments),
+        Command::Node(arguments) => commands::node::run(arguments),
+        Command::Publisher(arguments) => commands::serve::run(Role::Publisher, arguments),
+        Command::Mirror(arguments) => commands::serve::run(Role::Mirror, arguments),
+        Command::Scan(arguments) => commands::serve::run(Role::Scan, arguments),
     }
 }
 

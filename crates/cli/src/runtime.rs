@@ -2,10 +2,24 @@
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 
-/// Runs `future` on a new multi-threaded runtime, sized by `TOKIO_WORKER_THREADS` or else the core count.
+/// Runs `future` on a new runtime with one thread for each core, or `TOKIO_WORKER_THREADS` threads.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Runtime::new().context("cannot start the async runtime")?;
+    block_on_runtime(&mut Builder::new_multi_thread(), future)
+}
+
+/// Runs `future` on a new runtime with `thread_count` threads, or `TOKIO_WORKER_THREADS` threads.
+pub fn block_on_threads<T>(thread_count: usize, future: impl Future<Output = Result<T>>) -> Result<T> {
+    match thread_count {
+        _ if std::env::var_os("TOKIO_WORKER_THREADS").is_some() => block_on(future),
+        1 => block_on_runtime(&mut Builder::new_current_thread(), future),
+        _ => block_on_runtime(Builder::new_multi_thread().worker_threads(thread_count), future),
+    }
+}
+
+fn block_on_runtime<T>(builder: &mut Builder, future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = builder.enable_all().build().context("cannot start the async runtime")?;
     let result = runtime.block_on(future);
     // Dropping the runtime would wait for blocking tasks, such as a snapshot transfer. Stores tolerate interruption.
     runtime.shutdown_background();

@@ -1,0 +1,29 @@
+//! `tpir publisher`, `tpir mirror` and `tpir scan`: one node in the foreground.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use tpir_deploy::{Role, RoleConfig};
+
+use crate::runtime::{block_on, block_on_threads};
+
+const SCAN_THREADS_PER_IO_THREAD: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's configuration, as written by `tpir node create`.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(role: Role, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match RoleConfig::load(role, &arguments.config)? {
+        RoleConfig::Publisher(config) => block_on(tpir_publisher::run(config))?,
+        RoleConfig::Mirror(config) => block_on(tpir_mirror::run(config))?,
+        RoleConfig::Scan(config) => {
+            let scan_thread_count = config.scan.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
+            block_on_threads(scan_thread_count.get().div_ceil(SCAN_THREADS_PER_IO_THREAD), tpir_scan::run(config))?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,159 @@
+//! `tpir status`: each operator's version and lag, as any reader sees them.
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use serde::Serialize;
+use tokio::time::timeout;
+use tpir_net::{HttpClient, TlsClientConfig};
+use tpir_pir::{OperatorId, QUORUM_SIZE};
+use tpir_protocol::deployment::{ClientConfig, EditorConfig, OperatorDescriptor};
+use tpir_protocol::edit::{ReplicaStatus, STATUS_PATH};
+use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_HEAD_REPLY_BYTES};
+use tpir_table::get_epoch;
+
+use crate::exit_code;
+use crate::output::{format_optional, print_table};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_REPLICA_STATUS_BYTES: usize = 4096;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The client configuration.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Also show the publisher replicas in this editor configuration.
+    #[arg(long, value_name = "FILE")]
+    editor_config: Option<PathBuf>,
+    /// Print {newest_version, operators, publishers}.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    newest_version: Option<u64>,
+    operators: Vec<OperatorStatus>,
+    publishers: Vec<PublisherStatus>,
+}
+
+#[derive(Serialize)]
+struct OperatorStatus {
+    id: OperatorId,
+    name: String,
+    /// The newest version that any of the operator's configured endpoints serves.
+    version: Option<u64>,
+    /// Versions behind the newest. `None` for an operator that serves none, or one of an earlier epoch.
+    lag: Option<u64>,
+    serving_endpoint_count: usize,
+    errors: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct PublisherStatus {
+    address: String,
+    #[serde(flatten)]
+    status: Option<ReplicaStatus>,
+    error: Option<String>,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let config = tpir_net::load_config(&arguments.config)?;
+    let editor_config = arguments.editor_config.as_deref().map(tpir_net::load_config).transpose()?;
+    let report = crate::runtime::block_on(fetch_report(&config, editor_config))?;
+    if arguments.json {
+        writeln!(stdout(), "{}", serde_json::to_string(&report)?)?;
+    } else {
+        print_report(&report)?;
+    }
+    let serving_count = report.operators.iter().filter(|operator| operator.version.is_some()).count();
+    Ok(if serving_count >= QUORUM_SIZE { ExitCode::SUCCESS } else { exit_code::REFUSED.into() })
+}
+
+async fn fetch_report(config: &ClientConfig, editor_config: Option<EditorConfig>) -> Result<Report> {
+    let operators = try_join_all(config.operators.iter().map(|operator| fetch_operator_status(config, operator)));
+    let (mut operators, publishers) = tokio::try_join!(operators, fetch_publisher_statuses(editor_config))?;
+    let publisher_versions = publishers.iter().filter_map(|publisher| publisher.status?.version);
+    let newest_version = operators.iter().filter_map(|operator| operator.version).chain(publisher_versions).max();
+    for operator in &mut operators {
+        let versions = newest_version.zip(operator.version);
+        operator.lag = versions.and_then(|(newest, own)| (get_epoch(newest) == get_epoch(own)).then_some(newest - own));
+    }
+    Ok(Report { newest_version, operators, publishers })
+}
+
+async fn fetch_operator_status(config: &ClientConfig, operator: &OperatorDescriptor) -> Result<OperatorStatus> {
+    let tls = TlsClientConfig::new(&operator.ca_certificate_pem, None)?;
+    let requests =
+        operator.endpoints.iter().map(|address| fetch_served_version(config, HttpClient::new(address, &tls)));
+    let results = join_all(requests).await;
+    Ok(OperatorStatus {
+        id: operator.id,
+        name: operator.name.clone(),
+        version: results.iter().flatten().max().copied(),
+        lag: None,
+        serving_endpoint_count: results.iter().flatten().count(),
+        errors: results.iter().filter_map(format_error).collect(),
+    })
+}
+
+async fn fetch_served_version(config: &ClientConfig, client: HttpClient) -> Result<u64> {
+    let address = client.address();
+    let request = timeout(REQUEST_TIMEOUT, client.post(HEAD_PATH, Bytes::new(), MAX_HEAD_REPLY_BYTES));
+    let reply: HeadReply = tpir_protocol::decode(&request.await.with_context(|| format!("no reply from {address}"))??)?;
+    let range = reply.status.range.with_context(|| format!("{address} is loading, has no lease or lacks a shard"))?;
+    let manifest = range.newest.verify(&config.publisher_key)?;
+    ensure!(manifest.table_id == config.table_id, "{address} serves another table");
+    Ok(manifest.version)
+}
+
+async fn fetch_publisher_statuses(config: Option<EditorConfig>) -> Result<Vec<PublisherStatus>> {
+    let Some(config) = config else { return Ok(Vec::new()) };
+    let tls = TlsClientConfig::new(&config.owner_ca_certificate_pem, None)?;
+    let requests = config.publishers.into_iter().map(async |address| {
+        let result = fetch_replica_status(HttpClient::new(&address, &tls)).await;
+        PublisherStatus { address, error: format_error(&result), status: result.ok() }
+    });
+    Ok(join_all(requests).await)
+}
+
+async fn fetch_replica_status(client: HttpClient) -> Result<ReplicaStatus> {
+    let body =
+        timeout(REQUEST_TIMEOUT, client.get(STATUS_PATH, MAX_REPLICA_STATUS_BYTES)).await.context("no reply")??;
+    Ok(serde_json::from_slice(&body)?)
+}
+
+fn format_error<T>(result: &Result<T>) -> Option<String> {
+    result.as_ref().err().map(|error| format!("{error:#}"))
+}
+
+fn print_report(report: &Report) -> Result<()> {
+    let operator_rows = report.operators.iter().map(|operator| {
+        let serving_count = operator.serving_endpoint_count;
+        [
+            format!("operator {}", operator.id),
+            operator.name.clone(),
+            format!("{serving_count}/{} serving", serving_count + operator.errors.len()),
+            format_optional(operator.version),
+            format_optional(operator.lag),
+            format_optional(operator.errors.first()),
+        ]
+    });
+    let publisher_rows = report.publishers.iter().enumerate().map(|(index, publisher)| {
+        [
+            format!("publisher {index}"),
+            publisher.address.clone(),
+            format_optional(publisher.status.map(|status| if status.is_leader { "leader" } else { "follower" })),
+            format_optional(publisher.status.and_then(|status| status.version)),
+            "-".into(),
+            format_optional(publisher.error.as_ref()),
+        ]
+    });
+    print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "FIRST ERROR"], operator_rows.chain(publisher_rows))
+}
