@@ -1,0 +1,88 @@
+groups:
+  - name: tpir
+    rules:
+      - alert: TpirNodeDown
+        expr: up{job="tpir"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The node does not answer scrapes.
+
+      - alert: TpirNodeNotReady
+        expr: tpir_ready == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The node is running but has not caught up.
+
+      - alert: TpirOperatorNotServing
+        expr: >-
+          max by (operator) (tpir_ready{role="scan"}) == 0
+          or (count by (operator) (last_over_time(tpir_ready{role="scan"}[1d]))
+          unless count by (operator) (tpir_ready{role="scan"}))
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No scan server of this operator answers lookups.
+
+      - alert: TpirCertificateExpiring
+        expr: tpir_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A certificate expires within 14 days.
+
+      - alert: TpirConnectionsRejected
+        expr: rate(tpir_connections_rejected_total[5m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node is at max_connections.
+
+      - alert: TpirScanOverloaded
+        expr: >-
+          sum without (outcome) (rate(tpir_scan_queries_total{outcome="overloaded"}[5m]))
+          / sum without (outcome) (rate(tpir_scan_queries_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The scan server sheds more than 1% of its queries.
+
+      - alert: TpirScanSlow
+        expr: histogram_quantile(0.99, rate(tpir_scan_query_duration_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The scan server's p99 is above 250 ms.
+
+      - alert: TpirScanCheckFailed
+        expr: increase(tpir_scan_check_failures_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The matrix failed a known-answer check. Suspect the host's memory.
+
+      - alert: TpirMirrorIsolated
+        expr: count without (source) (rate(tpir_mirror_pull_failures_total[2m]) > 0) >= 6
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The mirror cannot pull from most of its nine sources.
+
+      - alert: TpirTableDamaged
+        expr: delta(tpir_mirror_damaged_tables[1h]) > 0 or increase(tpir_publisher_table_damage_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The stored table was damaged. Suspect the disk.
+
+      - alert: TpirPublisherHasNoLeader
+        expr: max by (job) (tpir_publisher_is_leader) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No publisher replica accepts edits.
+
+      - alert: TpirEditsNotAcknowledged
+        expr: rate(tpir_publisher_api_requests_total{status="504"}[5m]) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Edits time out waiting for mirror receipts.

@@ -1,0 +1,169 @@
+# Run with `promtool test rules`. In each case the series labelled "faulty" alerts and the "healthy" one does not.
+rule_files:
+  - alerts.yml
+
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="tpir",instance="faulty"}', values: "0+0x20" }
+      - { series: 'up{job="tpir",instance="healthy"}', values: "1+0x20" }
+    alert_rule_test:
+      - alertname: TpirNodeDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, job: tpir, severity: warning }
+            exp_annotations:
+              summary: The node does not answer scrapes.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_ready{instance="faulty"}', values: "0+0x20" }
+      - { series: 'tpir_ready{instance="healthy"}', values: "1+0x20" }
+    alert_rule_test:
+      - alertname: TpirNodeNotReady
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The node is running but has not caught up.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_ready{role="scan",operator="faulty"}', values: "0+0x20" }
+      - { series: 'tpir_ready{role="scan",operator="stopped"}', values: "1+0x5 stale" }
+      - { series: 'tpir_ready{role="scan",operator="healthy",instance="a"}', values: "0+0x20" }
+      - { series: 'tpir_ready{role="scan",operator="healthy",instance="b"}', values: "1+0x20" }
+    alert_rule_test:
+      - alertname: TpirOperatorNotServing
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { operator: faulty, severity: critical }
+            exp_annotations:
+              summary: No scan server of this operator answers lookups.
+          - exp_labels: { operator: stopped, severity: critical }
+            exp_annotations:
+              summary: No scan server of this operator answers lookups.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_certificate_expiry_timestamp_seconds{instance="faulty"}', values: "86400+0x20" }
+      - { series: 'tpir_certificate_expiry_timestamp_seconds{instance="healthy"}', values: "8640000+0x20" }
+    alert_rule_test:
+      - alertname: TpirCertificateExpiring
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: A certificate expires within 14 days.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_connections_rejected_total{instance="faulty"}', values: "0+10x20" }
+      - { series: 'tpir_connections_rejected_total{instance="healthy"}', values: "5+0x20" }
+    alert_rule_test:
+      - alertname: TpirConnectionsRejected
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The node is at max_connections.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_scan_queries_total{instance="faulty",outcome="overloaded"}', values: "0+50x20" }
+      - { series: 'tpir_scan_queries_total{instance="faulty",outcome="answered"}', values: "0+1000x20" }
+      - { series: 'tpir_scan_queries_total{instance="healthy",outcome="overloaded"}', values: "0+1x20" }
+      - { series: 'tpir_scan_queries_total{instance="healthy",outcome="answered"}', values: "0+1000x20" }
+    alert_rule_test:
+      - alertname: TpirScanOverloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The scan server sheds more than 1% of its queries.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_scan_query_duration_seconds_bucket{instance="faulty",le="0.25"}', values: "0+90x20" }
+      - { series: 'tpir_scan_query_duration_seconds_bucket{instance="faulty",le="0.5"}', values: "0+100x20" }
+      - { series: 'tpir_scan_query_duration_seconds_bucket{instance="faulty",le="+Inf"}', values: "0+100x20" }
+      - { series: 'tpir_scan_query_duration_seconds_bucket{instance="healthy",le="0.25"}', values: "0+100x20" }
+      - { series: 'tpir_scan_query_duration_seconds_bucket{instance="healthy",le="0.5"}', values: "0+100x20" }
+      - { series: 'tpir_scan_query_duration_seconds_bucket{instance="healthy",le="+Inf"}', values: "0+100x20" }
+    alert_rule_test:
+      - alertname: TpirScanSlow
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The scan server's p99 is above 250 ms.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_scan_check_failures_total{instance="faulty"}', values: "0+0x5 1+0x15" }
+      - { series: 'tpir_scan_check_failures_total{instance="healthy"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirScanCheckFailed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The matrix failed a known-answer check. Suspect the host's memory.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="0"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="1"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="2"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="3"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="4"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="5"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="healthy",source="0"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="healthy",source="1"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="healthy",source="2"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="healthy",source="3"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="healthy",source="4"}', values: "0+5x20" }
+      - { series: 'tpir_mirror_pull_failures_total{instance="healthy",source="5"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirMirrorIsolated
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The mirror cannot pull from most of its nine sources.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_mirror_damaged_tables{instance="faulty"}', values: "0+0x5 1+0x15" }
+      - { series: 'tpir_mirror_damaged_tables{instance="healthy"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirTableDamaged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The stored table was damaged. Suspect the disk.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_publisher_is_leader{job="faulty"}', values: "0+0x20" }
+      - { series: 'tpir_publisher_is_leader{job="healthy"}', values: "1+0x20" }
+    alert_rule_test:
+      - alertname: TpirPublisherHasNoLeader
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: faulty, severity: critical }
+            exp_annotations:
+              summary: No publisher replica accepts edits.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_publisher_api_requests_total{instance="faulty",status="504"}', values: "0+1x20" }
+      - { series: 'tpir_publisher_api_requests_total{instance="healthy",status="504"}', values: "1+0x20" }
+    alert_rule_test:
+      - alertname: TpirEditsNotAcknowledged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, status: "504", severity: critical }
+            exp_annotations:
+              summary: Edits time out waiting for mirror receipts.
