@@ -1,0 +1,91 @@
+use std::fs;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::StreamExt;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::fixture::{Fixture, get_repository_path};
+
+const CONCURRENT_LOOKUP_COUNT: usize = 8;
+
+type KeyValue = (String, Vec<u8>);
+
+#[test]
+fn generated_records_come_back_with_any_two_operators_killed() {
+    let value_lengths = (0..300).map(|index| index * 13 % 1500).chain([191, 192, 193, 4096, 32 << 10]);
+    let records: Vec<KeyValue> = value_lengths
+        .enumerate()
+        .map(|(index, length)| (format!("clé/{index}"), (0..length).map(|offset| (offset * index) as u8).collect()))
+        .chain([("k".repeat(256), vec![0; 10])])
+        .collect();
+    let format_line =
+        |(key, value): &KeyValue| json!({"key": key, "value_base64": BASE64_STANDARD.encode(value)}).to_string();
+    let fixture = Fixture::new();
+    fixture.write_file("table.jsonl", records.iter().map(format_line).collect::<Vec<_>>().join("\n"));
+    fixture.start_cluster("--import table.jsonl --shards 2");
+    assert_availability(&fixture, &records);
+}
+
+#[test]
+fn medquad_guides_come_back_with_any_two_operators_killed() {
+    let Ok(text) = fs::read_to_string(get_repository_path("../shared/data/medquad_guides.jsonl")) else {
+        return eprintln!("skipped: ../shared/data/medquad_guides.jsonl is absent");
+    };
+    let parse_line = |line| {
+        let guide: Value = serde_json::from_str(line).unwrap();
+        (guide["id"].as_str().unwrap().into(), guide["answer"].as_str().unwrap().into())
+    };
+    let fixture = Fixture::new();
+    fixture.write_file("guides.jsonl", &text);
+    fixture.start_cluster("--import guides.jsonl --key-field id --value-field answer");
+    assert_availability(&fixture, &text.lines().map(parse_line).collect::<Vec<_>>());
+}
+
+#[test]
+fn get_reports_found_not_found_and_edits() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("");
+    assert!(fixture.get_value("welcome", 0).starts_with(b"You fetched this record privately."));
+    assert!(fixture.assert_exit_code("get new --config client.toml", 1).stdout.is_empty());
+
+    for value in [&b"\0\xff binary\0"[..], b""] {
+        let version = fixture.put_value("new", value);
+        let reply = fixture.run_json_command(&format!("get new --config client.toml --min-version {version}"));
+        assert_eq!(reply["status"], "found");
+        assert_eq!(reply["version"], version);
+        assert_eq!(reply["value_base64"], BASE64_STANDARD.encode(value));
+    }
+
+    let version = &fixture.run_json_command("delete new --config editor.toml")["version"];
+    let output = fixture.assert_exit_code(&format!("get new --config client.toml --json --min-version {version}"), 1);
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["status"], "not_found");
+}
+
+/// Checks every record with all operators and with each of the 21 pairs killed, then the refusal with three killed.
+fn assert_availability(fixture: &Fixture, records: &[KeyValue]) {
+    assert_records(fixture, records);
+    for first_id in 1..=7 {
+        for second_id in first_id + 1..=7 {
+            fixture.kill_operators(&[first_id, second_id]);
+            assert_records(fixture, records);
+            fixture.start_cluster("");
+        }
+    }
+    fixture.kill_operators(&[2, 4, 7]);
+    let output = fixture.assert_exit_code(&format!("get {} --config client.toml --json --timeout 2", records[0].0), 3);
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["status"], "refused");
+}
+
+fn assert_records(fixture: &Fixture, records: &[KeyValue]) {
+    let client = fixture.create_client();
+    let lookups =
+        futures::stream::iter(records).for_each_concurrent(CONCURRENT_LOOKUP_COUNT, async |(key, expected)| {
+            assert_eq!(
+                client.get(key).await.unwrap().record().map(|record| &record.value),
+                Some(expected),
+                "key {key}"
+            );
+        });
+    Runtime::new().unwrap().block_on(lookups);
+}

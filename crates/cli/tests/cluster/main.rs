@@ -1,0 +1,10 @@
+//! The `tpir` binary end to end, with every node in its own process.
+
+mod bad_input;
+mod deployment;
+mod fixture;
+mod lifecycle;
+mod load;
+mod lookups;
+mod monitoring;
+mod runbook;

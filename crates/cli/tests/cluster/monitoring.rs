@@ -1,0 +1,89 @@
+use std::fs;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tpir_testing::{fetch_http, wait_until};
+
+use crate::fixture::{ChildGuard, Fixture, get_metrics_address, get_repository_path};
+
+#[test]
+fn status_shows_version_lag_and_leader() {
+    const STATUS_COMMAND: &str = "status --config client.toml --editor-config editor.toml";
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.kill_operators(&[1]);
+    fixture.stop_processes(Signal::KILL, |process| process.name == "mirror-2");
+    let version = fixture.put_value("new", b"");
+    fixture.get_value("new", version);
+
+    let report = fixture.run_json_command(STATUS_COMMAND);
+    let lags: Value = report["operators"].as_array().unwrap().iter().map(|operator| operator["lag"].clone()).collect();
+    assert_eq!(lags, json!([null, 1, 0, 0, 0, 0, 0]));
+    assert_eq!(report["newest_version"], version);
+    assert_eq!(
+        report["publishers"].as_array().unwrap().iter().filter(|replica| replica["is_leader"] == true).count(),
+        1
+    );
+
+    fixture.kill_operators(&[2, 3]);
+    let text = String::from_utf8(fixture.assert_exit_code(STATUS_COMMAND, 3).stdout).unwrap();
+    assert_eq!(text.matches("0/1 serving").count(), 3, "{text}");
+}
+
+#[test]
+fn logs_are_json_and_omit_keys_and_client_addresses() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let socket = std::net::TcpStream::connect(&fixture.load_client_config().operators[0].endpoints[0]).unwrap();
+    std::io::Write::write_all(&mut &socket, b"not a TLS handshake").unwrap();
+    let client_address = socket.local_addr().unwrap().to_string();
+    fixture.get_value("key-123", 0);
+    fixture.run_command("cluster down --dir .");
+
+    for process in fixture.list_processes() {
+        let log = fs::read_to_string(process.get_log_file()).unwrap();
+        assert!(log.contains("shutting down") && !log.contains("key-123") && !log.contains(&client_address), "{log}");
+        for line in log.lines() {
+            assert!(serde_json::from_str::<Value>(line).is_ok_and(|event| event["level"].is_string()), "{line}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs prometheus on PATH; scripts/test runs it"]
+fn prometheus_scrapes_every_metric_in_the_alert_rules_and_the_manual() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    // Labelled counters appear with their first event.
+    fixture.kill_operators(&[7]);
+    fixture.get_value("new", fixture.put_value("new", b""));
+
+    let targets: Vec<_> = fixture.list_processes().iter().map(get_metrics_address).collect();
+    let rules_file = get_repository_path("deploy/prometheus/alerts.yml");
+    let config = json!({
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [rules_file],
+        "scrape_configs": [{"job_name": "tpir", "static_configs": [{"targets": targets}]}],
+    });
+    fixture.write_file("prometheus.yml", config.to_string());
+    let address = fixture.ports.get_address(100);
+    let mut command = Command::new("prometheus");
+    command.args([
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=tsdb",
+        &format!("--web.listen-address={address}"),
+    ]);
+    let _prometheus = ChildGuard(command.current_dir(fixture.get_path(".")).stderr(Stdio::null()).spawn().unwrap());
+    let wait_for_text = |path: &str, expected: &str| {
+        wait_until(&format!("{path} lists {expected}"), || {
+            fetch_http(address, path).is_some_and(|response| response.body().contains(expected))
+        });
+    };
+
+    for path in [rules_file, get_repository_path("docs/monitoring.md")] {
+        let text = fs::read_to_string(path).unwrap();
+        let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+        for name in words.filter(|word| word.starts_with("tpir_")) {
+            wait_for_text("/api/v1/label/__name__/values", &format!("\"{name}\""));
+        }
+    }
+    wait_for_text("/api/v1/alerts", "TpirNodeDown");
+}

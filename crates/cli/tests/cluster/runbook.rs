@@ -1,0 +1,145 @@
+//! The procedures of `docs/runbook.md`.
+
+use std::fs;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tpir_deploy::Role;
+use tpir_testing::{fetch_metric, wait_until};
+
+use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
+use crate::load::run_under_load;
+
+/// Restarts the publishers and mirrors one at a time.
+fn restart_durable_nodes(fixture: &Fixture) {
+    for restarted in fixture.list_processes().iter().filter(|process| process.role != Role::Scan) {
+        fixture.stop_processes(Signal::TERM, |process| process.name == restarted.name);
+        fixture.start_cluster("");
+    }
+}
+
+fn replace_disk(fixture: &Fixture, role: &str, name: &str) {
+    fixture.stop_processes(Signal::KILL, |process| process.name == name);
+    fs::remove_dir_all(fixture.get_path(&format!("{name}/data"))).unwrap();
+    fixture.run_command(&format!("node init {role} --config {name}/config.toml"));
+}
+
+#[test]
+fn rolling_restart_of_every_role_fails_no_request() {
+    let fixture = Fixture::with_synthetic_cluster("--shards 2 --replicas 2");
+    run_under_load(&fixture, || {
+        restart_durable_nodes(&fixture);
+        // In all operators at once, so that the two spare operators cannot hide a failure.
+        for suffix in ["r0-s0", "r0-s1", "r1-s0", "r1-s1"] {
+            fixture.stop_processes(Signal::TERM, |process| process.name.ends_with(suffix));
+            fixture.start_cluster("");
+        }
+    });
+}
+
+#[test]
+fn added_scan_replica_receives_queries_and_drains() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    // Every lookup now needs operator 1.
+    fixture.kill_operators(&[6, 7]);
+    let [listen, metrics_listen] = [100, 101].map(|index| fixture.ports.get_address(index));
+    run_under_load(&fixture, || {
+        fixture.run_command(&format!(
+            "node create scan --keys keys/operator-1 --deployment deployment.toml --dir added --threads 1 \
+             --listen {listen} --metrics-listen {metrics_listen}"
+        ));
+        let mut child = ChildGuard(
+            fixture.create_command("scan --config added/config.toml").stderr(Stdio::null()).spawn().unwrap(),
+        );
+        wait_until("the replica answers clients", || {
+            fetch_metric(metrics_listen, "tpir_scan_query_duration_seconds_count") >= Some(20.0)
+        });
+        kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();
+        assert!(child.0.wait().unwrap().success());
+    });
+}
+
+#[test]
+fn replaced_disks_are_refilled() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let version = fixture.put_value("durable", b"value");
+    run_under_load(&fixture, || {
+        replace_disk(&fixture, "mirror", "mirror-1");
+        for name in ["publisher-0", "publisher-1", "publisher-2"] {
+            replace_disk(&fixture, "publisher", name);
+            fixture.start_cluster("");
+        }
+    });
+    fixture.kill_operators(&[1]);
+    fixture.start_cluster("");
+    fixture.kill_operators(&[6, 7]);
+    assert_eq!(fixture.get_value("durable", version), b"value");
+}
+
+#[test]
+fn publisher_recovers_from_the_mirrors_after_losing_every_disk() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let old_version = fixture.put_value("before", b"old");
+    for name in ["publisher-0", "publisher-1", "publisher-2"] {
+        replace_disk(&fixture, "publisher", name);
+    }
+    assert_eq!(fixture.get_value("before", old_version), b"old");
+
+    fixture.start_cluster("");
+    let new_version = fixture.put_value("after", b"new");
+    assert!(new_version > old_version);
+    assert_eq!(fixture.get_value("before", new_version), b"old");
+    assert_eq!(fixture.get_value("after", new_version), b"new");
+}
+
+#[test]
+fn replaced_operator_serves_with_new_keys() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let [mirror, scan] = [100, 102].map(|index| fixture.ports.get_address(index));
+    run_under_load(&fixture, || {
+        fixture.kill_operators(&[4]);
+        fixture.run_command(&format!("operator init --keys new --id 4 --name new --mirror {mirror} --endpoint {scan}"));
+        fixture.run_command("owner update --keys keys/owner new/descriptor.toml");
+        // The new nodes take over the old ones' directory names, so that `cluster up` starts them.
+        for (role, name, port_index) in [("mirror", "mirror-4", 100), ("scan", "scan-4-r0-s0", 102)] {
+            fs::remove_dir_all(fixture.get_path(name)).unwrap();
+            let [listen, metrics_listen] = [port_index, port_index + 1].map(|index| fixture.ports.get_address(index));
+            fixture.run_command(&format!(
+                "node create {role} --keys new --deployment keys/owner/deployment.toml --dir {name} \
+                 --listen {listen} --metrics-listen {metrics_listen}"
+            ));
+        }
+        fixture.run_command("node init mirror --config mirror-4/config.toml");
+        for process in fixture.list_processes() {
+            fs::copy(fixture.get_path("keys/owner/deployment.toml"), process.directory.join("deployment.toml"))
+                .unwrap();
+        }
+        fixture.stop_processes(Signal::TERM, |process| process.role == Role::Publisher);
+        restart_durable_nodes(&fixture);
+    });
+
+    fixture.kill_operators(&[1, 2]);
+    fixture.assert_exit_code("get key-0 --config client.toml --timeout 1", 3);
+    fixture.write_file("client.toml", fixture.read_file("keys/owner/client.toml"));
+    assert_eq!(fixture.get_value("new", fixture.put_value("new", b"value")), b"value");
+}
+
+#[test]
+fn renewed_certificate_is_loaded_on_sighup() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.kill_operators(&[6, 7]);
+    let process = fixture.list_processes().into_iter().find(|process| process.name == "scan-1-r0-s0").unwrap();
+    let fetch_expiry = || fetch_metric(get_metrics_address(&process), "tpir_certificate_expiry_timestamp_seconds");
+    let old_expiry = fetch_expiry().unwrap();
+    fixture.assert_usage_error("node renew --dir scan-1-r0-s0 --keys keys/operator-2", "do not belong");
+
+    fixture.write_file("scan-1-r0-s0/node.crt", "damaged");
+    process.send_signal(Signal::HUP).unwrap();
+    wait_until("the reload fails", || fixture.read_file("scan-1-r0-s0/node.log").contains("certificate reload failed"));
+    fixture.get_value("key-0", 0);
+
+    fixture.run_command("node renew --dir scan-1-r0-s0 --keys keys/operator-1 --validity-days 1000");
+    process.send_signal(Signal::HUP).unwrap();
+    wait_until("the certificate is reloaded", || fetch_expiry() > Some(old_expiry));
+    fixture.get_value("key-0", 0);
+}
