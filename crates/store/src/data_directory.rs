@@ -42,6 +42,16 @@ impl DataDirectory {
         Ok(self.list_generations()?.last().map(|&generation| self.get_table_path(generation)))
     }
 
+    pub fn check_free_space(&self, required_bytes: u64) -> Result<()> {
+        let statistics = rustix::fs::fstatvfs(&self.handle).map_err(io::Error::from)?;
+        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        // A file system without a size limit reports no blocks.
+        if statistics.f_blocks > 0 && free_bytes < required_bytes {
+            return Err(StoreError::InsufficientSpace { required_bytes, free_bytes });
+        }
+        Ok(())
+    }
+
     pub fn create_staging_directory(&self) -> io::Result<TempDir> {
         tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(&self.path)
     }

@@ -7,9 +7,10 @@ use serde::Deserialize;
 use tpir_protocol::replication::{RequestBatch, SnapshotHeader, SnapshotRows};
 use tpir_table::{Hash, SignedManifest, TableState, chain_requests, summarize_row};
 
+use crate::data_directory::DataDirectory;
 use crate::snapshot_export::get_retained_requests;
 use crate::store::TableIdentity;
-use crate::{Position, Result, StagedTable, Store, StoreError, TableBuilder};
+use crate::{Position, Result, StagedTable, StoreError, TableBuilder};
 
 /// Dropping it deletes its files.
 pub struct SnapshotImport {
@@ -54,15 +55,17 @@ impl SnapshotImport {
         self.builder.finish(self.manifest, self.state.directory().clone())
     }
 
-    pub(crate) fn start(store: &Store, identity: TableIdentity, header_frame: &[u8]) -> Result<Self> {
+    pub(crate) fn start(data_directory: &DataDirectory, identity: TableIdentity, header_frame: &[u8]) -> Result<Self> {
         let SnapshotHeader { manifest, directory, leaf_hashes } = decode_frame(header_frame)?;
         identity.verify_manifest(&manifest)?;
         if leaf_hashes.len() != manifest.get_unverified().geometry.row_count() {
             return Err(reject_snapshot("the number of leaf_hashes differs from the row count"));
         }
         let state = TableState::new(manifest.get_unverified().clone(), directory, &leaf_hashes)?;
+        // Filling the disk would also stop commits to the current table.
+        data_directory.check_free_space(state.manifest().record_bytes)?;
         Ok(Self {
-            builder: store.stage()?,
+            builder: TableBuilder::create(data_directory.create_staging_directory()?, identity)?,
             remaining_rows: 0..leaf_hashes.len() as u32,
             remaining_requests: get_retained_requests(state.manifest()),
             requests_hash: state.manifest().requests_hash,

@@ -219,7 +219,7 @@ impl Store {
 
     /// Verifies the first frame of a snapshot from an untrusted source, and starts staging it.
     pub fn import_snapshot(&self, header_frame: &[u8]) -> Result<SnapshotImport> {
-        SnapshotImport::start(self, self.shared.identity, header_frame)
+        SnapshotImport::start(&self.shared.directory, self.shared.identity, header_frame)
     }
 
     /// Returns the current version and its leaves in row order.

@@ -4,6 +4,7 @@
 //! Usage: redb-rows FILE ROW_COUNT ROW_BYTES CHUNK_BYTES ROWS_PER_VERSION VERSION_COUNT
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -41,7 +42,8 @@ fn main() -> Result<()> {
 
     let duration = write_rows((0..row_count).collect())?;
     let initial_bytes = read_written_bytes()?;
-    println!("create: {duration:.2?}, {} MB written", initial_bytes / 1_000_000);
+    let allocated_megabytes = fs::metadata(&path)?.blocks() * 512 / 1_000_000;
+    println!("create: {duration:.2?}, {} MB written, {allocated_megabytes} MB on disk", initial_bytes / 1_000_000);
     let mut latencies = Vec::new();
     for _ in 0..version_count {
         let latency = write_rows((0..edit_count).map(|_| rng.random_range(0..row_count)).collect())?;

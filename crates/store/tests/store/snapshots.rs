@@ -3,10 +3,12 @@ use std::fs;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
-use tpir_protocol::encode;
-use tpir_protocol::replication::SnapshotRows;
+use tpir_protocol::replication::{SnapshotHeader, SnapshotRows};
+use tpir_protocol::{decode, encode};
+use tpir_store::StoreError;
+use tpir_table::{Manifest, SignedManifest};
 use tpir_testing::files::copy_directory;
-use tpir_testing::table::{TestTable, create_request, open_store};
+use tpir_testing::table::{TestTable, create_request, get_signing_key, open_store};
 
 use crate::{Fixture, LARGE_RECORD_COUNT, import_frames};
 
@@ -71,4 +73,13 @@ fn crash_at_any_step_of_an_installation_leaves_one_whole_table() {
     target.store.install(table).unwrap();
     // The image still holds the old table, as after a crash between the rename and the removal.
     assert_recovers(&image, &source.table);
+}
+
+#[test]
+fn snapshot_larger_than_the_free_space_is_refused_at_its_header() {
+    let fixture = Fixture::new(0);
+    let mut header: SnapshotHeader = decode(&fixture.export_frames()[0]).unwrap();
+    let manifest = Manifest { record_bytes: 1 << 60, ..*header.manifest.get_unverified() };
+    header.manifest = SignedManifest::sign(manifest, &get_signing_key());
+    assert!(matches!(fixture.store.import_snapshot(&encode(&header)), Err(StoreError::InsufficientSpace { .. })));
 }
