@@ -33,6 +33,12 @@ enum Command {
     Import(commands::import::Arguments),
     /// Write every record of the newest version to a file that `import` reads back.
     Export(commands::export::Arguments),
+    /// Create the table of a new deployment.
+    #[command(subcommand)]
+    Table(commands::table::Arguments),
+    /// Issue, list and revoke editor credentials.
+    #[command(subcommand)]
+    Editor(commands::editor::Arguments),
     /// Generate open-loop load and check every answer. Exits with 1 if a promise is violated.
     Bench(Box<commands::bench::Arguments>),
     /// Check and merge histories recorded by `tpir bench`. Exits with 1 if a promise is violated.
@@ -68,6 +74,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Delete(arguments) => commands::delete::run(arguments),
         Command::Import(arguments) => commands::import::run(arguments),
         Command::Export(arguments) => commands::export::run(arguments),
+        Command::Table(arguments) => commands::table::run(arguments),
+        Command::Editor(arguments) => commands::editor::run(arguments),
         Command::Bench(arguments) => commands::bench::run(*arguments),
         Command::Check(arguments) => commands::check::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),

@@ -1,0 +1,82 @@
+//! `tpir editor`: managing editor credentials.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use tpir_editor::ApiClient;
+use tpir_net::{Identity, load_config, load_toml};
+use tpir_protocol::deployment::Deployment;
+use tpir_protocol::edit::{CredentialRequest, compute_value_hash};
+
+use crate::editing::run_editor_task;
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Issue a credential and write the editor's configuration file. Replaces the editor's earlier credential.
+    Add {
+        /// ASCII letters, digits, hyphens and underscores. Operators and readers can see the name.
+        name: String,
+        /// The configuration file to create. It holds the secret token.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        owner: OwnerArguments,
+    },
+    /// Revoke an editor's credential.
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        owner: OwnerArguments,
+    },
+    /// Print the names of the editors that have a credential.
+    List {
+        #[command(flatten)]
+        owner: OwnerArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct OwnerArguments {
+    /// A publisher replica's configuration file. Its certificate authenticates the request.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let (Arguments::Add { owner, .. } | Arguments::Revoke { owner, .. } | Arguments::List { owner }) = &arguments;
+    let config: tpir_publisher::Config = load_config(&owner.config)?;
+    let deployment: Deployment = load_toml(&config.node.deployment_file)?;
+    let client = ApiClient::for_owner(&deployment, &Identity::load(&config.node.identity)?)?;
+    run_editor_task(async {
+        match arguments {
+            Arguments::Add { name, output, .. } => add_editor(&client, &deployment, name, &output).await?,
+            Arguments::Revoke { name, .. } => {
+                let reply = client.update_credential(&CredentialRequest::Revoke { name: name.clone() }).await;
+                println!(
+                    "revoked {name} in version {}",
+                    reply.with_context(|| format!("cannot revoke {name}"))?.version
+                );
+            }
+            Arguments::List { .. } => client.list_editors().await?.editors.iter().for_each(|name| println!("{name}")),
+        }
+        Ok(())
+    })
+}
+
+/// Writes the file first, so that a credential is never valid while its token is lost.
+async fn add_editor(client: &ApiClient, deployment: &Deployment, name: String, output_file: &Path) -> Result<()> {
+    let token = tpir_publisher::generate_editor_token(&name)?;
+    let request = CredentialRequest::Issue { name: name.clone(), token_hash: compute_value_hash(token.as_bytes()) };
+
+    let text = toml::to_string(&deployment.to_editor_config(token))?;
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(output_file);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("cannot write {}", output_file.display()))?;
+    let reply = client.update_credential(&request).await.inspect_err(|_| drop(std::fs::remove_file(output_file)))?;
+    println!("added {name} in version {}; wrote {}", reply.version, output_file.display());
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! `tpir table create`: building a new table offline.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use tpir_editor::{TableFile, TableFileArgs};
+use tpir_protocol::deployment::EditorConfig;
+use tpir_publisher::{Config, TableOptions, create_table};
+use tpir_table::{MAX_VALUE_BYTES, Manifest, synthetic};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Build version 1 in the empty data directory of one stopped publisher replica. The others copy it.
+    Create {
+        /// The replica's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// An editor's configuration file, whose token is valid from the start. May be repeated.
+        #[arg(long = "editor-config", value_name = "FILE")]
+        editor_configs: Vec<PathBuf>,
+        #[command(flatten)]
+        source: TableSource,
+    },
+}
+
+/// The content of a new table. Without `import` and `synthetic`, the table is empty.
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct TableSource {
+    /// A CSV, TSV or JSON Lines file with the records.
+    #[arg(long, value_name = "FILE", conflicts_with = "synthetic")]
+    pub import: Option<PathBuf>,
+    /// Generate COUNT records of BYTES bytes, with the keys key-0, key-1 and so on. Example: 1000000x1024.
+    #[arg(long, value_name = "COUNTxBYTES", value_parser = parse_synthetic_size)]
+    pub synthetic: Option<SyntheticSize>,
+    /// The limit on a value [default: 4096 or the largest value, whichever is more].
+    #[arg(long, value_name = "BYTES")]
+    max_value_bytes: Option<u32>,
+    /// The row width. Wider rows lower a lookup's upload and raise its download [default: automatic].
+    #[arg(long, value_name = "BYTES")]
+    row_bytes: Option<u32>,
+    #[command(flatten)]
+    file_options: TableFileArgs,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct SyntheticSize {
+    record_count: u32,
+    value_bytes: u32,
+}
+
+pub fn run(Arguments::Create { config, editor_configs, source }: Arguments) -> Result<ExitCode> {
+    let load_token = |path: &PathBuf| Ok(tpir_net::load_config::<EditorConfig>(path)?.token);
+    let editor_tokens = editor_configs.iter().map(load_token).collect::<Result<_>>()?;
+    let Manifest { record_count, record_bytes, geometry, max_value_bytes, .. } =
+        source.create_table(&tpir_net::load_config(&config)?, editor_tokens)?;
+    println!(
+        "created version 1: {record_count} records (search index and credentials included) in {} rows of {} bytes, \
+         {:.1}% full; values may have up to {max_value_bytes} bytes",
+        geometry.row_count(),
+        geometry.row_bytes(),
+        100.0 * record_bytes as f64 / geometry.matrix_bytes() as f64,
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+impl TableSource {
+    pub fn create_table(&self, config: &Config, editor_tokens: Vec<String>) -> Result<Manifest> {
+        let options = TableOptions { max_value_bytes: self.max_value_bytes, row_bytes: self.row_bytes, editor_tokens };
+        let Some(path) = &self.import else {
+            let SyntheticSize { record_count, value_bytes } = self.synthetic.unwrap_or_default();
+            let size = tpir_table::TableSize::from_uniform_records(record_count.into(), 0, value_bytes);
+            config.edits.check_table_bytes(size.record_bytes)?;
+            let generate_record = |index| Ok(synthetic::generate_record(index as u64, value_bytes as usize));
+            return create_table(config, &options, record_count as usize, generate_record);
+        };
+        let file = TableFile::open(path, &self.file_options)?;
+        eprintln!("{}", file.describe_mapping());
+        let mut locations = Vec::new();
+        let summary =
+            file.scan(self.max_value_bytes.unwrap_or(MAX_VALUE_BYTES), |location, _| locations.push(location))?;
+        summary.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        create_table(config, &options, locations.len(), |index| file.read_record(locations[index]))
+    }
+}
+
+fn parse_synthetic_size(text: &str) -> Result<SyntheticSize> {
+    /// Layout takes about 200 bytes of memory for each record.
+    const MAX_RECORD_COUNT: u32 = 100_000_000;
+    let (count, bytes) = text.split_once(['x', 'X']).context("expected COUNTxBYTES, for example 1000000x1024")?;
+    let record_count = count.parse().ok().filter(|&count| count <= MAX_RECORD_COUNT);
+    let record_count =
+        record_count.with_context(|| format!("COUNT must be an integer from 0 to {MAX_RECORD_COUNT}"))?;
+    let value_bytes = bytes.parse().unwrap_or(u32::MAX);
+    ensure!(value_bytes <= MAX_VALUE_BYTES, "BYTES must be an integer from 0 to {MAX_VALUE_BYTES}");
+    Ok(SyntheticSize { record_count, value_bytes })
+}
