@@ -60,7 +60,8 @@ fn oversized_value_and_bad_credential_change_nothing() {
     fixture.write_file("oversized", [0; 4097]);
     fixture.assert_usage_error("put key --file oversized --config editor.toml", "4096");
     fixture.write_file("forged.toml", fixture.read_file("editor.toml").replace("admin.", "admin.0"));
-    fixture.assert_usage_error("delete key --config forged.toml", "token");
+    let stderr = fixture.assert_exit_code("delete key --config forged.toml", 3).stderr;
+    assert!(String::from_utf8_lossy(&stderr).contains("token"));
     fixture.assert_usage_error(&format!("get {} --config client.toml", "k".repeat(257)), "256");
 
     assert_eq!(fixture.put_value("other", b""), version + 1);

@@ -114,6 +114,7 @@ fn replaced_operator_serves_with_new_keys() {
             fs::copy(fixture.get_path("keys/owner/deployment.toml"), process.directory.join("deployment.toml"))
                 .unwrap();
         }
+        // `cluster up` waits for the new mirror, which cannot be ready until the leader trusts it.
         fixture.stop_processes(Signal::TERM, |process| process.role == Role::Publisher);
         restart_durable_nodes(&fixture);
     });

@@ -1,7 +1,6 @@
 //! `tpir cluster`: a whole deployment on this machine.
 
 mod status;
-mod table_source;
 mod up;
 
 use std::path::PathBuf;

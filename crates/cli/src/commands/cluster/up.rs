@@ -14,7 +14,7 @@ use tpir_deploy::file_names::CLIENT_CONFIG;
 use tpir_deploy::local::{Cluster, ClusterOptions, Launcher};
 use tpir_kernel::Kernel;
 
-use super::table_source::TableSource;
+use crate::commands::table::TableSource;
 use crate::runtime::block_on;
 
 const DEMO_TABLE: &[u8] = include_bytes!("../../../assets/demo_table.jsonl");
