@@ -1,11 +1,11 @@
 //! Storage for at most [`BAND_ROW_COUNT`](crate::BAND_ROW_COUNT) rows.
 
-use crate::{BLOCK_BYTES, PLANE_BYTES, buffer::Buffer};
+use crate::{BLOCK_BYTES, buffer::Buffer};
 
 /// Bands are padded with zero rows to a multiple of this count.
 pub(crate) const ROW_ALIGNMENT: usize = 16;
 
-/// Rows stored by block, then plane, then strip, then row. A strip is a range of one plane's columns; its width and
+/// Rows stored by block, then strip, then plane, then row. A strip is a range of a block's columns; its width and
 /// the order of its bits within [`ROW_ALIGNMENT`] rows depend on the kernel.
 #[derive(Default)]
 pub(crate) struct Band {
@@ -32,10 +32,9 @@ impl Band {
         (self.row_count, self.block_count) = (row_count, block_count);
     }
 
-    /// Returns one plane of one block, for all rows.
+    /// Returns one block of all rows.
     #[inline]
-    pub(crate) fn get_plane(&self, block_index: usize, plane: usize) -> &[u8] {
-        &self.bytes[(block_index * BLOCK_BYTES + plane * PLANE_BYTES) * self.row_count..]
-            [..PLANE_BYTES * self.row_count]
+    pub(crate) fn get_block(&self, block_index: usize) -> &[u8] {
+        &self.bytes[block_index * BLOCK_BYTES * self.row_count..][..BLOCK_BYTES * self.row_count]
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     instruction_set::InstructionSet,
     karatsuba::{FORM_COUNT, FORMS, combine_products},
     kernel::Algorithm,
-    prefetch::{AnswerPrefetcher, BandPrefetcher, prefetch_bytes},
+    prefetch::{BandPrefetcher, prefetch_blocks, prefetch_bytes},
 };
 
 /// One plane of one block.
@@ -62,15 +62,17 @@ fn accumulate<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
     let tables = scratch.tile.reserve_slice(TABLE_COUNT << BITS);
     let sums = scratch.sums.reserve_slice(FORM_COUNT * batch_size);
     extract_selectors(shares, BITS * TABLE_COUNT, tile_count, selectors);
+    // The least distance that keeps the prefetcher ahead of the first use of every plane is one plane.
+    let prefetch_distance = band.row_count * PLANE_BYTES * 9 / 8;
     for block_index in 0..band.block_count {
-        let mut band_prefetcher = BandPrefetcher::new(band, block_index, FORM_COUNT * tile_count * TABLE_COUNT * BITS);
-        let mut answer_prefetcher = AnswerPrefetcher::new(answers, block_index, FORM_COUNT * tile_count);
+        let block: &[Plane] = bytemuck::cast_slice(band.get_block(block_index));
+        let mut band_prefetcher =
+            BandPrefetcher::new(band, block_index, prefetch_distance, FORM_COUNT * tile_count * TABLE_COUNT * BITS);
         for (form_index, sums) in sums.chunks_exact_mut(batch_size).enumerate() {
             sums.fill(Plane::zeroed());
-            let get_term = |index| FORMS[form_index].get(index).map(|&plane| band.get_plane(block_index, plane));
-            let terms = [0, 1].map(|index| get_term(index).map_or(&[][..], bytemuck::cast_slice));
+            let get_plane = |plane: &usize| &block[plane * band.row_count..][..band.row_count];
+            let terms = [0, 1].map(|index| FORMS[form_index].get(index).map_or(&[][..], get_plane));
             for tile_index in 0..tile_count {
-                answer_prefetcher.prefetch_next();
                 let selectors = &selectors[(form_index * tile_count + tile_index) * batch_size..][..batch_size];
                 isa.run_vectorized(
                     #[inline(always)]
@@ -160,8 +162,9 @@ fn add_entries<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
 #[inline(always)]
 fn add_sums_to_answers<I: InstructionSet>(isa: I, sums: &[Plane], block_index: usize, answers: &mut [&mut [u8]]) {
     let batch_size = answers.len();
-    for (query_index, answer) in answers.iter_mut().enumerate() {
-        let block = &mut answer[block_index * BLOCK_BYTES..][..BLOCK_BYTES];
+    for query_index in 0..batch_size {
+        prefetch_blocks(answers, query_index + 16..query_index + 17, block_index);
+        let block = &mut answers[query_index][block_index * BLOCK_BYTES..][..BLOCK_BYTES];
         for offset in (0..PLANE_BYTES).step_by(I::VECTOR_BYTES) {
             let products =
                 std::array::from_fn(|form| isa.load_bytes(&sums[form * batch_size + query_index].0[offset..]));

@@ -1,6 +1,9 @@
 //! Software prefetching, spread evenly over the computation so that DRAM transfers overlap it.
 
-use crate::{BLOCK_BYTES, PLANE_BYTES, band::Band, buffer::CACHE_LINE_BYTES, instruction_set::prefetch_line};
+use crate::{BLOCK_BYTES, band::Band, buffer::CACHE_LINE_BYTES, instruction_set::prefetch_line};
+
+/// Covers the latency of DRAM at the bandwidth of one core.
+const MIN_DISTANCE: usize = 8192;
 
 /// A cursor that moves through a band ahead of the scan.
 #[derive(Clone, Copy)]
@@ -10,20 +13,20 @@ pub(crate) struct BandPrefetcher {
 }
 
 impl BandPrefetcher {
-    /// Creates a cursor that covers one block's bytes in `call_count` calls of [`Self::prefetch_next`]. It starts 1.25
-    /// planes into the block, the least distance that keeps it ahead of the first use of every plane.
+    /// Creates a cursor that starts `distance` bytes into a block and advances by one block in `call_count` calls of
+    /// [`Self::prefetch_next`], each of which covers at most two cache lines.
     #[inline(always)]
-    pub(crate) fn new(band: &Band, block_index: usize, call_count: usize) -> Self {
-        let offset = (block_index * BLOCK_BYTES + PLANE_BYTES * 5 / 4) * band.row_count;
-        let byte_count = (BLOCK_BYTES * band.row_count).min(band.bytes.len() - offset);
-        Self { address: band.bytes[offset..].as_ptr(), stride: byte_count.div_ceil(call_count) }
+    pub(crate) fn new(band: &Band, block_index: usize, distance: usize, call_count: usize) -> Self {
+        let block_bytes = BLOCK_BYTES * band.row_count;
+        let address = band.bytes.as_ptr().wrapping_add(block_index * block_bytes + distance.max(MIN_DISTANCE));
+        Self { address, stride: block_bytes.div_ceil(call_count) }
     }
 
     #[inline(always)]
     pub(crate) fn prefetch_next(&mut self) {
-        // Requesting a line that is already in flight is as slow as requesting a new one.
-        if self.address.addr() % CACHE_LINE_BYTES < self.stride {
+        if self.address.addr() % (2 * CACHE_LINE_BYTES) < self.stride {
             prefetch_line(self.address);
+            prefetch_line(self.address.wrapping_add(CACHE_LINE_BYTES));
         }
         self.address = self.address.wrapping_add(self.stride);
     }
@@ -40,23 +43,12 @@ pub(crate) fn prefetch_bytes(bytes: &[u8]) {
     }
 }
 
-/// A cursor over one block of every answer.
-pub(crate) struct AnswerPrefetcher<'a> {
-    chunks: std::slice::Chunks<'a, &'a mut [u8]>,
-    block_index: usize,
-}
-
-impl<'a> AnswerPrefetcher<'a> {
-    /// Creates a cursor that covers all `answers` in `call_count` calls of [`Self::prefetch_next`].
-    #[inline(always)]
-    pub(crate) fn new(answers: &'a [&'a mut [u8]], block_index: usize, call_count: usize) -> Self {
-        Self { chunks: answers.chunks(answers.len().div_ceil(call_count)), block_index }
-    }
-
-    #[inline(always)]
-    pub(crate) fn prefetch_next(&mut self) {
-        for answer in self.chunks.next().unwrap_or_default() {
-            prefetch_bytes(&answer[self.block_index * BLOCK_BYTES..][..BLOCK_BYTES]);
+/// Prefetches block `block_index` of the answers in `indices` that exist.
+#[inline(always)]
+pub(crate) fn prefetch_blocks(answers: &[&mut [u8]], indices: std::ops::Range<usize>, block_index: usize) {
+    for answer in answers.iter().take(indices.end).skip(indices.start) {
+        for offset in [0, CACHE_LINE_BYTES, 2 * CACHE_LINE_BYTES, BLOCK_BYTES - 1] {
+            prefetch_line(answer.as_ptr().wrapping_add(block_index * BLOCK_BYTES + offset));
         }
     }
 }

@@ -8,6 +8,7 @@ use crate::{
     band::Band,
     instruction_set::x86::GfniInstructionSet,
     karatsuba::{FORM_COUNT, combine_products},
+    prefetch::prefetch_blocks,
 };
 
 /// Returns the number of strips in a plane.
@@ -48,14 +49,16 @@ pub(super) fn xor_rows<I: GfniInstructionSet>(isa: I, band: &mut Band, first_row
     let strips: &mut [StripVectors<I::Vector>] = bytemuck::cast_slice_mut(&mut band.bytes);
     let column_selectors = isa.broadcast_word(0x0102_0408_1020_4080);
     for first_group in (first_row_index / GROUP_SIZE..end_group).step_by(CHUNK_GROUP_COUNT) {
-        for (vector_index, strips) in strips.chunks_exact_mut(GROUP_SIZE / 2 * group_count).enumerate() {
+        for offset in (0..row_bytes).step_by(I::VECTOR_BYTES) {
+            let (block_index, plane) = (offset / BLOCK_BYTES, offset % BLOCK_BYTES / PLANE_BYTES);
+            let first_strip = (block_index * PLANE_BYTES + offset % PLANE_BYTES) * get_strip_count::<I>() / PLANE_BYTES;
+            let strips = &mut strips[(first_strip * PLANE_COUNT + plane) * group_count..];
             for group_index in first_group..end_group.min(first_group + CHUNK_GROUP_COUNT) {
                 let mut vectors = [I::Vector::zeroed(); GROUP_SIZE];
                 for (index, vector) in vectors.iter_mut().rev().enumerate() {
                     let row_index = group_index * GROUP_SIZE + index;
                     if row_indices.contains(&row_index) {
-                        let offset = (row_index - first_row_index) * row_bytes + vector_index * I::VECTOR_BYTES;
-                        *vector = isa.load_bytes(&rows[offset..]);
+                        *vector = isa.load_bytes(&rows[(row_index - first_row_index) * row_bytes + offset..]);
                     }
                 }
                 let vectors = interleave_group(
@@ -64,7 +67,7 @@ pub(super) fn xor_rows<I: GfniInstructionSet>(isa: I, band: &mut Band, first_row
                     |even, odd| isa.interleave_bytes(even, odd),
                 );
                 for (index, &vector) in vectors.iter().enumerate() {
-                    let target = &mut strips[index / 2 * group_count + group_index][index % 2];
+                    let target = &mut strips[index / 2 * PLANE_COUNT * group_count + group_index][index % 2];
                     *target = isa.xor(*target, isa.multiply_bits(column_selectors, vector));
                 }
             }
@@ -72,7 +75,7 @@ pub(super) fn xor_rows<I: GfniInstructionSet>(isa: I, band: &mut Band, first_row
     }
 }
 
-/// XORs `sums`, ordered by query group, form and strip, into block `block_index` of `answers`.
+/// XORs `sums`, ordered by strip, form and query group, into block `block_index` of `answers`.
 #[inline(always)]
 pub(super) fn add_sums_to_answers<I: GfniInstructionSet>(
     isa: I,
@@ -80,14 +83,17 @@ pub(super) fn add_sums_to_answers<I: GfniInstructionSet>(
     block_index: usize,
     answers: &mut [&mut [u8]],
 ) {
-    let form_stride = 2 * get_strip_count::<I>();
-    for (sums, answers) in
-        sums.as_flattened().chunks_exact(FORM_COUNT * form_stride).zip(answers.chunks_mut(GROUP_SIZE))
-    {
+    let group_count = sums.len() / (get_strip_count::<I>() * FORM_COUNT);
+    for group_index in 0..answers.len().div_ceil(GROUP_SIZE) {
+        let answers = &mut answers[group_index * GROUP_SIZE..];
+        let d = 8;
+        prefetch_blocks(answers, if group_index == 0 { 0 } else { d }..d + GROUP_SIZE, block_index);
         for vector_index in 0..PLANE_BYTES / I::VECTOR_BYTES {
             let mut planes = [[I::Vector::zeroed(); GROUP_SIZE]; PLANE_COUNT];
             for index in 0..GROUP_SIZE {
-                let products = std::array::from_fn(|form| sums[form * form_stride + vector_index * GROUP_SIZE + index]);
+                let first_index = (vector_index * GROUP_SIZE + index) / 2 * FORM_COUNT;
+                let products =
+                    std::array::from_fn(|form| sums[(first_index + form) * group_count + group_index][index % 2]);
                 [planes[0][index], planes[1][index], planes[2][index]] = combine_products(isa, products);
             }
             for plane in &mut planes {

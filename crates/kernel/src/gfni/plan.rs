@@ -15,7 +15,7 @@ pub(super) struct Plan {
     pub(super) part_count: usize,
     pub(super) group_count: usize,
     pub(super) step_count: usize,
-    pub(super) strip_count: usize,
+    pub(super) panel_count: usize,
     /// The query groups of each tile.
     pub(super) tiles: Vec<Range<usize>>,
 }
@@ -32,7 +32,7 @@ impl Plan {
             part_count,
             group_count,
             step_count: band.row_count / STEP_ROW_COUNT / part_count,
-            strip_count: get_strip_count::<I>() / part_count,
+            panel_count: get_strip_count::<I>() / part_count,
             tiles: (0..tile_count).map(|index| get_boundary(index)..get_boundary(index + 1)).collect(),
         }
     }

@@ -1,18 +1,17 @@
-//! The loop nest around the register tile: block, Karatsuba form, Strassen product, strip, tile.
+//! The loop nest around the register tile: block, panel, Karatsuba form, Strassen product, tile.
 
 use super::{
-    MatrixStep,
     layout::{add_sums_to_answers, get_strip_count},
     operands::prepare_operands,
     plan::Plan,
-    tile::{PREFETCHES_PER_STEP, TileProduct, multiply_tile},
+    tile::{TileBuffers, TileProduct},
 };
 use crate::{
-    Scratch,
+    BLOCK_BYTES, PLANE_COUNT, Scratch,
     band::Band,
     instruction_set::x86::GfniInstructionSet,
     karatsuba::{FORM_COUNT, FORMS},
-    prefetch::{AnswerPrefetcher, BandPrefetcher},
+    prefetch::BandPrefetcher,
 };
 
 pub(super) fn scan_band<I: GfniInstructionSet>(
@@ -29,50 +28,51 @@ pub(super) fn scan_band<I: GfniInstructionSet>(
         || prepare_operands(&plan, shares, operands, &mut scratch.tile),
     );
 
-    let group_stride = FORM_COUNT * get_strip_count::<I>();
-    let sums = scratch.sums.reserve_slice(plan.part_count * plan.group_count * group_stride);
+    let sums = scratch.sums.reserve_slice(get_strip_count::<I>() * FORM_COUNT * plan.part_count * plan.group_count);
     let packed_strip = scratch.tile.reserve_slice(plan.step_count);
-    let tile_count = FORM_COUNT * plan.products.len() * plan.strip_count * plan.tiles.len();
-    let (mut terms, mut outputs) = (Vec::new(), Vec::new());
+    let tile_products = list_tile_products::<I>(&plan);
+    let prefetch_distance = band.row_count * BLOCK_BYTES / plan.panel_count * 2 + 2 * plan.part_count / 8;
     for block_index in 0..band.block_count {
+        let block = bytemuck::cast_slice(band.get_block(block_index));
         let prefetcher =
-            &mut BandPrefetcher::new(band, block_index, tile_count * plan.step_count * PREFETCHES_PER_STEP);
-        let mut answer_prefetcher = AnswerPrefetcher::new(answers, block_index, tile_count);
-        for (form_index, form) in FORMS.iter().enumerate() {
-            for (product_index, product) in plan.products.iter().enumerate() {
-                for strip_index in 0..plan.strip_count {
-                    let get_strip_index = |column_part: usize| column_part * plan.strip_count + strip_index;
-                    terms.clear();
-                    for &plane in *form {
-                        let steps: &[MatrixStep<I::Vector>] = bytemuck::cast_slice(band.get_plane(block_index, plane));
-                        terms.extend(product.matrix_terms.iter().map(|&(row_part, column_part)| {
-                            &steps[(get_strip_index(column_part) * plan.part_count + row_part) * plan.step_count..]
-                        }));
-                    }
-                    outputs.clear();
-                    outputs.extend(product.outputs.iter().map(|output| {
-                        let (query_part, column_part) = output.position;
-                        let index_in_group = form_index * get_strip_count::<I>() + get_strip_index(column_part);
-                        (query_part * plan.group_count * group_stride + index_in_group, output.is_first)
-                    }));
-                    for tile in &plan.tiles {
-                        answer_prefetcher.prefetch_next();
-                        let tile_product = TileProduct {
-                            operands: &operands[plan.get_operand_range(form_index, product_index, tile)],
-                            terms: if tile.start == 0 || terms.len() == 1 { &terms } else { &[] },
-                            packed_strip,
-                            sums: &mut sums[tile.start * group_stride..],
-                            outputs: &outputs,
-                            prefetcher,
-                        };
-                        multiply_tile(isa, tile.len(), tile_product);
-                    }
-                }
-            }
-        }
+            BandPrefetcher::new(band, block_index, prefetch_distance, tile_products.len() * plan.step_count);
+        let mut buffers = TileBuffers { block, operands, packed_strip, sums, prefetcher };
+        tile_products.iter().for_each(|product| product.multiply(isa, &mut buffers));
         isa.run_vectorized(
             #[inline(always)]
             || add_sums_to_answers(isa, sums, block_index, answers),
         );
     }
+}
+
+/// Lists the work of one block, which is the same for all blocks.
+fn list_tile_products<I: GfniInstructionSet>(plan: &Plan) -> Vec<TileProduct<I>> {
+    let mut tile_products = Vec::with_capacity(plan.panel_count * FORM_COUNT * plan.products.len() * plan.tiles.len());
+    for first_strip in (0..get_strip_count::<I>()).step_by(plan.part_count) {
+        for (form_index, form) in FORMS.iter().enumerate() {
+            for (product_index, product) in plan.products.iter().enumerate() {
+                let mut terms = arrayvec::ArrayVec::new();
+                for plane in *form {
+                    for (row_part, column_part) in &product.matrix_terms {
+                        let plane_index = (first_strip + column_part) * PLANE_COUNT + plane;
+                        terms.push((plane_index * plan.part_count + row_part) * plan.step_count);
+                    }
+                }
+                for tile in &plan.tiles {
+                    let outputs = product.outputs.iter().map(|output| {
+                        let (query_part, column_part) = output.position;
+                        let part_index =
+                            ((first_strip + column_part) * FORM_COUNT + form_index) * plan.part_count + query_part;
+                        (part_index * plan.group_count + tile.start, output.is_first)
+                    });
+                    let first_operand = plan.get_operand_range(form_index, product_index, tile).start;
+                    tile_products.push(TileProduct::new(tile.len(), first_operand, terms.clone(), outputs.collect()));
+                    if terms.len() > 1 {
+                        terms.clear();
+                    }
+                }
+            }
+        }
+    }
+    tile_products
 }

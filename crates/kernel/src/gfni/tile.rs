@@ -1,67 +1,91 @@
 //! The inner loop: one tile of queries times one strip of the matrix.
 
+use arrayvec::ArrayVec;
 use bytemuck::Zeroable;
 
-use super::{MatrixStep, OperandStep, StripVectors, layout::get_strip_count};
-use crate::{instruction_set::x86::GfniInstructionSet, karatsuba::FORM_COUNT, prefetch::BandPrefetcher};
+use super::{MatrixStep, OperandStep, StripVectors, strassen::MAX_LEVEL_COUNT};
+use crate::{instruction_set::x86::GfniInstructionSet, prefetch::BandPrefetcher};
 
-pub(super) struct TileProduct<'a, V> {
+/// The indices in `block` of the strips whose sum is the matrix operand. If there are several, their sum is also
+/// written to `packed_strip`. If there are none, the operand is `packed_strip`.
+pub(super) type Terms = ArrayVec<usize, { 2 << MAX_LEVEL_COUNT }>;
+/// The indices in `sums` that receive the product, each with a flag to overwrite instead of adding.
+pub(super) type Outputs = ArrayVec<(usize, bool), { 1 << MAX_LEVEL_COUNT }>;
+
+pub(super) struct TileBuffers<'a, V> {
+    pub(super) block: &'a [MatrixStep<V>],
     pub(super) operands: &'a [OperandStep],
-    /// The strips whose sum is the matrix operand. If there are none, the operand is `packed_strip`.
-    pub(super) terms: &'a [&'a [MatrixStep<V>]],
-    /// Receives the sum of `terms` if there are several, for use by the following tiles.
+    /// Its length is the number of steps of each product.
     pub(super) packed_strip: &'a mut [MatrixStep<V>],
-    /// Ordered by query group, form and strip.
     pub(super) sums: &'a mut [StripVectors<V>],
-    /// For each output, the index in `sums` for the tile's first query group, and whether to overwrite or to add.
-    pub(super) outputs: &'a [(usize, bool)],
-    pub(super) prefetcher: &'a mut BandPrefetcher,
+    pub(super) prefetcher: BandPrefetcher,
 }
 
-/// The calls of [`BandPrefetcher::prefetch_next`] in one step. With one tile, a step consumes two new cache lines.
-pub(super) const PREFETCHES_PER_STEP: usize = 2;
+/// One run of the inner loop, specialized for the tile's height and the number of terms.
+pub(super) struct TileProduct<I: GfniInstructionSet> {
+    run_loop: fn(I, &Self, &mut TileBuffers<I::Vector>),
+    first_operand: usize,
+    terms: Terms,
+    outputs: Outputs,
+}
 
-/// Runs the loop that is specialized for `height` and for the number of terms.
-#[inline(always)]
-pub(super) fn multiply_tile<I: GfniInstructionSet>(isa: I, height: usize, product: TileProduct<I::Vector>) {
-    macro_rules! dispatch_height {
-        ($($height:literal)+) => {
-            match height {
-                $($height if const { $height <= I::MAX_TILE_HEIGHT } => dispatch_terms!($height, 0 1 2 4 8),)+
-                _ => unreachable!("tile height {height} is out of range"),
-            }
-        };
+impl<I: GfniInstructionSet> TileProduct<I> {
+    #[inline]
+    pub(super) fn new(height: usize, first_operand: usize, terms: Terms, outputs: Outputs) -> Self {
+        macro_rules! select_height {
+            ($($height:literal)+) => {
+                match height {
+                    $($height if const { $height <= I::MAX_TILE_HEIGHT } => select_term_count!($height, 0 1 2 4 8),)+
+                    _ => unreachable!("tile height {height} is out of range"),
+                }
+            };
+        }
+        macro_rules! select_term_count {
+            ($height:literal, $($term_count:literal)+) => {
+                match terms.len() {
+                    $($term_count => run_vectorized_loop::<I, $height, $term_count>,)+
+                    term_count => unreachable!("no product has {term_count} terms"),
+                }
+            };
+        }
+        Self { run_loop: select_height!(1 2 3 4 5 6 7 8 9 10 11 12), first_operand, terms, outputs }
     }
-    macro_rules! dispatch_terms {
-        ($height:literal, $($term_count:literal)+) => {
-            match product.terms.len() {
-                $($term_count => isa.run_vectorized(#[inline(always)] || run_loop::<I, $height, $term_count>(isa, product)),)+
-                term_count => unreachable!("no product has {term_count} terms"),
-            }
-        };
+
+    #[inline]
+    pub(super) fn multiply(&self, isa: I, buffers: &mut TileBuffers<I::Vector>) {
+        (self.run_loop)(isa, self, buffers);
     }
-    dispatch_height!(1 2 3 4 5 6 7 8 9 10 11 12)
+}
+
+fn run_vectorized_loop<I: GfniInstructionSet, const HEIGHT: usize, const TERM_COUNT: usize>(
+    isa: I,
+    product: &TileProduct<I>,
+    buffers: &mut TileBuffers<I::Vector>,
+) {
+    isa.run_vectorized(
+        #[inline(always)]
+        move || run_loop::<I, HEIGHT, TERM_COUNT>(isa, product, buffers),
+    );
 }
 
 #[inline(always)]
 fn run_loop<I: GfniInstructionSet, const HEIGHT: usize, const TERM_COUNT: usize>(
     isa: I,
-    product: TileProduct<I::Vector>,
+    product: &TileProduct<I>,
+    buffers: &mut TileBuffers<I::Vector>,
 ) {
-    let operands = product.operands.as_chunks::<HEIGHT>().0;
     // Equal lengths let the compiler remove all bounds checks from the loop.
-    let step_count = operands.len();
-    let packed_strip = &mut product.packed_strip[..step_count];
+    let packed_strip = &mut *buffers.packed_strip;
+    let step_count = packed_strip.len();
+    let operands = &buffers.operands[product.first_operand..].as_chunks::<HEIGHT>().0[..step_count];
     let mut terms = [&[][..]; TERM_COUNT];
     for (index, term) in terms.iter_mut().enumerate() {
-        *term = &product.terms[index][..step_count];
+        *term = &buffers.block[product.terms[index]..][..step_count];
     }
-    let mut prefetcher = *product.prefetcher;
+    let mut prefetcher = buffers.prefetcher;
     let mut sums = [StripVectors::<I::Vector>::zeroed(); HEIGHT];
     for step_index in 0..step_count {
-        for _ in 0..PREFETCHES_PER_STEP {
-            prefetcher.prefetch_next();
-        }
+        prefetcher.prefetch_next();
         let mut rows = if let Some(term) = terms.first() { term[step_index] } else { packed_strip[step_index] };
         if TERM_COUNT > 1 {
             for term in &terms[1..] {
@@ -77,13 +101,11 @@ fn run_loop<I: GfniInstructionSet, const HEIGHT: usize, const TERM_COUNT: usize>
             ];
         }
     }
-    *product.prefetcher = prefetcher;
+    buffers.prefetcher = prefetcher;
 
-    let stride = FORM_COUNT * get_strip_count::<I>();
-    for &(first_index, is_first) in product.outputs {
-        let targets = &mut product.sums[first_index..][..=(HEIGHT - 1) * stride];
-        for (index, &sum) in sums.iter().enumerate() {
-            targets[index * stride] = if is_first { sum } else { xor_strips(isa, targets[index * stride], sum) };
+    for &(first_index, is_first) in &product.outputs {
+        for (target, &sum) in buffers.sums[first_index..][..HEIGHT].iter_mut().zip(&sums) {
+            *target = if is_first { sum } else { xor_strips(isa, *target, sum) };
         }
     }
 }
