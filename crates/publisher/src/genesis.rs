@@ -90,6 +90,8 @@ pub fn create_table(
         TableState::create_genesis(deployment.table_id, layout.geometry, layout.size, layout.directory, leaves)?;
     let manifest = SignedManifest::sign(state.manifest().clone(), &signing_key);
     store.install(builder.finish(manifest, state.directory().clone())?)?;
+    // On a publisher, this flag distinguishes a new table from a copy of version 1, which a lying mirror can supply.
+    store.mark_intact(store.get_damage_count())?;
     Ok(state.manifest().clone())
 }
 

@@ -1,7 +1,6 @@
 //! The rule by which a new publisher leader decides that it has every acknowledged version. No I/O.
 
 use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
-use tpir_table::GENESIS_VERSION;
 
 use crate::HeadReply;
 
@@ -28,8 +27,8 @@ impl MirrorTally {
 
     /// Mirrors become intact only through a confirmed leader, so empty ones count for a new table. They also count if
     /// all seven agree, since no newer copy then exists.
-    pub fn has_quorum(&self, own_version: u64) -> bool {
-        let required_count = if own_version == GENESIS_VERSION { QUORUM_SIZE } else { OPERATOR_COUNT };
+    pub fn has_quorum(&self, is_new_table: bool) -> bool {
+        let required_count = if is_new_table { QUORUM_SIZE } else { OPERATOR_COUNT };
         self.intact_count >= QUORUM_SIZE || self.agreeing_count >= required_count
     }
 }

@@ -9,6 +9,8 @@ use crate::{Directory, Geometry, Hash, TableError, TableSize, fixed_bytes};
 /// The version of the row, directory, Merkle tree and manifest formats.
 pub const FORMAT_VERSION: u16 = 1;
 pub const GENESIS_VERSION: u64 = 1;
+/// The difference between the first version number of a new publisher leader and its predecessor.
+pub const EPOCH_GAP: u64 = 100;
 
 const SEQUENCE_BITS: u32 = 40;
 const MAGIC: &[u8] = b"tpir manifest";
@@ -21,7 +23,7 @@ pub struct TableId(#[serde(with = "fixed_bytes")] pub [u8; 16]);
 pub struct Manifest {
     pub format_version: u16,
     pub table_id: TableId,
-    /// See [`compose_version`].
+    /// Exceeds the previous version's by 1, or by [`EPOCH_GAP`].
     pub version: u64,
     pub previous_hash: Hash,
     pub geometry: Geometry,

@@ -10,7 +10,7 @@ use tpir_store::{Position, Store, StoreError, StoreOptions, View};
 use tpir_table::synthetic::{generate_key, generate_record, generate_value};
 use tpir_table::{
     DEFAULT_MAX_VALUE_BYTES, Record, RequestRecord, SignedManifest, SigningKey, TableId, TableState, VersionRecord,
-    compose_version, encode_row, get_epoch,
+    encode_row,
 };
 
 pub const TABLE_ID: TableId = TableId([1; 16]);
@@ -68,7 +68,7 @@ impl TestTable {
 
     /// Gives the next version the first number of a new epoch.
     pub fn start_epoch(&mut self) {
-        self.next_version = compose_version(get_epoch(self.next_version) + 1, 1);
+        self.next_version = self.state.manifest().version + tpir_table::EPOCH_GAP;
     }
 
     pub fn apply_edits(&mut self, edits: impl IntoIterator<Item = Edit>) -> VersionRecord {

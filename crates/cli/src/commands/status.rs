@@ -15,7 +15,6 @@ use tpir_pir::{OperatorId, QUORUM_SIZE};
 use tpir_protocol::deployment::{ClientConfig, EditorConfig, OperatorDescriptor};
 use tpir_protocol::edit::{ReplicaStatus, STATUS_PATH};
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_HEAD_REPLY_BYTES};
-use tpir_table::get_epoch;
 
 use crate::exit_code;
 use crate::output::{format_optional, print_table};
@@ -49,7 +48,7 @@ struct OperatorStatus {
     name: String,
     /// The newest version that any of the operator's configured endpoints serves.
     version: Option<u64>,
-    /// Versions behind the newest. `None` for an operator that serves none, or one of an earlier epoch.
+    /// The difference from the newest version number. `None` for an operator that serves none.
     lag: Option<u64>,
     serving_endpoint_count: usize,
     errors: Vec<String>,
@@ -83,7 +82,7 @@ async fn fetch_report(config: &ClientConfig, editor_config: Option<EditorConfig>
     let newest_version = operators.iter().filter_map(|operator| operator.version).chain(publisher_versions).max();
     for operator in &mut operators {
         let versions = newest_version.zip(operator.version);
-        operator.lag = versions.and_then(|(newest, own)| (get_epoch(newest) == get_epoch(own)).then_some(newest - own));
+        operator.lag = versions.map(|(newest, own)| newest - own);
     }
     Ok(Report { newest_version, operators, publishers })
 }

@@ -14,21 +14,22 @@ use tpir_pir::QUORUM_SIZE;
 use tpir_replication::MirrorTally;
 
 use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, Sources};
+use crate::raft::Member;
 
 /// How long the last two mirrors may take to reply, and again to deliver an unacknowledged version that they claim.
-const GRACE_PERIOD: Duration = Duration::from_millis(300);
+const GRACE_PERIOD: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Returns once the store has every acknowledged version, adopting from the mirrors whatever is newer than its head.
-pub async fn compare_with_mirrors(sources: &Sources) -> Result<()> {
+pub async fn compare_with_mirrors(sources: &Sources, member: &Member) -> Result<()> {
     let get_version = || anyhow::Ok(sources.table.store.get_view()?.get_position().version);
     let mut rotation = MirrorRotation::default();
     let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
     loop {
         let own_version = get_version()?;
         let tally = poll_mirrors(sources, own_version).await;
-        if tally.has_quorum(own_version) {
-            // Adopting an unacknowledged version keeps its number from being signed again.
+        if tally.has_quorum(member.is_new_table()) {
+            // Adopting an unacknowledged version is optional, but saves its holders a snapshot.
             let pulls = tally.newer_indices.iter().map(|&index| sources.pull_from(&sources.mirrors[index]));
             let _ = timeout(GRACE_PERIOD, join_all(pulls)).await;
             return Ok(());

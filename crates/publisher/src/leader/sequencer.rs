@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use openraft::ReadPolicy;
@@ -11,7 +11,7 @@ use openraft::impls::ProgressResponder;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tpir_store::Position;
-use tpir_table::{GENESIS_VERSION, compose_version, get_epoch, get_sequence};
+use tpir_table::EPOCH_GAP;
 
 use super::batch::{Batch, BatchParameters, build_batch};
 use super::mirror_comparison::compare_with_mirrors;
@@ -24,8 +24,9 @@ use crate::replica::Replica;
 
 /// The leader signs nothing more while this many of its versions lack receipts.
 const MAX_UNACKNOWLEDGED_VERSION_COUNT: usize = 8;
-/// The mirrors are compared again if an adopted version gets no receipts for this long.
-const ADOPTION_TIMEOUT: Duration = Duration::from_secs(5);
+const _: () = assert!((MAX_UNACKNOWLEDGED_VERSION_COUNT as u64) < EPOCH_GAP);
+/// Mirrors that have meanwhile found a newer version send no receipts, so they are compared again after this time.
+const EPOCH_RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Sequencer<'a> {
     replica: &'a Arc<Replica>,
@@ -59,7 +60,7 @@ async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -
         sleep(RETRY_DELAY).await;
     }
     replica.member.catch_up_with_commit().await;
-    compare_with_mirrors(&replica.sources).await?;
+    compare_with_mirrors(&replica.sources, &replica.member).await?;
     let head = replica.table.store.get_view()?.get_position();
     let guard = replica.leadership.begin_session(raft.clone(), leader_id);
     tracing::info!(version = head.version, "accepting edits");
@@ -77,8 +78,7 @@ async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -
 
 impl Sequencer<'_> {
     async fn run(&mut self) -> Result<Infallible> {
-        let committed_position = self.replica.member.get_committed_position();
-        if !committed_position.map_or(self.head.version == GENESIS_VERSION, |position| position == self.head) {
+        if !self.replica.member.is_new_table() {
             self.begin_epoch().await?;
         }
         let mut unacknowledged_versions = VecDeque::new();
@@ -97,16 +97,22 @@ impl Sequencer<'_> {
         }
     }
 
-    /// The store holds a version that the Raft log does not know, so a lost log may have signed later ones as well.
+    /// Skips every number that an earlier leader may have signed, even if all records of that are lost.
+    ///
+    /// Earlier leaders stayed within [`MAX_UNACKNOWLEDGED_VERSION_COUNT`] of an acknowledged version, which the head has
+    /// reached. The epoch's first version is empty, so a later leader that misses it signs the same bytes again, or a
+    /// higher number. Both arguments need the receipts.
     async fn begin_epoch(&mut self) -> Result<()> {
-        // With these receipts, no later recovery can choose a lower epoch than this one.
-        let receipts = timeout(ADOPTION_TIMEOUT, self.replica.wait_for_receipts(self.head.version));
-        receipts.await.with_context(|| format!("version {} has too few receipts", self.head.version))?;
-        // A later recovery that misses this epoch chooses it again. The clock then keeps their numbers distinct.
-        let centiseconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64 / 10;
-        let version = compose_version(get_epoch(self.head.version) + 1, get_sequence(centiseconds));
-        tracing::warn!(previous_version = self.head.version, version, "beginning a new epoch");
-        self.publish_batch(BatchParameters { version, budgets: [0; 2], is_version_required: true }).await
+        self.wait_for_head_receipts().await?;
+        let version = self.head.version + EPOCH_GAP;
+        self.publish_batch(BatchParameters { version, budgets: [0; 2], is_version_required: true }).await?;
+        tracing::info!(version, "began an epoch");
+        self.wait_for_head_receipts().await
+    }
+
+    async fn wait_for_head_receipts(&self) -> Result<()> {
+        let receipts = timeout(EPOCH_RECEIPT_TIMEOUT, self.replica.wait_for_receipts(self.head.version));
+        receipts.await.with_context(|| format!("version {} has too few receipts", self.head.version))
     }
 
     /// Waits until the pacer admits a queued request, and returns the budget of each class.

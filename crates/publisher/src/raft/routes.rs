@@ -80,7 +80,8 @@ async fn handle_floor(member: Arc<Member>, replica_count: usize) -> Result<VoteF
         "the sender's group has {replica_count} replicas; expected {expected_count}"
     );
     let header = member.log.get_header();
-    Ok(VoteFloor { vote: header.vote, last_log_id: header.last_log_id })
+    let has_original_genesis = member.sources.table.has_original_genesis();
+    Ok(VoteFloor { vote: header.vote, last_log_id: header.last_log_id, has_original_genesis })
 }
 
 async fn handle_append(

@@ -3,7 +3,8 @@
 use std::fs;
 
 use tpir_protocol::edit::{EditRequest, Precondition, compute_value_hash};
-use tpir_table::get_epoch;
+use tpir_table::EPOCH_GAP;
+use tpir_testing::wait_until;
 
 use crate::fixture::{Fixture, create_put};
 
@@ -18,11 +19,16 @@ fn edits_in_flight_are_applied_once_while_leaders_are_killed() {
         for count in 1..=EDIT_COUNT {
             let precondition = Precondition::ContentHash(compute_value_hash((count - 1).to_string().as_bytes()));
             let operations = vec![create_put("counter", &count.to_string()).with_precondition(precondition)];
-            assert_eq!(client.apply_edits(&EditRequest { operations }, None).await.unwrap().version, count + 2);
+            assert_eq!(
+                client.apply_edits(&EditRequest { operations }, None).await.unwrap().version % EPOCH_GAP,
+                count + 2
+            );
         }
     });
-    for version in [5, 30, 55] {
-        (0..3).for_each(|index| fixture.wait_for_version(index, version));
+    for edit_count in [5, 30, 55] {
+        (0..3).for_each(|index| {
+            wait_until("the replica has more edits", || fixture.get_version(index) % EPOCH_GAP >= edit_count)
+        });
         let leader = fixture.wait_for_leader();
         fixture.kill_publisher(leader);
         assert_ne!(fixture.wait_for_leader(), leader);
@@ -33,7 +39,7 @@ fn edits_in_flight_are_applied_once_while_leaders_are_killed() {
 }
 
 #[test]
-fn the_group_continues_in_the_same_epoch_after_every_node_is_killed() {
+fn the_group_continues_after_every_node_is_killed() {
     let mut fixture = Fixture::start();
     let version = (0..10).map(|count| fixture.put_value("a", &count.to_string())).max().unwrap();
     (0..3).for_each(|index| fixture.kill_publisher(index));
@@ -41,7 +47,7 @@ fn the_group_continues_in_the_same_epoch_after_every_node_is_killed() {
     (0..3).for_each(|index| fixture.start_publisher(index));
     (0..7).for_each(|index| fixture.start_mirror(index));
     assert_eq!(fixture.read_value("a").unwrap(), "9");
-    assert_eq!(fixture.put_value("a", "10"), version + 1);
+    assert!(fixture.put_value("a", "10") > version + EPOCH_GAP);
 }
 
 #[test]
@@ -59,9 +65,9 @@ fn a_replica_rejoins_and_votes_after_its_disk_is_outdated_erased_or_corrupted() 
         }
     };
     let mut fixture = Fixture::start();
-    let mut version = fixture.put_value("first", "1");
+    fixture.put_value("first", "1");
     for damage_disk in [|_: &mut Fixture, _| (), Fixture::erase_publisher, corrupt_files] {
-        version = fixture.wait_until_all_joined();
+        let mut version = fixture.wait_until_all_joined();
         let follower = (fixture.wait_for_leader() + 1) % 3;
         fixture.kill_publisher(follower);
         damage_disk(&mut fixture, follower);
@@ -72,10 +78,10 @@ fn a_replica_rejoins_and_votes_after_its_disk_is_outdated_erased_or_corrupted() 
 
         fixture.wait_until_all_joined();
         fixture.kill_publisher((follower + 2) % 3);
-        version = fixture.put_value("a", "needs the follower's vote");
+        fixture.put_value("a", "needs the follower's vote");
         fixture.start_publisher((follower + 2) % 3);
     }
-    assert_eq!((get_epoch(version), fixture.read_value("first").unwrap()), (0, "1".into()));
+    assert_eq!(fixture.read_value("first").unwrap(), "1");
 }
 
 /// The scenario in which openraft documents that an erased follower loses a committed entry.
@@ -94,6 +100,6 @@ fn an_erased_replica_does_not_elect_an_outdated_one() {
     fixture.assert_unacknowledged("b", 4);
 
     fixture.start_publisher(leader);
-    assert_eq!(fixture.put_value("b", "1"), version + 1);
+    assert!(fixture.put_value("b", "1") > version);
     assert_eq!(fixture.read_value("a").unwrap(), "only on two replicas");
 }

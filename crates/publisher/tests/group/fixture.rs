@@ -1,23 +1,24 @@
 //! A deployment in a temporary directory. Each node has its own runtime, so dropping it resembles a crash.
 
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::time::Duration;
 
 use http::Request;
-use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tpir_editor::{ApiClient, ApiError};
-use tpir_net::{HttpClient, Identity, IdentityFiles, TlsClientConfig, create_body, read_body};
-use tpir_node::{CertificateAuthority, NodeConfig};
-use tpir_pir::OperatorId;
-use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
+use tpir_net::{HttpClient, Identity, TlsClientConfig, create_body, read_body};
+use tpir_node::NodeConfig;
+use tpir_protocol::deployment::Deployment;
 use tpir_protocol::edit::{EditRequest, ErrorReply, Operation, ReplicaStatus, STATUS_PATH};
 use tpir_publisher::{Config, TableOptions};
 use tpir_replication::SourceClient;
-use tpir_table::{SigningKey, TableId, synthetic};
+use tpir_table::synthetic;
+use tpir_testing::deployment::{OWNER, TestDeployment};
+use tpir_testing::files::copy_directory;
+use tpir_testing::table::get_signing_key;
+use tpir_testing::{fetch_http, wait_until};
 
 pub const RECORD_COUNT: usize = 200;
 pub const VALUE_BYTES: usize = 100;
@@ -33,7 +34,7 @@ pub struct Fixture {
     pub deployment: Deployment,
     pub publisher_configs: Vec<Config>,
     pub mirror_configs: Vec<tpir_mirror::Config>,
-    pub directory: TempDir,
+    _nodes: TestDeployment,
 }
 
 impl Fixture {
@@ -50,51 +51,47 @@ impl Fixture {
 
     /// Writes the configurations and empty data directories.
     pub fn create() -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path();
-        // Outgoing connections use 127.0.0.1, so on another loopback address they never occupy a stopped node's port.
-        let host = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
-        let listeners = [(); 10].map(|()| TcpListener::bind(SocketAddr::from((host, 0))).unwrap());
-        let addresses = listeners.map(|listener| listener.local_addr().unwrap());
-
-        let signing_key = SigningKey::from_bytes(&[7; 32]);
-        fs::write(path.join("signing.key"), hex::encode(signing_key.to_bytes())).unwrap();
-        let owner = CertificateAuthority::generate("owner").unwrap();
-        let create_publisher_config = |index: usize| {
-            let (node, data_directory) = create_node(path, &format!("publisher-{index}"), &owner, addresses[index]);
+        let mut nodes = TestDeployment::generate();
+        let path = nodes.directory.path();
+        fs::write(path.join("signing.key"), hex::encode(get_signing_key().to_bytes())).unwrap();
+        let create_data_directory = |name: String| {
+            fs::create_dir(path.join(&name)).unwrap();
+            path.join(name)
+        };
+        let owner_node = nodes.create_node_config(OWNER);
+        let publisher_configs = Vec::from_iter((0..3).map(|index| {
+            let listen = nodes.ports.get_address(20 + index as u16);
+            let node = NodeConfig {
+                listen,
+                metrics_listen: Some(nodes.ports.get_address(30 + index as u16)),
+                ..owner_node.clone()
+            };
+            let data_directory = create_data_directory(format!("publisher-{index}"));
             let mut config = Config::new(node, index, data_directory, path.join("signing.key"));
             config.edits.max_versions_per_second = NonZero::new(100).unwrap();
             config.raft.retained_entry_count = NonZero::new(4).unwrap();
             config
-        };
-        let publisher_configs = (0..3).map(create_publisher_config).collect();
-        let create_operator = |id: OperatorId| {
-            let (name, address) = (format!("operator-{id}"), addresses[3 + id.index()]);
-            let authority = CertificateAuthority::generate(&name).unwrap();
-            let (node, data_directory) = create_node(path, &name, &authority, address);
-            let descriptor = OperatorDescriptor {
-                id,
-                name,
-                mirror_address: address.to_string(),
-                endpoints: vec![address.to_string()],
-                browser_urls: Vec::new(),
-                ca_certificate_pem: authority.certificate_pem().into(),
-            };
-            (descriptor, tpir_mirror::Config::new(node, data_directory))
-        };
-        let (operators, mirror_configs) = OperatorId::all().map(create_operator).unzip();
-        let deployment = Deployment {
-            table_id: TableId([1; 16]),
-            publisher_key: (&signing_key).into(),
-            publishers: addresses[..3].iter().map(SocketAddr::to_string).collect(),
-            owner_ca_certificate_pem: owner.certificate_pem().into(),
-            operators,
-        };
+        }));
+        let mirror_configs = Vec::from_iter((1..=7).map(|index| {
+            tpir_mirror::Config::new(nodes.create_node_config(index), create_data_directory(format!("mirror-{index}")))
+        }));
+        nodes.deployment.publishers = publisher_configs.iter().map(|config| config.node.listen.to_string()).collect();
+        let deployment = nodes.deployment.clone();
         fs::write(path.join("deployment.toml"), toml::to_string(&deployment).unwrap()).unwrap();
         let token = tpir_publisher::generate_editor_token("first").unwrap();
         let client = create_client(&deployment, &token);
         let (publishers, mirrors, runtime) = (Default::default(), Default::default(), create_runtime());
-        Self { publishers, mirrors, runtime, client, token, deployment, publisher_configs, mirror_configs, directory }
+        Self {
+            publishers,
+            mirrors,
+            runtime,
+            client,
+            token,
+            deployment,
+            publisher_configs,
+            mirror_configs,
+            _nodes: nodes,
+        }
     }
 
     pub fn start_publisher(&mut self, index: usize) {
@@ -128,6 +125,19 @@ impl Fixture {
         tpir_publisher::initialize_data_directory(&self.publisher_configs[index]).unwrap();
     }
 
+    /// Copies the data directory of an idle replica.
+    pub fn back_up_publisher(&self, index: usize) {
+        let data_directory = self.get_data_directory(index);
+        copy_directory(data_directory, &data_directory.with_extension("backup"));
+    }
+
+    /// Kills the replica and replaces its data directory with the backup.
+    pub fn restore_publisher(&mut self, index: usize) {
+        self.erase_publisher(index);
+        let data_directory = self.get_data_directory(index);
+        copy_directory(&data_directory.with_extension("backup"), data_directory);
+    }
+
     pub fn load_owner_identity(&self) -> Identity {
         Identity::load(&self.publisher_configs[0].node.identity).unwrap()
     }
@@ -138,24 +148,29 @@ impl Fixture {
     }
 
     pub fn wait_for_leader(&self) -> usize {
-        wait_for_value("a leader", || {
+        wait_for_value("there is a leader", || {
             (0..3).find(|&index| self.get_status(index).is_some_and(|status| status.is_leader))
         })
     }
 
-    pub fn wait_for_version(&self, index: usize, version: u64) {
-        wait_for_value("a replica's version", || self.get_status(index)?.version.filter(|&actual| actual >= version));
+    /// Returns 0 if the replica is stopped or has no table.
+    pub fn get_version(&self, index: usize) -> u64 {
+        self.get_status(index).and_then(|status| status.version).unwrap_or(0)
     }
 
-    /// Makes two edits and returns the last version. A replica may copy the first one before it joins the group.
+    pub fn wait_for_version(&self, index: usize, version: u64) {
+        wait_until("the replica has the version", || self.get_version(index) >= version);
+    }
+
+    /// Waits until every replica is ready and has applied a new edit, whose version it returns.
     pub fn wait_until_all_joined(&self) -> u64 {
-        let replicate_edit = |value| {
-            let version = self.put_value("probe", value);
-            (0..3).for_each(|index| self.wait_for_version(index, version));
-            version
-        };
-        replicate_edit("1");
-        replicate_edit("2")
+        let version = self.put_value("probe", "1");
+        for (index, config) in self.publisher_configs.iter().enumerate() {
+            let fetch_readiness = || fetch_http(config.node.metrics_listen.unwrap(), "/readyz");
+            wait_until("the replica is ready", || fetch_readiness().is_some_and(|response| response.status() == 200));
+            self.wait_for_version(index, version);
+        }
+        version
     }
 
     /// Waits until the mirror has caught up, at exactly `version`.
@@ -163,7 +178,7 @@ impl Fixture {
         let operator = &self.deployment.operators[index];
         let tls = TlsClientConfig::new(&operator.ca_certificate_pem, Some(&self.load_owner_identity())).unwrap();
         let client = SourceClient::new(HttpClient::new(&operator.mirror_address, &tls));
-        wait_for_value("a mirror's version", || {
+        wait_for_value("the mirror has the version", || {
             let reply = self.runtime.block_on(client.get_head()).ok()?;
             (reply.status.is_disk_intact && reply.position?.version == version).then_some(())
         });
@@ -201,7 +216,7 @@ impl Fixture {
 
     /// Sends one request to the leader, without a client certificate. Returns the status and the body.
     pub fn send_raw_request(&self, method: &str, path: &str, token: &str, body: &str) -> (u16, String) {
-        wait_for_value("a reply from the leader", || {
+        wait_for_value("the leader replies", || {
             let client = self.create_http_client(self.wait_for_leader());
             let builder =
                 Request::builder().method(method).uri(path).header("authorization", format!("Bearer {token}"));
@@ -238,30 +253,10 @@ fn create_runtime() -> Runtime {
 }
 
 fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = get_value() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timed out waiting for {description}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
-fn create_node(
-    root: &Path,
-    name: &str,
-    authority: &CertificateAuthority,
-    address: SocketAddr,
-) -> (NodeConfig, PathBuf) {
-    let data_directory = root.join(name);
-    fs::create_dir(&data_directory).unwrap();
-    let identity = authority.issue_identity(&[], 1).unwrap();
-    let [certificate_file, key_file] = ["crt", "key"].map(|extension| data_directory.with_extension(extension));
-    fs::write(&certificate_file, identity.certificate_pem).unwrap();
-    fs::write(&key_file, identity.key_pem).unwrap();
-    let mut config =
-        NodeConfig::new(address, root.join("deployment.toml"), IdentityFiles { certificate_file, key_file });
-    config.log_filter = Some(std::env::var("RUST_LOG").unwrap_or("off".into()));
-    (config, data_directory)
+    let mut value = None;
+    wait_until(description, || {
+        value = get_value();
+        value.is_some()
+    });
+    value.unwrap()
 }

@@ -28,6 +28,7 @@ fn a_replica_refuses_to_start_on_a_wrong_configuration() {
     let fixture = Fixture::create();
     let get_error = |change_config: fn(&mut Config)| {
         let mut config = fixture.publisher_configs[0].clone();
+        config.node.metrics_listen = None;
         change_config(&mut config);
         fixture.runtime.block_on(tpir_publisher::run(config)).unwrap_err().to_string()
     };
