@@ -6,7 +6,7 @@ prepare_node
 [[ -n ${CHROMIUM:-} ]] || install_missing_commands chromium:chromium
 
 web/build.sh
-cargo build --workspace --bins
+cargo build
 
 cd web
 npm run --silent lint

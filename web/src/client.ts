@@ -122,7 +122,8 @@ export class Client {
       for (;;) {
         const records = await Promise.all(keys.map((key) => this.#trackTask(this.#runLookup(key, 0n))));
         const delay = new Promise((resolve) => setTimeout(resolve, Search.getRoundDelayMs()));
-        const results = search.advance(records.map((record) => (record.status === "found" ? record.value : undefined)));
+        const values = records.map((record) => (record.status === "found" ? record.value : undefined));
+        const results: SearchResults | undefined = search.advance(values);
         if (results) return results;
         keys = search.listKeys();
         await delay;

@@ -1,7 +1,5 @@
 // The types that both entry points export.
 
-export type { SearchHit, SearchResults } from "../wasm/tpir_wasm.js";
-
 /** One `[[operators]]` table of `client.toml`. */
 export interface OperatorDescriptor {
   id: number;
@@ -42,6 +40,20 @@ export interface GetOptions {
 export type LookupResult =
   | { status: "found"; version: bigint; title: string | undefined; value: Uint8Array<ArrayBuffer> }
   | { status: "not_found"; version: bigint };
+
+export interface SearchHit {
+  key: string;
+  title: string;
+}
+
+export interface SearchResults {
+  /** At most 50 records, best match first. */
+  hits: SearchHit[];
+  /** Whether `hits` has every title in the table that matches all words of the term. */
+  isExhaustive: boolean;
+  /** Whether `hits` match only some of the words, because no fetched title matches all. */
+  isApproximate: boolean;
+}
 
 export type RefusalCode =
   "invalid_key" | "overloaded" | "unavailable" | "unverifiable" | "no_common_version" | "timed_out" | "floor_storage";

@@ -7,29 +7,13 @@ use wasm_bindgen::prelude::*;
 
 use crate::convert_to_js;
 
-#[wasm_bindgen(typescript_custom_section)]
-const SEARCH_RESULTS_TYPE: &str = r#"
-export interface SearchHit {
-  key: string;
-  title: string;
-}
-
-export interface SearchResults {
-  /** At most 50 records, best match first. */
-  hits: SearchHit[];
-  /** Whether `hits` has every title in the table that matches all words of the term. */
-  isExhaustive: boolean;
-  /** Whether `hits` match only some of the words, because no fetched title matches all. */
-  isApproximate: boolean;
-}
-"#;
-
 #[derive(Serialize)]
 struct SearchHit {
     key: String,
     title: String,
 }
 
+/// Declared in `web/src/types.ts`.
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 struct SearchResults {
@@ -61,8 +45,7 @@ impl Search {
         convert_to_js(&keys.into_iter().map(ByteBuf::from).collect::<Vec<_>>())
     }
 
-    /// Returns the results after the last round.
-    #[wasm_bindgen(unchecked_return_type = "SearchResults | undefined")]
+    /// Returns the results after the last round, and `undefined` before it.
     pub fn advance(
         &mut self,
         #[wasm_bindgen(unchecked_param_type = "(Uint8Array | undefined)[]")] values: JsValue,

@@ -1,0 +1,119 @@
+import assert from "node:assert/strict";
+import { mkdir, readdir, readFile, writeFile } from "node:fs/promises";
+import { join, resolve } from "node:path";
+import { after, before, describe, type TestContext, test } from "node:test";
+import {
+  type Client,
+  type ClientConfig,
+  type ClientOptions,
+  createClient,
+  DirectoryFloorStore,
+  loadConfig,
+} from "../src/node.js";
+import { BINARY_VALUE, KIDNEY_GUIDE, runProgram, TestCluster } from "./support/cluster.js";
+
+let cluster: TestCluster;
+let config: ClientConfig;
+
+async function openClient(context: TestContext, options?: ClientOptions, clientConfig = config): Promise<Client> {
+  const client = await createClient(clientConfig, options);
+  context.after(() => client.close());
+  return client;
+}
+
+describe("the Node.js client", () => {
+  before(async () => {
+    cluster = await TestCluster.create();
+    config = await loadConfig(cluster.configFile);
+  });
+
+  after(() => cluster?.destroy());
+
+  test("returns exact bytes and verified absence, also concurrently", async (context) => {
+    const client = await openClient(context);
+    assert.deepEqual(await Promise.all([client.get("binary"), client.get("absent")]), [
+      { status: "found", version: 1n, title: undefined, value: BINARY_VALUE },
+      { status: "not_found", version: 1n },
+    ]);
+  });
+
+  test("reads an edit, finds its new title and persists its version", async (context) => {
+    const client = await openClient(context);
+    await cluster.putRecord("guide/gout", "Podagra", "old");
+    const version = await cluster.putRecord("guide/gout", "Gout", "");
+    const result = await client.get("guide/gout", { minVersion: version });
+    assert.deepEqual(result, { status: "found", version, title: "Gout", value: new Uint8Array() });
+    assert.deepEqual((await client.search("gout")).hits, [{ key: "guide/gout", title: "Gout" }]);
+    assert.deepEqual((await client.search("podagra")).hits, []);
+    assert.equal(await new DirectoryFloorStore(`${config.floor_file}.d`, config.table_id).raiseVersion(0n), version);
+  });
+
+  test("refuses versions below the stored floor", async (context) => {
+    const floorStore = new DirectoryFloorStore(join(cluster.temporaryDirectory, "high-floor"), config.table_id);
+    await floorStore.raiseVersion(1n << 60n);
+    const client = await openClient(context, { floorStore, timeoutMs: 2000 });
+    await assert.rejects(client.get("binary"), { name: "RefusalError", code: "no_common_version" });
+  });
+
+  test("keeps the highest of concurrently stored floors", async () => {
+    const directory = join(cluster.temporaryDirectory, "shared-floor");
+    const raiseVersion = (version: bigint) => new DirectoryFloorStore(directory, "table").raiseVersion(version);
+    await Promise.all([9n, 100n, 3n, 10n, 99n].map(raiseVersion));
+    assert.equal(await raiseVersion(5n), 100n);
+    assert.equal(await raiseVersion(101n), 101n);
+    assert.deepEqual(await readdir(directory), ["v1-table-101"]);
+  });
+
+  test("refuses when the floor cannot be stored", async (context) => {
+    const client = await openClient(context, { floorStore: new DirectoryFloorStore(cluster.configFile, "table") });
+    await assert.rejects(client.get("binary"), { code: "floor_storage" });
+  });
+
+  test("accepts a server only under its own operator's CA", async (context) => {
+    const endpoints = config.operators[0]?.endpoints ?? [];
+    const operators = config.operators.map((operator) => ({ ...operator, endpoints }));
+    const client = await openClient(context, {}, { ...config, operators });
+    await assert.rejects(client.get("binary"), { code: "unavailable" });
+  });
+
+  test("rejects invalid arguments", async (context) => {
+    await assert.rejects(createClient({ ...config, operators: [] }), /invalid client configuration: .*ids 1 to 7/);
+    await assert.rejects(createClient({ ...config, publisher_key: "00" }), /invalid client configuration/);
+    await assert.rejects(createClient(config, { timeoutMs: -1 }), RangeError);
+    const client = await openClient(context);
+    await assert.rejects(client.get(""), { code: "invalid_key" });
+    await assert.rejects(client.get(7 as never), TypeError);
+    await assert.rejects(client.get("binary", { minVersion: -1n }), RangeError);
+    await client.close();
+    await assert.rejects(client.search("kidney"), /closed/);
+  });
+
+  test("packs into 200 KB, and runs with its types outside the checkout", async () => {
+    const cwd = join(cluster.temporaryDirectory, "application");
+    await mkdir(cwd);
+    const packing = await runProgram("npm", ["pack", "--ignore-scripts", "--silent", "--pack-destination", cwd]);
+    const archive = join(cwd, packing.stdout.trim());
+    assert.ok((await readFile(archive)).length <= 200_000);
+    await writeFile(join(cwd, "package.json"), '{ "type": "module" }');
+    await writeFile(
+      join(cwd, "main.ts"),
+      `import { createClient, loadConfig } from "tpir-client/node";
+       const client = await createClient(await loadConfig(${JSON.stringify(cluster.configFile)}));
+       const result = await client.get((await client.search("kidney")).hits[0].key);
+       if (result.status === "found") console.log(new TextDecoder().decode(result.value));`,
+    );
+    await runProgram("npm", ["install", "--prefer-offline", "--no-audit", archive], { cwd });
+    await runProgram(resolve("node_modules/.bin/tsc"), ["--strict", "--module", "nodenext", "main.ts"], { cwd });
+    assert.equal((await runProgram(process.execPath, ["main.js"], { cwd })).stdout, `${KIDNEY_GUIDE.value}\n`);
+  });
+
+  // Last, because the operators stay down.
+  test("succeeds with two operators killed, and refuses with three", async (context) => {
+    const client = await openClient(context);
+    const expected = await client.get("binary");
+    await cluster.killOperators(1, 7);
+    assert.deepEqual(await client.get("binary"), expected);
+    await cluster.killOperators(3);
+    await assert.rejects(client.get("binary"), { code: "unavailable" });
+  });
+});
