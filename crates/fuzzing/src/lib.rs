@@ -1,0 +1,33 @@
+//! Fuzz targets for the project's decoders. `scripts/fuzz` runs them under libFuzzer, and this crate's test runs
+//! them on seeded mutations.
+
+mod client_replies;
+mod files;
+mod fixture;
+mod messages;
+mod rows;
+mod search_pages;
+mod snapshots;
+mod versions;
+
+pub struct Target {
+    pub name: &'static str,
+    /// Panics if a decoder panics or violates a property.
+    pub check_input: fn(&[u8]),
+    /// Returns valid inputs.
+    pub create_seeds: fn() -> Vec<Vec<u8>>,
+}
+
+pub const TARGETS: &[Target] = &[
+    messages::BINARY_MESSAGES,
+    messages::TEXT_MESSAGES,
+    messages::FRAMES,
+    rows::ROWS,
+    versions::VERSIONS,
+    client_replies::CLIENT_REPLIES,
+    search_pages::SEARCH_PAGES,
+    snapshots::SNAPSHOTS,
+    snapshots::SEGMENT_FILES,
+    files::IMPORT_FILES,
+    files::BENCH_FILES,
+];
