@@ -1,0 +1,127 @@
+//! `tpir-harness run`: several schedules side by side, and their totals.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tpir_bench::check::Verdict;
+use tpir_bench::load::options::parse_seconds;
+use tpir_bench::report::Percentiles;
+
+use crate::cluster::ClusterArguments;
+use crate::run::{RunResult, run_schedule};
+use crate::scenario::Scenario;
+use crate::schedule::Schedule;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Seeds and inclusive ranges of seeds, such as 7 or 1-100,250
+    #[arg(long, alias = "seed", required = true, value_delimiter = ',', value_parser = parse_seeds)]
+    seeds: Vec<RangeInclusive<u16>>,
+    /// The least total length of each schedule's faults
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    duration: Duration,
+    /// Run exactly these scenarios, in order, instead of a random sequence
+    #[arg(long, value_delimiter = ',', conflicts_with = "duration")]
+    scenarios: Vec<Scenario>,
+    /// Lookups per second in each schedule
+    #[arg(long, value_name = "N", default_value_t = 800, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Schedules that run side by side [default: half the core count]
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
+    /// Also keep the directories of schedules that pass
+    #[arg(long)]
+    keep: bool,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+/// Returns whether every schedule passed.
+pub async fn run_campaign(arguments: Arguments) -> Result<bool> {
+    arguments.cluster.find_executable()?;
+    let job_count = arguments.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(2), NonZeroUsize::get);
+    let (arguments, permits, started_at) = (Arc::new(arguments), Arc::new(Semaphore::new(job_count)), Instant::now());
+    let (mut tasks, mut fault_counts) = (JoinSet::new(), BTreeMap::<_, usize>::new());
+    for seed in arguments.seeds.iter().cloned().flatten() {
+        let schedule = Schedule::generate(seed.into(), arguments.duration, &arguments.scenarios);
+        schedule.iterate_faults().for_each(|fault| *fault_counts.entry(fault.get_kind()).or_default() += 1);
+        let (arguments, permit) = (arguments.clone(), permits.clone().acquire_owned().await?);
+        tasks.spawn(async move {
+            let result = run_and_report(&schedule, &arguments).await;
+            drop(permit);
+            (seed, result)
+        });
+    }
+    let (mut results, mut failed_seeds) = (Vec::new(), Vec::new());
+    let schedule_count = tasks.len();
+    for (seed, result) in tasks.join_all().await {
+        let result = result?;
+        failed_seeds.extend((!result.as_ref().is_some_and(RunResult::has_passed)).then_some(seed));
+        results.extend(result);
+    }
+    failed_seeds.sort_unstable();
+    let fault_counts: Vec<_> = fault_counts.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
+    println!("scheduled faults: {}", fault_counts.join(", "));
+    print_totals(&results);
+    println!("{schedule_count} schedules in {} s; failed seeds: {failed_seeds:?}", started_at.elapsed().as_secs());
+    Ok(failed_seeds.is_empty())
+}
+
+/// Prints the schedule's outcome. Returns `None` if it ended without a history.
+async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Option<RunResult>> {
+    let directory = arguments.cluster.create_directory(&format!("seed-{}", schedule.seed))?;
+    let executable = arguments.cluster.find_executable()?;
+    let result = run_schedule(schedule, &executable, directory.path(), arguments.rate.into(), arguments.keep).await;
+    let has_passed = result.as_ref().is_ok_and(RunResult::has_passed);
+    let scenarios: Vec<_> = schedule.episodes.iter().map(|episode| episode.scenario).collect();
+    let mut lines =
+        vec![format!("seed {} {}: {scenarios:?}", schedule.seed, if has_passed { "passed" } else { "FAILED" })];
+    match &result {
+        Ok(_) if has_passed => {}
+        Ok(result) => lines.extend([result.verdict.to_string()].into_iter().chain(result.errors.clone())),
+        Err(error) => lines.push(format!("{error:#}")),
+    }
+    if arguments.keep || !has_passed {
+        lines.push(format!("files: {}", directory.keep().display()));
+    }
+    println!("{}", lines.join("\n  "));
+    Ok(result.ok())
+}
+
+fn print_totals(results: &[RunResult]) {
+    let failover_times_us: Vec<_> = results.iter().flat_map(|result| result.failover_times_us.clone()).collect();
+    let loss_count = failover_times_us.len();
+    println!("edits resumed after {loss_count} leader losses: {}", Percentiles::from_microseconds(failover_times_us));
+    println!(
+        "{} edits acknowledged, {} lookups refused",
+        results.iter().map(|result| result.acknowledged_count).sum::<usize>(),
+        results.iter().map(|result| result.refused_count).sum::<usize>()
+    );
+    let sum_counts = |get_count: fn(&Verdict) -> u64| results.iter().map(|result| get_count(&result.verdict)).sum();
+    let total = Verdict {
+        checked: sum_counts(|verdict| verdict.checked),
+        unchecked: sum_counts(|verdict| verdict.unchecked),
+        audited: sum_counts(|verdict| verdict.audited),
+        wrong: sum_counts(|verdict| verdict.wrong),
+        stale: sum_counts(|verdict| verdict.stale),
+        lost: sum_counts(|verdict| verdict.lost),
+        backward: sum_counts(|verdict| verdict.backward),
+        applied_twice: sum_counts(|verdict| verdict.applied_twice),
+        refused_while_available: sum_counts(|verdict| verdict.refused_while_available),
+        examples: Vec::new(),
+    };
+    println!("{total}");
+}
+
+fn parse_seeds(text: &str) -> Result<RangeInclusive<u16>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let seeds = first.parse()?..=last.parse()?;
+    ensure!(!seeds.is_empty(), "the range is empty");
+    Ok(seeds)
+}

@@ -1,0 +1,31 @@
+//! One file that interleaves the harness's actions with every node's output.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::sync::OnceLock;
+
+use tpir_bench::load::Clock;
+
+pub struct EventLog {
+    file: File,
+    clock: OnceLock<Clock>,
+}
+
+impl EventLog {
+    pub fn create(path: &Path) -> std::io::Result<Self> {
+        Ok(Self { file: File::options().create(true).append(true).open(path)?, clock: OnceLock::new() })
+    }
+
+    /// From now on, lines carry the same times as the history.
+    pub fn set_clock(&self, clock: Clock) {
+        self.clock.get_or_init(|| clock);
+    }
+
+    pub fn write_line(&self, source: &str, message: impl Display) {
+        let seconds = self.clock.get().map_or(0, Clock::get_time_us) as f64 / 1e6;
+        // The log only helps diagnosis, so a failed write does not end the run.
+        _ = (&self.file).write_all(format!("{seconds:8.3} {source:<13} {message}\n").as_bytes());
+    }
+}

@@ -1,0 +1,159 @@
+//! A local cluster whose processes, links and clients the harness controls.
+
+pub mod client_routes;
+mod log;
+pub mod network;
+mod process;
+mod recovery;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tempfile::TempDir;
+use tpir_bench::load::{Generator, LoadOptions};
+use tpir_deploy::Role;
+use tpir_deploy::file_names::{CLIENT_CONFIG, EDITOR_CONFIG};
+use tpir_deploy::local::Cluster;
+use tpir_net::{load_config, load_toml};
+use tpir_pir::OperatorId;
+use tpir_protocol::deployment::{ClientConfig, Deployment, EditorConfig};
+use tpir_testing::{PORT_COUNT, PortRange};
+
+use self::client_routes::ClientRoutes;
+pub use self::log::EventLog;
+use self::network::Network;
+pub use self::process::NodeProcess;
+
+pub const PUBLISHER_COUNT: usize = 3;
+
+#[derive(Clone, clap::Args)]
+pub struct ClusterArguments {
+    /// The tpir executable [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    tpir: Option<PathBuf>,
+    /// Where clusters are created. A failed run's subdirectory is kept
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    work_directory: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Shape {
+    pub record_count: usize,
+    pub value_bytes: usize,
+    pub shard_count: usize,
+    pub replica_count: usize,
+    pub kernel: Option<&'static str>,
+}
+
+/// Dropping the cluster kills its processes.
+pub struct TestCluster {
+    /// The publishers come first, by replica index.
+    pub nodes: Vec<NodeProcess>,
+    pub network: Network,
+    pub client_routes: Arc<ClientRoutes>,
+    ports: PortRange,
+    pub log: Arc<EventLog>,
+    pub layout: Cluster,
+    client_config: ClientConfig,
+    editor_config: EditorConfig,
+}
+
+impl ClusterArguments {
+    pub fn create_directory(&self, name: &str) -> Result<TempDir> {
+        let directory = TempDir::with_prefix_in(format!("tpir-{name}-"), &self.work_directory);
+        directory.with_context(|| format!("cannot create a directory in {}", self.work_directory.display()))
+    }
+
+    pub fn find_executable(&self) -> Result<PathBuf> {
+        let path = self.tpir.clone().unwrap_or(std::env::current_exe()?.with_file_name("tpir"));
+        path.canonicalize().with_context(|| format!("cannot find {}; build it or pass --tpir", path.display()))
+    }
+}
+
+impl TestCluster {
+    /// Creates the cluster's files in `directory` and routes every link through a relay. Starts no node.
+    pub async fn create(executable: &Path, directory: &Path, shape: Shape) -> Result<Self> {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        let ports = PortRange::reserve();
+        let output = tokio::process::Command::new(executable)
+            .args(["cluster", "up", "--no-start", "--scan-threads=1", "--dir"])
+            .arg(directory)
+            .arg(format!("--synthetic={}x{}", shape.record_count, shape.value_bytes))
+            .arg(format!("--shards={}", shape.shard_count))
+            .arg(format!("--replicas={}", shape.replica_count))
+            .arg(format!("--base-port={}", ports.base_port))
+            .args(shape.kernel.map(|kernel| format!("--kernel={kernel}")))
+            .kill_on_drop(true)
+            .output()
+            .await?;
+        ensure!(output.status.success(), "tpir cluster up failed: {}", String::from_utf8_lossy(&output.stderr));
+
+        let layout = Cluster::open(directory)?;
+        let log = Arc::new(EventLog::create(&directory.join("events.log"))?);
+        let nodes = layout.processes.iter().map(|process| NodeProcess::new(process.clone(), executable, log.clone()));
+        let mut cluster = Self {
+            nodes: nodes.collect::<Result<_>>()?,
+            network: Network::default(),
+            client_routes: Arc::default(),
+            client_config: load_config(&directory.join(CLIENT_CONFIG))?,
+            editor_config: load_config(&directory.join(EDITOR_CONFIG))?,
+            ports,
+            log,
+            layout,
+        };
+        for index in 0..cluster.nodes.len() {
+            cluster.route_links(index).await?;
+        }
+        Ok(cluster)
+    }
+
+    pub async fn start(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(NodeProcess::start)?;
+        self.wait_until_recovered().await.map(drop)
+    }
+
+    /// Kills the nodes and waits for them, so that their ports and files are free.
+    pub async fn stop(&self) -> Result<()> {
+        futures::future::try_join_all(self.nodes.iter().map(NodeProcess::kill_if_running)).await.map(drop)
+    }
+
+    pub async fn prepare_generator(&self, options: LoadOptions) -> Result<Arc<Generator>> {
+        let wrapper = self.client_routes.create_wrapper();
+        let generator = Generator::prepare(&self.client_config, &self.editor_config, options, Some(wrapper)).await?;
+        self.log.set_clock(generator.clock());
+        Ok(generator)
+    }
+
+    /// Proxies use the last ports of the range, and nodes the first.
+    pub fn get_proxy_address(&self, operator: OperatorId) -> SocketAddr {
+        self.ports.get_address(PORT_COUNT - u16::from(operator.get()))
+    }
+
+    /// Returns the indices of `operator`'s nodes with `role`.
+    pub fn find_nodes(&self, operator: OperatorId, role: Role) -> Vec<usize> {
+        let matches = |node: &NodeProcess| node.layout.operator == Some(operator) && node.layout.role == role;
+        (0..self.nodes.len()).filter(|&index| matches(&self.nodes[index])).collect()
+    }
+
+    /// Replaces the publishers' and mirrors' addresses in the deployment file of node `source` with relays.
+    async fn route_links(&mut self, source: usize) -> Result<()> {
+        let node = &self.nodes[source];
+        let path = &node.config.get_node_config().deployment_file;
+        ensure!(path.starts_with(&node.layout.directory), "{} does not have its own deployment file", node.name());
+        let mut deployment: Deployment = load_toml(path)?;
+        let mut peers: Vec<_> = deployment.publishers.iter_mut().enumerate().collect();
+        for operator in &mut deployment.operators {
+            peers.push((self.find_nodes(operator.id, Role::Mirror)[0], &mut operator.mirror_address));
+        }
+        for (target, address) in peers {
+            if node.layout.role != Role::Scan || node.layout.operator == self.nodes[target].layout.operator {
+                *address = self.network.add_link(source, target, self.nodes[target].get_address()).await?;
+            }
+        }
+        Ok(std::fs::write(path, toml::to_string(&deployment)?)?)
+    }
+}

@@ -1,0 +1,119 @@
+//! A node process that is a child of the harness.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tpir_deploy::RoleConfig;
+use tpir_deploy::local::Process;
+
+use super::EventLog;
+
+pub struct NodeProcess {
+    pub layout: Process,
+    pub config: RoleConfig,
+    pub environment: Vec<(&'static str, PathBuf)>,
+    executable: PathBuf,
+    log: Arc<EventLog>,
+    child: Mutex<Option<Child>>,
+    has_panicked: Arc<AtomicBool>,
+}
+
+impl NodeProcess {
+    pub fn new(layout: Process, executable: &Path, log: Arc<EventLog>) -> Result<Self> {
+        Ok(Self {
+            config: layout.load_config()?,
+            layout,
+            environment: vec![("TOKIO_WORKER_THREADS", "1".into()), ("RAYON_NUM_THREADS", "2".into())],
+            executable: executable.into(),
+            log,
+            child: Mutex::default(),
+            has_panicked: Arc::default(),
+        })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.layout.name
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.config.get_node_config().listen
+    }
+
+    pub fn get_data_directory(&self) -> Result<&Path> {
+        self.config.get_data_directory().with_context(|| format!("{} has no data directory", self.name()))
+    }
+
+    pub fn get_pid(&self) -> Result<Pid> {
+        let pid = self.child.lock().as_ref().and_then(Child::id).and_then(|id| Pid::from_raw(id as i32));
+        pid.with_context(|| format!("{} is not running", self.name()))
+    }
+
+    pub fn start(&self) -> Result<()> {
+        // With SIGXFSZ ignored, a write beyond the file size limit fails like a write to a full disk.
+        let mut child = Command::new("sh")
+            .args(["-c", "trap '' XFSZ; exec env \"$@\"", "sh"])
+            .args(self.environment.iter().map(|(name, value)| format!("{name}={}", value.display())))
+            .arg(&self.executable)
+            .args([self.layout.role.name(), "--config"])
+            .arg(self.layout.get_config_file())
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()?;
+        let mut lines = BufReader::new(child.stderr.take().expect("stderr is piped")).lines();
+        let (name, log, has_panicked) = (self.name().to_owned(), self.log.clone(), self.has_panicked.clone());
+        tokio::spawn(async move {
+            while let Ok(Some(line)) = lines.next_line().await {
+                has_panicked.fetch_or(line.contains("panicked at crates/"), Ordering::Relaxed);
+                log.write_line(&name, line);
+            }
+        });
+        *self.child.lock() = Some(child);
+        Ok(())
+    }
+
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        self.check_running()?;
+        self.log.write_line("harness", format_args!("{signal:?} to {}", self.name()));
+        Ok(kill_process(self.get_pid()?, signal)?)
+    }
+
+    /// Sends `signal` and waits for the process to exit.
+    pub async fn stop(&self, signal: Signal) -> Result<()> {
+        self.send_signal(signal)?;
+        let mut child = self.child.lock().take().context("the process was stopped twice")?;
+        let status = child.wait().await?;
+        ensure!(signal == Signal::KILL || status.success(), "{} shut down with {status}", self.name());
+        Ok(())
+    }
+
+    /// Kills the process unless it has already exited, which a disk fault permits.
+    pub async fn kill_if_running(&self) -> Result<()> {
+        let child = self.child.lock().take();
+        if let Some(mut child) = child
+            && child.try_wait()?.is_none()
+        {
+            child.kill().await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the process has exited or if tpir's own code has panicked in it.
+    pub fn check_running(&self) -> Result<()> {
+        ensure!(!self.has_panicked.load(Ordering::Relaxed), "{} panicked", self.name());
+        match self.child.lock().as_mut().map(Child::try_wait).transpose()? {
+            Some(None) => Ok(()),
+            Some(Some(status)) => bail!("{} exited unexpectedly with {status}", self.name()),
+            None => bail!("{} is not running", self.name()),
+        }
+    }
+}

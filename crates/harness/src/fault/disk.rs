@@ -1,0 +1,130 @@
+//! Faults of a mirror's or publisher's disk.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
+use tokio::task::block_in_place;
+use tokio::time::{sleep, timeout};
+
+use super::SeededRng;
+use crate::cluster::network::{Effect, Rule};
+use crate::cluster::{NodeProcess, TestCluster};
+
+/// Slow enough that a small table's snapshot is still arriving when the harness notices its staging directory.
+const SNAPSHOT_BYTES_PER_SECOND: u32 = 200_000;
+const SNAPSHOT_START_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DiskFault {
+    /// The node runs on, then restarts from a copy of its disk taken at the start of the fault.
+    Old,
+    Empty,
+    /// Every write fails. The node may exit, and restarts with a working disk at the end.
+    Full,
+    /// Bits flip while the node runs. It may exit, and restarts on the damaged disk at the end.
+    FlippedBits,
+    /// The node starts on an empty disk and is killed while it installs the snapshot.
+    CrashDuringInstall,
+}
+
+pub async fn inject_fault(
+    cluster: &TestCluster,
+    node_index: usize,
+    fault: DiskFault,
+    duration: Duration,
+    mut rng: SeededRng,
+) -> Result<()> {
+    let node = &cluster.nodes[node_index];
+    let directory = node.get_data_directory()?;
+    match fault {
+        DiskFault::Old => {
+            node.stop(Signal::KILL).await?;
+            let files = block_in_place(|| read_files(directory));
+            node.start()?;
+            sleep(duration).await;
+            node.stop(Signal::KILL).await?;
+            block_in_place(|| replace_files(directory, files))?;
+        }
+        DiskFault::Empty => {
+            erase_disk(node).await?;
+            sleep(duration / 4).await;
+        }
+        DiskFault::Full => {
+            prlimit(Some(node.get_pid()?), Resource::Fsize, Rlimit { current: Some(0), maximum: Some(0) })?;
+            sleep(duration).await;
+            node.kill_if_running().await?;
+        }
+        DiskFault::FlippedBits => {
+            block_in_place(|| flip_bits(cluster, directory, &mut rng))?;
+            sleep(duration).await;
+            node.kill_if_running().await?;
+        }
+        DiskFault::CrashDuringInstall => {
+            erase_disk(node).await?;
+            let (sources, effect) = ((0..cluster.nodes.len()).collect(), Effect::Throttle(SNAPSHOT_BYTES_PER_SECOND));
+            let _rule = cluster.network.add_rule(Rule { sources, targets: vec![node_index], effect });
+            node.start()?;
+            timeout(SNAPSHOT_START_TIMEOUT, wait_for_staging(directory)).await.context("no snapshot was staged")?;
+            sleep(Duration::from_millis(rng.random_range(0..1000))).await;
+            node.stop(Signal::KILL).await?;
+        }
+    }
+    node.start()
+}
+
+async fn erase_disk(node: &NodeProcess) -> Result<()> {
+    node.stop(Signal::KILL).await?;
+    block_in_place(|| {
+        fs::remove_dir_all(node.get_data_directory()?)?;
+        node.config.initialize_data_directory()
+    })
+}
+
+/// Flips one bit in up to eight non-zero bytes of each file. Zero bytes are mostly unused space.
+fn flip_bits(cluster: &TestCluster, directory: &Path, rng: &mut SeededRng) -> Result<()> {
+    for (path, bytes) in read_files(directory) {
+        let Ok(file) = fs::File::options().write(true).open(&path) else { continue };
+        let flip_count = rng.random_range(0..=8);
+        for offset in (0..bytes.len()).filter(|&offset| bytes[offset] != 0).sample(rng, flip_count) {
+            file.write_all_at(&[bytes[offset] ^ 1 << rng.random_range(0..8)], offset as u64)?;
+            cluster.log.write_line("harness", format_args!("flipped a bit at {offset} in {}", path.display()));
+        }
+    }
+    Ok(())
+}
+
+async fn wait_for_staging(directory: &Path) {
+    let is_staging =
+        |path: &PathBuf| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"staging-"));
+    while !list_paths(directory).iter().any(is_staging) {
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// Lists `directory` recursively, in sorted order. Omits entries that a running node removes meanwhile.
+fn list_paths(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path()).collect();
+    paths.sort();
+    paths.into_iter().flat_map(|path| [vec![path.clone()], list_paths(&path)].concat()).collect()
+}
+
+fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    list_paths(directory).into_iter().filter_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes))).collect()
+}
+
+/// Replaces the contents of `directory` with `files`.
+fn replace_files(directory: &Path, files: Vec<(PathBuf, Vec<u8>)>) -> Result<()> {
+    fs::remove_dir_all(directory)?;
+    fs::create_dir(directory)?;
+    for (path, bytes) in files {
+        fs::create_dir_all(path.parent().expect("the path is inside the directory"))?;
+        fs::write(path, bytes)?;
+    }
+    Ok(())
+}

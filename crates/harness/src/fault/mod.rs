@@ -1,0 +1,237 @@
+//! Single faults. Each one is applied, held for a duration, and removed.
+
+pub mod clock;
+mod disk;
+mod feed_lag;
+mod memory;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rustix::process::Signal;
+use tokio::time::sleep;
+use tpir_deploy::Role;
+use tpir_node::Node;
+use tpir_pir::OperatorId;
+
+pub use self::disk::DiskFault;
+use crate::cluster::client_routes::Route;
+use crate::cluster::network::{Effect, Rule};
+use crate::cluster::{NodeProcess, PUBLISHER_COUNT, TestCluster};
+use crate::liar::{Liar, Lie};
+use crate::proxy::impersonate_operator;
+
+/// A generator whose output is stable across releases of `rand`, so that a seed keeps its schedule.
+pub type SeededRng = Xoshiro256PlusPlus;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum NodeId {
+    /// Counts replicas from the one that leads when the episode starts.
+    Publisher(usize),
+    Mirror(OperatorId),
+    /// The index is `replica * shard_count + shard`.
+    Scan(OperatorId, usize),
+}
+
+pub const LEADER: NodeId = NodeId::Publisher(0);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fault {
+    Kill(NodeId),
+    /// A graceful shutdown and a restart.
+    Terminate(NodeId),
+    Pause(NodeId),
+    Disk {
+        node: NodeId,
+        fault: DiskFault,
+        seed: u64,
+    },
+    FlipMatrixBit {
+        node: NodeId,
+        seed: u64,
+    },
+    StepClock {
+        node: NodeId,
+        offset_seconds: i64,
+    },
+    Link {
+        sources: Vec<NodeId>,
+        targets: Vec<NodeId>,
+        effect: Effect,
+    },
+    /// No client reaches the operator.
+    BlockClients(OperatorId),
+    /// The operator's scan servers receive each version this long after its mirror.
+    Lag(OperatorId, Duration),
+    Lie {
+        operator: OperatorId,
+        lie: Lie,
+        coalition: Vec<OperatorId>,
+    },
+}
+
+/// Injects the faults of one episode.
+pub struct Injector<'a> {
+    pub cluster: &'a TestCluster,
+    pub leader_index: usize,
+}
+
+impl Injector<'_> {
+    pub async fn inject_fault(&self, fault: &Fault, duration: Duration) -> Result<()> {
+        let cluster = self.cluster;
+        match *fault {
+            Fault::Kill(id) | Fault::Terminate(id) => {
+                self.get_node(id)
+                    .stop(if matches!(fault, Fault::Kill(_)) { Signal::KILL } else { Signal::TERM })
+                    .await?;
+                sleep(duration).await;
+                self.get_node(id).start()
+            }
+            Fault::Pause(id) => {
+                self.get_node(id).send_signal(Signal::STOP)?;
+                sleep(duration).await;
+                self.get_node(id).send_signal(Signal::CONT)
+            }
+            Fault::Disk { node, fault, seed } => {
+                disk::inject_fault(cluster, self.get_index(node), fault, duration, SeededRng::seed_from_u64(seed)).await
+            }
+            Fault::FlipMatrixBit { node, seed } => {
+                memory::flip_matrix_bit(cluster, self.get_node(node), duration, SeededRng::seed_from_u64(seed)).await
+            }
+            Fault::StepClock { node, offset_seconds } => {
+                clock::set_offset(self.get_node(node), offset_seconds)?;
+                sleep(duration).await;
+                clock::set_offset(self.get_node(node), 0)?;
+                sleep(clock::STEP_DELAY).await;
+                Ok(())
+            }
+            Fault::Link { ref sources, ref targets, effect } => {
+                let [sources, targets] =
+                    [sources, targets].map(|ids| ids.iter().map(|&id| self.get_index(id)).collect());
+                let _rule = cluster.network.add_rule(Rule { sources, targets, effect });
+                sleep(duration).await;
+                Ok(())
+            }
+            Fault::BlockClients(operator) => {
+                self.route_clients(operator, Route::Blocked, duration).await;
+                Ok(())
+            }
+            Fault::Lag(operator, lag) => {
+                let node = self.create_proxy(operator).await?;
+                let redirect = self.redirect_mirror(operator, cluster.find_nodes(operator, Role::Scan), duration);
+                serve_during(&node, feed_lag::serve_delayed_feed(&node, lag), redirect).await
+            }
+            Fault::Lie { operator, lie, ref coalition } => {
+                let liar = Liar::new(self.create_proxy(operator).await?, lie, coalition)?;
+                serve_during(&liar.node, Arc::clone(&liar).serve(), self.expose_liar(operator, lie, duration)).await?;
+                let message_count = liar.count_messages();
+                cluster.log.write_line("harness", format_args!("operator {operator} lied in {message_count} messages"));
+                ensure!(message_count > 0 || lie == Lie::FalseReceipts, "no message reached the lying proxy");
+                Ok(())
+            }
+        }
+    }
+
+    fn get_index(&self, id: NodeId) -> usize {
+        match id {
+            NodeId::Publisher(offset) => (self.leader_index + offset) % PUBLISHER_COUNT,
+            NodeId::Mirror(operator) => self.cluster.find_nodes(operator, Role::Mirror)[0],
+            NodeId::Scan(operator, index) => self.cluster.find_nodes(operator, Role::Scan)[index],
+        }
+    }
+
+    fn get_node(&self, id: NodeId) -> &NodeProcess {
+        &self.cluster.nodes[self.get_index(id)]
+    }
+
+    async fn create_proxy(&self, operator: OperatorId) -> Result<Node> {
+        impersonate_operator(&self.cluster.layout, operator, self.cluster.get_proxy_address(operator)).await
+    }
+
+    /// Sends the traffic that `lie` applies to through the operator's proxy.
+    async fn expose_liar(&self, operator: OperatorId, lie: Lie, duration: Duration) {
+        let nodes = &self.cluster.nodes;
+        if lie == Lie::PoisonedCatchUp {
+            let other_nodes =
+                (0..nodes.len()).filter(|&index| nodes[index].layout.operator != Some(operator)).collect();
+            self.redirect_mirror(operator, other_nodes, duration).await;
+        } else {
+            self.route_clients(
+                operator,
+                Route::Proxied(self.cluster.get_proxy_address(operator).to_string()),
+                duration,
+            )
+            .await;
+        }
+    }
+
+    async fn route_clients(&self, operator: OperatorId, route: Route, duration: Duration) {
+        self.cluster.client_routes.set_route(operator, route);
+        sleep(duration).await;
+        self.cluster.client_routes.set_route(operator, Route::Direct);
+    }
+
+    async fn redirect_mirror(&self, operator: OperatorId, sources: Vec<usize>, duration: Duration) {
+        let effect = Effect::Redirect(self.cluster.get_proxy_address(operator));
+        let targets = self.cluster.find_nodes(operator, Role::Mirror);
+        let _rule = self.cluster.network.add_rule(Rule { sources, targets, effect });
+        sleep(duration).await;
+    }
+}
+
+/// Runs `server` until `action` has completed.
+async fn serve_during(
+    node: &Node,
+    server: impl Future<Output = Result<()>>,
+    action: impl Future<Output = ()>,
+) -> Result<()> {
+    let run_action = async {
+        action.await;
+        node.shutdown_token().cancel();
+        Ok(())
+    };
+    tokio::try_join!(server, run_action).map(drop)
+}
+
+impl Fault {
+    /// Returns the name under which the campaign counts this fault.
+    pub fn get_kind(&self) -> String {
+        match self {
+            Self::Kill(node) => format!("kill {}", node.get_role().name()),
+            Self::Terminate(node) => format!("terminate {}", node.get_role().name()),
+            Self::Pause(node) => format!("pause {}", node.get_role().name()),
+            Self::Disk { node, fault, .. } => format!("disk {fault:?} {}", node.get_role().name()),
+            Self::FlipMatrixBit { .. } => "matrix bit flip".into(),
+            Self::StepClock { node, .. } => format!("clock step {}", node.get_role().name()),
+            Self::Link { effect: Effect::BlockBytes, .. } => "link blocked in one direction".into(),
+            Self::Link { effect: Effect::BlockConnections, .. } => "link blocked for one initiator".into(),
+            Self::Link { .. } => "link slowed".into(),
+            Self::BlockClients(_) => "clients blocked".into(),
+            Self::Lag(..) => "lag".into(),
+            Self::Lie { lie, .. } => format!("lie {lie:?}"),
+        }
+    }
+}
+
+impl NodeId {
+    pub fn get_role(self) -> Role {
+        match self {
+            Self::Publisher(_) => Role::Publisher,
+            Self::Mirror(_) => Role::Mirror,
+            Self::Scan(..) => Role::Scan,
+        }
+    }
+}
+
+impl std::fmt::Debug for NodeId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Publisher(offset) => write!(formatter, "leader+{offset}"),
+            Self::Mirror(operator) => write!(formatter, "mirror-{operator}"),
+            Self::Scan(operator, index) => write!(formatter, "scan-{operator}-{index}"),
+        }
+    }
+}

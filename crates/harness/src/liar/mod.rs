@@ -1,0 +1,109 @@
+//! A proxy that holds an operator's identity and lies to clients, publishers or other mirrors.
+
+pub mod command;
+mod lookups;
+mod replication;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::Result;
+use axum::body::Body;
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tpir_net::HttpClient;
+use tpir_node::Node;
+use tpir_pir::OperatorId;
+use tpir_table::{Manifest, SignedManifest, SigningKey};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Lie {
+    /// Replace each answer with random bytes, and flip a bit in each directory
+    RandomErrors,
+    /// Flip one bit in each answer and each directory
+    SingleBit,
+    /// In pairs, add errors that cancel when both answers are in one particular quorum
+    CancellingErrors,
+    /// Answer from an older version than the query names
+    StaleAnswers,
+    /// Report old, narrow, unbounded or forged version ranges and other operators' endpoints, and refuse queries
+    FalseRanges,
+    /// Report true version ranges, and refuse every query and directory request with a random reason
+    FalseRefusals,
+    /// Send truncated, extended or random messages
+    MalformedReplies,
+    /// Send replies that never end, quickly or slowly
+    EndlessReplies,
+    /// Send replies larger than the protocol allows
+    OversizedReplies,
+    /// Report true version ranges, and never reply to a query or directory request
+    Silence,
+    /// Send the publishers receipts for versions that were never fetched
+    FalseReceipts,
+    /// Give other mirrors false heads, and altered or forged versions and snapshots
+    PoisonedCatchUp,
+}
+
+pub struct Liar {
+    pub node: Node,
+    lie: Lie,
+    scan_servers: Vec<HttpClient>,
+    publishers: Vec<HttpClient>,
+    /// Added to the first block of an answer by [`Lie::CancellingErrors`].
+    cancelling_error: Vec<u8>,
+    /// Manifests from the scan servers' replies, by version.
+    manifests: Mutex<BTreeMap<u64, SignedManifest>>,
+    message_count: AtomicU64,
+}
+
+impl Liar {
+    /// `coalition` lists all operators that tell this lie, `node`'s included.
+    pub fn new(node: Node, lie: Lie, coalition: &[OperatorId]) -> Result<Arc<Self>> {
+        let (operator, deployment) = (node.get_operator_id()?, node.deployment());
+        let endpoints = &deployment.get_operator(operator).endpoints;
+        Ok(Arc::new(Self {
+            lie,
+            scan_servers: endpoints.iter().map(|address| node.create_operator_client(operator, address)).collect(),
+            publishers: deployment.publishers.iter().map(|address| node.create_owner_client(address)).collect(),
+            cancelling_error: lookups::compute_cancelling_error(operator, coalition),
+            manifests: Mutex::default(),
+            message_count: AtomicU64::new(0),
+            node,
+        }))
+    }
+
+    /// Serves until the node's shutdown token is cancelled.
+    pub async fn serve(self: Arc<Self>) -> Result<()> {
+        let router = lookups::create_router().merge(replication::create_router()).with_state(self.clone());
+        let receipts = self.publishers.iter().map(|publisher| self.send_false_receipts(publisher));
+        tokio::select! {
+            result = self.node.serve(router) => result,
+            _ = futures::future::join_all(receipts), if self.lie == Lie::FalseReceipts => Ok(()),
+        }
+    }
+
+    /// Returns the number of messages to which the lie was applied.
+    pub fn count_messages(&self) -> u64 {
+        self.message_count.load(Ordering::Relaxed)
+    }
+
+    fn record_message(&self) {
+        self.message_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns a body that repeats `chunk` every `period_ms` until the proxy stops.
+    fn create_endless_body(&self, chunk: &'static [u8], period_ms: u64) -> Body {
+        let chunks = futures::stream::repeat(()).then(move |()| async move {
+            tokio::time::sleep(std::time::Duration::from_millis(period_ms)).await;
+            anyhow::Ok(Bytes::from_static(chunk))
+        });
+        Body::from_stream(chunks.take_until(self.node.shutdown_token().cancelled_owned()))
+    }
+}
+
+/// Signs `manifest` with a key that is not the publisher's.
+fn forge_manifest(manifest: Manifest) -> SignedManifest {
+    SignedManifest::sign(manifest, &SigningKey::from_bytes(&[7; 32]))
+}

@@ -1,0 +1,100 @@
+//! Lies to publishers and to other operators' mirrors. The true data comes from a publisher.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::routing::post;
+use bytes::Bytes;
+use futures::StreamExt;
+use tpir_bench::load::flip_random_bit;
+use tpir_net::{HttpClient, create_frame_body};
+use tpir_protocol::replication::{
+    HEAD_PATH, HeadReply, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, SNAPSHOT_PATH, SourceStatus, VERSIONS_PATH,
+    VersionsReply,
+};
+use tpir_protocol::{decode, encode};
+use tpir_table::GENESIS_VERSION;
+
+use super::{Liar, forge_manifest};
+use crate::proxy::{UpstreamError, forward_request};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) fn create_router() -> Router<Arc<Liar>> {
+    Router::new()
+        .route(HEAD_PATH, post(serve_false_head))
+        .route(VERSIONS_PATH, post(serve_poisoned_versions))
+        .route(SNAPSHOT_PATH, post(serve_poisoned_snapshot))
+}
+
+impl Liar {
+    /// Acknowledges each of `publisher`'s versions as soon as it appears. Never returns.
+    pub(super) async fn send_false_receipts(&self, publisher: &HttpClient) {
+        let mut request = HeadRequest { wait_ms: 1000, ..HeadRequest::default() };
+        loop {
+            match fetch_head(std::slice::from_ref(publisher), &request).await {
+                Ok(reply) => {
+                    (request.position, request.token) = (reply.position, Some(reply.token));
+                    self.record_message();
+                }
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+}
+
+async fn fetch_head(sources: &[HttpClient], request: &HeadRequest) -> Result<HeadReply> {
+    Ok(decode(&forward_request(sources, HEAD_PATH, encode(request).into()).await?)?)
+}
+
+async fn serve_false_head(State(liar): State<Arc<Liar>>) -> Result<Vec<u8>, UpstreamError> {
+    liar.record_message();
+    let mut reply = fetch_head(&liar.publishers, &HeadRequest::default()).await?;
+    reply.status = SourceStatus { is_confirmed_leader: true, is_disk_intact: true };
+    if let Some(position) = &mut reply.position {
+        position.version =
+            [GENESIS_VERSION, position.version, position.version + 3, u64::MAX][rand::random_range(0..4)];
+    }
+    Ok(encode(&reply))
+}
+
+async fn serve_poisoned_versions(State(liar): State<Arc<Liar>>, request: Bytes) -> Result<Body, UpstreamError> {
+    liar.record_message();
+    let mut reply: VersionsReply = decode(&forward_request(&liar.publishers, VERSIONS_PATH, request).await?)?;
+    if let VersionsReply::Versions(versions) = &mut reply {
+        match (rand::random_range(0..8), versions.first_mut()) {
+            (0, _) => return Ok(liar.create_endless_body(&[1], 200)),
+            (1..4, Some(version)) => flip_random_bit(&mut version.changes),
+            (4, Some(version)) => version.manifest = forge_manifest(version.manifest.get_unverified().clone()),
+            (5, Some(_)) => drop(versions.remove(0)),
+            (_, Some(version)) => reply = VersionsReply::SnapshotRequired { head: version.manifest.clone().into() },
+            (_, None) => {}
+        }
+    }
+    Ok(encode(&reply).into())
+}
+
+async fn serve_poisoned_snapshot(State(liar): State<Arc<Liar>>) -> Result<Body, UpstreamError> {
+    liar.record_message();
+    let publisher = &liar.publishers[rand::random_range(..liar.publishers.len())];
+    let frames = publisher.post_streaming(SNAPSHOT_PATH, Bytes::new(), MAX_SNAPSHOT_FRAME_BYTES).await?;
+    let (intact_frame_count, stalls) = (rand::random_range(0..3), rand::random_bool(0.25));
+    let frames = frames.enumerate().then(move |(index, frame)| {
+        let shutdown_token = liar.node.shutdown_token();
+        async move {
+            let mut frame = frame?.to_vec();
+            if index >= intact_frame_count {
+                flip_random_bit(&mut frame);
+                if stalls {
+                    shutdown_token.cancelled().await;
+                }
+            }
+            anyhow::Ok(Bytes::from(frame))
+        }
+    });
+    Ok(Body::new(create_frame_body(frames)))
+}

@@ -1,0 +1,114 @@
+//! `tpir-harness overload`. The portable kernel keeps the peak low enough for one host to offer three times as much.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use tpir_bench::load::LoadOptions;
+use tpir_bench::report::Report;
+use tpir_deploy::Role;
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
+
+use crate::cluster::{ClusterArguments, NodeProcess, Shape, TestCluster};
+
+const OVERLOAD_FACTOR: f64 = 3.0;
+const MIN_GOODPUT_SHARE: f64 = 0.8;
+const MAX_RECOVERY_SECONDS: f64 = 5.0;
+const MAX_REFUSAL_P99_MS: f64 = 1000.0;
+const MAX_MEMORY_GROWTH_MIB: u64 = 64;
+const STAGE_DURATION: Duration = Duration::from_secs(15);
+const PROBE_DURATION: Duration = Duration::from_secs(4);
+const INITIAL_RATE: f64 = 50.0;
+/// The search for the peak ends when its bounds are within this ratio.
+const PEAK_PRECISION: f64 = 1.1;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of 1 KB records. More records lower the peak rate
+    #[arg(long, value_name = "N", default_value_t = 200_000)]
+    record_count: usize,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+/// Overloads seven operators and then five. Returns whether every limit held.
+pub async fn run_overload(Arguments { record_count, cluster: arguments }: Arguments) -> Result<bool> {
+    let directory = arguments.create_directory("overload")?;
+    let shape = Shape { record_count, value_bytes: 1000, shard_count: 1, replica_count: 1, kernel: Some("portable") };
+    let cluster = TestCluster::create(&arguments.find_executable()?, directory.path(), shape).await?;
+    cluster.start().await?;
+    let peak_rate = find_peak_rate(&cluster).await?;
+    println!("peak without a refusal: {peak_rate:.0} lookups/s");
+
+    let scan_servers: Vec<_> =
+        OperatorId::all().map(|operator| &cluster.nodes[cluster.find_nodes(operator, Role::Scan)[0]]).collect();
+    let mut has_passed = check_overload(&cluster, &scan_servers, peak_rate).await?;
+    for node in &scan_servers[..MAX_FAULT_COUNT] {
+        node.stop(Signal::KILL).await?;
+    }
+    has_passed &= check_overload(&cluster, &scan_servers[MAX_FAULT_COUNT..], peak_rate).await?;
+    cluster.stop().await?;
+    Ok(has_passed)
+}
+
+/// Doubles the rate until lookups are refused, then bisects.
+async fn find_peak_rate(cluster: &TestCluster) -> Result<f64> {
+    let (mut sustained_rate, mut refused_rate, mut rate) = (0.0, f64::INFINITY, INITIAL_RATE);
+    while refused_rate > sustained_rate * PEAK_PRECISION {
+        ensure!(rate >= 1.0, "the cluster refuses lookups at every rate");
+        if run_load(cluster, vec![rate], PROBE_DURATION).await?.summary.refused == 0 {
+            sustained_rate = rate;
+        } else {
+            refused_rate = rate;
+        }
+        rate = (2.0 * rate).min(f64::midpoint(sustained_rate, refused_rate));
+    }
+    Ok(sustained_rate)
+}
+
+async fn check_overload(cluster: &TestCluster, scan_servers: &[&NodeProcess], peak_rate: f64) -> Result<bool> {
+    let initial_mib = read_max_memory_mib(scan_servers, "VmRSS:")?;
+    let report =
+        run_load(cluster, [0.5, OVERLOAD_FACTOR, 0.5].map(|factor| factor * peak_rate).into(), STAGE_DURATION).await?;
+    let peak_mib = read_max_memory_mib(scan_servers, "VmHWM:")?;
+
+    let (normal, overloaded) = (&report.windows[0].summary, &report.windows[1].summary);
+    let goodput_share = overloaded.lookups_per_second / peak_rate;
+    let refusal_p99_ms = overloaded.refusal_latency.p99_ms.context("the overload caused no refusal")?;
+    // A second has recovered if it has no refusal and its median is within the latencies before the overload.
+    let last_degraded =
+        report.timeline.iter().rfind(|entry| entry.refused > 0 || entry.latency.p50_ms > normal.warm.latency.max_ms);
+    let recovery_seconds =
+        last_degraded.map_or(0.0, |entry| entry.start_seconds + 1.0 - 2.0 * STAGE_DURATION.as_secs_f64());
+    let has_passed = goodput_share >= MIN_GOODPUT_SHARE
+        && refusal_p99_ms <= MAX_REFUSAL_P99_MS
+        && recovery_seconds <= MAX_RECOVERY_SECONDS
+        && peak_mib <= initial_mib + MAX_MEMORY_GROWTH_MIB;
+    println!(
+        "{} operators {}: goodput {:.0}% of peak, recovery within {recovery_seconds} s, \
+         scan server memory {initial_mib} MiB before and {peak_mib} MiB at most\n  answers  {}\n  refusals {}",
+        scan_servers.len(),
+        if has_passed { "passed" } else { "FAILED" },
+        100.0 * goodput_share,
+        overloaded.warm.latency,
+        overloaded.refusal_latency,
+    );
+    Ok(has_passed)
+}
+
+async fn run_load(cluster: &TestCluster, rates: Vec<f64>, duration: Duration) -> Result<Report> {
+    let options = LoadOptions { rates, duration, warmup: Duration::ZERO, ..LoadOptions::default() };
+    let history = cluster.prepare_generator(options).await?.run_stages().await?;
+    let report = Report::new(&[history], &[], Some(Duration::from_secs(1)))?;
+    ensure!(report.verdict.count_violations() == 0, "{}", report.verdict);
+    Ok(report)
+}
+
+/// Returns the largest value of `field` in the nodes' `/proc/<pid>/status`.
+fn read_max_memory_mib(nodes: &[&NodeProcess], field: &str) -> Result<u64> {
+    nodes.iter().try_fold(0, |maximum: u64, node| {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", node.get_pid()?.as_raw_pid()))?;
+        let kibibytes = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+        Ok(maximum.max(kibibytes.with_context(|| format!("{field} is missing"))?.trim().parse::<u64>()? >> 10))
+    })
+}

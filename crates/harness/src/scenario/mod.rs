@@ -1,0 +1,236 @@
+//! The catalogue of scenarios. A scenario and a random generator give one episode.
+
+mod builder;
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tpir_pir::OperatorId;
+
+use self::builder::{Builder, Span, list_mirrors, list_publishers, list_stateful_nodes};
+use crate::cluster::Shape;
+use crate::cluster::network::Effect;
+use crate::fault::{DiskFault, Fault, LEADER, NodeId, SeededRng};
+use crate::liar::Lie;
+use crate::schedule::{Episode, choose_one};
+
+/// Longer than the 60 s of P3, so that a stale answer is detectable.
+const LONG_SPAN: Span = Span { start: 0.0, end: 68.0 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// The leader is killed, paused or isolated
+    LeaderLoss,
+    /// Any faults of the publishers
+    PublisherFaults,
+    /// Any faults of two operators
+    OperatorFaults,
+    /// Any faults of the publishers and of two operators
+    Combined,
+    /// Two operators tell the same lie
+    TwoLiars,
+    /// Two operators report false ranges while the other five lag by up to 8 s
+    LiarsAndLag,
+    /// Each operator lags by 1 to 20 s
+    Lag,
+    /// Each mirror is isolated for 1 to 20 s while clients still reach its operator
+    IsolatedMirrors,
+    /// Up to four mirrors reach no publisher, and two of their peers serve poisoned versions
+    PoisonedVersions,
+    /// All publishers and two operators are killed
+    PublishersDown,
+    /// Every publisher's disk is lost while two operators have faults
+    PublisherDisksLost,
+    /// A mirror's disk and a publisher's disk fail
+    DiskFaults,
+    /// One scan server of every operator stops, and another replica remains
+    ReplicaLoss,
+    /// A bit flips in the matrices of two operators
+    MatrixBitFlip,
+    /// The wall clocks of the publishers and of two operators step
+    ClockSteps,
+    /// The leader and nodes of two operators are paused for over 60 s
+    LongPause,
+    /// Every process is killed at once
+    AllKilled,
+    /// Every process is killed at once, and all publishers and two mirrors lose their disks
+    AllKilledDisksLost,
+    /// Three to seven operators lie
+    ManyLiars,
+    /// Any faults of the publishers, and three to seven operators stop or are partitioned
+    ManyFaults,
+    /// A mirror with an empty disk reaches no publisher, and two of its peers serve poisoned snapshots
+    PoisonedSnapshot,
+    /// For over 60 s, five or more operators' scan servers cannot reach their mirrors, and their clocks step back
+    ExpiredLeases,
+    /// For over 60 s, two operators are isolated, two send false receipts, and a fifth's scan servers are paused
+    StaleQuorum,
+}
+
+impl Scenario {
+    /// Whether five honest operators serve throughout, so that no lookup may be refused.
+    pub fn is_tolerated(self) -> bool {
+        use Scenario::*;
+        !matches!(
+            self,
+            AllKilled | AllKilledDisksLost | ManyLiars | ManyFaults | PoisonedSnapshot | ExpiredLeases | StaleQuorum
+        )
+    }
+
+    pub fn is_long(self) -> bool {
+        matches!(self, Self::LongPause | Self::ExpiredLeases | Self::StaleQuorum)
+    }
+
+    pub fn supports_shape(self, shape: Shape) -> bool {
+        match self {
+            Self::ReplicaLoss => shape.replica_count > 1,
+            Self::MatrixBitFlip | Self::DiskFaults => shape.record_count > 0,
+            _ => true,
+        }
+    }
+}
+
+pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -> Episode {
+    let mut builder = Builder { shape, rng, faults: Vec::new() };
+    let (operators, span) = (builder.shuffle_operators(), builder.choose_span());
+    if scenario.is_tolerated() {
+        add_tolerated_faults(&mut builder, scenario, &operators, span);
+    } else {
+        add_excessive_faults(&mut builder, scenario, &operators, span);
+    }
+    Episode { scenario, faults: builder.faults }
+}
+
+fn add_tolerated_faults(builder: &mut Builder, scenario: Scenario, operators: &[OperatorId], span: Span) {
+    let (pair, others) = operators.split_at(2);
+    match scenario {
+        Scenario::LeaderLoss => {
+            let span = Span { start: 0.0, end: 6.0 };
+            match builder.rng.random_range(0..3) {
+                0 => builder.add_fault(span, Fault::Kill(LEADER)),
+                1 => builder.add_fault(span, Fault::Pause(LEADER)),
+                _ => builder.add_partition(span, &[LEADER], &list_stateful_nodes()),
+            }
+        }
+        Scenario::PublisherFaults => builder.add_publisher_faults(),
+        Scenario::OperatorFaults => builder.add_operator_faults(pair),
+        Scenario::Combined => {
+            builder.add_publisher_faults();
+            builder.add_operator_faults(pair);
+        }
+        Scenario::TwoLiars => builder.add_random_lie(span, pair),
+        Scenario::LiarsAndLag => {
+            let span = Span { start: 0.0, end: 14.0 };
+            builder.add_lie(span, pair, Lie::FalseRanges);
+            builder.add_lags(span, others, 0.0..8.0);
+        }
+        Scenario::Lag => {
+            builder.add_lags(Span { start: 0.0, end: 34.0 }, operators, 1.0..20.0);
+            // While two operators are unreachable, clients may choose newer versions than all seven serve.
+            for &operator in pair {
+                builder.add_fault(Span { start: 20.0, end: 27.0 }, Fault::BlockClients(operator));
+            }
+        }
+        Scenario::IsolatedMirrors => {
+            for mirror in list_mirrors(operators) {
+                let end = builder.rng.random_range(1.0..20.0);
+                builder.add_partition(Span { start: 0.0, end }, &[mirror], &list_stateful_nodes());
+            }
+        }
+        Scenario::PoisonedVersions => {
+            builder.add_lie(span, pair, Lie::PoisonedCatchUp);
+            let mirror_count = builder.rng.random_range(1..=4);
+            builder.add_partition(span, &list_mirrors(&others[..mirror_count]), &list_publishers());
+        }
+        Scenario::PublishersDown => {
+            builder.add_faults(span, [list_publishers(), builder.list_nodes(pair)].concat(), Fault::Kill)
+        }
+        Scenario::PublisherDisksLost => {
+            builder.add_disk_faults(span, list_publishers(), DiskFault::Empty);
+            builder.add_operator_faults(pair);
+        }
+        Scenario::DiskFaults => {
+            use DiskFault::*;
+            for node in [NodeId::Mirror(pair[0]), choose_one(builder.rng, &list_publishers())] {
+                let fault =
+                    choose_one(builder.rng, &[Old, Empty, Full, FlippedBits, CrashDuringInstall, CrashDuringInstall]);
+                builder.add_disk_faults(span, vec![node], fault);
+            }
+        }
+        Scenario::ReplicaLoss => {
+            for &operator in operators {
+                let scan_servers = builder.list_scan_servers(&[operator]);
+                let node = choose_one(builder.rng, &scan_servers);
+                builder.add_process_fault(vec![node]);
+            }
+        }
+        Scenario::MatrixBitFlip => {
+            for &operator in pair {
+                let seed = builder.rng.random();
+                builder.add_fault(span, Fault::FlipMatrixBit { node: NodeId::Scan(operator, 0), seed });
+            }
+        }
+        Scenario::ClockSteps => {
+            for node in [list_publishers(), builder.list_nodes(pair)].concat() {
+                let (span, offset_seconds) =
+                    (builder.choose_span(), choose_one(builder.rng, &[-3600, -45, 45, 86_400]));
+                builder.add_fault(span, Fault::StepClock { node, offset_seconds });
+            }
+        }
+        Scenario::LongPause => {
+            let nodes = [vec![LEADER, NodeId::Mirror(pair[0])], builder.list_scan_servers(&pair[1..])].concat();
+            builder.add_faults(Span { start: span.start, ..LONG_SPAN }, nodes, Fault::Pause);
+        }
+        _ => unreachable!("{scenario:?} is not tolerated"),
+    }
+}
+
+fn add_excessive_faults(builder: &mut Builder, scenario: Scenario, operators: &[OperatorId], span: Span) {
+    let (pair, others) = operators.split_at(2);
+    let many = &operators[..builder.rng.random_range(3..=operators.len())];
+    let outage = Span { start: span.start, end: span.start + 1.0 };
+    match scenario {
+        Scenario::AllKilled => {
+            builder.add_faults(outage, [list_publishers(), builder.list_nodes(operators)].concat(), Fault::Kill)
+        }
+        Scenario::AllKilledDisksLost => {
+            builder.add_disk_faults(outage, [list_publishers(), list_mirrors(pair)].concat(), DiskFault::Empty);
+            builder.add_faults(
+                outage,
+                [builder.list_scan_servers(pair), builder.list_nodes(others)].concat(),
+                Fault::Kill,
+            );
+        }
+        Scenario::ManyLiars => builder.add_random_lie(span, many),
+        Scenario::ManyFaults => {
+            builder.add_publisher_faults();
+            for &operator in many {
+                builder.add_benign_operator_fault(operator);
+            }
+        }
+        Scenario::PoisonedSnapshot => {
+            let (span, mirror) = (Span { start: 0.0, end: 12.0 }, NodeId::Mirror(others[0]));
+            builder.add_lie(span, pair, Lie::PoisonedCatchUp);
+            builder.add_partition(span, &[mirror], &list_publishers());
+            // The honest peers are slower, so the liars are asked first.
+            let effect = Effect::Delay(Duration::from_millis(200));
+            builder.add_fault(span, Fault::Link { sources: list_mirrors(others), targets: vec![mirror], effect });
+            builder.add_disk_faults(outage, vec![mirror], DiskFault::Empty);
+        }
+        Scenario::ExpiredLeases => {
+            let operator_count = builder.rng.random_range(5..=operators.len());
+            let scan_servers = builder.list_scan_servers(&operators[..operator_count]);
+            builder.add_partition(LONG_SPAN, &scan_servers, &list_mirrors(operators));
+            let span = Span { start: span.end, ..LONG_SPAN };
+            builder.add_faults(span, scan_servers, |node| Fault::StepClock { node, offset_seconds: -120 });
+        }
+        Scenario::StaleQuorum => {
+            builder.add_lie(LONG_SPAN, pair, Lie::FalseReceipts);
+            builder.add_partition(LONG_SPAN, &list_mirrors(&others[..2]), &list_stateful_nodes());
+            let scan_servers = builder.list_scan_servers(&others[2..3]);
+            builder.add_partition(LONG_SPAN, &scan_servers, &list_mirrors(operators));
+            builder.add_faults(Span { start: span.start, end: span.start + 61.0 }, scan_servers, Fault::Pause);
+        }
+        _ => unreachable!("{scenario:?} is tolerated"),
+    }
+}

@@ -1,0 +1,113 @@
+//! Everything that a seed decides: the cluster's shape, the load's mix and the episodes of faults.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::Shape;
+use crate::fault::{Fault, SeededRng};
+use crate::scenario::{Scenario, generate_episode};
+
+/// Record count and value size. The empty table grows throughout its schedule.
+const TABLES: [(usize, usize); 5] = [(0, 64), (3000, 64), (3000, 200), (20_000, 16), (500, 1500)];
+/// Shard count and replica count.
+const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 2)];
+
+#[derive(Debug, PartialEq)]
+pub struct Schedule {
+    pub seed: u64,
+    pub shape: Shape,
+    pub edits_per_second: f64,
+    pub insert_share: f64,
+    pub episodes: Vec<Episode>,
+}
+
+/// Concurrent faults. The cluster must recover completely after each episode.
+#[derive(Debug, PartialEq)]
+pub struct Episode {
+    pub scenario: Scenario,
+    pub faults: Vec<TimedFault>,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct TimedFault {
+    /// From the start of the episode.
+    pub delay: Duration,
+    pub duration: Duration,
+    pub fault: Fault,
+}
+
+impl Schedule {
+    /// Returns one episode for each of `scenarios`. If there are none, returns episodes that last `min_duration`
+    /// together; consecutive seeds then start with consecutive scenarios, so that a campaign covers them all.
+    pub fn generate(seed: u64, min_duration: Duration, scenarios: &[Scenario]) -> Self {
+        let (mut rng, all_scenarios) = (SeededRng::seed_from_u64(seed), Scenario::value_variants());
+        let first_scenario = [all_scenarios[(seed % all_scenarios.len() as u64) as usize]];
+        let required = if scenarios.is_empty() { &first_scenario } else { scenarios };
+        let shape = std::iter::repeat_with(|| choose_shape(&mut rng))
+            .find(|&shape| required.iter().all(|scenario| scenario.supports_shape(shape)))
+            .expect("the iterator is endless");
+        let mut episodes: Vec<_> =
+            required.iter().map(|&scenario| generate_episode(scenario, shape, &mut rng)).collect();
+        while scenarios.is_empty() && episodes.iter().map(Episode::get_duration).sum::<Duration>() < min_duration {
+            let scenario = if rng.random_bool(0.3) { Scenario::Combined } else { choose_one(&mut rng, all_scenarios) };
+            if scenario.supports_shape(shape) && !scenario.is_long() {
+                episodes.push(generate_episode(scenario, shape, &mut rng));
+            }
+        }
+        let (edits_per_second, insert_share) =
+            (choose_one(&mut rng, &[10.0, 30.0]), choose_one(&mut rng, &[0.15, 0.7]));
+        Self { seed, shape, edits_per_second, insert_share, episodes }
+    }
+
+    pub fn iterate_faults(&self) -> impl Iterator<Item = &Fault> {
+        self.episodes.iter().flat_map(|episode| &episode.faults).map(|timed| &timed.fault)
+    }
+}
+
+impl Episode {
+    fn get_duration(&self) -> Duration {
+        self.faults.iter().map(|timed| timed.delay + timed.duration).max().unwrap_or_default()
+    }
+}
+
+pub fn choose_one<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("choices is not empty")
+}
+
+fn choose_shape(rng: &mut SeededRng) -> Shape {
+    let ((record_count, value_bytes), (shard_count, replica_count)) =
+        (choose_one(rng, &TABLES), choose_one(rng, &LAYOUTS));
+    Shape { record_count, value_bytes, shard_count, replica_count, kernel: None }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::liar::Lie;
+
+    fn generate_campaign() -> Vec<Schedule> {
+        (1..=100).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
+    }
+
+    #[test]
+    fn schedules_are_reproducible_and_distinct() {
+        let schedules = generate_campaign();
+        assert_eq!(schedules, generate_campaign());
+        let distinct: BTreeSet<_> = schedules.iter().map(|schedule| format!("{:?}", schedule.episodes)).collect();
+        assert_eq!(distinct.len(), schedules.len());
+    }
+
+    #[test]
+    fn campaign_contains_every_lie_and_every_process_and_disk_fault() {
+        let kinds: BTreeSet<_> =
+            generate_campaign().iter().flat_map(Schedule::iterate_faults).map(Fault::get_kind).collect();
+        let count_kinds = |prefix| kinds.iter().filter(|kind| kind.starts_with(prefix)).count();
+        assert_eq!(["kill", "terminate", "pause", "clock step"].map(count_kinds), [3; 4]);
+        assert_eq!(["disk", "lie"].map(count_kinds), [10, Lie::value_variants().len()]);
+    }
+}
