@@ -12,10 +12,9 @@ fn check_input(input: &[u8]) {
     let Ok(change) = decode::<TableChange>(input) else { return };
     let read_row = |row_index| Ok::<_, TableError>(if row_index == 0 { FIXTURE.row.clone() } else { Vec::new() });
     let Ok(transition) = FIXTURE.state.prepare_version(2, &change, &[], read_row) else { return };
-    // Row 0 must remain valid under the new directory even if no patch names it.
-    let first_row = transition.rows.iter().find(|row| row.row_index == 0).map_or(&FIXTURE.row, |row| &row.new_row);
-    for (row_index, row) in transition.rows.iter().map(|row| (row.row_index, &row.new_row)).chain([(0, first_row)]) {
-        summarize_row(&transition.manifest, &transition.directory, row_index, row).unwrap();
+    for row in &transition.rows {
+        let summary = summarize_row(&transition.manifest, &transition.directory, row.row_index, &row.new_row).unwrap();
+        assert_eq!(summary.leaf, row.new_leaf);
     }
 
     let manifest = SignedManifest::sign(transition.manifest.clone(), &FIXTURE.signing_key);

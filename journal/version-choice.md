@@ -1,0 +1,52 @@
+# Version choice and order of return
+
+## Problem
+
+An attempt names one version and needs five correct answers at it. Operators lag by different amounts, and two of them
+may claim any range. With two liars, only a version that all five honest operators serve can succeed.
+
+All figures are from the seeded simulation in `crates/client/tests/simulation`, in virtual time: 5 versions/s, 10 ms
+round trips, 60 ms queries. Each alternative was a one-line change to the client at commit 858c398.
+
+## Choosing the version
+
+`two_liars_with_any_fixed_strategy_fail_no_lookup` runs 2,352 lookups: 7 false claims x 14 behaviours x honest lags of
+up to 0, 1, 5 and 20 s.
+
+| Rule | Refused | Mean attempts | Mean latency | Worst |
+|---|---|---|---|---|
+| Most claims, then newest; chosen again from the current claims after each failure | 92 | 2.57 | 1,373 ms | 30 s |
+| Newest manifest; fixed candidates | 0 | 2.85 | 496 ms | 8.9 s |
+| Newest with five claims; fixed candidates | 0 | 1.23 | 118 ms | 2.5 s |
+| **Most claims, then newest; fixed candidates** | 0 | 1.13 | 102 ms | 1.2 s |
+
+The first rule is the obvious one, and it fails. Liars claim only a version that is about to expire, or one that four
+honest operators have. It gets more claims than the version that the honest five share, and for every retry there is a
+new such version. Fixing one candidate per operator until all have been tried removes the liars' next move.
+
+A shorter stall timeout later cut the worst case to 0.4 s (`retry.md`).
+
+Ending the head round at the fifth reply made no difference against liars (1.14 attempts). It failed
+`lagging_operators_are_queried_at_a_version_that_all_seven_serve`: a version that only five serve leaves no spare
+answer. So the last two heads get a grace period of up to 25 ms.
+
+Not solved: liars that answer correctly can raise a client's floor above two lagging honest operators and then stop
+answering. The next lookup waits out the lag. The client cannot tell those liars from honest operators, so the default
+timeout is 30 s.
+
+## Concurrent lookups and the floor
+
+A result at version v + 1 raises the floor, and every lookup still running at v must repeat.
+`concurrent_lookups_are_rarely_overtaken_by_the_floor` runs 4,000 lookups at 1,000/s on one floor, with each reply
+taking 40 to 240 ms.
+
+| Rule | Repeated attempts | p50 | p99 |
+|---|---|---|---|
+| Return at once | 1,615 | 175 ms | 719 ms |
+| **Hold a result while lookups at lower versions run, for up to twice its latency** | 0 | 175 ms | 226 ms |
+
+Holding costs no visible latency, because the lookups that a result waits for started before it. The bound keeps one
+stalled lookup from delaying the rest.
+
+A waiting lookup polls every 3 ms. Wakers would be exact, but every driver, the browser's included, would need to route
+events between lookups.
