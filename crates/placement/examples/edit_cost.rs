@@ -1,6 +1,8 @@
 //! Prints the fill and the rows rewritten per edit for several distributions of value sizes.
 //!
-//! Usage: `cargo run --release -p tpir-placement --example edit_cost -- RECORD_COUNT`
+//! Usage: `cargo run --release -p tpir-placement --example edit_cost -- RECORD_COUNT [--grow]`
+//!
+//! `--grow` starts from an empty table and inserts the records without reserving capacity.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -19,23 +21,16 @@ const RECORDS_PER_REQUEST: usize = 500;
 
 fn main() -> anyhow::Result<()> {
     let record_count: u64 = std::env::args().nth(1).context("expected RECORD_COUNT")?.parse()?;
+    let is_growing = std::env::args().any(|argument| argument == "--grow");
     for sizes in [Sizes::Equal(1024), Sizes::Equal(32), Sizes::Uniform(2048), Sizes::LogNormal, Sizes::Bimodal] {
         let mut rng = StdRng::seed_from_u64(1);
         let records = sizes.generate_records(0..record_count, &mut rng);
         let start = Instant::now();
-        let table = MemoryTable::create(&records, sizes.get_value_limit(), None);
-        println!("{sizes:?}, created in {:.1?}", start.elapsed());
-        measure_edits(table, sizes, &mut rng);
-
-        let start = Instant::now();
-        let mut table = MemoryTable::create(&[], sizes.get_value_limit(), None);
-        let requests = records.chunks(RECORDS_PER_REQUEST);
+        let (initial_records, added_records) = records.split_at(if is_growing { 0 } else { records.len() });
+        let mut table = MemoryTable::create(initial_records, sizes.get_value_limit(), None);
+        let requests = added_records.chunks(RECORDS_PER_REQUEST);
         let row_count: usize = requests.map(|chunk| table.commit_edits(chunk.iter().cloned().map(Edit::Put))).sum();
-        println!(
-            "{sizes:?}, grown in {:.1?}, {:.1} rows a record",
-            start.elapsed(),
-            row_count as f64 / record_count as f64
-        );
+        println!("{sizes:?}: built in {:.1?} with {row_count} row rewrites", start.elapsed());
         measure_edits(table, sizes, &mut rng);
     }
     Ok(())

@@ -41,7 +41,7 @@ pub fn plan_genesis(
         let row_count = geometry.row_count() as u32;
         geometry = match place_items(items, Layout::new(row_count, row_block_count)) {
             Ok(layout) => return Ok(GenesisLayout { geometry, size, directory: layout.build_directory(seed) }),
-            Err(Overflow::ProbesExhausted) if row_bytes.is_none() => {
+            Err(Overflow::ProbesExhausted(_)) if row_bytes.is_none() => {
                 let wider_block_count = Dimensions { row_count, row_block_count }.widen_rows()?.row_block_count;
                 Geometry::from_min_row_count(size.estimate_row_count(wider_block_count), wider_block_count)
             }

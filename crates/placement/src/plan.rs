@@ -94,19 +94,22 @@ impl<'a> Plan<'a> {
             if old_record == record {
                 continue;
             }
-            if let Some(old_record) = &old_record {
-                if rebalancer.remove_item(Item::from_record(directory.seed(), old_record.to_ref())).is_none() {
-                    let cause = anyhow!("it holds a record that the planner does not know");
-                    return Err(PlacementError::Storage { row_index: directory.locate_variable_time(&key), cause });
-                }
-                size.record_count -= 1;
-                size.record_bytes -= old_record.encoded_bytes() as u64;
+            let [old_item, new_item] = [&old_record, &record]
+                .map(|record| record.as_ref().map(|record| Item::from_record(directory.seed(), record.to_ref())));
+            let is_consistent = if old_item == new_item {
+                old_item.is_none_or(|item| rebalancer.rewrite_item(item).is_some())
+            } else {
+                new_items.extend(new_item);
+                old_item.is_none_or(|item| rebalancer.remove_item(item).is_some())
+            };
+            if !is_consistent {
+                let cause = anyhow!("it holds a record that the planner does not know");
+                return Err(PlacementError::Storage { row_index: directory.locate_variable_time(&key), cause });
             }
-            if let Some(record) = &record {
-                new_items.push(Item::from_record(directory.seed(), record.to_ref()));
-                size.record_count += 1;
-                size.record_bytes += record.encoded_bytes() as u64;
-            }
+            let [old_bytes, new_bytes] =
+                [old_item, new_item].map(|item| item.map_or(0, |item| u64::from(item.byte_count)));
+            size.record_count = size.record_count + u64::from(new_item.is_some()) - u64::from(old_item.is_some());
+            size.record_bytes = size.record_bytes + new_bytes - old_bytes;
             let is_stored = self.writes.get(&key).map_or(old_record.is_some(), |write| write.is_stored);
             writes.push((key, Write { is_stored, record }));
         }
@@ -225,10 +228,14 @@ impl<'a> Plan<'a> {
     ) -> Result<Rebalancer, PlacementError> {
         let mut step_row_count =
             count_step_rows(&self.layout, size, size.record_bytes.saturating_sub(self.size.record_bytes) / 4);
+        let mut rejected_items = BTreeSet::new();
         loop {
-            dimensions = match place_items(checkpoint.clone(), items, dimensions) {
+            dimensions = match place_items(checkpoint.clone(), items, &rejected_items, dimensions) {
                 Ok(rebalancer) => return Ok(rebalancer),
-                Err(Overflow::ProbesExhausted) => dimensions.widen_rows()?,
+                Err(Overflow::ProbesExhausted(item)) => {
+                    rejected_items.insert(item);
+                    dimensions.widen_rows()?
+                }
                 Err(Overflow::Saturated) => {
                     dimensions.grow_capacity(size, dimensions.row_count.saturating_add(step_row_count))?
                 }
@@ -271,12 +278,19 @@ impl<'a> Plan<'a> {
     }
 }
 
-fn place_items(mut rebalancer: Rebalancer, items: &[Item], dimensions: Dimensions) -> Result<Rebalancer, Overflow> {
+/// `rejected_items` exhausted their probes in earlier attempts.
+fn place_items(
+    mut rebalancer: Rebalancer,
+    items: &[Item],
+    rejected_items: &BTreeSet<Item>,
+    dimensions: Dimensions,
+) -> Result<Rebalancer, Overflow> {
     rebalancer.layout.row_block_count = dimensions.row_block_count;
     let removal_count = rebalancer.source_rows.len();
     rebalancer.add_rows(dimensions.row_count)?;
     let remap_count = rebalancer.source_rows.len() - removal_count;
     let max_move_count = RETURN_MOVES_PER_REMOVAL * removal_count + RETURN_MOVES_PER_REMAP * remap_count;
+    rejected_items.iter().try_for_each(|&item| rebalancer.fit_probed_rows(item))?;
     items.iter().try_for_each(|&item| rebalancer.add_item(item))?;
     rebalancer.lower_separators()?;
     rebalancer.raise_separators(max_move_count)?;

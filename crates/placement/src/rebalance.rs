@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use tpir_table::PROBE_COUNT;
+
 use crate::layout::Layout;
 use crate::row::Item;
 
@@ -9,12 +11,12 @@ use crate::row::Item;
 const SATURATION_CHECK_INTERVAL: usize = 1024;
 
 /// Why a layout cannot hold its items.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(crate) enum Overflow {
     /// The table as a whole lacks space.
     Saturated,
     /// Every probe of one item was rejected, typically because it is nearly as wide as a row.
-    ProbesExhausted,
+    ProbesExhausted(Item),
 }
 
 /// A working copy of a layout. It is discarded after an error.
@@ -43,7 +45,7 @@ impl Rebalancer {
 
     pub fn add_item(&mut self, item: Item) -> Result<(), Overflow> {
         let Some(row_index) = self.layout.add_item(item) else {
-            return self.check_saturation().and(Err(Overflow::ProbesExhausted));
+            return self.check_saturation().and(Err(Overflow::ProbesExhausted(item)));
         };
         self.target_rows.push(row_index);
         if self.layout.get_row(row_index).is_overflowing(self.layout.row_bytes()) {
@@ -55,6 +57,13 @@ impl Rebalancer {
     /// Returns `None` if the layout lacks `item`.
     pub fn remove_item(&mut self, item: Item) -> Option<()> {
         self.source_rows.push(self.layout.remove_item(item)?);
+        Some(())
+    }
+
+    /// Marks the row of `item` as changed, for an update that keeps the record's size and so moves nothing.
+    pub fn rewrite_item(&mut self, item: Item) -> Option<()> {
+        self.layout.remove_item(item)?;
+        self.target_rows.push(self.layout.add_item(item)?);
         Some(())
     }
 
@@ -90,6 +99,13 @@ impl Rebalancer {
             next_index += 1;
         }
         Ok(())
+    }
+
+    /// Fits the separator of every row that `item` probes. Widening alone leaves separators as they are.
+    pub fn fit_probed_rows(&mut self, item: Item) -> Result<(), Overflow> {
+        let row_count = self.layout.row_count();
+        (0..PROBE_COUNT)
+            .try_for_each(|index| self.fit_separator(item.key_hash.compute_probe(index, row_count).row_index))
     }
 
     pub fn check_saturation(&self) -> Result<(), Overflow> {

@@ -6,7 +6,7 @@ use common::{MemoryTable, Sizes, build_planner};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_placement::{Edit, PlacementError, Planner};
-use tpir_table::{Record, find_record, summarize_row, synthetic};
+use tpir_table::{Directory, Record, TableState, find_record, summarize_row, synthetic};
 
 const ALL_SIZES: [Sizes; 7] = [
     Sizes::Equal(0),
@@ -172,4 +172,16 @@ fn raising_the_value_limit_admits_a_large_record_into_a_full_table() {
     records[0].value = vec![1; 32 << 10];
     table.commit_edits([Edit::Put(records[0].clone())]);
     assert_content(&table, records.iter());
+}
+
+#[test]
+fn a_record_is_placed_although_all_separators_reject_it() {
+    let mut table = MemoryTable::create(&[], 4096, None);
+    let (manifest, directory) = (table.state.manifest(), Directory::new([0; 32], vec![0; 128]).unwrap());
+    table.state =
+        TableState::create_genesis(manifest.table_id, manifest.geometry, manifest.get_size(), directory, &[]).unwrap();
+    table.planner = build_planner(&table.state, &table.rows);
+    let record = synthetic::generate_record(1, 100);
+    table.commit_edits([Edit::Put(record.clone())]);
+    assert_content(&table, [record].iter());
 }
