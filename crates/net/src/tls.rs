@@ -36,7 +36,10 @@ pub struct TlsClientConfig {
 impl TlsClientConfig {
     /// Trusts only `ca_certificate_pem`. With an `identity`, connections use mutual TLS.
     pub fn new(ca_certificate_pem: &str, identity: Option<&Identity>) -> Result<Self, TlsError> {
-        let builder = ClientConfig::builder_with_provider(get_crypto_provider())
+        // Offering X25519MLKEM768 would add 2.3 KB and CPU time to each of seven handshakes; see journal/transport.md.
+        let provider =
+            CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::X25519], ..(*get_crypto_provider()).clone() };
+        let builder = ClientConfig::builder_with_provider(Arc::new(provider))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(parse_authority(ca_certificate_pem)?);
         let (mut config, server_name) = match identity {
