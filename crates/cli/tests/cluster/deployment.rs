@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use tpir_deploy::{Role, RoleConfig};
 use tpir_testing::wait_until;
 
-use crate::fixture::{ChildGuard, Fixture, get_repository_path};
+use crate::fixture::{Fixture, get_repository_path};
 
 const MIRROR_PORT_INDEX: u16 = 10;
 const SCAN_PORT_INDEX: u16 = 20;
@@ -44,8 +44,7 @@ fn deployment_from_seven_descriptors_serves_lookups_and_edits() {
         } else if role != "scan" {
             fixture.run_command(&format!("node init {role} {config}"));
         }
-        let log = fs::File::create(fixture.get_path(&format!("{name}.log"))).unwrap();
-        children.push(ChildGuard(fixture.create_command(&format!("{role} {config}")).stderr(log).spawn().unwrap()));
+        children.push(fixture.spawn_node(role, &name));
     };
     for id in 1..=7 {
         deploy_node("scan", SCAN_PORT_INDEX + id, format!("--keys operator-{id}"));

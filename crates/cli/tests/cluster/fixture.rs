@@ -54,6 +54,12 @@ impl Fixture {
         command
     }
 
+    /// Runs the node directory `name` outside the cluster.
+    pub fn spawn_node(&self, role: &str, name: &str) -> ChildGuard {
+        let log = fs::File::create(self.get_path(&format!("{name}/node.log"))).unwrap();
+        ChildGuard(self.create_command(&format!("{role} --config {name}/config.toml")).stderr(log).spawn().unwrap())
+    }
+
     #[track_caller]
     pub fn assert_exit_code(&self, arguments: &str, expected_code: i32) -> Output {
         let output = self.create_command(arguments).output().unwrap();

@@ -1,13 +1,13 @@
 //! The procedures of `docs/runbook.md`.
 
 use std::fs;
-use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tpir_deploy::Role;
+use tpir_deploy::local::Cluster;
 use tpir_testing::{fetch_metric, wait_until};
 
-use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
+use crate::fixture::{Fixture, get_metrics_address};
 use crate::load::run_under_load;
 
 /// Restarts the publishers and mirrors one at a time.
@@ -48,9 +48,7 @@ fn added_scan_replica_receives_queries_and_drains() {
             "node create scan --keys keys/operator-1 --deployment deployment.toml --dir added --threads 1 \
              --listen {listen} --metrics-listen {metrics_listen}"
         ));
-        let mut child = ChildGuard(
-            fixture.create_command("scan --config added/config.toml").stderr(Stdio::null()).spawn().unwrap(),
-        );
+        let mut child = fixture.spawn_node("scan", "added");
         wait_until("the replica answers clients", || {
             fetch_metric(metrics_listen, "tpir_scan_query_duration_seconds_count") >= Some(20.0)
         });
@@ -96,26 +94,26 @@ fn publisher_recovers_from_the_mirrors_after_losing_every_disk() {
 fn replaced_operator_serves_with_new_keys() {
     let fixture = Fixture::with_synthetic_cluster("");
     let [mirror, scan] = [100, 102].map(|index| fixture.ports.get_address(index));
+    let mut new_nodes = Vec::new();
     run_under_load(&fixture, || {
         fixture.kill_operators(&[4]);
         fixture.run_command(&format!("operator init --keys new --id 4 --name new --mirror {mirror} --endpoint {scan}"));
         fixture.run_command("owner update --keys keys/owner new/descriptor.toml");
-        // The new nodes take over the old ones' directory names, so that `cluster up` starts them.
-        for (role, name, port_index) in [("mirror", "mirror-4", 100), ("scan", "scan-4-r0-s0", 102)] {
-            fs::remove_dir_all(fixture.get_path(name)).unwrap();
-            let [listen, metrics_listen] = [port_index, port_index + 1].map(|index| fixture.ports.get_address(index));
+        for (role, listen) in [("mirror", mirror), ("scan", scan)] {
             fixture.run_command(&format!(
-                "node create {role} --keys new --deployment keys/owner/deployment.toml --dir {name} \
-                 --listen {listen} --metrics-listen {metrics_listen}"
+                "node create {role} --keys new --deployment keys/owner/deployment.toml --dir {role} --listen {listen}"
             ));
         }
-        fixture.run_command("node init mirror --config mirror-4/config.toml");
-        for process in fixture.list_processes() {
+        fixture.run_command("node init mirror --config mirror/config.toml");
+        new_nodes.extend(["mirror", "scan"].map(|role| fixture.spawn_node(role, role)));
+
+        let mut cluster = Cluster::open(&fixture.get_path(".")).unwrap();
+        cluster.processes.retain(|process| process.operator.is_none_or(|id| id.get() != 4));
+        fixture.write_file("cluster.toml", toml::to_string(&cluster).unwrap());
+        for process in cluster.processes {
             fs::copy(fixture.get_path("keys/owner/deployment.toml"), process.directory.join("deployment.toml"))
                 .unwrap();
         }
-        // `cluster up` waits for the new mirror, which cannot be ready until the leader trusts it.
-        fixture.stop_processes(Signal::TERM, |process| process.role == Role::Publisher);
         restart_durable_nodes(&fixture);
     });
 
