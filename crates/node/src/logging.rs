@@ -8,7 +8,8 @@ use tracing_subscriber::prelude::*;
 
 use crate::{LogFormat, NodeConfig};
 
-const DEFAULT_LOG_FILTER: &str = "warn,tpir=info";
+/// openraft warns about every failed RPC, many times a second while a replica is down.
+const DEFAULT_LOG_FILTER: &str = "warn,tpir=info,openraft=error";
 
 pub(crate) fn initialize_logging(config: &NodeConfig) -> Result<()> {
     let filter = config.log_filter.as_deref().unwrap_or(DEFAULT_LOG_FILTER);

@@ -1,5 +1,6 @@
 //! This replica's copy of the table: the store, and a planner that follows it so that a new leader scans nothing.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -59,6 +60,34 @@ fn build_planner(view: &View) -> Result<Planner> {
         planner.add_row(&view.read_row(row_index)?)?;
     }
     Ok(planner)
+}
+
+/// The rows that one version has read. Planning reads each changed row four times, and every read from the store
+/// applies the row's pending patches again.
+pub struct RowCache<'a> {
+    view: &'a View,
+    rows: Mutex<HashMap<u32, Vec<u8>>>,
+}
+
+impl<'a> RowCache<'a> {
+    const MAX_BYTES: usize = 64 << 20;
+
+    pub fn new(view: &'a View) -> Self {
+        Self { view, rows: Mutex::default() }
+    }
+
+    /// Blocks.
+    pub fn read_row(&self, row_index: u32) -> Result<Vec<u8>> {
+        if let Some(row) = self.rows.lock().get(&row_index) {
+            return Ok(row.clone());
+        }
+        let row = self.view.read_row(row_index)?;
+        let mut rows = self.rows.lock();
+        if rows.len() * self.view.get_manifest().get_unverified().geometry.row_bytes() < Self::MAX_BYTES {
+            rows.insert(row_index, row.clone());
+        }
+        Ok(row)
+    }
 }
 
 /// Blocks.

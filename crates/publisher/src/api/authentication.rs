@@ -59,10 +59,18 @@ impl Caller {
     }
 
     async fn has_valid_credential(&self) -> Result<bool, ErrorReply> {
-        let Some(record) = self.credential.as_ref().map(Credential::to_record) else { return Ok(true) };
-        let store = self.state.replica.table.store.clone();
+        let Some(credential) = &self.credential else { return Ok(true) };
+        let view = self.state.replica.table.store.get_view().map_err(create_unavailable_error)?;
+        let (position, record) = (view.get_position(), credential.to_record());
+        if self.state.verified_tokens.lock().get(&credential.token_hash) == Some(&position) {
+            return Ok(true);
+        }
         // The stored hash is public, so the comparison need not take constant time.
-        run_blocking(move || Ok(read_record(&store.get_view()?, &record.key)?.as_ref() == Some(&record))).await
+        let is_valid = run_blocking(move || Ok(read_record(&view, &record.key)?.as_ref() == Some(&record))).await?;
+        if is_valid {
+            self.state.verified_tokens.lock().insert(credential.token_hash, position);
+        }
+        Ok(is_valid)
     }
 }
 

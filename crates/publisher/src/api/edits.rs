@@ -17,7 +17,7 @@ use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
 use super::authentication::Caller;
 use super::error::{ApiResult, convert_table_error, create_invalid_error};
-use super::router::{parse_json, run_blocking};
+use super::router::{SMALL_BODY_BYTES, parse_json, run_blocking};
 use crate::credentials::{Credential, create_credential_key, validate_name};
 use crate::leader::{Change, ConditionalEdit, Request};
 
@@ -76,11 +76,12 @@ async fn submit_change<T: DeserializeOwned + 'static>(
 ) -> ApiResult<Json<EditReply>> {
     let request_id = compute_request_id(request.headers(), credential.as_ref())?;
     let (body, _permit) = state.read_body(request.into_body()).await?;
+    let is_small = body.len() <= SMALL_BODY_BYTES;
     let parse_request = move || {
         let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });
-        Ok(parse_json(&body).and_then(convert).map(|change| Request { change, record, credential }))
+        parse_json(&body).and_then(convert).map(|change| Request { change, record, credential })
     };
-    let request = run_blocking(parse_request).await??;
+    let request = if is_small { parse_request() } else { run_blocking(|| Ok(parse_request())).await? }?;
 
     let (replica, started_at) = (&state.replica, Instant::now());
     let _open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);

@@ -1,25 +1,27 @@
 //! The routes, their shared state and their limits.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::middleware::map_response_with_state;
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use bytes::Bytes;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tpir_net::NetError;
-use tpir_protocol::edit::{self, ErrorCode, ErrorReply};
+use tpir_protocol::edit::{self, ErrorCode, ErrorReply, HexHash};
+use tpir_store::Position;
 
 use super::error::{create_invalid_error, create_unavailable_error};
 use super::{edits, reads, scans};
 use crate::replica::Replica;
 
 /// Requests of up to this size have their own limit, so that a bulk release cannot crowd them out.
-const SMALL_BODY_BYTES: u64 = 64 << 10;
+pub const SMALL_BODY_BYTES: usize = 64 << 10;
 const MAX_OPEN_SMALL_REQUEST_COUNT: usize = 4096;
 const MAX_OPEN_LARGE_BODY_BYTES: usize = 256 << 20;
 const MAX_OPEN_SCAN_COUNT: usize = 64;
@@ -27,6 +29,8 @@ const MAX_OPEN_SCAN_COUNT: usize = 64;
 #[derive(Clone)]
 pub struct ApiState {
     pub replica: Arc<Replica>,
+    /// The version at which each token hash was last found valid.
+    pub verified_tokens: Arc<Mutex<HashMap<HexHash, Position>>>,
     small_requests: Arc<Semaphore>,
     large_body_bytes: Arc<Semaphore>,
     scans: Arc<Semaphore>,
@@ -37,7 +41,8 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         [MAX_OPEN_SMALL_REQUEST_COUNT, MAX_OPEN_LARGE_BODY_BYTES, MAX_OPEN_SCAN_COUNT]
             .map(Semaphore::new)
             .map(Arc::new);
-    let state = ApiState { replica: replica.clone(), small_requests, large_body_bytes, scans };
+    let state =
+        ApiState { replica: replica.clone(), verified_tokens: Arc::default(), small_requests, large_body_bytes, scans };
     Router::new()
         .route(edit::EDITS_PATH, post(edits::apply_edits))
         .route(edit::RESERVE_PATH, post(edits::reserve_capacity))
@@ -57,23 +62,36 @@ async fn count_response(State(state): State<ApiState>, response: Response) -> Re
 }
 
 impl ApiState {
-    /// Reserves memory for `body`, then reads it. The caller holds the permit until it replies.
-    pub async fn read_body(&self, body: Body) -> Result<(Bytes, OwnedSemaphorePermit), ErrorReply> {
-        let declared_bytes = axum::body::HttpBody::size_hint(&body).upper().unwrap_or(u64::MAX);
-        let permit = match declared_bytes.min(edit::MAX_REQUEST_BYTES as u64) {
-            ..=SMALL_BODY_BYTES => acquire_permits(&self.small_requests, 1, "requests")?,
-            byte_count => acquire_permits(&self.large_body_bytes, byte_count as u32, "large requests")?,
-        };
-        match tpir_net::read_body(body, edit::MAX_REQUEST_BYTES).await {
-            Ok(bytes) => Ok((bytes, permit)),
-            Err(error @ NetError::TooLarge { .. }) => Err(ErrorReply::new(ErrorCode::TooLarge, error)),
-            Err(error) => Err(create_unavailable_error(error)),
+    /// Reads `body`, reserving memory as it arrives, since its length may be undeclared. The caller holds the permit
+    /// until it replies.
+    pub async fn read_body(&self, body: Body) -> Result<(Vec<u8>, OwnedSemaphorePermit), ErrorReply> {
+        check_body_bytes(body.size_hint().lower() as usize)?;
+        let reserve_bytes = |byte_count| acquire_permits(&self.large_body_bytes, byte_count as u32, "large requests");
+        let mut permit = acquire_permits(&self.small_requests, 1, "requests")?;
+        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.try_next().await.map_err(create_unavailable_error)? {
+            let byte_count = bytes.len() + chunk.len();
+            check_body_bytes(byte_count)?;
+            if bytes.len() > SMALL_BODY_BYTES {
+                permit.merge(reserve_bytes(chunk.len())?);
+            } else if byte_count > SMALL_BODY_BYTES {
+                permit = reserve_bytes(byte_count)?;
+            }
+            bytes.extend_from_slice(&chunk);
         }
+        Ok((bytes, permit))
     }
 
     pub fn admit_scan(&self) -> Result<OwnedSemaphorePermit, ErrorReply> {
         acquire_permits(&self.scans, 1, "listings and exports")
     }
+}
+
+fn check_body_bytes(byte_count: usize) -> Result<(), ErrorReply> {
+    if byte_count <= edit::MAX_REQUEST_BYTES {
+        return Ok(());
+    }
+    Err(ErrorReply::new(ErrorCode::TooLarge, format!("the body exceeds {} bytes", edit::MAX_REQUEST_BYTES)))
 }
 
 fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32, subject: &str) -> Result<OwnedSemaphorePermit, ErrorReply> {

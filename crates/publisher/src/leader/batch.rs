@@ -1,10 +1,11 @@
 //! Planning one version from the queued requests. Blocks.
 
 use std::collections::{BTreeMap, HashSet};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tokio::sync::oneshot;
-use tpir_placement::{Edit, PlacementError, Plan};
+use tpir_placement::{Edit, PlacementError, Plan, RowReader};
 use tpir_protocol::edit::{
     ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_content_hash, compute_value_hash,
 };
@@ -16,12 +17,14 @@ use super::queue::{Outcome, RequestQueue};
 use super::request::{Change, ConditionalEdit, Request, RequestClass};
 use crate::EditSettings;
 use crate::api::{convert_table_error, create_unauthorized_error};
-use crate::local_table::LocalTable;
+use crate::local_table::{LocalTable, RowCache};
 use crate::raft::Proposal;
 
 /// The limit on the rows that hold the keys of one request, times the row width. Every node holds a version's rows in
 /// memory.
 const MAX_REQUEST_ROW_BYTES: usize = 256 << 20;
+/// A version takes no more requests of a class after this time, since bytes do not measure the cost of placement.
+const MAX_PLANNING_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
 pub struct BatchParameters {
@@ -75,7 +78,8 @@ pub fn build_batch(
 ) -> Result<Batch> {
     let (view, planner) = table.load_planner()?;
     ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
-    let read_row = |row_index| Ok(view.read_row(row_index)?);
+    let row_cache = RowCache::new(&view);
+    let read_row = |row_index| row_cache.read_row(row_index);
     let (plan, record_bytes) = (planner.start_plan(&read_row), view.get_manifest().get_unverified().record_bytes);
     let mut builder = BatchBuilder { view: &view, settings, plan, version, body_hashes: BTreeMap::new(), record_bytes };
 
@@ -83,7 +87,9 @@ pub fn build_batch(
     for class in RequestClass::ALL {
         // Later arrivals wait for the next version, so that planning ends under any load.
         let mut requests = std::iter::from_fn(|| queue.pop_front(class)).take(queue.count_requests(class));
+        let deadline = Instant::now() + MAX_PLANNING_TIME;
         while builder.plan.changed_bytes() < budgets[class as usize]
+            && Instant::now() < deadline
             && let Some(mut queued) = requests.next()
         {
             let decision = builder.add_request(&mut queued.request);
@@ -104,7 +110,7 @@ pub fn build_batch(
         cumulative_bytes[class as usize] = builder.plan.changed_bytes();
     }
     let [interactive_bytes, changed_bytes] = cumulative_bytes;
-    let proposal = is_version_required.then(|| builder.build_proposal(table)).transpose()?;
+    let proposal = is_version_required.then(|| builder.build_proposal(table, &read_row)).transpose()?;
     Ok(Batch { proposal, replies, interactive_bytes, changed_bytes })
 }
 
@@ -113,11 +119,14 @@ impl BatchBuilder<'_> {
         self.view.get_manifest().get_unverified()
     }
 
-    fn build_proposal(self, table: &LocalTable) -> Result<Proposal> {
+    fn build_proposal(self, table: &LocalTable, read_row: &RowReader) -> Result<Proposal> {
         let requests: Vec<_> =
             self.body_hashes.into_iter().map(|(id, body_hash)| RequestRecord { id, body_hash }).collect();
         let change = self.plan.finish()?;
-        let manifest = table.store.prepare_version(self.version, &change, &requests)?.manifest;
+        let manifest = table
+            .store
+            .with_state(|_, state| state.prepare_version(self.version, &change, &requests, read_row))??
+            .manifest;
         let changes = tpir_table::encode_changes(&change.directory_diff, &change.row_patches, &requests);
         // A committed version that cannot be replicated would stop the table for good.
         let max_bytes = tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES / 4 * 3;

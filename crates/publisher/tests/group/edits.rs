@@ -9,6 +9,7 @@ use tpir_protocol::edit::{
 };
 use tpir_store::Store;
 use tpir_table::{INDEX_KEY_PREFIX, decode_row, synthetic};
+use tpir_testing::{fetch_metric, wait_until};
 
 use crate::fixture::{Fixture, RECORD_COUNT, VALUE_BYTES, create_put};
 
@@ -61,6 +62,26 @@ fn a_repeated_request_returns_its_first_version_and_changes_nothing() {
     let error = fixture.apply_edits(vec![create_put("a", "other")], Some("id")).unwrap_err();
     assert_eq!(error.code, ErrorCode::IdempotencyKeyReused);
     assert_eq!(fixture.read_value("a").unwrap(), "new");
+}
+
+#[test]
+fn small_requests_of_undeclared_length_wait_in_the_queue_instead_of_being_refused() {
+    const REQUEST_COUNT: usize = 300;
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let metrics_address = fixture.publisher_configs[fixture.wait_for_leader()].node.metrics_listen.unwrap();
+    (0..3).for_each(|index| fixture.kill_mirror(index));
+    let tasks = Vec::from_iter((0..REQUEST_COUNT).map(|index| {
+        let (client, operations) = (fixture.client.clone(), vec![create_put(&index.to_string(), "1")]);
+        fixture.runtime.spawn(async move { client.apply_edits(&EditRequest { operations }, None).await.unwrap() })
+    }));
+    wait_until("every request is open", || {
+        fetch_metric(metrics_address, "tpir_publisher_open_edit_requests") == Some(REQUEST_COUNT as f64)
+    });
+    let version_count = fetch_metric(metrics_address, "tpir_publisher_versions_total").unwrap();
+    assert!(version_count <= 9.0, "{version_count} versions were signed, of which 1 is acknowledged");
+    fixture.start_mirror(0);
+    assert!(fixture.runtime.block_on(join_all(tasks)).iter().all(Result::is_ok));
 }
 
 #[test]
