@@ -18,8 +18,8 @@ use crate::{Result, StoreError};
 pub(crate) const STORE_FORMAT_VERSION: u32 = 1;
 const FILE_NAME: &str = "log.redb";
 const CACHE_BYTES: usize = 16 << 20;
-/// redb rounds a page up to a power of two, so payloads are split into values that nearly fill a 16 KiB page.
-const CHUNK_BYTES: usize = (16 << 10) - 64;
+/// redb rounds a page up to a power of two, so payloads are split into values that nearly fill an 8 KiB page.
+const CHUNK_BYTES: usize = (8 << 10) - 64;
 
 const STATE: TableDefinition<&str, &[u8]> = TableDefinition::new("state");
 const FORMAT_KEY: &str = "format";

@@ -65,25 +65,21 @@ impl Segment {
             let visible = &updates[..updates.partition_point(|update| update.version <= version)];
             visible[visible.iter().rposition(|update| update.is_image).unwrap_or(0)..].to_vec()
         };
-        let mut row = match (chain.first(), &self.file) {
+        let row = match (chain.first(), &self.file) {
             (Some(first), _) if first.is_image => log.read_value::<ByteBuf>(first.version, first.extent)?.into_vec(),
             (_, Some(file)) => file.read_row(get_row_offset(row_index))?,
             (_, None) => Vec::new(),
         };
-        for update in chain.iter().filter(|update| !update.is_image) {
-            row = apply_logged_patch(log, update.version, update.extent, &row)?;
-        }
-        Ok(row)
+        let patches = chain.iter().filter(|update| !update.is_image);
+        let patches: Vec<_> =
+            patches.map(|update| log.read_value(update.version, update.extent)).collect::<Result<_>>()?;
+        if patches.is_empty() { Ok(row) } else { RowPatch::apply_all(&patches, &row).map_err(StoreError::from_damage) }
     }
 
     pub fn verify_checksums(&self) -> Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
         (0..SEGMENT_ROW_COUNT).try_for_each(|row_offset| file.read_row(row_offset).map(drop))
     }
-}
-
-pub(crate) fn apply_logged_patch(log: &LogReader, version: u64, extent: Extent, row: &[u8]) -> Result<Vec<u8>> {
-    log.read_value::<RowPatch>(version, extent)?.apply(row).map_err(StoreError::from_damage)
 }
 
 pub(crate) fn get_segment_index(row_index: u32) -> usize {

@@ -6,12 +6,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tpir_table::{Directory, DirectoryDiff, Hash, RowChange, SignedManifest, VersionRecord};
+use tpir_table::{Directory, DirectoryDiff, Hash, RowChange, RowPatch, SignedManifest, VersionRecord};
 
 use crate::head::Head;
 use crate::log::{Checkpoint, Entry, Log, LogReader};
 use crate::requests::RequestIndex;
-use crate::segment::{Segment, apply_logged_patch, get_segment_index};
+use crate::segment::{Segment, get_segment_index};
 use crate::{Position, Result, StoreError, StoredRequest};
 
 /// One fsynced version. Later commits, compactions and installations do not affect it, but the disk space that
@@ -100,7 +100,8 @@ impl View {
         let Some(entry) = self.find_successor(position)? else { return Ok(None) };
         let rows = entry.rows.iter().map(|row| {
             let old_row = self.read_row_at(row.row_index, position.version)?;
-            let new_row = apply_logged_patch(self.log(), entry.version(), row.patch, &old_row)?;
+            let patch: RowPatch = self.log().read_value(entry.version(), row.patch)?;
+            let new_row = patch.apply(&old_row).map_err(StoreError::from_damage)?;
             Ok(RowChange { row_index: row.row_index, old_row, new_row, new_leaf: row.leaf })
         });
         let rows = self.detect_damage(|| rows.collect())?;

@@ -84,15 +84,25 @@ impl RowPatch {
 
     /// Returns the patched `row`, without padding.
     pub fn apply(&self, row: &[u8]) -> Result<Vec<u8>, TableError> {
+        Self::apply_all(std::slice::from_ref(self), row)
+    }
+
+    /// Applies `patches` in order, decoding and encoding `row` only once.
+    pub fn apply_all(patches: &[Self], row: &[u8]) -> Result<Vec<u8>, TableError> {
         let mut records = index_records(row)?;
-        for key in &self.removed_keys {
-            if records.remove(key.as_slice()).is_none() {
-                return Err(TableError::InvalidPatch { row_index: self.row_index, reason: "a removed key is absent" });
+        for patch in patches {
+            for key in &patch.removed_keys {
+                if records.remove(key.as_slice()).is_none() {
+                    return Err(TableError::InvalidPatch {
+                        row_index: patch.row_index,
+                        reason: "a removed key is absent",
+                    });
+                }
             }
-        }
-        for record in &self.inserted_records {
-            record.validate(MAX_VALUE_BYTES)?;
-            records.insert(&record.key, record.to_ref());
+            for record in &patch.inserted_records {
+                record.validate(MAX_VALUE_BYTES)?;
+                records.insert(&record.key, record.to_ref());
+            }
         }
         Ok(encode_row(records.into_values()))
     }

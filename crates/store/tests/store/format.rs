@@ -13,6 +13,7 @@ use crate::Fixture;
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
 const HEAD_VERSION: u64 = 12;
+const VALUE_REPEAT_COUNT: usize = 1500;
 
 #[test]
 fn format_1_is_readable() {
@@ -21,7 +22,10 @@ fn format_1_is_readable() {
     assert_eq!((view.get_position().version, view.is_intact()), (HEAD_VERSION, true));
     for (key, value) in [("key-2", "2"), ("key-12", "12"), ("newest", "12")] {
         let row = view.read_row(view.get_directory().locate(key.as_bytes())).unwrap();
-        assert_eq!(find_record(&row, key.as_bytes()).unwrap().unwrap().value, value.as_bytes());
+        assert_eq!(
+            find_record(&row, key.as_bytes()).unwrap().unwrap().value,
+            value.repeat(VALUE_REPEAT_COUNT).as_bytes()
+        );
     }
     assert_eq!(view.find_request(&create_request(2).id).unwrap().unwrap().version, 2);
 }
@@ -42,14 +46,18 @@ fn newer_format_is_refused_instead_of_repaired() {
     assert!(matches!(open_store(directory.path()), Err(StoreError::UnsupportedFormat(2))));
 }
 
-/// The result has compacted rows, pending patches and a row image.
+/// The result has compacted rows, pending patches, a row image and a payload of two chunks.
 #[test]
 #[ignore = "writes the fixture; run it with a new FIXTURE_PATH for each new format"]
 fn write_fixture() {
     let mut fixture = Fixture::new(0);
     for version in 2..=HEAD_VERSION {
         let put = |key: String| {
-            Edit::Put(Record { key: key.into(), title: Some("Title".into()), value: version.to_string().into() })
+            Edit::Put(Record {
+                key: key.into(),
+                title: Some("Title".into()),
+                value: version.to_string().repeat(VALUE_REPEAT_COUNT).into(),
+            })
         };
         fixture.store.append(&fixture.table.apply_edits([format!("key-{version}"), "newest".into()].map(put))).unwrap();
     }
