@@ -99,8 +99,9 @@ impl Replica {
             if !is_disk_intact {
                 self.store.mark_intact(damage_count)?;
             }
-            self.caught_up_at.send_replace(Some(damage_count));
-            tracing::info!(version, "caught up; reporting a head");
+            if self.caught_up_at.send_replace(Some(damage_count)) != Some(damage_count) {
+                tracing::info!(version, "caught up; reporting a head");
+            }
         }
         Ok(())
     }

@@ -23,9 +23,7 @@ pub use error::TableError;
 pub use geometry::{
     BLOCK_BYTES, Geometry, MAX_PAIR_COUNT, MAX_ROW_BLOCK_COUNT, MAX_ROW_COUNT, PAIRS_PER_GROUP, TableSize,
 };
-pub use manifest::{
-    EPOCH_GAP, FORMAT_VERSION, GENESIS_VERSION, Manifest, TableId, compose_version, get_epoch, get_sequence,
-};
+pub use manifest::{EPOCH_GAP, FORMAT_VERSION, GENESIS_VERSION, Manifest, TableId};
 pub use merkle::{LEVELS_PER_TIER, MerkleTree, NodeChange, PROOF_BYTES, TIER_COUNT, TREE_DEPTH};
 pub use probe::{KeyHash, PROBE_COUNT, Probe};
 pub use proof::{VerifiedRow, verify_answer};

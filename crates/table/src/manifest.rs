@@ -12,7 +12,6 @@ pub const GENESIS_VERSION: u64 = 1;
 /// The difference between the first version number of a new publisher leader and its predecessor.
 pub const EPOCH_GAP: u64 = 100;
 
-const SEQUENCE_BITS: u32 = 40;
 const MAGIC: &[u8] = b"tpir manifest";
 
 /// A table's random identifier. Hexadecimal in text formats.
@@ -97,19 +96,6 @@ impl Manifest {
             max_value_bytes: self.max_value_bytes,
         }
     }
-}
-
-/// Returns the version number `epoch << 40 | sequence`.
-pub const fn compose_version(epoch: u64, sequence: u64) -> u64 {
-    epoch << SEQUENCE_BITS | sequence
-}
-
-pub const fn get_epoch(version: u64) -> u64 {
-    version >> SEQUENCE_BITS
-}
-
-pub const fn get_sequence(version: u64) -> u64 {
-    version & ((1 << SEQUENCE_BITS) - 1)
 }
 
 impl fmt::Display for TableId {

@@ -1,0 +1,10 @@
+//! Exhaustive, bounded checks of the rules behind durability and freshness. See `docs/model-checking.md`.
+//!
+//! Each model also has weakened rules, for which the checker must find a counterexample.
+
+#![cfg(test)]
+
+mod checker;
+mod lease;
+mod replication;
+mod vote_floor;

@@ -1,0 +1,348 @@
+//! Acknowledgment, mirror catch-up and publisher recovery, with seven operators and one observed edit.
+//!
+//! Any message may be lost, so partitions need no action of their own. Liars have no state: they send every receipt,
+//! claim the lowest head, answer at any version, and can supply any version that was ever signed.
+
+mod state;
+mod tests;
+
+use stateright::{Model, Property};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_replication::{HeadClaims, HeadReply, MirrorTally, Position, SourceStatus};
+use tpir_table::GENESIS_VERSION;
+
+use self::state::{Mirror, Phase, Publisher, State, Version, VersionIndex};
+use crate::checker::Check;
+
+const FRESH: &str = "fewer than five operators lease a version without the acknowledged one";
+const RECOVERED: &str = "a leader has the acknowledged version";
+const NEVER_SUPERSEDED: &str = "the highest signed version descends from the acknowledged one";
+const UNIQUE: &str = "no version number is signed twice";
+
+/// The publisher's 8 and 100, scaled down to the smallest gap that it accepts.
+const MAX_UNACKNOWLEDGED_COUNT: u8 = 2;
+const EPOCH_GAP: u64 = 3;
+
+#[derive(Clone, Copy, Debug)]
+struct Replication {
+    liar_count: usize,
+    ack_quorum: usize,
+    max_version_count: usize,
+    faults: Faults,
+    weakening: Option<Weakening>,
+}
+
+/// How often each fault may occur.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Faults {
+    mirror_restarts: u8,
+    /// Empty or damaged disks.
+    mirror_losses: u8,
+    /// Disks that are replaced with an older copy.
+    mirror_rollbacks: u8,
+    failovers: u8,
+    /// Every publisher replica loses its disk.
+    publisher_losses: u8,
+    /// Every publisher replica gets an older copy of its disk.
+    publisher_rollbacks: u8,
+    /// Such a copy may date from before the table's first edit.
+    includes_new_table_backup: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Weakening {
+    ReceiptBeforeFsync,
+    HeadWithoutCatchUp,
+    LostDiskCountsAsIntact,
+    NoWaitForReceiptExpiry,
+    UnconfirmedLeaderCounts,
+    NoMirrorComparison,
+    NoNewEpoch,
+    NoReceiptsBeforeEpoch,
+    NoReceiptsAfterEpoch,
+    UnlimitedUnacknowledged,
+    AdoptedGenesisCountsAsNew,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Sign,
+    /// The sequencer receives the receipts that it is waiting for.
+    CollectReceipts,
+    Acknowledge(VersionIndex),
+    /// The publisher copies a version from a mirror.
+    Adopt(VersionIndex),
+    ConfirmLeader,
+    FailOver,
+    LosePublisherDisks,
+    RollBackPublishers(VersionIndex),
+    Mirror(usize, MirrorAction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum MirrorAction {
+    /// Appends versions or installs a snapshot.
+    Pull(VersionIndex),
+    AskLeader,
+    /// Receives the claims of all other mirrors.
+    AskMirrors,
+    ExpireReceipt,
+    Restart(VersionIndex),
+    LoseDisk,
+    RollBack(VersionIndex),
+}
+
+impl Check for Replication {}
+
+impl Model for Replication {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mirror = Mirror { stored: Some(0), is_intact: true, ..Mirror::default() };
+        vec![State {
+            versions: vec![Version { number: GENESIS_VERSION, parent: None, is_empty: false }],
+            publisher: Publisher { head: Some(0), is_new_table: true, phase: Phase::Comparing },
+            mirrors: vec![mirror; OPERATOR_COUNT - self.liar_count],
+            acknowledged: None,
+            remaining_faults: self.faults,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        use MirrorAction::*;
+        let versions = state.list_versions();
+        let mut add_action = |action| actions.extend(self.is_enabled(state, action).then_some(action));
+        [Action::Sign, Action::CollectReceipts, Action::ConfirmLeader, Action::FailOver, Action::LosePublisherDisks]
+            .into_iter()
+            .for_each(&mut add_action);
+        for create_action in [Action::Acknowledge, Action::Adopt, Action::RollBackPublishers] {
+            versions.clone().map(create_action).for_each(&mut add_action);
+        }
+        for index in (0..state.mirrors.len()).filter(|&index| !state.mirrors[..index].contains(&state.mirrors[index])) {
+            let version_actions =
+                versions.clone().flat_map(|version| [Pull(version), Restart(version), RollBack(version)]);
+            for action in version_actions.chain([AskLeader, AskMirrors, ExpireReceipt, LoseDisk]) {
+                add_action(Action::Mirror(index, action));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let (mut state, Publisher { head, is_new_table, phase }) = (state.clone(), state.publisher);
+        match action {
+            Action::Sign => {
+                let (step, phase) = match phase {
+                    Phase::Serving { unacknowledged_count } => {
+                        (1, Phase::Serving { unacknowledged_count: unacknowledged_count + 1 })
+                    }
+                    _ => (EPOCH_GAP, Phase::AwaitingEpochReceipts),
+                };
+                let version = state.add_version(Version {
+                    number: state.get_number(head) + step,
+                    parent: head,
+                    is_empty: step > 1,
+                });
+                state.publisher = Publisher { head: Some(version), is_new_table: false, phase };
+            }
+            Action::CollectReceipts => {
+                state.publisher.phase = match phase {
+                    Phase::Serving { unacknowledged_count } => {
+                        Phase::Serving { unacknowledged_count: unacknowledged_count - 1 }
+                    }
+                    _ => Phase::IDLE,
+                };
+            }
+            Action::Acknowledge(version) => state.acknowledged = Some(version),
+            Action::Adopt(version) => {
+                let is_new_table = version == 0 && self.is_weakened(Weakening::AdoptedGenesisCountsAsNew);
+                state.publisher = Publisher { head: Some(version), is_new_table, phase };
+            }
+            Action::ConfirmLeader => {
+                let skips_epoch = is_new_table || self.is_weakened(Weakening::NoNewEpoch);
+                state.publisher.phase = if skips_epoch { Phase::IDLE } else { Phase::BeginningEpoch };
+            }
+            Action::FailOver => {
+                state.remaining_faults.failovers -= 1;
+                state.publisher.phase = Phase::Comparing;
+            }
+            Action::LosePublisherDisks => {
+                state.remaining_faults.publisher_losses -= 1;
+                state.restart_publisher(None);
+            }
+            Action::RollBackPublishers(version) => {
+                state.remaining_faults.publisher_rollbacks -= 1;
+                state.restart_publisher(Some(version));
+            }
+            Action::Mirror(index, action) => self.apply_mirror_action(&mut state, index, action),
+        }
+        state.report_heads(self.is_weakened(Weakening::HeadWithoutCatchUp));
+        state.sort_mirrors();
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(FRESH, |model, state| {
+                model.liar_count + state.count_stale_mirrors() < QUORUM_SIZE
+            }),
+            Property::<Self>::always(RECOVERED, |_, state| {
+                !(state.publisher.is_confirmed() && state.is_stale(state.publisher.head))
+            }),
+            Property::<Self>::always(NEVER_SUPERSEDED, |_, state| {
+                !state.is_stale(state.list_versions().max_by_key(|&version| state.get_number(Some(version))))
+            }),
+            Property::<Self>::always(UNIQUE, |_, state| {
+                let (newest, older_versions) = state.versions.split_last().unwrap();
+                older_versions.iter().all(|version| version.number != newest.number)
+            }),
+            Property::<Self>::sometimes("every node recovers from every fault", |model, state| {
+                let head = Some(model.max_version_count as VersionIndex - 1);
+                Faults { includes_new_table_backup: false, ..state.remaining_faults } == Faults::default()
+                    && state.acknowledged.is_some()
+                    && state.publisher.is_confirmed()
+                    && state.mirrors.iter().all(|mirror| mirror.claims.is_none() && mirror.stored == head)
+            }),
+        ]
+    }
+}
+
+impl Replication {
+    fn is_weakened(&self, weakening: Weakening) -> bool {
+        self.weakening == Some(weakening)
+    }
+
+    fn is_enabled(&self, state: &State, action: Action) -> bool {
+        let (Publisher { head, phase, .. }, faults) = (state.publisher, state.remaining_faults);
+        let is_confirmed = state.publisher.is_confirmed();
+        let has_receipts = |version| self.liar_count + state.count_receipts(version) >= self.ack_quorum;
+        match action {
+            Action::Sign if state.versions.len() == self.max_version_count => false,
+            Action::Sign => match phase {
+                Phase::BeginningEpoch => {
+                    head.is_some_and(has_receipts) || self.is_weakened(Weakening::NoReceiptsBeforeEpoch)
+                }
+                Phase::Serving { unacknowledged_count } => {
+                    unacknowledged_count < MAX_UNACKNOWLEDGED_COUNT
+                        || self.is_weakened(Weakening::UnlimitedUnacknowledged)
+                }
+                Phase::Comparing | Phase::AwaitingEpochReceipts => false,
+            },
+            Action::CollectReceipts => match phase {
+                Phase::AwaitingEpochReceipts => {
+                    head.is_some_and(has_receipts) || self.is_weakened(Weakening::NoReceiptsAfterEpoch)
+                }
+                Phase::Serving { unacknowledged_count } => {
+                    state.list_chain(head).take(unacknowledged_count.into()).last().is_some_and(has_receipts)
+                }
+                Phase::Comparing | Phase::BeginningEpoch => false,
+            },
+            // A retry may name any earlier version.
+            Action::Acknowledge(version) => {
+                let has_edits = version > 0 && !state.versions[usize::from(version)].is_empty;
+                matches!(phase, Phase::Serving { .. })
+                    && state.acknowledged.is_none()
+                    && has_edits
+                    && has_receipts(version)
+            }
+            Action::FailOver => is_confirmed && faults.failovers > 0,
+            Action::Adopt(version) => !is_confirmed && state.get_number(Some(version)) > state.get_number(head),
+            Action::ConfirmLeader => {
+                !is_confirmed
+                    && head.is_some()
+                    && (self.is_weakened(Weakening::NoMirrorComparison) || self.compare_with_mirrors(state))
+            }
+            Action::LosePublisherDisks => faults.publisher_losses > 0,
+            Action::RollBackPublishers(version) => {
+                faults.publisher_rollbacks > 0
+                    && (version > 0 || faults.includes_new_table_backup)
+                    && state.contains_version(head, version)
+            }
+            Action::Mirror(index, action) => self.is_mirror_action_enabled(state, &state.mirrors[index], action),
+        }
+    }
+
+    fn is_mirror_action_enabled(&self, state: &State, mirror: &Mirror, action: MirrorAction) -> bool {
+        let (faults, is_catching_up) = (state.remaining_faults, mirror.claims.is_some());
+        match action {
+            MirrorAction::Pull(version) => state.get_number(Some(version)) > state.get_number(mirror.stored),
+            MirrorAction::AskLeader => {
+                is_catching_up
+                    && state.publisher.head.is_some()
+                    && (state.publisher.is_confirmed() || self.is_weakened(Weakening::UnconfirmedLeaderCounts))
+            }
+            MirrorAction::AskMirrors => {
+                is_catching_up
+                    && (mirror.is_intact
+                        || mirror.lost_receipt.is_none()
+                        || self.is_weakened(Weakening::NoWaitForReceiptExpiry))
+            }
+            MirrorAction::ExpireReceipt => mirror.lost_receipt.is_some(),
+            MirrorAction::Restart(version) => {
+                let is_unsynced =
+                    self.is_weakened(Weakening::ReceiptBeforeFsync) && state.contains_version(mirror.stored, version);
+                faults.mirror_restarts > 0 && (mirror.stored == Some(version) || is_unsynced)
+            }
+            MirrorAction::LoseDisk => faults.mirror_losses > 0 && mirror.stored.is_some(),
+            MirrorAction::RollBack(version) => {
+                faults.mirror_rollbacks > 0 && state.contains_version(mirror.stored, version)
+            }
+        }
+    }
+
+    fn apply_mirror_action(&self, state: &mut State, index: usize, action: MirrorAction) {
+        let mut mirror = state.mirrors[index].clone();
+        match action {
+            MirrorAction::Pull(version) => mirror.stored = Some(version),
+            MirrorAction::AskLeader => {
+                mirror.claims.insert(Box::default()).record_confirmed_leader(state.get_number(state.publisher.head))
+            }
+            MirrorAction::AskMirrors => collect_mirror_claims(state, index, mirror.claims.as_mut().unwrap()),
+            MirrorAction::ExpireReceipt => mirror.lost_receipt = None,
+            MirrorAction::Restart(version) => {
+                state.remaining_faults.mirror_restarts -= 1;
+                mirror.restart(Some(version), mirror.is_intact);
+            }
+            MirrorAction::LoseDisk => {
+                state.remaining_faults.mirror_losses -= 1;
+                mirror.restart(None, self.is_weakened(Weakening::LostDiskCountsAsIntact));
+            }
+            MirrorAction::RollBack(version) => {
+                state.remaining_faults.mirror_rollbacks -= 1;
+                mirror.restart(Some(version), true);
+            }
+        }
+        let number = state.get_number(mirror.stored);
+        if mirror.stored.is_some()
+            && mirror.claims.take_if(|claims| claims.is_caught_up(number, mirror.is_intact)).is_some()
+        {
+            mirror.is_intact = true;
+        }
+        state.mirrors[index] = mirror;
+    }
+
+    /// More replies never turn a quorum into none, so the leader hears every mirror.
+    fn compare_with_mirrors(&self, state: &State) -> bool {
+        let (mut tally, own_version) = (MirrorTally::default(), state.get_number(state.publisher.head));
+        (0..OPERATOR_COUNT).for_each(|index| tally.add_reply(index, &create_reply(state, index), own_version));
+        tally.has_quorum(state.publisher.is_new_table)
+    }
+}
+
+/// Sorting renames the mirrors, so each round replaces the previous one, and names the sources by rank.
+fn collect_mirror_claims(state: &State, own_index: usize, claims: &mut HeadClaims) {
+    let replies = (0..OPERATOR_COUNT).filter(|&index| index != own_index).map(|index| create_reply(state, index));
+    let mut versions: Vec<_> =
+        replies.filter(|reply| reply.status.is_disk_intact).filter_map(|reply| Some(reply.position?.version)).collect();
+    versions.sort_unstable();
+    *claims = HeadClaims::default();
+    OperatorId::all().zip(versions).for_each(|(operator, version)| claims.record_intact_mirror(operator, version));
+}
+
+/// The indices after the honest mirrors are the liars.
+fn create_reply(state: &State, index: usize) -> HeadReply {
+    let (stored, is_disk_intact) =
+        state.mirrors.get(index).map_or((Some(0), true), |mirror| (mirror.stored, mirror.is_intact));
+    let position = stored.map(|version| Position { version: state.get_number(stored), manifest_hash: [version; 32] });
+    HeadReply { position, status: SourceStatus { is_confirmed_leader: false, is_disk_intact }, token: 0 }
+}

@@ -1,0 +1,146 @@
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use tpir_replication::HeadClaims;
+
+use super::Faults;
+
+/// An index into [`State::versions`]. It stands for a manifest hash.
+pub type VersionIndex = u8;
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct State {
+    /// Every version that was ever signed.
+    pub versions: Vec<Version>,
+    pub publisher: Publisher,
+    /// The honest ones.
+    pub mirrors: Vec<Mirror>,
+    pub acknowledged: Option<VersionIndex>,
+    pub(super) remaining_faults: Faults,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Version {
+    pub number: u64,
+    pub parent: Option<VersionIndex>,
+    /// The first version of an epoch has no edits.
+    pub is_empty: bool,
+}
+
+/// The Raft group, as one node.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Publisher {
+    pub head: Option<VersionIndex>,
+    pub is_new_table: bool,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Phase {
+    Comparing,
+    BeginningEpoch,
+    AwaitingEpochReceipts,
+    Serving { unacknowledged_count: u8 },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub struct Mirror {
+    /// The publisher may hold a receipt for it at any time.
+    pub stored: Option<VersionIndex>,
+    pub is_intact: bool,
+    /// `None` once the mirror has caught up.
+    pub claims: Option<Box<HeadClaims>>,
+    /// An unexpired receipt for a version that the mirror's disk has lost.
+    pub lost_receipt: Option<VersionIndex>,
+    /// Whether it has reported a head that leases a stale version, after the acknowledgment.
+    pub has_reported_stale_head: bool,
+}
+
+impl State {
+    /// Returns zero for an empty disk.
+    pub fn get_number(&self, version: Option<VersionIndex>) -> u64 {
+        version.map_or(0, |index| self.versions[usize::from(index)].number)
+    }
+
+    pub fn list_versions(&self) -> std::ops::Range<VersionIndex> {
+        0..self.versions.len() as VersionIndex
+    }
+
+    /// Lists `head` and its predecessors.
+    pub fn list_chain(&self, head: Option<VersionIndex>) -> impl Iterator<Item = VersionIndex> {
+        std::iter::successors(head, |&index| self.versions[usize::from(index)].parent)
+    }
+
+    pub fn contains_version(&self, head: Option<VersionIndex>, version: VersionIndex) -> bool {
+        self.list_chain(head).any(|index| index == version)
+    }
+
+    /// An empty version that is signed again has the same bytes, and so the same index.
+    pub fn add_version(&mut self, version: Version) -> VersionIndex {
+        let index =
+            self.versions.iter().position(|&signed| signed.is_empty && signed == version).unwrap_or_else(|| {
+                self.versions.push(version);
+                self.versions.len() - 1
+            });
+        index as VersionIndex
+    }
+
+    pub fn is_stale(&self, head: Option<VersionIndex>) -> bool {
+        head.is_some() && self.acknowledged.is_some_and(|version| !self.contains_version(head, version))
+    }
+
+    pub fn count_stale_mirrors(&self) -> usize {
+        self.mirrors.iter().filter(|mirror| mirror.has_reported_stale_head).count()
+    }
+
+    /// Counts the honest mirrors with a receipt for `version`, or for a successor on the publisher's chain.
+    pub fn count_receipts(&self, version: VersionIndex) -> usize {
+        let is_valid = |receipt| {
+            self.contains_version(self.publisher.head, receipt) && self.contains_version(Some(receipt), version)
+        };
+        self.mirrors
+            .iter()
+            .filter(|mirror| [mirror.stored, mirror.lost_receipt].into_iter().flatten().any(is_valid))
+            .count()
+    }
+
+    pub fn restart_publisher(&mut self, head: Option<VersionIndex>) {
+        self.publisher = Publisher { head, is_new_table: head == Some(0), phase: Phase::Comparing };
+        self.mirrors.iter_mut().for_each(|mirror| mirror.lost_receipt = None);
+    }
+
+    /// Reporting can only harm freshness, so every mirror that may report its head does so at once. A head
+    /// leases every version with that number or a higher one.
+    pub fn report_heads(&mut self, ignores_catch_up: bool) {
+        let stale_versions = self.list_versions().map(Some).filter(|&version| self.is_stale(version));
+        let Some(stale_number) = stale_versions.map(|version| self.get_number(version)).max() else { return };
+        for index in 0..self.mirrors.len() {
+            let is_stale = (1..=stale_number).contains(&self.get_number(self.mirrors[index].stored));
+            let mirror = &mut self.mirrors[index];
+            mirror.has_reported_stale_head |= is_stale && (mirror.claims.is_none() || ignores_catch_up);
+        }
+    }
+
+    /// Mirrors are interchangeable, so states that differ only in their order are one state.
+    pub fn sort_mirrors(&mut self) {
+        self.mirrors.sort_by_cached_key(|mirror| BuildHasherDefault::<DefaultHasher>::new().hash_one(mirror));
+    }
+}
+
+impl Publisher {
+    pub fn is_confirmed(&self) -> bool {
+        self.phase != Phase::Comparing
+    }
+}
+
+impl Phase {
+    pub const IDLE: Self = Self::Serving { unacknowledged_count: 0 };
+}
+
+impl Mirror {
+    pub fn restart(&mut self, stored: Option<VersionIndex>, is_intact: bool) {
+        if stored != self.stored {
+            self.lost_receipt = self.lost_receipt.max(self.stored);
+        }
+        (self.stored, self.is_intact, self.claims) = (stored, is_intact, Some(Box::default()));
+    }
+}
