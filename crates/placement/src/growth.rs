@@ -19,6 +19,10 @@ const STEP_HEADROOM: f64 = 1.25;
 const MIN_WIDENING_GAIN: f64 = 1.04;
 /// The limit on the capacity after widening, relative to the capacity needed. It binds after a narrow manual width.
 const MAX_WIDENING_EXCESS: f64 = 1.3;
+/// A reservation widens rows to this multiple of the automatic width if it then adds no row, and so moves no record.
+const MAX_RESERVE_WIDTH_RATIO: f64 = 1.1;
+/// Extra capacity per reserved byte. Inserts into the last few percent of a table rewrite the most rows.
+const RESERVE_HEADROOM: f64 = 0.03;
 
 /// The dimensions of a layout. Unlike in a [`Geometry`], `row_count` may be any number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,14 +42,28 @@ impl Dimensions {
         if added_bytes == 0 {
             return Ok(current);
         }
-        let estimated_row_count = size.estimate_row_count(current.row_block_count);
-        if estimated_row_count > current.row_count + current.row_count / 50 {
-            return current.grow_capacity(size, estimated_row_count);
+        let step_row_count = current.row_count.saturating_add(count_step_rows(layout, size, added_bytes));
+        if layout.estimate_saturation() > GROWTH_SATURATION {
+            current.grow_capacity(size, step_row_count)
+        } else if is_bulk_addition(size, added_bytes) {
+            current.grow_capacity(size, size.estimate_row_count(current.row_block_count).min(step_row_count))
+        } else {
+            Ok(current)
         }
-        if layout.estimate_saturation() <= GROWTH_SATURATION {
-            return Ok(current);
+    }
+
+    /// Returns the dimensions at which a later addition of `added_bytes`, which brings the table to `size`, is cheap.
+    pub fn choose_for_reservation(self, size: TableSize, added_bytes: u64) -> Result<Self, PlacementError> {
+        if !is_bulk_addition(size, added_bytes) {
+            return Ok(self);
         }
-        current.grow_capacity(size, current.row_count.saturating_add(count_step_rows(layout, size, added_bytes)))
+        let headroom = 1.0 + RESERVE_HEADROOM * added_bytes as f64 / size.record_bytes as f64;
+        let count_rows = |block_count| (headroom * f64::from(size.estimate_row_count(block_count))) as u32;
+        let balanced = self.grow_capacity(size, count_rows(self.row_block_count))?;
+        let max_block_count = (MAX_RESERVE_WIDTH_RATIO * f64::from(choose_ideal_block_count(size)?)) as u32;
+        let sufficient_block_count =
+            (balanced.row_block_count..=max_block_count).find(|&block_count| count_rows(block_count) <= self.row_count);
+        Ok(sufficient_block_count.map_or(balanced, |row_block_count| Self { row_block_count, ..self }))
     }
 
     /// Returns dimensions that suit `size`, with at least the capacity of `equivalent_row_count` current rows.
@@ -53,10 +71,10 @@ impl Dimensions {
         if equivalent_row_count <= self.row_count {
             return Ok(self);
         }
-        let ideal_block_count = Geometry::choose(size, None).map_err(|_| PlacementError::TableFull)?.row_block_count;
+
         let capacity_ratio = f64::from(equivalent_row_count) / f64::from(self.row_count);
         let max_block_count = (MAX_WIDENING_EXCESS * capacity_ratio * f64::from(self.row_block_count)) as u32;
-        let row_block_count = ideal_block_count.clamp(self.row_block_count, max_block_count);
+        let row_block_count = choose_ideal_block_count(size)?.clamp(self.row_block_count, max_block_count);
         let [old_estimate, new_estimate] = [self.row_block_count, row_block_count]
             .map(|block_count| f64::from(size.estimate_row_count(block_count).max(1)));
         if old_estimate < MIN_WIDENING_GAIN * new_estimate {
@@ -79,6 +97,16 @@ impl Dimensions {
         Geometry::from_min_row_count(row_count, row_block_count).validate().map_err(|_| PlacementError::TableFull)?;
         Ok(Self { row_count, row_block_count })
     }
+}
+
+fn choose_ideal_block_count(size: TableSize) -> Result<u32, PlacementError> {
+    Ok(Geometry::choose(size, None).map_err(|_| PlacementError::TableFull)?.row_block_count)
+}
+
+/// Only such additions consult [`TableSize::estimate_row_count`], which jumps by several percent when the mean record
+/// size crosses a divisor of the row width.
+fn is_bulk_addition(size: TableSize, added_bytes: u64) -> bool {
+    added_bytes > size.record_bytes / 200
 }
 
 /// Returns the number of rows that one growth step adds for a request of `added_bytes`.

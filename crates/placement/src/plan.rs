@@ -20,8 +20,6 @@ const RETURN_MOVES_PER_REMOVAL: usize = 16;
 const RETURN_MOVES_PER_REMAP: usize = 4;
 /// The size of the rows from which one call of [`Plan::reserve`] moves records to added rows.
 const RESERVE_STEP_BYTES: usize = 6 << 20;
-/// Reserved capacity relative to that of a new table. Inserts into the last few percent rewrite the most rows.
-const RESERVE_HEADROOM: f64 = 1.03;
 
 /// Returns a stored row by index.
 pub type RowReader<'a> = dyn Fn(u32) -> anyhow::Result<Vec<u8>> + Sync + 'a;
@@ -128,9 +126,7 @@ impl<'a> Plan<'a> {
             record_bytes: self.size.record_bytes.saturating_add(added_bytes),
             ..self.size
         };
-        let headroom = 1.0 + (RESERVE_HEADROOM - 1.0) * added_bytes as f64 / size.record_bytes.max(1) as f64;
-        let equivalent_row_count = headroom * f64::from(size.estimate_row_count(self.layout.row_block_count));
-        let target = Dimensions::from_layout(&self.layout).grow_capacity(size, equivalent_row_count as u32)?;
+        let target = Dimensions::from_layout(&self.layout).choose_for_reservation(size, added_bytes)?;
 
         // Rows are added before they are widened, since a narrow row is cheaper to rewrite.
         let max_row_count = self.layout.row_count() + count_addable_rows(&self.layout, self.size, RESERVE_STEP_BYTES);

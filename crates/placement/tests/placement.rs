@@ -185,3 +185,23 @@ fn a_record_is_placed_although_all_separators_reject_it() {
     table.commit_edits([Edit::Put(record.clone())]);
     assert_content(&table, [record].iter());
 }
+
+#[test]
+fn a_slightly_larger_mean_size_causes_no_growth() {
+    // Exactly eight records of 1,200 encoded bytes fill a row.
+    let records = Sizes::Equal(1183).generate_records(10_000..30_000, &mut StdRng::seed_from_u64(8));
+    let mut table = MemoryTable::create(&records, 4096, Some(9600));
+    let geometry = table.state.manifest().geometry;
+    table.commit_plan(|plan| assert!(plan.reserve(1, 2000).unwrap()));
+    table.commit_edits([Edit::Put(synthetic::generate_record(0, 2000))]);
+    assert_eq!(table.state.manifest().geometry, geometry);
+}
+
+#[test]
+fn a_small_reservation_moves_no_record() {
+    let records = Sizes::Equal(200).generate_records(0..100_000, &mut StdRng::seed_from_u64(9));
+    let mut table = MemoryTable::create(&records, 4096, None);
+    let matrix_bytes = table.state.manifest().geometry.matrix_bytes();
+    assert_eq!(table.commit_plan(|plan| assert!(plan.reserve(6000, 6000 * 210).unwrap())), 0);
+    assert!(table.state.manifest().geometry.matrix_bytes() > matrix_bytes);
+}
