@@ -36,8 +36,7 @@ pub async fn apply_import(
     }
     for mut edits in [plan.puts, plan.deletions].into_iter().filter(|edits| !edits.is_empty()) {
         let table = client.get_table_info().await?;
-        let directory: Directory =
-            tpir_protocol::decode(&table.directory).context("cannot decode the table's directory")?;
+        let directory = Directory::from_bytes(&table.directory).context("cannot decode the table's directory")?;
         let mut acknowledgments = stream::iter(split_into_batches(&mut edits, &directory, table.row_bytes))
             .map(async |batch| {
                 let reply = client.apply_edits(&build_request(file, batch)?, None).await?;

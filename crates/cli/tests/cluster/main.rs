@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod deployment;
+mod editing;
 mod fixture;
 mod lifecycle;
 mod load;

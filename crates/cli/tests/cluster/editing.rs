@@ -1,0 +1,82 @@
+//! `put`, `delete`, `import` and `export`.
+
+use serde_json::Value;
+use tpir_testing::wait_until;
+
+use crate::fixture::{ChildGuard, Fixture, SYNTHETIC_RECORD_COUNT};
+
+/// Returns the version and the counts of added, changed, unchanged and deleted records.
+#[track_caller]
+fn import_file(fixture: &Fixture, arguments: &str) -> (u64, [u64; 4]) {
+    let report = fixture.run_json_command(&format!("import {arguments} --config editor.toml"));
+    (get_version(&report), ["added", "changed", "unchanged", "deleted"].map(|name| report[name].as_u64().unwrap()))
+}
+
+fn get_version(report: &Value) -> u64 {
+    report["version"].as_u64().unwrap()
+}
+
+#[test]
+fn import_writes_only_differences_and_export_round_trips() {
+    let fixture = Fixture::new();
+    fixture.write_file("first.csv", "id,name,text\na,Asthma,one\nb,Burns,two\nc,Cough,three\nd,Diet,four\n");
+    fixture.write_file("second.csv", "ID;Name;Text\r\na;Asthma;one\r\nb;Burns;=2\r\nc;Colds;three\r\ne;Eyes;five\r\n");
+    fixture.start_cluster("--import first.csv");
+    let (first_version, counts) = import_file(&fixture, "first.csv");
+    assert_eq!(counts, [0, 0, 4, 0]);
+
+    fixture.write_file("invalid.csv", "id,text\nf,six\nf,seven\n");
+    fixture.assert_usage_error("import invalid.csv --config editor.toml", "line 3: duplicate key");
+    fixture.write_file("truncated.csv", "id,text\nf,six\n");
+    fixture.assert_usage_error("import truncated.csv --delete-missing --config editor.toml", "delete 4 of 4 records");
+    assert_eq!(import_file(&fixture, "second.csv --dry-run"), (first_version, [1, 2, 1, 0]));
+
+    let (version, counts) = import_file(&fixture, "second.csv --delete-missing");
+    assert_eq!(counts, [1, 2, 1, 1]);
+    assert_eq!(fixture.get_value("b", version), b"=2");
+    fixture.assert_exit_code("get d --config client.toml", 1);
+
+    let version = fixture.put_value("binary", &[0, 255, 0]);
+    for name in ["export.jsonl", "export.csv", "export.tsv"] {
+        assert_eq!(fixture.run_json_command(&format!("export {name} --config editor.toml"))["record_count"], 5);
+        assert_eq!(import_file(&fixture, &format!("{name} --delete-missing")), (version, [0, 0, 5, 0]));
+    }
+    assert_eq!(fixture.run_command("export --config editor.toml"), fixture.read_file("export.jsonl").as_bytes());
+}
+
+#[test]
+fn a_killed_import_that_grows_the_table_resumes() {
+    const RECORD_COUNT: u64 = 60_000;
+    let fixture = Fixture::with_synthetic_cluster("");
+    let lines = (0..RECORD_COUNT).map(|index| format!("{{\"key\":\"new-{index}\",\"value\":\"{index:0100}\"}}\n"));
+    fixture.write_file("release.jsonl", String::from_iter(lines));
+    let count_records = || fixture.run_json_command("export export.jsonl --config editor.toml")["record_count"].clone();
+    let import = ChildGuard(fixture.create_command("import release.jsonl --config editor.toml").spawn().unwrap());
+    wait_until("the import has written a record", || count_records() != SYNTHETIC_RECORD_COUNT);
+    drop(import);
+
+    let (version, [added, _, unchanged, _]) = import_file(&fixture, "release.jsonl");
+    assert!(unchanged > 0 && added + unchanged == RECORD_COUNT);
+    assert_eq!(count_records(), SYNTHETIC_RECORD_COUNT + RECORD_COUNT);
+    assert_eq!(fixture.get_value("new-7", version), format!("{:0100}", 7).as_bytes());
+}
+
+#[test]
+fn edits_honour_preconditions_idempotency_keys_and_the_value_limit() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let insert = "put a --value one --if-absent --config editor.toml";
+    let reply = fixture.run_json_command(&format!("{insert} --idempotency-key first"));
+    assert_eq!(fixture.run_json_command(&format!("{insert} --idempotency-key first")), reply);
+    fixture.assert_exit_code(insert, 3);
+    fixture.assert_exit_code(&format!("delete a --if-content-hash {} --config editor.toml", "0".repeat(64)), 3);
+    assert_eq!(fixture.get_value("a", get_version(&reply)), b"one");
+    let version = get_version(&fixture.run_json_command("delete a --config editor.toml"));
+    fixture.assert_exit_code(&format!("get a --config client.toml --min-version {version}"), 1);
+
+    let large_value = "x".repeat(32 << 10);
+    fixture.write_file("large.csv", format!("key,value\nlarge,{large_value}\n"));
+    fixture.assert_usage_error("put large --file large.csv --config editor.toml", "limit is 4096");
+    fixture.assert_usage_error("import large.csv --config editor.toml", "line 2: value has 32768 bytes");
+    let (version, _) = import_file(&fixture, "large.csv --max-value-bytes 32768");
+    assert_eq!(fixture.get_value("large", version), large_value.as_bytes());
+}
