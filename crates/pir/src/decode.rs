@@ -51,9 +51,13 @@ pub fn decode_answers(quorum: Quorum, answers: [&[u8]; QUORUM_SIZE], row_index: 
 
     let mut decoded = vec![0; answer_bytes];
     for (block_index, target) in decoded.chunks_exact_mut(BLOCK_BYTES).enumerate() {
+        // Horner's rule over the bits of the weights. They depend only on the quorum, so branching is safe.
         let mut coefficient = Block::ZERO;
-        for (answer, weight) in answers.iter().zip(weights) {
-            coefficient = coefficient + Block::load(&answer[block_index * BLOCK_BYTES..]) * weight;
+        for bit in (0..3).rev() {
+            coefficient = coefficient * Element::Z;
+            for (answer, _) in answers.iter().zip(weights).filter(|(_, weight)| weight.0 >> bit & 1 == 1) {
+                coefficient = coefficient + Block::load(&answer[block_index * BLOCK_BYTES..]);
+            }
         }
         (coefficient * scale).store(target);
     }

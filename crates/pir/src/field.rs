@@ -9,6 +9,7 @@ pub(crate) struct Element(pub(crate) u8);
 
 impl Element {
     pub(crate) const ONE: Self = Self(1);
+    pub(crate) const Z: Self = Self(2);
 
     /// Returns the multiplicative inverse, `self^6`.
     pub(crate) fn invert(self) -> Self {
