@@ -31,7 +31,7 @@ pub fn run_reader<T>(
     let lookup_timeout = Duration::from_secs(arguments.timeout.into());
     let options = ClientOptions { lookup_timeout, floor_file: config.floor_file, ..ClientOptions::default() };
     let client = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)?;
-    crate::runtime::block_on(async {
+    crate::runtime::block_on_threads(1, async {
         let started_at = Instant::now();
         let output = request(&client).await;
         // Exiting cancels the outstanding requests. If some never finish, exit on a whole second from the start,

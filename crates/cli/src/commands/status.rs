@@ -65,7 +65,7 @@ struct PublisherStatus {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let config = tpir_net::load_config(&arguments.config)?;
     let editor_config = arguments.editor_config.as_deref().map(tpir_net::load_config).transpose()?;
-    let report = crate::runtime::block_on(fetch_report(&config, editor_config))?;
+    let report = crate::runtime::block_on_threads(1, fetch_report(&config, editor_config))?;
     if arguments.json {
         writeln!(stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
