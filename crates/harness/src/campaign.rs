@@ -84,7 +84,11 @@ async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Op
         vec![format!("seed {} {}: {scenarios:?}", schedule.seed, if has_passed { "passed" } else { "FAILED" })];
     match &result {
         Ok(_) if has_passed => {}
-        Ok(result) => lines.extend([result.verdict.to_string()].into_iter().chain(result.errors.clone())),
+        Ok(result) => {
+            lines.push(result.verdict.to_string());
+            lines.extend(result.errors.clone());
+            lines.push(format!("the generator started lookups up to {} ms late", result.max_start_delay_us / 1000));
+        }
         Err(error) => lines.push(format!("{error:#}")),
     }
     if arguments.keep || !has_passed {

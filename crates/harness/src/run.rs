@@ -16,12 +16,15 @@ use crate::fault::{Fault, Injector, clock};
 use crate::scenario::Scenario;
 use crate::schedule::{Episode, Schedule, TimedFault};
 
-/// Shorter than most faults, so that a lookup cannot pass by waiting for the fault to end.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Shorter than most faults, so that a lookup cannot pass by waiting for the fault to end. While operators lag, the
+/// limit grows by the largest lag, because P4 makes a client wait until five of them reach its floor.
+const LATENCY_LIMIT: Duration = Duration::from_secs(5);
 /// Longer than any episode, so that every edit must be acknowledged.
 const EDIT_TIMEOUT: Duration = Duration::from_secs(100);
 /// Fault-free load before and after each episode.
 const EPISODE_GAP: Duration = Duration::from_secs(1);
+/// Leaves each generator thread the capacity for the retries that faults cause.
+const LOOKUPS_PER_THREAD_SECOND: f64 = 400.0;
 const COLD_SHARE: f64 = 0.02;
 const RESTARTING_CLIENT_ID: u64 = u64::MAX;
 const CLIENT_RESTART_DELAY: Duration = Duration::from_millis(200);
@@ -30,6 +33,8 @@ pub struct RunResult {
     pub verdict: Verdict,
     /// Failures other than the verdict's violations.
     pub errors: Vec<String>,
+    /// A delay of hundreds of milliseconds means that the host lacked CPU time for the run.
+    pub max_start_delay_us: u64,
     pub refused_count: usize,
     pub acknowledged_count: usize,
     /// For each loss of the leader, the time until an edit submitted after it was acknowledged.
@@ -41,6 +46,8 @@ pub struct RunResult {
 struct Timeline {
     /// From the start of each episode that is not tolerated until the recovery from it.
     outages: Vec<Interval>,
+    /// Each episode's interval and largest lag.
+    lags: Vec<(Interval, Duration)>,
     leader_losses_us: Vec<u64>,
 }
 
@@ -99,9 +106,9 @@ fn create_load_options(schedule: &Schedule, rate: f64) -> LoadOptions {
         edits_per_hour: schedule.edits_per_second * 3600.0,
         insert_share: schedule.insert_share,
         keep_edits: true,
-        lookup_timeout: LOOKUP_TIMEOUT,
+        lookup_timeout: LATENCY_LIMIT + schedule.episodes.iter().map(Episode::get_max_lag).max().unwrap_or_default(),
         edit_timeout: EDIT_TIMEOUT,
-        threads: Some(NonZeroUsize::MIN),
+        threads: NonZeroUsize::new((rate / LOOKUPS_PER_THREAD_SECOND).ceil() as usize),
         // Few clients, so that each has concurrent lookups to keep in order.
         clients_per_thread: const { NonZeroUsize::new(8).unwrap() },
         seed: Some(schedule.seed),
@@ -116,7 +123,7 @@ async fn run_episodes(
     timeline: &mut Timeline,
 ) -> Result<()> {
     sleep(EPISODE_GAP).await;
-    for Episode { scenario, faults } in episodes {
+    for episode @ Episode { scenario, faults } in episodes {
         let injector = Injector { cluster, leader_index: cluster.wait_until_recovered().await? };
         cluster
             .log
@@ -127,8 +134,10 @@ async fn run_episodes(
             cluster.wait_until_recovered().await
         };
         let result = result.await;
+        let interval = Interval { start_us, end_us: clock.get_time_us() };
+        timeline.lags.push((interval, episode.get_max_lag()));
         if !scenario.is_tolerated() {
-            timeline.outages.push(Interval { start_us, end_us: clock.get_time_us() });
+            timeline.outages.push(interval);
         }
         if *scenario == Scenario::LeaderLoss {
             timeline.leader_losses_us.push(start_us);
@@ -177,12 +186,18 @@ fn evaluate_history(history: &History, timeline: &Timeline) -> Result<RunResult>
     if let Some(outcome) = failed.first() {
         errors.push(format!("{} edits were not acknowledged; the first outcome is {outcome:?}", failed.len()));
     }
+    let slow_lookups: Vec<_> = history.lookups.iter().filter(|lookup| timeline.is_too_slow(history, lookup)).collect();
+    if let Some(lookup) = slow_lookups.first() {
+        errors.push(format!("{} answers exceeded the latency limit; the first is {lookup:?}", slow_lookups.len()));
+    }
     let measure_failover = |&loss_us: &u64| {
         acknowledged().filter(|edit| edit.scheduled_us > loss_us).map(|edit| edit.finished_us - loss_us).min()
     };
+    let start_delays_us = history.lookups.iter().map(Lookup::get_start_delay_us);
     Ok(RunResult {
         verdict,
         errors,
+        max_start_delay_us: start_delays_us.max().unwrap_or(0),
         refused_count: history.lookups.iter().filter(|lookup| lookup.get_version().is_none()).count(),
         acknowledged_count: acknowledged().count(),
         failover_times_us: timeline.leader_losses_us.iter().filter_map(measure_failover).collect(),
@@ -190,6 +205,15 @@ fn evaluate_history(history: &History, timeline: &Timeline) -> Result<RunResult>
 }
 
 impl Timeline {
+    fn is_too_slow(&self, history: &History, lookup: &Lookup) -> bool {
+        let overlaps =
+            |interval: &Interval| interval.start_us < lookup.finished_us && lookup.started_us < interval.end_us;
+        let lag = self.lags.iter().filter(|(interval, _)| overlaps(interval)).map(|&(_, lag)| lag).max();
+        Duration::from_micros(lookup.finished_us - lookup.started_us) > LATENCY_LIMIT + lag.unwrap_or_default()
+            && lookup.get_version().is_some()
+            && history.is_available_during(lookup)
+    }
+
     fn list_available_intervals(&self) -> Vec<Interval> {
         let starts = [0].into_iter().chain(self.outages.iter().map(|outage| outage.end_us));
         let ends = self.outages.iter().map(|outage| outage.start_us).chain([u64::MAX]);

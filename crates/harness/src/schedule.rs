@@ -68,6 +68,11 @@ impl Schedule {
 }
 
 impl Episode {
+    pub fn get_max_lag(&self) -> Duration {
+        let get_lag = |timed: &TimedFault| if let Fault::Lag(_, lag) = timed.fault { lag } else { Duration::ZERO };
+        self.faults.iter().map(get_lag).max().unwrap_or_default()
+    }
+
     fn get_duration(&self) -> Duration {
         self.faults.iter().map(|timed| timed.delay + timed.duration).max().unwrap_or_default()
     }

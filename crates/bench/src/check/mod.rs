@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use serde::Serialize;
 
 use self::edit_log::{Comparison, EditLog};
-use crate::history::{EditOutcome, History, Interval, Lookup, LookupOutcome, validate_run};
+use crate::history::{EditOutcome, History, LookupOutcome, validate_run};
 
 /// P3: an edit appears in every lookup that starts more than this long after its acknowledgment.
 pub const FRESHNESS_LIMIT_US: u64 = 60_000_000;
@@ -138,11 +138,8 @@ impl Verdict {
     }
 
     fn check_availability(&mut self, history: &History) {
-        let covers = |interval: &Interval, lookup: &Lookup| {
-            interval.contains(lookup.started_us) && interval.contains(lookup.finished_us)
-        };
         for lookup in history.lookups.iter().filter(|lookup| lookup.get_version().is_none()) {
-            if history.available_intervals.iter().any(|interval| covers(interval, lookup)) {
+            if history.is_available_during(lookup) {
                 self.record(Violation::RefusedWhileAvailable, || format!("{lookup:?}"));
             }
         }

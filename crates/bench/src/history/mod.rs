@@ -143,6 +143,15 @@ pub struct Window {
     pub interval: Interval,
 }
 
+impl History {
+    /// Returns whether `lookup` lies entirely within one of the available intervals.
+    pub fn is_available_during(&self, lookup: &Lookup) -> bool {
+        let covers =
+            |interval: &Interval| interval.contains(lookup.started_us) && interval.contains(lookup.finished_us);
+        self.available_intervals.iter().any(covers)
+    }
+}
+
 impl Digest {
     pub fn from_value(value: &[u8]) -> Self {
         Self::from_hash(blake3::hash(value).as_bytes())
@@ -166,6 +175,10 @@ impl Lookup {
             LookupOutcome::Answered { version, .. } => Some(version),
             LookupOutcome::Refused { .. } => None,
         }
+    }
+
+    pub fn get_start_delay_us(&self) -> u64 {
+        self.started_us.saturating_sub(self.scheduled_us)
     }
 
     pub fn get_latency_us(&self) -> u64 {

@@ -96,9 +96,7 @@ impl Summary {
                 lookup_count as f64,
             ),
             generator_cpu_ms_per_lookup: divide(average_usage(|usage| usage.cpu_us, lookup_count), 1e3),
-            start_delay: Percentiles::from_microseconds(
-                lookups().map(|lookup| lookup.started_us.saturating_sub(lookup.scheduled_us)),
-            ),
+            start_delay: Percentiles::from_microseconds(lookups().map(Lookup::get_start_delay_us)),
             refusal_latency: Percentiles::from_microseconds(refusals().map(Lookup::get_latency_us)),
             warm: summarise_class(false, |usage| usage.warm_bytes_up, |usage| usage.warm_bytes_down),
             cold: summarise_class(true, |usage| usage.cold_bytes_up, |usage| usage.cold_bytes_down),

@@ -1,6 +1,7 @@
 //! The `tpir` binary end to end, with every node in its own process.
 
 mod bad_input;
+mod bench;
 mod deployment;
 mod editing;
 mod fixture;
