@@ -1,6 +1,6 @@
 //! Zero-initialized, cache-line-aligned memory, on huge pages when it is large.
 
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
@@ -31,7 +31,7 @@ impl Buffer {
             let capacity = (2 * byte_count).next_multiple_of(HUGE_PAGE_BYTES);
             let mapping =
                 MmapMut::map_anon(capacity).unwrap_or_else(|error| panic!("cannot map {capacity} bytes: {error}"));
-            request_huge_pages(&mapping, byte_count);
+            populate_pages(&mapping, 0..byte_count);
             Allocation::Mapping(mapping)
         };
         Self { allocation, byte_count }
@@ -42,7 +42,7 @@ impl Buffer {
         match &self.allocation {
             _ if byte_count <= self.byte_count => {}
             Allocation::Mapping(mapping) if byte_count <= mapping.len() => {
-                request_huge_pages(mapping, byte_count);
+                populate_pages(mapping, self.byte_count..byte_count);
                 self.byte_count = byte_count;
             }
             _ => {
@@ -60,11 +60,14 @@ impl Buffer {
     }
 }
 
+/// Makes `range` resident, on huge pages where possible. Otherwise a first read would map the shared zero page, and the
+/// following write would need a TLB shootdown. Errors are ignored: without either feature, access is only slower.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-fn request_huge_pages(mapping: &MmapMut, byte_count: usize) {
-    // The call fails where transparent huge pages are not compiled in. Small pages are only slower.
+fn populate_pages(mapping: &MmapMut, range: Range<usize>) {
     #[cfg(target_os = "linux")]
-    let _ = mapping.advise_range(memmap2::Advice::HugePage, 0, byte_count);
+    for advice in [memmap2::Advice::HugePage, memmap2::Advice::PopulateWrite] {
+        let _ = mapping.advise_range(advice, range.start, range.len());
+    }
 }
 
 impl Default for Buffer {

@@ -11,7 +11,7 @@ use crate::{
     instruction_set::InstructionSet,
     karatsuba::{FORM_COUNT, FORMS, combine_products},
     kernel::Algorithm,
-    prefetch::{BandPrefetcher, prefetch_blocks, prefetch_bytes},
+    prefetch::{BandPrefetcher, prefetch_later_answer, prefetch_offset},
 };
 
 /// One plane of one block.
@@ -24,6 +24,11 @@ pub(crate) struct FourRussians<I>(pub(crate) I);
 impl<I: InstructionSet> Algorithm for FourRussians<I> {
     fn get_strip_width(&self) -> usize {
         PLANE_BYTES
+    }
+
+    /// Large batches amortize the tables, so this only bounds the size of [`Scratch`].
+    fn get_max_batch_size(&self) -> usize {
+        1536
     }
 
     fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]) {
@@ -43,8 +48,13 @@ impl<I: InstructionSet> Algorithm for FourRussians<I> {
     }
 
     fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch) {
-        // Larger tables cost more to build and need fewer lookups. Both tiles fit in a 32 KiB L1 cache.
-        let accumulate = if shares.len() < 192 { accumulate::<I, 4, 16> } else { accumulate::<I, 6, 6> };
+        // Larger tables cost more to build and need fewer lookups. Every tile fits in a 32 KiB L1 cache.
+        let accumulate = match shares.len() {
+            ..10 => accumulate::<I, 2, 16>,
+            10..128 => accumulate::<I, 4, 16>,
+            128..256 => accumulate::<I, 5, 8>,
+            256.. => accumulate::<I, 6, 8>,
+        };
         accumulate(self.0, band, shares, answers, scratch);
     }
 }
@@ -99,13 +109,14 @@ fn accumulate<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
 /// Writes the share bits for each form, tile and query, in that order. Bits above `tile_row_count` are unspecified.
 fn extract_selectors(shares: &[&[u8]], tile_row_count: usize, tile_count: usize, selectors: &mut [u64]) {
     for (query_index, share) in shares.iter().enumerate() {
-        prefetch_bytes(shares.get(query_index + 2).unwrap_or(share));
+        let next_share = shares.get(query_index + 1).unwrap_or(share);
         let groups = share.as_chunks::<SHARE_GROUP_BYTES>().0;
         let read_word = |group_index: usize, plane: usize| {
             groups.get(group_index).map_or(0, |group| u128::from(u64::from_le_bytes(group.as_chunks().0[plane])))
         };
         for tile_index in 0..tile_count {
             let (group_index, shift) = (tile_index * tile_row_count / 64, tile_index * tile_row_count % 64);
+            prefetch_offset(next_share, group_index * SHARE_GROUP_BYTES);
             let planes: [u64; PLANE_COUNT] = std::array::from_fn(|plane| {
                 ((read_word(group_index, plane) | read_word(group_index + 1, plane) << 64) >> shift) as u64
             });
@@ -130,7 +141,7 @@ fn build_tables<I: InstructionSet, const BITS: usize>(
     for (table_index, table) in tables.chunks_exact_mut(1 << BITS).enumerate() {
         table[0] = zero;
         for bit in 0..BITS {
-            prefetcher.prefetch_next();
+            prefetcher.prefetch_next::<1>();
             let row_index = first_row_index + table_index * BITS + bit;
             let row =
                 xor_planes(isa, *terms[0].get(row_index).unwrap_or(&zero), *terms[1].get(row_index).unwrap_or(&zero));
@@ -163,7 +174,7 @@ fn add_entries<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
 fn add_sums_to_answers<I: InstructionSet>(isa: I, sums: &[Plane], block_index: usize, answers: &mut [&mut [u8]]) {
     let batch_size = answers.len();
     for query_index in 0..batch_size {
-        prefetch_blocks(answers, query_index + 16..query_index + 17, block_index);
+        prefetch_later_answer(answers, query_index, block_index);
         let block = &mut answers[query_index][block_index * BLOCK_BYTES..][..BLOCK_BYTES];
         for offset in (0..PLANE_BYTES).step_by(I::VECTOR_BYTES) {
             let products =

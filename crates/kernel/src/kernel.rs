@@ -14,6 +14,9 @@ pub(crate) trait Algorithm: Send + Sync {
     /// Returns the number of bytes of each row that one strip holds.
     fn get_strip_width(&self) -> usize;
 
+    /// Returns the size above which a batch is split evenly and the band is scanned once for each part.
+    fn get_max_batch_size(&self) -> usize;
+
     fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]);
 
     /// `shares` is not empty and covers only the rows of `band`.

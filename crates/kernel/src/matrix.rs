@@ -4,10 +4,8 @@ use crate::{
     BAND_ROW_COUNT, BLOCK_BYTES, Kernel, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT, band::Band, buffer::Buffer,
 };
 
-/// Larger batches are split evenly, which bounds the size of [`Scratch`].
-const MAX_BATCH_SIZE: usize = 1536;
 /// Batches are split at multiples of this size, so that only the last part can need padding.
-const BATCH_ALIGNMENT: usize = 32;
+const BATCH_ALIGNMENT: usize = 8;
 
 /// Reusable working memory for [`Matrix::accumulate`]. Keep one per thread.
 #[derive(Default)]
@@ -109,7 +107,8 @@ impl Matrix {
         if shares.is_empty() {
             return;
         }
-        let batch_size = shares.len().div_ceil(shares.len().div_ceil(MAX_BATCH_SIZE)).next_multiple_of(BATCH_ALIGNMENT);
+        let part_count = shares.len().div_ceil(self.kernel.algorithm.get_max_batch_size());
+        let batch_size = shares.len().div_ceil(part_count).next_multiple_of(BATCH_ALIGNMENT);
         for (index, band) in self.bands.iter().enumerate() {
             let (offset, byte_count) = (get_share_bytes(index * BAND_ROW_COUNT), get_share_bytes(band.row_count));
             let shares: Vec<_> = shares.iter().map(|share| &share[offset..][..byte_count]).collect();

@@ -14,41 +14,41 @@ pub(crate) struct BandPrefetcher {
 
 impl BandPrefetcher {
     /// Creates a cursor that starts `distance` bytes into a block and advances by one block in `call_count` calls of
-    /// [`Self::prefetch_next`], each of which covers at most two cache lines.
+    /// [`Self::prefetch_next`].
     #[inline(always)]
     pub(crate) fn new(band: &Band, block_index: usize, distance: usize, call_count: usize) -> Self {
-        let block_bytes = BLOCK_BYTES * band.row_count;
-        let address = band.bytes.as_ptr().wrapping_add(block_index * block_bytes + distance.max(MIN_DISTANCE));
-        Self { address, stride: block_bytes.div_ceil(call_count) }
+        let block = band.get_block(block_index);
+        Self {
+            address: block.as_ptr().wrapping_add(distance.max(MIN_DISTANCE)),
+            stride: block.len().div_ceil(call_count),
+        }
     }
 
+    /// Prefetches `LINE_COUNT` cache lines, which should cover the stride. Repeating a line is cheaper than a branch.
     #[inline(always)]
-    pub(crate) fn prefetch_next(&mut self) {
-        if self.address.addr() % (2 * CACHE_LINE_BYTES) < self.stride {
-            prefetch_line(self.address);
-            prefetch_line(self.address.wrapping_add(CACHE_LINE_BYTES));
+    pub(crate) fn prefetch_next<const LINE_COUNT: usize>(&mut self) {
+        for line_index in 0..LINE_COUNT {
+            prefetch_line(self.address.wrapping_add(line_index * CACHE_LINE_BYTES));
         }
         self.address = self.address.wrapping_add(self.stride);
     }
 }
 
-/// Prefetches every cache line that overlaps `bytes`.
+/// Prefetches the cache line at `offset` in `bytes`. The offset may be out of range.
 #[inline(always)]
-pub(crate) fn prefetch_bytes(bytes: &[u8]) {
-    for byte in bytes.iter().step_by(CACHE_LINE_BYTES) {
-        prefetch_line(byte);
-    }
-    if let Some(byte) = bytes.last() {
-        prefetch_line(byte);
-    }
+pub(crate) fn prefetch_offset(bytes: &[u8], offset: usize) {
+    prefetch_line(bytes.as_ptr().wrapping_add(offset));
 }
 
-/// Prefetches block `block_index` of the answers in `indices` that exist.
+/// Prefetches block `block_index` of an answer that is updated a DRAM latency after that of `query_index`.
 #[inline(always)]
-pub(crate) fn prefetch_blocks(answers: &[&mut [u8]], indices: std::ops::Range<usize>, block_index: usize) {
-    for answer in answers.iter().take(indices.end).skip(indices.start) {
+pub(crate) fn prefetch_later_answer(answers: &[&mut [u8]], query_index: usize, block_index: usize) {
+    const QUERY_DISTANCE: usize = 16;
+    let d = QUERY_DISTANCE;
+
+    if let Some(answer) = answers.get(query_index + d) {
         for offset in [0, CACHE_LINE_BYTES, 2 * CACHE_LINE_BYTES, BLOCK_BYTES - 1] {
-            prefetch_line(answer.as_ptr().wrapping_add(block_index * BLOCK_BYTES + offset));
+            prefetch_offset(answer, block_index * BLOCK_BYTES + offset);
         }
     }
 }

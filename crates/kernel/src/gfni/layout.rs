@@ -8,7 +8,7 @@ use crate::{
     band::Band,
     instruction_set::x86::GfniInstructionSet,
     karatsuba::{FORM_COUNT, combine_products},
-    prefetch::prefetch_blocks,
+    prefetch::prefetch_later_answer,
 };
 
 /// Returns the number of strips in a plane.
@@ -86,11 +86,12 @@ pub(super) fn add_sums_to_answers<I: GfniInstructionSet>(
     let group_count = sums.len() / (get_strip_count::<I>() * FORM_COUNT);
     for group_index in 0..answers.len().div_ceil(GROUP_SIZE) {
         let answers = &mut answers[group_index * GROUP_SIZE..];
-        let d = 8;
-        prefetch_blocks(answers, if group_index == 0 { 0 } else { d }..d + GROUP_SIZE, block_index);
         for vector_index in 0..PLANE_BYTES / I::VECTOR_BYTES {
             let mut planes = [[I::Vector::zeroed(); GROUP_SIZE]; PLANE_COUNT];
             for index in 0..GROUP_SIZE {
+                if vector_index == 0 {
+                    prefetch_later_answer(answers, index, block_index);
+                }
                 let first_index = (vector_index * GROUP_SIZE + index) / 2 * FORM_COUNT;
                 let products =
                     std::array::from_fn(|form| sums[(first_index + form) * group_count + group_index][index % 2]);

@@ -5,9 +5,7 @@
 
 mod layout;
 mod operands;
-mod plan;
 mod scan;
-mod strassen;
 mod tile;
 
 use crate::{Scratch, band::Band, instruction_set::x86::GfniInstructionSet, kernel::Algorithm};
@@ -27,6 +25,11 @@ pub(crate) struct Gfni<I>(pub(crate) I);
 impl<I: GfniInstructionSet> Algorithm for Gfni<I> {
     fn get_strip_width(&self) -> usize {
         crate::PLANE_BYTES / layout::get_strip_count::<I>()
+    }
+
+    /// The operands and sums of this many queries take 432 KiB, and stay in the L2 cache.
+    fn get_max_batch_size(&self) -> usize {
+        384
     }
 
     fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]) {

@@ -1,65 +1,94 @@
 //! Transposition of shares into the operands that the inner loop broadcasts.
 
-use std::arch::x86_64::__m128i;
+use std::{arch::x86_64::__m128i, ops::Range};
 
 use bytemuck::Zeroable;
 
-use super::{GROUP_SIZE, OperandStep, STEP_ROW_COUNT, layout::interleave_group, plan::Plan};
+use super::{GROUP_SIZE, OperandStep, STEP_ROW_COUNT, layout::interleave_group};
 use crate::{
     PLANE_COUNT, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT, buffer::Buffer, instruction_set::x86::interleave_lane_bytes,
-    karatsuba::FORMS, prefetch::prefetch_bytes,
+    karatsuba::FORM_COUNT, prefetch::prefetch_offset,
 };
 
 const STEPS_PER_WORD: usize = SHARE_GROUP_ROW_COUNT / STEP_ROW_COUNT;
 
-/// Fills `operands` with the share sums of every form and product of `plan`.
-#[inline(always)]
-pub(super) fn prepare_operands(plan: &Plan, shares: &[&[u8]], operands: &mut [OperandStep], buffer: &mut Buffer) {
-    let padded_step_count = (plan.part_count * plan.step_count).next_multiple_of(STEPS_PER_WORD);
-    for tile in &plan.tiles {
-        // Ordered by query part, plane, step and query group.
-        let plane_length = padded_step_count * tile.len();
-        let planes = buffer.reserve_slice(plan.part_count * PLANE_COUNT * plane_length);
-        for (query_part, planes) in planes.chunks_exact_mut(PLANE_COUNT * plane_length).enumerate() {
-            for group_index in tile.clone() {
-                // The sums of queries past the end of the batch are discarded, so any share can pad it.
-                let first_query = (query_part * plan.group_count + group_index) * GROUP_SIZE;
-                let get_share = |index: usize| shares[(first_query + index).min(shares.len() - 1)];
-                (GROUP_SIZE..2 * GROUP_SIZE).map(get_share).for_each(prefetch_bytes);
-                transpose_group(std::array::from_fn(get_share), tile.len(), &mut planes[group_index - tile.start..]);
-            }
+/// The shares of a batch, ordered by form, tile, step and query group: the order in which the scan reads them.
+pub(super) struct Operands<'a> {
+    steps: &'a mut [OperandStep],
+    group_count: usize,
+    step_count: usize,
+}
+
+impl<'a> Operands<'a> {
+    #[inline(always)]
+    pub(super) fn new(shares: &[&[u8]], tiles: &[Range<usize>], buffer: &'a mut Buffer) -> Self {
+        let group_count = shares.len().div_ceil(GROUP_SIZE);
+        let step_count = shares[0].len() / SHARE_GROUP_BYTES * STEPS_PER_WORD;
+        let mut operands =
+            Self { steps: buffer.reserve_slice(FORM_COUNT * group_count * step_count), group_count, step_count };
+        for tile in tiles {
+            operands.fill_tile(shares, tile);
         }
-        for (form_index, form) in FORMS.iter().enumerate() {
-            for (product_index, product) in plan.products.iter().enumerate() {
-                let sums = &mut operands[plan.get_operand_range(form_index, product_index, tile)];
-                sums.fill([0; 2]);
-                for plane in *form {
-                    for (query_part, row_part) in &product.share_terms {
-                        let term = &planes[(query_part * PLANE_COUNT + plane) * plane_length + row_part * sums.len()..];
-                        for (sum, word) in sums.as_flattened_mut().iter_mut().zip(term.as_flattened()) {
-                            *sum ^= word;
-                        }
-                    }
-                }
+        operands
+    }
+
+    #[inline(always)]
+    pub(super) fn get_tile(&self, form_index: usize, tile: &Range<usize>) -> &[OperandStep] {
+        &self.steps[self.locate_tile(form_index, tile)]
+    }
+
+    #[inline(always)]
+    fn locate_tile(&self, form_index: usize, tile: &Range<usize>) -> Range<usize> {
+        let first_group = form_index * self.group_count;
+        (first_group + tile.start) * self.step_count..(first_group + tile.end) * self.step_count
+    }
+
+    #[inline(always)]
+    fn fill_tile(&mut self, shares: &[&[u8]], tile: &Range<usize>) {
+        let ranges: [_; FORM_COUNT] = std::array::from_fn(|form_index| self.locate_tile(form_index, tile));
+        let [p0, p01, p1, p12, p2, p02] = self.steps.get_disjoint_mut(ranges).expect("forms do not overlap");
+        for group_index in tile.clone() {
+            let [group, next_group] = [get_group(shares, group_index), get_group(shares, group_index + 1)];
+            transpose_group(group, next_group, group_index - tile.start, tile.len(), [p0, p1, p2]);
+        }
+        for (sums, left, right) in [(p01, &*p0, &*p1), (p12, p1, p2), (p02, p0, p2)] {
+            for ((sum, left), right) in
+                sums.as_flattened_mut().iter_mut().zip(left.as_flattened()).zip(right.as_flattened())
+            {
+                *sum = left ^ right;
             }
         }
     }
 }
 
-/// Writes the steps of one query group, plane after plane, to every `stride`-th element of `output`.
+/// Returns the shares of a query group. Sums past the end of the batch are discarded, so any share can pad it.
 #[inline(always)]
-fn transpose_group(shares: [&[u8]; GROUP_SIZE], stride: usize, output: &mut [OperandStep]) {
-    let word_count = shares[0].len() / SHARE_GROUP_BYTES;
-    let shares = shares.map(|share| &share.as_chunks::<SHARE_GROUP_BYTES>().0[..word_count]);
+fn get_group<'a>(shares: &[&'a [u8]], group_index: usize) -> [&'a [u8]; GROUP_SIZE] {
+    std::array::from_fn(|index| shares[(group_index * GROUP_SIZE + index).min(shares.len() - 1)])
+}
+
+/// Writes the steps of `group` to every `stride`-th element of `planes` from `first_index`, and prefetches `next_group`.
+#[inline(always)]
+fn transpose_group(
+    group: [&[u8]; GROUP_SIZE],
+    next_group: [&[u8]; GROUP_SIZE],
+    first_index: usize,
+    stride: usize,
+    mut planes: [&mut [OperandStep]; PLANE_COUNT],
+) {
+    let word_count = group[0].len() / SHARE_GROUP_BYTES;
+    let group = group.map(|share| &share.as_chunks::<SHARE_GROUP_BYTES>().0[..word_count]);
     for word_index in 0..word_count {
-        for plane in 0..PLANE_COUNT {
+        if word_index % 2 == 0 {
+            next_group.iter().for_each(|share| prefetch_offset(share, (word_index + 1) * SHARE_GROUP_BYTES - 1));
+        }
+        for (plane, output) in planes.iter_mut().enumerate() {
             let mut lanes = [__m128i::zeroed(); GROUP_SIZE];
-            for (lane, share) in lanes.iter_mut().zip(&shares) {
+            for (lane, share) in lanes.iter_mut().zip(&group) {
                 *lane = bytemuck::cast([u64::from_le_bytes(share[word_index].as_chunks().0[plane]), 0]);
             }
-            let first_step = (plane * word_count + word_index) * STEPS_PER_WORD;
             for (index, &lane) in interleave_group(lanes, interleave_lane_bytes)[..STEPS_PER_WORD].iter().enumerate() {
-                output[(first_step + index) * stride] = bytemuck::cast(lane);
+                output[first_index + (word_index * STEPS_PER_WORD + index) * stride] = bytemuck::cast(lane);
             }
         }
     }

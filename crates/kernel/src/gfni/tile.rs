@@ -1,97 +1,72 @@
 //! The inner loop: one tile of queries times one strip of the matrix.
 
-use arrayvec::ArrayVec;
+use std::ops::Range;
+
 use bytemuck::Zeroable;
 
-use super::{MatrixStep, OperandStep, StripVectors, strassen::MAX_LEVEL_COUNT};
-use crate::{instruction_set::x86::GfniInstructionSet, prefetch::BandPrefetcher};
+use super::{MatrixStep, OperandStep, StripVectors};
+use crate::{PLANE_COUNT, instruction_set::x86::GfniInstructionSet, prefetch::BandPrefetcher};
 
-/// The indices in `block` of the strips whose sum is the matrix operand. If there are several, their sum is also
-/// written to `packed_strip`. If there are none, the operand is `packed_strip`.
-pub(super) type Terms = ArrayVec<usize, { 2 << MAX_LEVEL_COUNT }>;
-/// The indices in `sums` that receive the product, each with a flag to overwrite instead of adding.
-pub(super) type Outputs = ArrayVec<(usize, bool), { 1 << MAX_LEVEL_COUNT }>;
-
-pub(super) struct TileBuffers<'a, V> {
-    pub(super) block: &'a [MatrixStep<V>],
-    pub(super) operands: &'a [OperandStep],
-    /// Its length is the number of steps of each product.
-    pub(super) packed_strip: &'a mut [MatrixStep<V>],
-    pub(super) sums: &'a mut [StripVectors<V>],
-    pub(super) prefetcher: BandPrefetcher,
+/// Returns the query groups of each tile. Heights differ by at most one.
+pub(super) fn split_into_tiles<I: GfniInstructionSet>(group_count: usize) -> Vec<Range<usize>> {
+    let tile_count = group_count.div_ceil(I::MAX_TILE_HEIGHT);
+    (0..tile_count).map(|index| index * group_count / tile_count..(index + 1) * group_count / tile_count).collect()
 }
 
-/// One run of the inner loop, specialized for the tile's height and the number of terms.
-pub(super) struct TileProduct<I: GfniInstructionSet> {
-    run_loop: fn(I, &Self, &mut TileBuffers<I::Vector>),
-    first_operand: usize,
-    terms: Terms,
-    outputs: Outputs,
-}
-
-impl<I: GfniInstructionSet> TileProduct<I> {
-    #[inline]
-    pub(super) fn new(height: usize, first_operand: usize, terms: Terms, outputs: Outputs) -> Self {
-        macro_rules! select_height {
-            ($($height:literal)+) => {
-                match height {
-                    $($height if const { $height <= I::MAX_TILE_HEIGHT } => select_term_count!($height, 0 1 2 4 8),)+
-                    _ => unreachable!("tile height {height} is out of range"),
-                }
-            };
-        }
-        macro_rules! select_term_count {
-            ($height:literal, $($term_count:literal)+) => {
-                match terms.len() {
-                    $($term_count => run_vectorized_loop::<I, $height, $term_count>,)+
-                    term_count => unreachable!("no product has {term_count} terms"),
-                }
-            };
-        }
-        Self { run_loop: select_height!(1 2 3 4 5 6 7 8 9 10 11 12), first_operand, terms, outputs }
-    }
-
-    #[inline]
-    pub(super) fn multiply(&self, isa: I, buffers: &mut TileBuffers<I::Vector>) {
-        (self.run_loop)(isa, self, buffers);
-    }
-}
-
-fn run_vectorized_loop<I: GfniInstructionSet, const HEIGHT: usize, const TERM_COUNT: usize>(
+/// Sets `sums`, one per query group, to the product of `operands` and the sum of the planes `form` of `strip`.
+#[inline(always)]
+pub(super) fn multiply_tile<I: GfniInstructionSet>(
     isa: I,
-    product: &TileProduct<I>,
-    buffers: &mut TileBuffers<I::Vector>,
+    operands: &[OperandStep],
+    strip: &[MatrixStep<I::Vector>],
+    form: &[usize],
+    sums: &mut [StripVectors<I::Vector>],
+    prefetcher: &mut BandPrefetcher,
 ) {
-    isa.run_vectorized(
-        #[inline(always)]
-        move || run_loop::<I, HEIGHT, TERM_COUNT>(isa, product, buffers),
-    );
+    macro_rules! dispatch {
+        ($($height:literal)+) => {
+            match (sums.len(), form.len()) {
+                $(
+                    ($height, 1) if const { $height <= I::MAX_TILE_HEIGHT } => dispatch!($height, false),
+                    ($height, 2) if const { $height <= I::MAX_TILE_HEIGHT } => dispatch!($height, true),
+                )+
+                (height, plane_count) => unreachable!("no loop for height {height} and {plane_count} planes"),
+            }
+        };
+        ($height:literal, $has_two_planes:literal) => {
+            isa.run_vectorized(
+                #[inline(always)]
+                || run_loop::<I, $height, $has_two_planes>(isa, operands, strip, form, sums, prefetcher),
+            )
+        };
+    }
+    dispatch!(1 2 3 4 5 6 7 8 9 10 11 12)
 }
 
 #[inline(always)]
-fn run_loop<I: GfniInstructionSet, const HEIGHT: usize, const TERM_COUNT: usize>(
+fn run_loop<I: GfniInstructionSet, const HEIGHT: usize, const HAS_TWO_PLANES: bool>(
     isa: I,
-    product: &TileProduct<I>,
-    buffers: &mut TileBuffers<I::Vector>,
+    operands: &[OperandStep],
+    strip: &[MatrixStep<I::Vector>],
+    form: &[usize],
+    output: &mut [StripVectors<I::Vector>],
+    prefetcher: &mut BandPrefetcher,
 ) {
     // Equal lengths let the compiler remove all bounds checks from the loop.
-    let packed_strip = &mut *buffers.packed_strip;
-    let step_count = packed_strip.len();
-    let operands = &buffers.operands[product.first_operand..].as_chunks::<HEIGHT>().0[..step_count];
-    let mut terms = [&[][..]; TERM_COUNT];
-    for (index, term) in terms.iter_mut().enumerate() {
-        *term = &buffers.block[product.terms[index]..][..step_count];
-    }
-    let mut prefetcher = buffers.prefetcher;
+    let step_count = strip.len() / PLANE_COUNT;
+    let operands = &operands.as_chunks::<HEIGHT>().0[..step_count];
+    let first_plane = &strip[form[0] * step_count..][..step_count];
+    let last_plane = &strip[form[form.len() - 1] * step_count..][..step_count];
+    // Local copies stay in registers.
+    let mut local_prefetcher = *prefetcher;
     let mut sums = [StripVectors::<I::Vector>::zeroed(); HEIGHT];
     for step_index in 0..step_count {
-        prefetcher.prefetch_next();
-        let mut rows = if let Some(term) = terms.first() { term[step_index] } else { packed_strip[step_index] };
-        if TERM_COUNT > 1 {
-            for term in &terms[1..] {
-                rows = [xor_strips(isa, rows[0], term[step_index][0]), xor_strips(isa, rows[1], term[step_index][1])];
+        local_prefetcher.prefetch_next::<2>();
+        let mut rows = first_plane[step_index];
+        if HAS_TWO_PLANES {
+            for (sum, &term) in rows.as_flattened_mut().iter_mut().zip(last_plane[step_index].as_flattened()) {
+                *sum = isa.xor(*sum, term);
             }
-            packed_strip[step_index] = rows;
         }
         for (sums, words) in sums.iter_mut().zip(&operands[step_index]) {
             let (even, odd) = (isa.broadcast_word(words[0]), isa.broadcast_word(words[1]));
@@ -101,20 +76,6 @@ fn run_loop<I: GfniInstructionSet, const HEIGHT: usize, const TERM_COUNT: usize>
             ];
         }
     }
-    buffers.prefetcher = prefetcher;
-
-    for &(first_index, is_first) in &product.outputs {
-        for (target, &sum) in buffers.sums[first_index..][..HEIGHT].iter_mut().zip(&sums) {
-            *target = if is_first { sum } else { xor_strips(isa, *target, sum) };
-        }
-    }
-}
-
-#[inline(always)]
-fn xor_strips<I: GfniInstructionSet>(
-    isa: I,
-    left: StripVectors<I::Vector>,
-    right: StripVectors<I::Vector>,
-) -> StripVectors<I::Vector> {
-    [isa.xor(left[0], right[0]), isa.xor(left[1], right[1])]
+    *prefetcher = local_prefetcher;
+    output.copy_from_slice(&sums);
 }
