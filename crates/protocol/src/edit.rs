@@ -31,7 +31,12 @@ pub const MAX_OPERATION_COUNT: usize = 10_000;
 
 /// A 32-byte hash, in hexadecimal on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct HexHash(#[serde(with = "hex")] pub [u8; 32]);
+pub struct HexHash(#[serde(serialize_with = "serialize_hash", deserialize_with = "hex::deserialize")] pub [u8; 32]);
+
+/// Does not allocate, unlike `hex::serialize`. A listing has two hashes for each record.
+fn serialize_hash<S: serde::Serializer>(hash: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&blake3::Hash::from_bytes(*hash).to_hex())
+}
 
 /// Returns BLAKE3 of `value`.
 pub fn compute_value_hash(value: &[u8]) -> HexHash {

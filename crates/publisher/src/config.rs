@@ -34,6 +34,8 @@ pub struct EditSettings {
     pub max_versions_per_second: NonZeroU32,
     /// The cap on changed rows times row width, which is what an edit costs a scan server.
     pub max_changed_bytes_per_second: NonZeroU64,
+    /// The same cap for requests of up to 16 operations, whose senders wait for the acknowledgment.
+    pub max_interactive_bytes_per_second: NonZeroU64,
     /// A request that would grow the table beyond this size is rejected, because the geometry never shrinks.
     pub max_table_bytes: u64,
     /// A request that is not acknowledged within this time gets the error `outcome_unknown`.
@@ -56,6 +58,7 @@ impl Default for EditSettings {
                 ack_quorum: QUORUM_SIZE,
                 max_versions_per_second: NonZeroU32::new(5).unwrap(),
                 max_changed_bytes_per_second: NonZeroU64::new(32_000_000).unwrap(),
+                max_interactive_bytes_per_second: NonZeroU64::new(64_000_000).unwrap(),
                 max_table_bytes: 32_000_000_000,
                 timeout_ms: NonZeroU32::new(20_000).unwrap(),
             }

@@ -1,6 +1,7 @@
 //! Identifying the caller, before any of the body is read.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
@@ -15,6 +16,8 @@ use super::router::{ApiState, run_blocking};
 use crate::credentials::Credential;
 use crate::leader::Session;
 use crate::local_table::read_record;
+
+const VERIFICATION_LIFETIME: Duration = Duration::from_secs(1);
 
 /// An editor or the owner, whose request has reached the leader.
 pub struct Caller {
@@ -35,7 +38,7 @@ impl FromRequestParts<ApiState> for Caller {
         let session = state.replica.leadership.get_session();
         let session = session.ok_or_else(|| create_unavailable_error("it is not a leader that accepts edits"))?;
         let caller = Self { state: state.clone(), session, credential };
-        if !caller.has_valid_credential().await? {
+        if !caller.was_recently_valid().await? {
             // A deposed leader does not know a credential that its successor has issued.
             caller.session.confirm_leadership(ReadPolicy::LeaseRead).await.map_err(create_unavailable_error)?;
             return Err(create_unauthorized_error().into());
@@ -55,22 +58,38 @@ impl Caller {
     /// Returns a version that includes every acknowledged edit.
     pub async fn read_current_view(&self) -> Result<View, ErrorReply> {
         self.session.confirm_leadership(ReadPolicy::ReadIndex).await.map_err(create_unavailable_error)?;
-        self.state.replica.table.store.get_view().map_err(create_unavailable_error)
+        let view = self.get_view()?;
+        if self.is_valid_at(view.clone()).await? { Ok(view) } else { Err(create_unauthorized_error()) }
     }
 
-    async fn has_valid_credential(&self) -> Result<bool, ErrorReply> {
-        let Some(credential) = &self.credential else { return Ok(true) };
-        let view = self.state.replica.table.store.get_view().map_err(create_unavailable_error)?;
-        let (position, record) = (view.get_position(), credential.to_record());
-        if self.state.verified_tokens.lock().get(&credential.token_hash) == Some(&position) {
-            return Ok(true);
+    /// Only guards admission. Each edit and read checks the credential again, at its own version.
+    async fn was_recently_valid(&self) -> Result<bool, ErrorReply> {
+        let Some(Credential { token_hash, .. }) = self.credential else { return Ok(true) };
+        if let Some(verified_at) = self.state.verified_tokens.lock().get_mut(&token_hash) {
+            if verified_at.elapsed() < VERIFICATION_LIFETIME {
+                return Ok(true);
+            }
+            // Concurrent requests do not repeat this verification.
+            *verified_at = Instant::now();
         }
-        // The stored hash is public, so the comparison need not take constant time.
-        let is_valid = run_blocking(move || Ok(read_record(&view, &record.key)?.as_ref() == Some(&record))).await?;
+        let is_valid = self.is_valid_at(self.get_view()?).await?;
+        let mut verified_tokens = self.state.verified_tokens.lock();
         if is_valid {
-            self.state.verified_tokens.lock().insert(credential.token_hash, position);
+            verified_tokens.insert(token_hash, Instant::now());
+        } else {
+            verified_tokens.remove(&token_hash);
         }
         Ok(is_valid)
+    }
+
+    async fn is_valid_at(&self, view: View) -> Result<bool, ErrorReply> {
+        let Some(record) = self.credential.as_ref().map(Credential::to_record) else { return Ok(true) };
+        // The stored hash is public, so the comparison need not take constant time.
+        run_blocking(move || Ok(read_record(&view, &record.key)?.as_ref() == Some(&record))).await
+    }
+
+    fn get_view(&self) -> Result<View, ErrorReply> {
+        self.state.replica.table.store.get_view().map_err(create_unavailable_error)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
@@ -14,7 +15,6 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tpir_protocol::edit::{self, ErrorCode, ErrorReply, HexHash};
-use tpir_store::Position;
 
 use super::error::{create_invalid_error, create_unavailable_error};
 use super::{edits, reads, scans};
@@ -29,8 +29,8 @@ const MAX_OPEN_SCAN_COUNT: usize = 64;
 #[derive(Clone)]
 pub struct ApiState {
     pub replica: Arc<Replica>,
-    /// The version at which each token hash was last found valid.
-    pub verified_tokens: Arc<Mutex<HashMap<HexHash, Position>>>,
+    /// When each token hash was last found valid.
+    pub verified_tokens: Arc<Mutex<HashMap<HexHash, Instant>>>,
     small_requests: Arc<Semaphore>,
     large_body_bytes: Arc<Semaphore>,
     scans: Arc<Semaphore>,
@@ -110,5 +110,8 @@ pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ErrorReply> {
 pub async fn run_blocking<T: Send + 'static>(
     read: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> Result<T, ErrorReply> {
+    // Without a limit, a burst of requests starts hundreds of threads and delays the Raft state machine's tasks.
+    static THREADS: Semaphore = Semaphore::const_new(16);
+    let _permit = THREADS.acquire().await;
     tokio::task::spawn_blocking(read).await.map_err(create_unavailable_error)?.map_err(create_unavailable_error)
 }

@@ -29,7 +29,7 @@ const MAX_PLANNING_TIME: Duration = Duration::from_millis(200);
 #[derive(Clone, Copy)]
 pub struct BatchParameters {
     pub version: u64,
-    /// By [`RequestClass`]: requests of the class are taken while the version changes fewer bytes.
+    /// By [`RequestClass`]: requests of the class are taken while they change fewer bytes.
     pub budgets: [usize; 2],
     /// Produces a version even if no request is accepted.
     pub is_version_required: bool,
@@ -87,8 +87,9 @@ pub fn build_batch(
     for class in RequestClass::ALL {
         // Later arrivals wait for the next version, so that planning ends under any load.
         let mut requests = std::iter::from_fn(|| queue.pop_front(class)).take(queue.count_requests(class));
+        let byte_limit = builder.plan.changed_bytes() + budgets[class as usize];
         let deadline = Instant::now() + MAX_PLANNING_TIME;
-        while builder.plan.changed_bytes() < budgets[class as usize]
+        while builder.plan.changed_bytes() < byte_limit
             && Instant::now() < deadline
             && let Some(mut queued) = requests.next()
         {

@@ -7,7 +7,7 @@ use crate::EditSettings;
 
 /// The period whose tokens a bucket holds.
 const BURST_SECONDS: f64 = 0.5;
-/// Interactive requests have priority up to this fraction of the byte rate, so bulk requests always get the rest.
+/// Interactive requests at their own cap take this fraction of the bulk rate, so bulk requests always get the rest.
 const INTERACTIVE_SHARE: f64 = 0.9;
 
 pub struct Pacer {
@@ -30,7 +30,7 @@ impl Pacer {
         let bytes_per_second = settings.max_changed_bytes_per_second.get() as f64;
         Self {
             versions: TokenBucket::new(settings.max_versions_per_second.get().into(), now),
-            interactive_bytes: TokenBucket::new(bytes_per_second * INTERACTIVE_SHARE, now),
+            interactive_bytes: TokenBucket::new(settings.max_interactive_bytes_per_second.get() as f64, now),
             total_bytes: TokenBucket::new(bytes_per_second, now),
         }
     }
@@ -40,7 +40,7 @@ impl Pacer {
         self.versions.compute_delay(now).max(self.get_bucket(class).compute_delay(now))
     }
 
-    /// A version takes requests of `class` while it changes fewer bytes than this.
+    /// A version takes requests of `class` while they change fewer bytes than this.
     pub fn compute_budget(&self, class: RequestClass, now: Instant) -> usize {
         let balance = self.get_bucket(class).compute_balance(now);
         // Bulk versions of even size bound the time for which an interactive request waits behind one.
@@ -52,7 +52,9 @@ impl Pacer {
     pub fn charge_version(&mut self, interactive_bytes: usize, total_bytes: usize, now: Instant) {
         self.versions.charge(1.0, now);
         self.interactive_bytes.charge(interactive_bytes as f64, now);
-        self.total_bytes.charge(total_bytes as f64, now);
+        let weight = INTERACTIVE_SHARE * self.total_bytes.tokens_per_second / self.interactive_bytes.tokens_per_second;
+        self.total_bytes
+            .charge((total_bytes - interactive_bytes) as f64 + weight.min(1.0) * interactive_bytes as f64, now);
     }
 
     fn get_bucket(&self, class: RequestClass) -> &TokenBucket {
@@ -97,8 +99,8 @@ mod tests {
         while now < start + Duration::from_secs(SECONDS) {
             let mut bytes = [0; 2];
             for &class in classes {
-                let remaining_bytes = pacer.compute_budget(class, now).saturating_sub(bytes[0]);
-                bytes[class as usize] = remaining_bytes.next_multiple_of(request_bytes);
+                let budget = pacer.compute_budget(class, now);
+                bytes[class as usize] = budget.next_multiple_of(request_bytes);
                 totals[class as usize] += bytes[class as usize] as f64;
             }
             pacer.charge_version(bytes[0], bytes[0] + bytes[1], now);
@@ -129,7 +131,7 @@ mod tests {
     #[test]
     fn neither_class_starves_the_other() {
         let (_, [interactive_rate, bulk_rate]) = simulate_backlog(&[Interactive, Bulk], 100_000);
-        assert!((28.7e6..28.9e6).contains(&interactive_rate), "{interactive_rate}");
+        assert!((63.9e6..64.1e6).contains(&interactive_rate), "{interactive_rate}");
         assert!((3.0e6..3.3e6).contains(&bulk_rate), "{bulk_rate}");
     }
 }
