@@ -84,6 +84,10 @@ fn options_override_the_default_fields() {
     let content = "Clinic ID,Clinic Name,ZIP Code\n01,North,02134\n";
     let read_record = |options: &[&str]| read_content(".csv", content, options).unwrap().remove(0);
     let whole_row = r#"{"Clinic ID":"01","Clinic Name":"North","ZIP Code":"02134"}"#;
+    assert_eq!(
+        read_content(".csv", "ZIP Code,Clinic Name,Clinic ID\n02134,North,01", &[]).unwrap(),
+        [read_record(&[])]
+    );
     assert_eq!(read_record(&[]), create_record("01", Some("North"), whole_row));
     assert_eq!(
         read_record(&["--key-field=zip_code", "--value-field=clinic name", "--no-title"]),

@@ -2,13 +2,14 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
+use serde::Serialize;
 use tpir_table::Record;
 
 use super::cell_parser::{Cell, CellParser};
 use super::line_reader::LineReader;
-use super::mapping::{FieldMapping, Fields, encode_members, find_field_index, resolve_key_field};
+use super::mapping::{FieldMapping, Fields, find_field_index, resolve_key_field};
 use super::writer::{ESCAPE_CHARACTER, ESCAPED_FIELDS_FIELD};
 use super::{FileFormat, RowDecoder, TableFileArgs, decode_text};
 
@@ -143,21 +144,17 @@ impl Fields for Row<'_> {
         Ok(self.find_index(name)?.and_then(|index| self.cells[index].get_label()).map(Cow::from))
     }
 
-    fn encode_object(&self, names: Option<&[String]>) -> Result<Vec<u8>> {
-        let mut members = Vec::new();
-        if let Some(names) = names {
-            for name in names {
-                members.push((name.as_str(), self.get_label(name)?.unwrap_or_default()));
-            }
-            return encode_members(&members);
+    fn get_json(&self, name: &str) -> Result<impl Serialize> {
+        Ok(self.get_label(name)?.unwrap_or_default())
+    }
+
+    fn collect_names(&self) -> Result<Vec<&str>> {
+        for (field_number, (name, cell)) in (1..).zip(self.names.iter().zip(&self.cells)) {
+            ensure!(
+                !name.is_empty() || cell.get_label().is_none(),
+                "field {field_number} has text but no name in the header"
+            );
         }
-        for (index, (name, cell)) in self.names.iter().zip(&self.cells).enumerate() {
-            match (name.as_str(), cell.get_label()) {
-                ("", None) => {}
-                ("", Some(_)) => bail!("field {} has text but no name in the header", index + 1),
-                (name, label) => members.push((name, label.unwrap_or_default().into())),
-            }
-        }
-        encode_members(&members)
+        Ok(self.names.iter().map(String::as_str).filter(|name| !name.is_empty()).collect())
     }
 }

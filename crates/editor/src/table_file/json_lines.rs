@@ -3,12 +3,12 @@
 use std::borrow::Cow;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tpir_table::Record;
 
 use super::line_reader::LineReader;
-use super::mapping::{FieldMapping, Fields, encode_members, find_field_index};
+use super::mapping::{FieldMapping, Fields, find_field_index};
 use super::{RowDecoder, TableFileArgs, decode_text};
 
 pub(super) struct JsonLinesDecoder {
@@ -104,13 +104,11 @@ impl Fields for Object<'_> {
         self.get_text(name)
     }
 
-    fn encode_object(&self, names: Option<&[String]>) -> Result<Vec<u8>> {
-        let members: Vec<_> = match names {
-            Some(names) => {
-                names.iter().map(|name| Ok((name.as_str(), self.get_member(name)?))).collect::<Result<_>>()?
-            }
-            None => self.0.iter().map(|(name, member)| (name.as_str(), Some(*member))).collect(),
-        };
-        encode_members(&members)
+    fn get_json(&self, name: &str) -> Result<impl Serialize> {
+        self.get_member(name)
+    }
+
+    fn collect_names(&self) -> Result<Vec<&str>> {
+        Ok(self.list_names().collect())
     }
 }

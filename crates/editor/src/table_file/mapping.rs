@@ -1,11 +1,13 @@
 //! Which fields of a row become the key, the title and the value.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::Serialize;
 use tpir_table::Record;
 
 use super::TableFileArgs;
@@ -28,8 +30,11 @@ pub(super) trait Fields {
     /// Like [`Self::get_text`], for a key or a title. A format may drop padding around it.
     fn get_label(&self, name: &str) -> Result<Option<Cow<'_, str>>>;
 
-    /// Returns a JSON object of the fields `names`, or of all fields.
-    fn encode_object(&self, names: Option<&[String]>) -> Result<Vec<u8>>;
+    /// Returns the field as a member of a JSON object.
+    fn get_json(&self, name: &str) -> Result<impl Serialize>;
+
+    /// Returns the names of all fields.
+    fn collect_names(&self) -> Result<Vec<&str>>;
 }
 
 pub(super) struct FieldMapping {
@@ -61,10 +66,7 @@ impl FieldMapping {
             value_fields.extend(find_default_field(names, &DEFAULT_VALUE_FIELDS));
         }
         let value_source = match value_fields.as_slice() {
-            [] => {
-                names.iter().try_for_each(|name| find_field_index(names.iter().copied(), name).map(drop))?;
-                ValueSource::WholeRow
-            }
+            [] => ValueSource::WholeRow,
             [name] if is_same_name(name, VALUE_FIELD) || is_same_name(name, BASE64_FIELD) => ValueSource::TextOrBase64,
             [name] => ValueSource::Field(name.clone()),
             _ => ValueSource::Fields(value_fields),
@@ -88,8 +90,9 @@ impl FieldMapping {
                 .with_context(|| format!("value field {name:?} is missing or null"))?
                 .into_owned()
                 .into_bytes(),
-            ValueSource::Fields(names) => fields.encode_object(Some(names))?,
-            ValueSource::WholeRow => fields.encode_object(None)?,
+            ValueSource::Fields(names) => encode_fields(fields, names.iter().map(String::as_str))?,
+            // Sorted, so that reordering a file's columns changes no value.
+            ValueSource::WholeRow => encode_fields(fields, BTreeSet::from_iter(fields.collect_names()?))?,
         };
         Ok(Record { key: key.into_owned().into_bytes(), title: title.map(Cow::into_owned), value })
     }
@@ -130,10 +133,15 @@ pub(super) fn find_field_index<'a>(names: impl Iterator<Item = &'a str> + Clone,
 }
 
 /// Encodes `members` as a JSON object, in order.
-pub(super) fn encode_members<V: serde::Serialize>(members: &[(&str, V)]) -> Result<Vec<u8>> {
+pub(super) fn encode_members<V: Serialize>(members: &[(&str, V)]) -> Result<Vec<u8>> {
     let mut serializer = serde_json::Serializer::new(Vec::new());
     tuple_vec_map::serialize(members, &mut serializer)?;
     Ok(serializer.into_inner())
+}
+
+fn encode_fields<'a>(fields: &impl Fields, names: impl IntoIterator<Item = &'a str>) -> Result<Vec<u8>> {
+    let members = names.into_iter().map(|name| Ok((name, fields.get_json(name)?)));
+    encode_members(&members.collect::<Result<Vec<_>>>()?)
 }
 
 fn decode_text_or_base64(fields: &impl Fields) -> Result<Vec<u8>> {
