@@ -9,7 +9,7 @@ export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$PWD/target}"
 
 # Takes COMMAND:PACKAGE pairs, and installs the Debian package of each command that is not on PATH.
 install_missing_commands() {
-  local pair packages=() prefix=(env DEBIAN_FRONTEND=noninteractive)
+  local pair packages=() command_prefix=(env DEBIAN_FRONTEND=noninteractive)
   for pair in "$@"; do
     command -v "${pair%:*}" >/dev/null || packages+=("${pair#*:}")
   done
@@ -19,9 +19,9 @@ install_missing_commands() {
     return 1
   fi
   echo "Installing ${packages[*]} with apt-get." >&2
-  [[ $EUID -eq 0 ]] || prefix=(sudo "${prefix[@]}")
-  "${prefix[@]}" apt-get update -qq
-  "${prefix[@]}" apt-get install -qq --yes --no-install-recommends "${packages[@]}"
+  [[ $EUID -eq 0 ]] || command_prefix=(sudo "${command_prefix[@]}")
+  "${command_prefix[@]}" apt-get update -qq
+  "${command_prefix[@]}" apt-get install -qq --yes --no-install-recommends "${packages[@]}"
 }
 
 prepare_rust_build() {
