@@ -21,6 +21,7 @@ export class Client {
   readonly #timeoutMs: number | undefined;
   /** Lookups, searches, and the requests that outlive them. */
   readonly #pendingTasks = new Set<Promise<unknown>>();
+  readonly #floorLoaded: Promise<void>;
   #isClosed = false;
 
   constructor(config: ClientConfig, options: ClientOptions, transport: Transport, defaultStore: FloorStore | null) {
@@ -36,6 +37,8 @@ export class Client {
     this.#transport = transport;
     this.#floorStore = floorStore;
     this.#timeoutMs = timeoutMs;
+    // This only avoids an attempt below the stored floor. Each lookup checks the store, and reports its errors.
+    this.#floorLoaded = this.#persistFloor(0n).catch(() => {});
   }
 
   /** Privately fetches the record with `key`. Rejects with a {@link RefusalError} if no result verifies. */
@@ -73,8 +76,7 @@ export class Client {
   }
 
   async #runLookup(key: Uint8Array, minVersion: bigint): Promise<LookupResult> {
-    // Starting at the stored floor avoids an attempt that another tab or process has already overtaken.
-    await this.#persistFloor(0n);
+    await this.#floorLoaded;
     const lookup = this.#session.startLookup(key, minVersion, this.#timeoutMs, performance.now());
     const requests: Promise<void>[] = [];
     let notifyReply: (() => void) | undefined;

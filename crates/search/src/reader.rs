@@ -18,7 +18,7 @@ pub const MAX_HIT_COUNT: usize = 50;
 /// Time from the end of one round's lookups to the start of the next round's.
 ///
 /// The duration of [`Search::advance`] depends on the term. A driver hides it by starting this timer before the call.
-pub const ROUND_DELAY: Duration = Duration::from_millis(25);
+pub const ROUND_DELAY: Duration = Duration::from_millis(50);
 
 /// A record whose title matches the term.
 #[derive(Clone, PartialEq, Eq)]
