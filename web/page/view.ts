@@ -30,7 +30,7 @@ export function fillGuide(key: string, record: LookupResult & { status: "found" 
   getElement("guide-title").textContent = record.title || key;
   getElement("guide-version").textContent = String(record.version);
   getElement("guide-key").textContent = key;
-  getElement("guide-text").textContent = text ?? "";
+  getElement("guide-text").textContent = restoreParagraphs(text ?? "");
   getElement("guide-binary").hidden = text !== undefined;
   if (text === undefined) {
     const link = getElement<HTMLAnchorElement>("guide-download");
@@ -51,6 +51,11 @@ export function setGuideVisible(isVisible: boolean): void {
   } else if (focusBeforeGuide instanceof HTMLElement) {
     focusBeforeGuide.focus();
   }
+}
+
+/** Text exported from markup often has runs of spaces, instead of line breaks, between its paragraphs. */
+function restoreParagraphs(text: string): string {
+  return text.includes("\n") ? text : text.replaceAll(/ {3,}/g, "\n\n");
 }
 
 function decodeText(bytes: Uint8Array): string | undefined {

@@ -131,6 +131,11 @@ describe("the page", () => {
     assert.equal(await getText("#hits .key"), "guide/ménière");
   });
 
+  test("shows runs of spaces in a one-line guide as paragraph breaks", async () => {
+    await openKey(page, "guide/ménière");
+    assert.equal(await getText("#guide-text"), "A disorder of the inner ear.\n\nIt causes vertigo.");
+  });
+
   test("reports absent titles, absent keys and invalid keys", async () => {
     await searchTitles(page, "xylophone");
     assert.match(await getText("#status"), /^No titles found/);

@@ -16,7 +16,7 @@ export const KIDNEY_GUIDE = { key: "guide/kidney", title: "Kidney stones", value
 
 const RECORDS = [
   KIDNEY_GUIDE,
-  { key: "guide/ménière", title: "Ménière’s disease", value: "A disorder of the inner ear." },
+  { key: "guide/ménière", title: "Ménière’s disease", value: "A disorder of the inner ear.    It causes vertigo." },
   { key: "markup", title: `Markup ${MARKUP}`, value: MARKUP },
   { key: "binary", value_base64: Buffer.from(BINARY_VALUE).toString("base64") },
   // Enough titles for an index of two levels.
