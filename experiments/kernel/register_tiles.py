@@ -61,7 +61,26 @@ def hold_matrix(depth, width, is_embedded, group_count=1, term_count=0):
     return lines + [f"sub eax, {64 * width}", "jnz 3b"], depth * width * group_count
 
 
+def interleave_four_russians(query_count):
+    """A 10 x 2 GFNI step beside query_count queries of a Four Russians tile of eight 6-bit tables.
+
+    Includes the update of each query's sum and its part of building the tables for a batch of 1,024.
+    """
+    lines, product_count = hold_sums(10, 2, False)
+    lookups = []
+    for query in range(query_count):
+        lookups += [f"vmovdqa64 zmm20, [rdi+{16384 + 64 * query}]"]
+        for index in range(8 * query, 8 * query + 8, 2):
+            lookups += [f"movzx eax, word ptr [rsi+{2 * index}]", f"movzx edx, word ptr [rsi+{2 * index + 2}]"]
+            lookups += ["vmovdqa64 zmm21, [rdi+rax]", xor3(20, 21, "[rdi+rdx]")]
+        lookups += [f"vmovdqa64 [rdi+{18432 + 64 * query}], zmm20"]
+        lookups += ["vpxorq zmm22, zmm22, zmm23", f"vmovdqa64 [rdi+{19456 + 64 * query}], zmm22"] * (query % 2)
+    positions = [(index / len(stream), line) for stream in (lines, lookups) for index, line in enumerate(stream)]
+    return [line for _, line in sorted(positions)], product_count + 6 * query_count
+
+
 CASES = [
+    "interleave_four_russians(1)", "interleave_four_russians(2)", "interleave_four_russians(4)",
     "hold_sums(4, 4, False)", "hold_sums(4, 4, True)", "hold_sums(5, 4, False)", "hold_sums(4, 4, False, 2)",
     "hold_sums(12, 2, False)", "hold_sums(12, 2, True)",
     "hold_sums(8, 2, False)", "hold_sums(8, 2, False, 2)", "hold_sums(8, 2, False, 4)", "hold_sums(12, 2, False, 2)",

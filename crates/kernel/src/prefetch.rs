@@ -44,9 +44,8 @@ pub(crate) fn prefetch_offset(bytes: &[u8], offset: usize) {
 #[inline(always)]
 pub(crate) fn prefetch_later_answer(answers: &[&mut [u8]], query_index: usize, block_index: usize) {
     const QUERY_DISTANCE: usize = 16;
-    let d = QUERY_DISTANCE;
 
-    if let Some(answer) = answers.get(query_index + d) {
+    if let Some(answer) = answers.get(query_index + QUERY_DISTANCE) {
         for offset in [0, CACHE_LINE_BYTES, 2 * CACHE_LINE_BYTES, BLOCK_BYTES - 1] {
             prefetch_offset(answer, block_index * BLOCK_BYTES + offset);
         }

@@ -146,3 +146,14 @@ fn updates_and_growth_match_the_reference() {
         fixture.check_batch(3);
     }
 }
+
+#[test]
+fn large_bands_keep_their_contents_when_they_grow() {
+    // Heap to mapping, more rows, growth within the mapping, growth past it, and a second band.
+    let mut fixture = Fixture::new(10, 2000, 5);
+    for (row_count, block_count) in [(2000, 6), (2048, 6), (2048, 9), (2048, 19), (2112, 20)] {
+        fixture.grow(row_count, block_count);
+        fixture.xor_random_rows(row_count - 100, 100);
+        fixture.check_batch(2);
+    }
+}

@@ -41,7 +41,7 @@ fn deinterleave_group<V: Copy>(vectors: [V; 8], interleave: impl Fn(V, V) -> [V;
 #[inline(always)]
 pub(super) fn xor_rows<I: GfniInstructionSet>(isa: I, band: &mut Band, first_row_index: usize, rows: &[u8]) {
     /// Row groups per pass over the columns: long enough for sequential writes, short enough for cached reads.
-    const CHUNK_GROUP_COUNT: usize = 8;
+    const CHUNK_GROUP_COUNT: usize = 32;
 
     let (row_bytes, group_count) = (band.block_count * BLOCK_BYTES, band.row_count / GROUP_SIZE);
     let row_indices = first_row_index..first_row_index + rows.len() / row_bytes;

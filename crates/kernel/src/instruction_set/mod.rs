@@ -53,7 +53,7 @@ impl InstructionSet for Portable {
     }
 }
 
-/// Requests the cache line at `address`, which need not be valid, for the L2 cache. Does nothing except on x86-64.
+/// Requests the cache line at `address`, which need not be valid. Does nothing except on x86-64.
 #[inline(always)]
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
 pub(crate) fn prefetch_line(address: *const u8) {
