@@ -13,6 +13,8 @@ type EncodeData = unsafe extern "C" fn(c_int, c_int, c_int, *const u8, *const *c
 
 /// The largest lookup table that ISA-L builds for one coefficient.
 const LOOKUP_TABLE_BYTES: usize = 32;
+/// ISA-L's widest inner loop computes this many outputs.
+const OUTPUT_COUNT: usize = 6;
 const ALIGNMENT: usize = 64;
 const TUNING_SECONDS: f64 = 0.04;
 
@@ -56,10 +58,10 @@ impl Isal {
         let table = &table[table.as_ptr().align_offset(ALIGNMENT)..];
         let measure = |blocking, seconds| (blocking, self.measure_rate(table, row_bytes, blocking, timer, seconds));
         let mut results = Vec::new();
-        // ISA-L computes six outputs at a time. An odd number of cache lines per row avoids cache set conflicts.
-        for batch_size in [24, 96, 240] {
-            for row_count in [16, 32, 64, 128, 256] {
-                for width in [3, 5, 9, 17, 65].map(|line_count| line_count * ALIGNMENT) {
+        // An odd number of cache lines per row avoids cache set conflicts.
+        for batch_size in [36, 96, 240, 600] {
+            for row_count in [32, 64, 96, 128, 256] {
+                for width in [1, 3, 5, 9, 17].map(|line_count| line_count * ALIGNMENT) {
                     results.push(measure(Blocking { batch_size, row_count, width }, TUNING_SECONDS));
                 }
             }
@@ -74,24 +76,34 @@ impl Isal {
         let row_bytes = row_bytes.next_multiple_of(width);
         let coefficients = generate_bytes(batch_size * row_count);
         let mut lookup_tables = vec![0; coefficients.len() * LOOKUP_TABLE_BYTES];
-        let mut products = vec![0; batch_size * width + ALIGNMENT];
+        let mut products = vec![0; OUTPUT_COUNT * width + ALIGNMENT];
         let offset = products.as_ptr().align_offset(ALIGNMENT);
-        let products = &mut products[offset..][..batch_size * width];
+        let products = &mut products[offset..][..OUTPUT_COUNT * width];
+        let [length, source_count, output_count] = [width, row_count, OUTPUT_COUNT].map(|count| count as c_int);
+        let group_table_bytes = OUTPUT_COUNT * row_count * LOOKUP_TABLE_BYTES;
         let mut scan_band = |band: &[u8], answers: &mut [u8]| {
-            let [length, source_count, output_count] = [width, row_count, batch_size].map(|count| count as c_int);
-            // SAFETY: both buffers have the sizes that the two counts imply.
-            unsafe {
-                (self.init_tables)(source_count, output_count, coefficients.as_ptr(), lookup_tables.as_mut_ptr())
-            };
-            for (tile, answers) in band.chunks_exact(row_count * width).zip(answers.chunks_exact_mut(products.len())) {
+            let coefficient_groups = coefficients.chunks_exact(OUTPUT_COUNT * row_count);
+            for (coefficients, tables) in coefficient_groups.zip(lookup_tables.chunks_exact_mut(group_table_bytes)) {
+                // SAFETY: both buffers have the sizes that the two counts imply.
+                unsafe { (self.init_tables)(source_count, output_count, coefficients.as_ptr(), tables.as_mut_ptr()) };
+            }
+            for (tile, answers) in
+                band.chunks_exact(row_count * width).zip(answers.chunks_exact_mut(batch_size * width))
+            {
                 let sources: Vec<_> = tile.chunks_exact(width).map(<[u8]>::as_ptr).collect();
-                let outputs: Vec<_> = products.chunks_exact_mut(width).map(<[u8]>::as_mut_ptr).collect();
-                let tables = lookup_tables.as_ptr();
-                // SAFETY: there are `source_count` sources and `output_count` outputs of `length` bytes each.
-                unsafe {
-                    (self.encode_data)(length, source_count, output_count, tables, sources.as_ptr(), outputs.as_ptr())
-                };
-                xor_bytes(answers, products);
+                let mut tile_parts = tile.chunks(tile.len().div_ceil(batch_size / OUTPUT_COUNT));
+                for (tables, answers) in
+                    lookup_tables.chunks_exact(group_table_bytes).zip(answers.chunks_exact_mut(products.len()))
+                {
+                    prefetch_ahead(tile_parts.next().unwrap_or_default(), tile.len());
+                    let first_output = products.as_mut_ptr();
+                    let outputs: [_; OUTPUT_COUNT] =
+                        std::array::from_fn(|index| first_output.wrapping_add(index * width));
+                    let (tables, sources, outputs) = (tables.as_ptr(), sources.as_ptr(), outputs.as_ptr());
+                    // SAFETY: there are `source_count` sources and `output_count` outputs of `length` bytes each.
+                    unsafe { (self.encode_data)(length, source_count, output_count, tables, sources, outputs) };
+                    xor_bytes(answers, products);
+                }
             }
             band.len() * batch_size
         };
@@ -106,6 +118,17 @@ impl Isal {
             check_result(answers[query_index * width + column] == expected, self.name);
         }
         timer.measure_rate(seconds, || scan_band(bands.next().unwrap(), &mut answers))
+    }
+}
+
+/// Prefetches the memory `distance` bytes after `bytes`. ISA-L's own loops do not reach into the next tile.
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+fn prefetch_ahead(bytes: &[u8], distance: usize) {
+    #[cfg(target_arch = "x86_64")]
+    for line in bytes.chunks(ALIGNMENT) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: SSE is part of x86-64, and a prefetch never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().wrapping_add(distance).cast()) };
     }
 }
 
