@@ -10,6 +10,8 @@ use rustix::process::Signal;
 use super::{Cluster, Process};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long to wait for a process that was already running. If it was just killed, it exits in this time.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Starts the processes that are not running, and watches those that it started.
@@ -18,11 +20,13 @@ pub struct Launcher<'a> {
     executable: PathBuf,
     children: Vec<(&'a Process, Child)>,
     unready_processes: Vec<&'a Process>,
+    created_at: Instant,
 }
 
 impl<'a> Launcher<'a> {
     pub fn new(cluster: &'a Cluster, executable: PathBuf) -> Self {
-        Self { cluster, executable, children: Vec::new(), unready_processes: Vec::new() }
+        let unready_processes = cluster.processes.iter().collect();
+        Self { cluster, executable, children: Vec::new(), unready_processes, created_at: Instant::now() }
     }
 
     /// Starts each stopped process, at most once per launcher. An absent or empty data directory is initialised
@@ -37,6 +41,7 @@ impl<'a> Launcher<'a> {
                 Ok(None) => {}
                 Ok(Some(child)) => {
                     self.children.push((process, child));
+                    self.unready_processes.retain(|unready| unready.name != process.name);
                     self.unready_processes.push(process);
                 }
                 Err(error) => result = Err(error).with_context(|| format!("cannot start {}", process.name)),
@@ -61,9 +66,12 @@ impl<'a> Launcher<'a> {
         exits
     }
 
-    /// Returns the names of the started processes that have not yet reported readiness.
+    /// Returns the names of the processes whose readiness is still awaited.
     pub fn find_unready_processes(&mut self) -> Vec<&'a str> {
-        self.unready_processes.retain(|process| !process.check_readiness().unwrap_or(false));
+        self.unready_processes.retain(|process| {
+            let is_child = self.children.iter().any(|(started, _)| started.name == process.name);
+            (is_child || self.created_at.elapsed() < EXIT_TIMEOUT) && !process.check_readiness().unwrap_or(false)
+        });
         self.unready_processes.iter().map(|process| process.name.as_str()).collect()
     }
 }
