@@ -1,0 +1,142 @@
+//! Measures the client's CPU time and bytes per lookup, with TLS and system calls, at the reference geometry:
+//! `cargo run --release -p tpir-client --example lookup_cost`.
+//!
+//! The table is empty, so every correct answer is zero and the loopback operators reply without
+//! scanning. The client's work does not depend on the content.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::Router;
+use axum::routing::post;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use rustix::time::{ClockId, clock_gettime};
+use tpir_client::{ClientConfig, ClientFactory, ClientOptions, Traffic};
+use tpir_net::IdentityFiles;
+use tpir_node::{CertificateAuthority, Node, NodeConfig};
+use tpir_pir::OperatorId;
+use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
+use tpir_protocol::encode;
+use tpir_protocol::lookup::{
+    DIRECTORY_PATH, DirectoryContent, DirectoryReply, DirectoryUpdate, HEAD_PATH, HeadReply, QUERY_PATH, QueryOutcome,
+    QueryReply, ServedRange, ServerStatus,
+};
+use tpir_table::{Directory, Geometry, OPEN_SEPARATOR, SignedManifest, SigningKey, TableId, TableSize, TableState};
+use tpir_testing::PortRange;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TABLE_ID: TableId = TableId([1; 16]);
+const LOOKUP_COUNT: u32 = 1600;
+
+fn create_router(signing_key: &SigningKey, operator: OperatorId, is_liar: bool) -> Result<Router> {
+    let size = TableSize::from_uniform_records(1_000_000, 10, 1024);
+    let geometry = Geometry::choose(size, None)?;
+    let directory = Directory::new([0; 32], vec![OPEN_SEPARATOR; geometry.row_count()])?;
+    let state = TableState::create_genesis(TABLE_ID, geometry, size, directory.clone(), &[])?;
+    let manifest = SignedManifest::sign(state.manifest().clone(), signing_key);
+    let status =
+        ServerStatus { range: Some(ServedRange { oldest_version: 1, newest: manifest.clone() }), is_draining: false };
+    let mut answer = vec![0; geometry.answer_bytes()];
+    answer[operator.index()] = is_liar.into();
+    let replies = [
+        (HEAD_PATH, encode(&HeadReply { status: status.clone(), endpoints: Vec::new() })),
+        (
+            DIRECTORY_PATH,
+            encode(&DirectoryReply::Ok(DirectoryUpdate { manifest, content: DirectoryContent::Whole(directory) })),
+        ),
+        (QUERY_PATH, encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) })),
+    ];
+    Ok(replies.into_iter().fold(Router::new(), |router, (path, reply)| {
+        let reply = Bytes::from(reply);
+        router.route(path, post(move |_: Bytes| async move { reply }))
+    }))
+}
+
+async fn start_operators(directory: &Path, ports: &PortRange, liar_count: usize) -> Result<ClientConfig> {
+    let signing_key = SigningKey::from_bytes(&[2; 32]);
+    let deployment_file = directory.join("deployment.toml");
+    let (mut operators, mut node_configs) = (Vec::new(), Vec::new());
+    for id in OperatorId::all() {
+        let authority = CertificateAuthority::generate("operator")?;
+        let issued = authority.issue_identity(&[], 1)?;
+        let files = IdentityFiles {
+            certificate_file: directory.join(format!("{id}.crt")),
+            key_file: directory.join(format!("{id}.key")),
+        };
+        fs::write(&files.certificate_file, issued.certificate_pem)?;
+        fs::write(&files.key_file, issued.key_pem)?;
+        let address = ports.get_address(id.get().into());
+        node_configs.push(NodeConfig {
+            log_filter: Some("warn".into()),
+            ..NodeConfig::new(address, deployment_file.clone(), files)
+        });
+        operators.push(OperatorDescriptor {
+            id,
+            name: id.to_string(),
+            mirror_address: "unused.invalid:1".into(),
+            endpoints: vec![address.to_string()],
+            browser_urls: Vec::new(),
+            ca_certificate_pem: authority.certificate_pem().into(),
+        });
+    }
+    let deployment = Deployment {
+        table_id: TABLE_ID,
+        publisher_key: (&signing_key).into(),
+        publishers: vec!["unused.invalid:1".into()],
+        owner_ca_certificate_pem: CertificateAuthority::generate("owner")?.certificate_pem().into(),
+        operators,
+    };
+    fs::write(deployment_file, toml::to_string(&deployment)?)?;
+    for (id, config) in OperatorId::all().zip(node_configs) {
+        let (node, router) =
+            (Node::start("scan", &config).await?, create_router(&signing_key, id, id.index() < liar_count)?);
+        tokio::spawn(async move { node.serve(router).await });
+    }
+    Ok(deployment.to_client_config(None))
+}
+
+fn get_thread_cpu_time() -> Result<Duration> {
+    Ok(clock_gettime(ClockId::ThreadCPUTime).try_into()?)
+}
+
+async fn measure_lookups(config: &ClientConfig, is_cold: bool, concurrency: u32) -> Result<String> {
+    let (factory, traffic) = (ClientFactory::new(config)?, Arc::new(Traffic::default()));
+    let create_client =
+        || factory.create_client(Arc::new(factory.create_transport(traffic.clone())), ClientOptions::default());
+    let warm_client = create_client()?;
+    warm_client.get("key").await?;
+    let run_lookups = async |_| -> Result<()> {
+        for _ in 0..LOOKUP_COUNT / concurrency {
+            let client = if is_cold { create_client()? } else { warm_client.clone() };
+            tokio::spawn(async move { client.get("key").await }).await??;
+        }
+        Ok(())
+    };
+    let initial_cpu_time = get_thread_cpu_time()?;
+    try_join_all((0..concurrency).map(run_lookups)).await?;
+    let cpu_time = (get_thread_cpu_time()? - initial_cpu_time) / LOOKUP_COUNT;
+    let [sent, received] =
+        [&traffic.sent, &traffic.received].map(|total| total.load(Ordering::Relaxed) / u64::from(LOOKUP_COUNT + 1));
+    Ok(format!("{cpu_time:.2?} of CPU, {sent} B up, {received} B down"))
+}
+
+fn main() -> Result<()> {
+    for (name, liar_count, is_cold) in [("warm", 0, false), ("warm, two liars", 2, false), ("cold", 0, true)] {
+        let (directory, ports) = (tempfile::tempdir()?, PortRange::reserve());
+        let server_runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let config = server_runtime.block_on(start_operators(directory.path(), &ports, liar_count))?;
+        let client_runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        for concurrency in [1, 16] {
+            let report = client_runtime.block_on(measure_lookups(&config, is_cold, concurrency))?;
+            println!("{name}, {concurrency} concurrent: {report}");
+        }
+    }
+    Ok(())
+}
