@@ -65,6 +65,8 @@ struct Turns {
     publisher: Mutex<()>,
     peer: Mutex<()>,
     snapshot: Mutex<()>,
+    /// Never held while waiting for a source.
+    append: Mutex<()>,
 }
 
 struct Follower {
@@ -158,11 +160,15 @@ impl Follower {
     /// If a snapshot is required, returns the least version that it must have. That version provably exists, so a
     /// false claim cannot occupy the snapshot turn.
     async fn pull_versions(&self, version: u64) -> Result<Option<u64>, PullError> {
+        let Shared { replica, turns, .. } = &*self.shared;
+        // A slow local append is no reason to download its versions again.
+        drop(turns.append.lock().await);
         if self.has_version(version) {
             return Ok(None);
         }
-        let replica = &self.shared.replica;
-        match self.client.with_tolerance(self.versions_tolerance).pull_versions(&replica.store, |_| {}).await? {
+        let versions = self.client.with_tolerance(self.versions_tolerance).fetch_versions(&replica.store).await?;
+        let _guard = turns.append.lock().await;
+        match versions.append(|_| {}).await? {
             PullOutcome::SnapshotRequired { min_version } => Ok(Some(min_version)),
             PullOutcome::NothingNewer if !self.has_version(version) => {
                 Err(PullError::TooOld { version: replica.get_stored_version().unwrap_or(0), min_version: version })

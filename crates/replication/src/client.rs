@@ -116,7 +116,7 @@ impl SourceClient {
         on_append: impl Fn(&Transition) + Clone + Send + 'static,
     ) -> Result<(), PullError> {
         loop {
-            match self.pull_versions(store, on_append.clone()).await? {
+            match self.fetch_versions(store).await?.append(on_append.clone()).await? {
                 PullOutcome::Advanced => {}
                 PullOutcome::NothingNewer => return Ok(()),
                 PullOutcome::SnapshotRequired { min_version } => {
@@ -127,27 +127,15 @@ impl SourceClient {
         }
     }
 
-    /// Appends one batch of versions to `store`, calling `on_append` on a blocking thread after each. Skips those
-    /// that another task appends in the meantime.
-    pub async fn pull_versions(
-        &self,
-        store: &Store,
-        on_append: impl Fn(&Transition) + Send + 'static,
-    ) -> Result<PullOutcome, PullError> {
-        let Some(after) = store.get_position() else {
-            return Ok(PullOutcome::SnapshotRequired { min_version: GENESIS_VERSION });
-        };
-        let request =
-            self.http.post(VERSIONS_PATH, encode(&VersionsRequest { after }).into(), MAX_VERSIONS_REPLY_BYTES);
-        let (body, store) = (timeout(self.tolerance.get_timeout(), request).await??, store.clone());
-        run_blocking(move || match decode(&body)? {
-            VersionsReply::Versions(versions) => append_versions(&store, after, versions, on_append),
-            VersionsReply::SnapshotRequired { head } => match head.verify(store.get_publisher_key())?.version {
-                min_version if min_version > after.version => Ok(PullOutcome::SnapshotRequired { min_version }),
-                version => Err(PullError::TooOld { version, min_version: after.version + 1 }),
-            },
-        })
-        .await
+    /// Downloads one batch of the versions that follow the head of `store`.
+    pub async fn fetch_versions(&self, store: &Store) -> Result<FetchedVersions, PullError> {
+        let mut fetched = FetchedVersions { store: store.clone(), reply: None };
+        if let Some(after) = store.get_position() {
+            let request =
+                self.http.post(VERSIONS_PATH, encode(&VersionsRequest { after }).into(), MAX_VERSIONS_REPLY_BYTES);
+            fetched.reply = Some((after, timeout(self.tolerance.get_timeout(), request).await??));
+        }
+        Ok(fetched)
     }
 
     /// Stages the source's table in `store`.
@@ -175,6 +163,31 @@ impl SourceClient {
         let reply: HeadReply = decode(&body)?;
         *self.token.lock() = Some(reply.token);
         Ok(reply)
+    }
+}
+
+/// A reply that is not verified yet.
+pub struct FetchedVersions {
+    store: Store,
+    /// The requested position and the reply's body. `None` if the store has no table.
+    reply: Option<(Position, Bytes)>,
+}
+
+impl FetchedVersions {
+    /// Verifies and appends the versions, calling `on_append` on a blocking thread after each. Skips those that
+    /// another task has appended in the meantime.
+    pub async fn append(self, on_append: impl Fn(&Transition) + Send + 'static) -> Result<PullOutcome, PullError> {
+        let Self { store, reply: Some((after, body)) } = self else {
+            return Ok(PullOutcome::SnapshotRequired { min_version: GENESIS_VERSION });
+        };
+        run_blocking(move || match decode(&body)? {
+            VersionsReply::Versions(versions) => append_versions(&store, after, versions, on_append),
+            VersionsReply::SnapshotRequired { head } => match head.verify(store.get_publisher_key())?.version {
+                min_version if min_version > after.version => Ok(PullOutcome::SnapshotRequired { min_version }),
+                version => Err(PullError::TooOld { version, min_version: after.version + 1 }),
+            },
+        })
+        .await
     }
 }
 

@@ -7,7 +7,7 @@ mod mirror_tally;
 mod receipts;
 mod source;
 
-pub use client::{PullError, PullOutcome, SourceClient, Tolerance};
+pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance};
 pub use head_claims::HeadClaims;
 pub use mirror_tally::MirrorTally;
 pub use receipts::RECEIPT_LIFETIME;
