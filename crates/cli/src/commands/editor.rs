@@ -6,11 +6,11 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use tpir_editor::ApiClient;
+use anyhow::{Context, Result, bail};
+use tpir_editor::{ApiClient, ApiError};
 use tpir_net::{Identity, load_config, load_toml};
 use tpir_protocol::deployment::Deployment;
-use tpir_protocol::edit::{CredentialRequest, compute_value_hash};
+use tpir_protocol::edit::{CredentialRequest, ErrorCode, compute_value_hash};
 
 use crate::editing::run_editor_task;
 
@@ -56,10 +56,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             Arguments::Add { name, output, .. } => add_editor(&client, &deployment, name, &output).await?,
             Arguments::Revoke { name, .. } => {
                 let reply = client.update_credential(&CredentialRequest::Revoke { name: name.clone() }).await;
-                println!(
-                    "revoked {name} in version {}",
-                    reply.with_context(|| format!("cannot revoke {name}"))?.version
-                );
+                if matches!(&reply, Err(ApiError::Rejected(error)) if error.code == ErrorCode::PreconditionFailed) {
+                    bail!("no editor named {name} has a credential");
+                }
+                println!("revoked {name} in version {}", reply?.version);
             }
             Arguments::List { .. } => client.list_editors().await?.editors.iter().for_each(|name| println!("{name}")),
         }

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::FromRequestParts;
+use axum::body::Body;
+use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+use futures::StreamExt;
 use openraft::ReadPolicy;
 use tpir_node::PeerIdentity;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
 use tpir_store::View;
 
-use super::error::{ApiResult, HttpError, create_unauthorized_error, create_unavailable_error};
-use super::router::{ApiState, run_blocking};
+use super::error::{ApiResult, create_unauthorized_error, create_unavailable_error};
+use super::router::{ApiState, SMALL_BODY_BYTES, run_blocking};
 use crate::credentials::Credential;
 use crate::leader::Session;
 use crate::local_table::read_record;
@@ -20,6 +22,7 @@ use crate::local_table::read_record;
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(1);
 
 /// An editor or the owner, whose request has reached the leader.
+#[derive(Clone)]
 pub struct Caller {
     pub state: ApiState,
     pub session: Arc<Session>,
@@ -27,10 +30,33 @@ pub struct Caller {
     pub credential: Option<Credential>,
 }
 
-impl FromRequestParts<ApiState> for Caller {
-    type Rejection = HttpError;
+/// Middleware that attaches the [`Caller`] to `request`, or refuses it.
+pub async fn authenticate_request(State(state): State<ApiState>, request: Request) -> ApiResult<Request> {
+    let (mut parts, body) = request.into_parts();
+    match Caller::identify(&parts, &state).await {
+        Ok(caller) => {
+            parts.extensions.insert(caller);
+            Ok(Request::from_parts(parts, body))
+        }
+        Err(error) => {
+            discard_small_body(body).await;
+            Err(error)
+        }
+    }
+}
 
-    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> ApiResult<Self> {
+/// hyper resets an HTTP/2 stream whose body is unread, and curl then drops the error reply.
+async fn discard_small_body(body: Body) {
+    let (mut chunks, mut byte_count) = (body.into_data_stream(), 0);
+    while byte_count <= SMALL_BODY_BYTES
+        && let Some(Ok(chunk)) = chunks.next().await
+    {
+        byte_count += chunk.len();
+    }
+}
+
+impl Caller {
+    async fn identify(parts: &Parts, state: &ApiState) -> ApiResult<Self> {
         let credential = match parts.extensions.get() {
             Some(PeerIdentity::Owner) => None,
             _ => Some(parse_bearer_token(parts).ok_or_else(create_unauthorized_error)?),
@@ -45,9 +71,7 @@ impl FromRequestParts<ApiState> for Caller {
         }
         Ok(caller)
     }
-}
 
-impl Caller {
     pub fn require_owner(&self) -> Result<(), ErrorReply> {
         match self.credential {
             None => Ok(()),

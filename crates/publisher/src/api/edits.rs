@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::Request as HttpRequest;
 use axum::http::HeaderMap;
+use axum::{Extension, Json};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::de::DeserializeOwned;
 use tpir_placement::Edit;
@@ -21,15 +21,21 @@ use super::router::{SMALL_BODY_BYTES, parse_json, run_blocking};
 use crate::credentials::{Credential, create_credential_key, validate_name};
 use crate::leader::{Change, ConditionalEdit, Request};
 
-pub async fn apply_edits(caller: Caller, request: HttpRequest) -> ApiResult<Json<EditReply>> {
+pub async fn apply_edits(Extension(caller): Extension<Caller>, request: HttpRequest) -> ApiResult<Json<EditReply>> {
     submit_change(caller, request, convert_edits).await
 }
 
-pub async fn reserve_capacity(caller: Caller, request: HttpRequest) -> ApiResult<Json<EditReply>> {
+pub async fn reserve_capacity(
+    Extension(caller): Extension<Caller>,
+    request: HttpRequest,
+) -> ApiResult<Json<EditReply>> {
     submit_change(caller, request, |reservation| Ok(Change::Reserve(reservation))).await
 }
 
-pub async fn update_credential(caller: Caller, request: HttpRequest) -> ApiResult<Json<EditReply>> {
+pub async fn update_credential(
+    Extension(caller): Extension<Caller>,
+    request: HttpRequest,
+) -> ApiResult<Json<EditReply>> {
     caller.require_owner()?;
     submit_change(caller, request, convert_credential).await
 }

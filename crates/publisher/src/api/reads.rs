@@ -1,7 +1,7 @@
 //! The routes that read one record or the table's description.
 
-use axum::Json;
 use axum::body::Body;
+use axum::{Extension, Json};
 use tpir_protocol::edit::{ReadReply, ReadRequest, TableInfo, UserRecord, compute_content_hash, compute_value_hash};
 use tpir_table::validate_key;
 
@@ -10,7 +10,7 @@ use super::error::{ApiResult, convert_table_error};
 use super::router::{parse_json, run_blocking};
 use crate::local_table::read_record;
 
-pub async fn read_user_record(caller: Caller, body: Body) -> ApiResult<Json<ReadReply>> {
+pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ReadReply>> {
     let (body, _permit) = caller.state.read_body(body).await?;
     let ReadRequest { key } = parse_json(&body)?;
     validate_key(key.as_bytes()).map_err(convert_table_error)?;
@@ -26,7 +26,7 @@ pub async fn read_user_record(caller: Caller, body: Body) -> ApiResult<Json<Read
     Ok(Json(ReadReply { version, record, content_hash }))
 }
 
-pub async fn get_table_info(caller: Caller) -> ApiResult<Json<TableInfo>> {
+pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<Json<TableInfo>> {
     let view = caller.read_current_view().await?;
     let manifest = view.get_manifest().get_unverified();
     Ok(Json(TableInfo {

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use axum::middleware::map_response_with_state;
+use axum::middleware::{map_request_with_state, map_response_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tpir_protocol::edit::{self, ErrorCode, ErrorReply, HexHash};
 
+use super::authentication::authenticate_request;
 use super::error::{create_invalid_error, create_unavailable_error};
 use super::{edits, reads, scans};
 use crate::replica::Replica;
@@ -51,6 +52,7 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         .route(edit::TABLE_PATH, get(reads::get_table_info))
         .route(edit::KEYS_PATH, get(scans::list_keys))
         .route(edit::EXPORT_PATH, get(scans::export_records))
+        .route_layer(map_request_with_state(state.clone(), authenticate_request))
         .route_layer(map_response_with_state(state.clone(), count_response))
         .route(edit::STATUS_PATH, get(async |state: State<ApiState>| Json(state.replica.get_status())))
         .with_state(state)

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::Json;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -28,7 +28,7 @@ const PARALLEL_CHUNK_COUNT: usize = 4;
 /// A stream that its client does not read for this long is closed, because its view keeps old data on the disk.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub async fn list_keys(caller: Caller) -> ApiResult<Response> {
+pub async fn list_keys(Extension(caller): Extension<Caller>) -> ApiResult<Response> {
     stream_user_records(caller, |key, record| {
         let value_hash = compute_value_hash(record.value);
         let content_hash = compute_content_hash(record.title, value_hash);
@@ -37,7 +37,7 @@ pub async fn list_keys(caller: Caller) -> ApiResult<Response> {
     .await
 }
 
-pub async fn export_records(caller: Caller) -> ApiResult<Response> {
+pub async fn export_records(Extension(caller): Extension<Caller>) -> ApiResult<Response> {
     stream_user_records(caller, |key, record| UserRecord {
         key,
         title: record.title.map(String::from),
@@ -46,7 +46,7 @@ pub async fn export_records(caller: Caller) -> ApiResult<Response> {
     .await
 }
 
-pub async fn list_editors(caller: Caller) -> ApiResult<Json<EditorList>> {
+pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Json<EditorList>> {
     caller.require_owner()?;
     let _permit = caller.state.admit_scan()?;
     let chunks = scan_records(caller.read_current_view().await?, |names: &mut Vec<String>, record| {

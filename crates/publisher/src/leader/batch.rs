@@ -137,15 +137,15 @@ impl BatchBuilder<'_> {
 
     /// A rejected request leaves the plan unchanged.
     fn add_request(&mut self, request: &mut Request) -> Result<Decision, RequestError> {
-        if let Some(record) = request.record
-            && let Some(version) = self.find_duplicate(record)?
-        {
-            return Ok(Decision::Duplicate { version });
-        }
         if let Some(record) = request.credential.as_ref().map(|credential| credential.to_record())
             && self.plan.get_record(&record.key)?.as_ref() != Some(&record)
         {
             return Err(create_unauthorized_error().into());
+        }
+        if let Some(record) = request.record
+            && let Some(version) = self.find_duplicate(record)?
+        {
+            return Ok(Decision::Duplicate { version });
         }
         let decision = match &mut request.change {
             Change::Edits(edits) => self.add_edits(std::mem::take(edits))?,
