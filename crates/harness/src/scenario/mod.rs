@@ -37,10 +37,12 @@ pub enum Scenario {
     IsolatedMirrors,
     /// Up to four mirrors reach no publisher, and two of their peers serve poisoned versions
     PoisonedVersions,
-    /// All publishers and two operators are killed
+    /// All publishers and two operators are down for longer than a lease, and a third mirror restarts
     PublishersDown,
-    /// Every publisher's disk is lost while two operators have faults
+    /// Every publisher's disk is lost or old while two operators have faults
     PublisherDisksLost,
+    /// Only two mirrors hold the newest versions, and are isolated when every publisher's disk is lost
+    SupersededVersions,
     /// A mirror's disk and a publisher's disk fail
     DiskFaults,
     /// One scan server of every operator stops, and another replica remains
@@ -143,11 +145,24 @@ fn add_tolerated_faults(builder: &mut Builder, scenario: Scenario, operators: &[
             builder.add_partition(span, &list_mirrors(&others[..mirror_count]), &list_publishers());
         }
         Scenario::PublishersDown => {
-            builder.add_faults(span, [list_publishers(), builder.list_nodes(pair)].concat(), Fault::Kill)
+            let nodes = [list_publishers(), builder.list_nodes(pair)].concat();
+            builder.add_faults(Span { start: 0.0, end: 38.0 }, nodes, Fault::Kill);
+            builder.add_fault(span, Fault::Kill(NodeId::Mirror(others[0])));
         }
         Scenario::PublisherDisksLost => {
-            builder.add_disk_faults(span, list_publishers(), DiskFault::Empty);
+            let fault = choose_one(builder.rng, &[DiskFault::Empty, DiskFault::Old]);
+            builder.add_disk_faults(span, list_publishers(), fault);
             builder.add_operator_faults(pair);
+        }
+        Scenario::SupersededVersions => {
+            let (before_loss, after_loss) = (Span { start: span.start, end: 3.5 }, Span { start: 3.0, end: 12.0 });
+            builder.add_partition(
+                before_loss,
+                &list_mirrors(others),
+                &[list_publishers(), list_mirrors(pair)].concat(),
+            );
+            builder.add_partition(after_loss, &list_mirrors(pair), &list_stateful_nodes());
+            builder.add_disk_faults(after_loss, list_publishers(), DiskFault::Empty);
         }
         Scenario::DiskFaults => {
             use DiskFault::*;
