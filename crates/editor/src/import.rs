@@ -34,16 +34,18 @@ pub async fn apply_import(
             ReserveRequest { record_count: plan.counts.added, total_bytes: plan.added_bytes, max_value_bytes };
         version = client.reserve_capacity(request).await?.version;
     }
+    let record_count = plan.counts.count_existing_records() + plan.counts.added;
     for mut edits in [plan.puts, plan.deletions].into_iter().filter(|edits| !edits.is_empty()) {
         let table = client.get_table_info().await?;
         let directory = Directory::from_bytes(&table.directory).context("cannot decode the table's directory")?;
-        let mut acknowledgments = stream::iter(split_into_batches(&mut edits, &directory, table.row_bytes))
-            .map(async |batch| {
-                let reply = client.apply_edits(&build_request(file, batch)?, None).await?;
-                report_progress(batch.len() as u64);
-                anyhow::Ok(reply.version)
-            })
-            .buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        let mut acknowledgments =
+            stream::iter(split_into_batches(&mut edits, &directory, table.row_bytes, record_count))
+                .map(async |batch| {
+                    let reply = client.apply_edits(&build_request(file, batch)?, None).await?;
+                    report_progress(batch.len() as u64);
+                    anyhow::Ok(reply.version)
+                })
+                .buffer_unordered(CONCURRENT_REQUEST_COUNT);
         while let Some(batch_version) = acknowledgments.try_next().await? {
             version = version.max(batch_version);
         }

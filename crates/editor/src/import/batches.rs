@@ -1,10 +1,11 @@
 //! Groups edits into requests. The publisher paces rewritten rows, so the edits of a row are kept adjacent.
 
+use tpir_protocol::edit::MAX_OPERATION_COUNT;
 use tpir_table::Directory;
 
 use super::plan::PendingEdit;
 
-const MAX_BATCH_EDIT_COUNT: usize = 2000;
+const MAX_BATCH_EDIT_COUNT: u64 = MAX_OPERATION_COUNT as u64 / TITLE_BATCH_SCALE;
 const MAX_BATCH_CONTENT_BYTES: u64 = 1 << 20;
 /// The limit on the total width of the rows that a request's keys map to.
 const MAX_BATCH_ROW_BYTES: u64 = 2 << 20;
@@ -13,12 +14,19 @@ const MAX_BATCH_ROW_BYTES: u64 = 2 << 20;
 const MAX_BATCH_INDEX_BYTES: u64 = 64 << 20;
 /// A title has an index entry for each word.
 const INDEX_ROWS_PER_TITLE: u64 = 8;
+/// The whole index has about one page for this many titles.
+const TITLES_PER_INDEX_PAGE: u64 = 20;
+/// Multiplies the other limits of a request whose cost is mostly that of the index.
+const TITLE_BATCH_SCALE: u64 = 5;
 
 /// Sorts `edits` by row and splits them. A batch ends with the edit that reaches a limit.
+///
+/// `record_count` includes the records that the import adds.
 pub(super) fn split_into_batches<'a>(
     edits: &'a mut [PendingEdit],
     directory: &Directory,
     row_bytes: u64,
+    record_count: u64,
 ) -> Vec<&'a [PendingEdit]> {
     let locate_edit = |edit: &PendingEdit| directory.locate_variable_time(edit.key.as_bytes());
     edits.sort_by_cached_key(locate_edit);
@@ -30,7 +38,7 @@ pub(super) fn split_into_batches<'a>(
         size.content_bytes += u64::from(edit.content_bytes);
         size.row_count += u64::from(last_row_index.replace(row_index) != Some(row_index));
         size.title_change_count += u64::from(edit.title_change_count);
-        if size.is_full(row_bytes) || index + 1 == edits.len() {
+        if size.is_full(row_bytes, record_count) || index + 1 == edits.len() {
             batches.push(&edits[index + 1 - size.edit_count..=index]);
             size = BatchSize::default();
         }
@@ -47,11 +55,14 @@ struct BatchSize {
 }
 
 impl BatchSize {
-    fn is_full(&self, row_bytes: u64) -> bool {
-        self.edit_count >= MAX_BATCH_EDIT_COUNT
-            || self.content_bytes >= MAX_BATCH_CONTENT_BYTES
-            || self.row_count * row_bytes >= MAX_BATCH_ROW_BYTES
-            || self.title_change_count * INDEX_ROWS_PER_TITLE * row_bytes >= MAX_BATCH_INDEX_BYTES
+    fn is_full(&self, row_bytes: u64, record_count: u64) -> bool {
+        let index_row_count =
+            (self.title_change_count * INDEX_ROWS_PER_TITLE).min(record_count / TITLES_PER_INDEX_PAGE);
+        let scale = if index_row_count > self.row_count { TITLE_BATCH_SCALE } else { 1 };
+        self.edit_count as u64 >= scale * MAX_BATCH_EDIT_COUNT
+            || self.content_bytes >= scale * MAX_BATCH_CONTENT_BYTES
+            || self.row_count * row_bytes >= scale * MAX_BATCH_ROW_BYTES
+            || index_row_count * row_bytes >= MAX_BATCH_INDEX_BYTES
     }
 }
 
@@ -70,7 +81,7 @@ mod tests {
             content_bytes: 1000,
             title_change_count: 0,
         }));
-        let batches = split_into_batches(&mut edits, &directory, 20_000);
+        let batches = split_into_batches(&mut edits, &directory, 20_000, 20_000);
         let keys = BTreeSet::from_iter(batches.iter().copied().flatten().map(|edit| &edit.key));
         assert_eq!(keys.len(), 20_000);
         let count_rows = |batch: &&[PendingEdit]| {
@@ -80,6 +91,7 @@ mod tests {
         assert!(batches.iter().map(count_rows).sum::<usize>() < 1000 + batches.len());
 
         edits.iter_mut().for_each(|edit| edit.title_change_count = 2);
-        assert_eq!(split_into_batches(&mut edits, &directory, 20_000)[0].len(), 210);
+        assert_eq!(split_into_batches(&mut edits, &directory, 20_000, 1_000_000)[0].len(), 210);
+        assert_eq!(split_into_batches(&mut edits, &directory, 20_000, 20_000).len(), 4);
     }
 }
