@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::coalescing::CoalescingSocket;
 use crate::error::format_error_chain;
 use crate::traffic::{Traffic, count_traffic};
 use crate::{Body, BoxError, NetError, TlsClientConfig};
@@ -71,7 +72,7 @@ async fn perform_handshakes(
         .max_frame_size(MAX_HTTP2_FRAME_BYTES)
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
         .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-        .handshake(TokioIo::new(stream))
+        .handshake(TokioIo::new(CoalescingSocket::new(stream)))
         .await?;
     // A connection error also fails every open request, which reports it.
     Ok(Connection { sender, _dispatcher: AbortOnDropHandle::new(tokio::spawn(dispatcher)) })

@@ -5,6 +5,7 @@
 
 mod body;
 mod client;
+mod coalescing;
 pub mod config;
 mod connection;
 mod error;
