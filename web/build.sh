@@ -9,8 +9,8 @@ run_with_wasm_toolchain cargo build --package tpir-wasm --target "$WASM_TARGET" 
   --target-dir "$CARGO_TARGET_DIR/web" \
   --config "target.$WASM_TARGET.rustflags = ['--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo']"
 rm -rf web/lib web/wasm web/dist/site
-run_wasm_bindgen --target web --remove-name-section --remove-producers-section --out-dir web/wasm \
-  "$CARGO_TARGET_DIR/web/$WASM_TARGET/wasm/tpir_wasm.wasm"
+cargo run --package tpir-wasm-bindings --target-dir "$CARGO_TARGET_DIR/web" --config profile.dev.opt-level=0 -- \
+  "$CARGO_TARGET_DIR/web/$WASM_TARGET/wasm/tpir_wasm.wasm" web/wasm
 
 cd web
 [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --include=dev

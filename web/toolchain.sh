@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by build.sh and test.sh. Finds or installs Node.js, Rust for WebAssembly and wasm-bindgen.
+# Sourced by build.sh and test.sh. Finds or installs Node.js and Rust for WebAssembly.
 
 source "$(dirname "${BASH_SOURCE[0]}")/../scripts/common.sh"
 
@@ -37,14 +37,3 @@ run_with_wasm_toolchain() (
   unset RUSTFLAGS
   "$@"
 )
-
-# The command's version must equal that of the wasm-bindgen crate in Cargo.lock.
-run_wasm_bindgen() {
-  local package_id
-  package_id=$(cargo pkgid wasm-bindgen)
-  local version=${package_id##*@}
-  local root="$TOOL_DIRECTORY/wasm-bindgen-$version"
-  [[ -x $root/bin/wasm-bindgen ]] ||
-    env -u CARGO_TARGET_DIR cargo install --debug --locked --root "$root" --bin wasm-bindgen "wasm-bindgen-cli@$version"
-  "$root/bin/wasm-bindgen" "$@"
-}

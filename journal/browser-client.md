@@ -1,0 +1,55 @@
+# The browser client
+
+## Problem
+
+Run the Rust client in a browser within 200 KB gzipped and 30 ms of CPU per production-size lookup. All times here are
+from a shared 32-vCPU Zen 5 host at a load average of 50 to 160; compare only rows of one table. Production geometry
+(26 KB shares, 62 KB answers) came from the `empty_operators` mock.
+
+## Size
+
+The first module was 183 KB gzipped. Calling the host's `String.normalize` instead of linking the
+`unicode-normalization` tables brought it to 129 KB.
+
+## Compiler settings
+
+Median of three alternating runs, without DevTools attached. CPU is the sum over Chromium's processes, from `/proc`.
+Sizes here are from GNU gzip, which is 9 KB smaller than the zlib output that the site ships.
+
+| Build | Module | In WebAssembly, warm | Renderer CPU, warm | All Chromium CPU, warm | Renderer CPU, first lookup |
+|---|---|---|---|---|---|
+| **`opt-level = "s"`** | 120 KB | 4.0 ms | 21.4 ms | 40.7 ms | 92 ms |
+| `opt-level = 3` | 143 KB | 2.7 ms | 20.0 ms | 39.6 ms | 96 ms |
+| `opt-level = 3`, SIMD | 138 KB | 2.2 ms | 20.3 ms | 40.7 ms | 71 ms |
+
+Wrong guess: that share generation and hashing would dominate. They are a tenth of the total; the rest is mostly the
+browser's cost for seven `fetch` calls. SIMD would exclude Safari before 16.4 for no gain on warm lookups, so the small
+build stays. The 30 ms target holds for warm lookups in Node.js (13.5 to 16.7 ms) and in the renderer. It is missed when
+Chromium's network and browser processes are counted, and on a client's first lookup.
+
+## The floor
+
+`localStorage` has no atomic read-modify-write across tabs, so the floor is in IndexedDB. The first driver read it
+before and after each lookup. It now reads it once when the client is created, and after each lookup. Five alternating
+pairs, elapsed time:
+
+| | Read before every lookup | Read at creation |
+|---|---|---|
+| First lookup | 261, 240, 218, 134, 119 ms | 121, 141, 130, 210, 127 ms |
+| Warm lookup | 44.9, 48.9, 49.8, 41.6, 39.6 ms | 41.2, 45.3, 43.9, 37.4, 35.6 ms |
+
+The cost is one repeated attempt when another tab has passed this tab's version.
+
+## Search latency
+
+A search on a million titles is the slowest thing a reader does: three rounds, 1.4 to 2.1 s on the emulated phone.
+Fetching the index root when the search box gets focus would hide one round, since the root is the same for every term.
+It was rejected unbuilt: operators would see how long the reader typed, which correlates with the term's length.
+
+The delay that hides the work between rounds was first 25 ms. That work took 0.2 to 3.2 ms in most runs and 9 ms at
+worst, which leaves too little margin for a slow phone, so the delay is 50 ms.
+
+## First build
+
+On an empty cache with 4 jobs, `web/build.sh` took 310 s, of which 225 s was `cargo install wasm-bindgen-cli`. A
+20-line program over the `wasm-bindgen-cli-support` library compiles in 33 s and writes identical files.
