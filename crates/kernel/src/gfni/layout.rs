@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::{GROUP_SIZE, StripVectors};
+use super::{FormSums, GROUP_SIZE, StripVectors};
 use crate::{
     BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT,
     band::Band,
@@ -18,7 +18,7 @@ pub(super) const fn get_strip_count<I: GfniInstructionSet>() -> usize {
 
 /// Rotates the 7-bit address of each byte (vector index, then index in its 128-bit lane) left by one bit.
 #[inline(always)]
-fn rotate_addresses<V: Copy>(vectors: [V; 8], interleave: &impl Fn(V, V) -> [V; 2]) -> [V; 8] {
+fn rotate_addresses<V: Copy>(vectors: [V; 8], interleave: impl Fn(V, V) -> [V; 2]) -> [V; 8] {
     let [v0, v1, v2, v3, v4, v5, v6, v7] = vectors;
     let [[r0, r1], [r2, r3], [r4, r5], [r6, r7]] =
         [interleave(v0, v4), interleave(v1, v5), interleave(v2, v6), interleave(v3, v7)];
@@ -27,14 +27,23 @@ fn rotate_addresses<V: Copy>(vectors: [V; 8], interleave: &impl Fn(V, V) -> [V; 
 
 /// Moves byte `2v + w` of a lane of `vectors[j]` to byte `j` of word `w` of the same lane of vector `v`.
 #[inline(always)]
-pub(super) fn interleave_group<V: Copy>(vectors: [V; 8], interleave: impl Fn(V, V) -> [V; 2]) -> [V; 8] {
-    rotate_addresses(rotate_addresses(rotate_addresses(vectors, &interleave), &interleave), &interleave)
+pub(super) fn interleave_group<V: Copy>(vectors: [V; 8], interleave: impl Copy + Fn(V, V) -> [V; 2]) -> [V; 8] {
+    rotate_addresses(rotate_addresses(rotate_addresses(vectors, interleave), interleave), interleave)
 }
 
 /// The inverse of [`interleave_group`]: three rotations and four more are the identity.
 #[inline(always)]
-fn deinterleave_group<V: Copy>(vectors: [V; 8], interleave: impl Fn(V, V) -> [V; 2]) -> [V; 8] {
-    interleave_group(rotate_addresses(vectors, &interleave), interleave)
+fn deinterleave_group<I: GfniInstructionSet>(isa: I, vectors: [I::Vector; 8]) -> [I::Vector; 8] {
+    let vectors = rotate_addresses(
+        vectors,
+        #[inline(always)]
+        |even, odd| isa.interleave_bytes(even, odd),
+    );
+    interleave_group(
+        vectors,
+        #[inline(always)]
+        |even, odd| isa.interleave_bytes(even, odd),
+    )
 }
 
 /// XORs `rows` into `band`, where a word holds 8 rows by 8 columns: bit `r` of byte `7 - c` is row `r`, column `c`.
@@ -75,36 +84,31 @@ pub(super) fn xor_rows<I: GfniInstructionSet>(isa: I, band: &mut Band, first_row
     }
 }
 
-/// XORs `sums`, ordered by strip, form and query group, into block `block_index` of `answers`.
+/// XORs `sums`, ordered by strip and form, into block `block_index` of `answers`.
 #[inline(always)]
 pub(super) fn add_sums_to_answers<I: GfniInstructionSet>(
     isa: I,
-    sums: &[StripVectors<I::Vector>],
+    sums: &[FormSums<I::Vector>],
     block_index: usize,
     answers: &mut [&mut [u8]],
 ) {
-    let group_count = sums.len() / (get_strip_count::<I>() * FORM_COUNT);
+    let strips = &sums.as_chunks::<FORM_COUNT>().0[..get_strip_count::<I>()];
     for group_index in 0..answers.len().div_ceil(GROUP_SIZE) {
         let answers = &mut answers[group_index * GROUP_SIZE..];
-        for vector_index in 0..PLANE_BYTES / I::VECTOR_BYTES {
+        for (vector_index, strips) in strips.chunks_exact(GROUP_SIZE / 2).enumerate() {
             let mut planes = [[I::Vector::zeroed(); GROUP_SIZE]; PLANE_COUNT];
             for index in 0..GROUP_SIZE {
-                if vector_index == 0 {
-                    prefetch_later_answer(answers, index, block_index);
-                }
-                let first_index = (vector_index * GROUP_SIZE + index) / 2 * FORM_COUNT;
-                let products =
-                    std::array::from_fn(|form| sums[(first_index + form) * group_count + group_index][index % 2]);
+                let products = std::array::from_fn(|form| strips[index / 2][form][group_index][index % 2]);
                 [planes[0][index], planes[1][index], planes[2][index]] = combine_products(isa, products);
             }
-            for plane in &mut planes {
-                *plane = deinterleave_group(
-                    *plane,
-                    #[inline(always)]
-                    |even, odd| isa.interleave_bytes(even, odd),
-                );
-            }
+            // Written out, because a loop would move the 24 vectors from registers to the stack.
+            let planes = [
+                deinterleave_group(isa, planes[0]),
+                deinterleave_group(isa, planes[1]),
+                deinterleave_group(isa, planes[2]),
+            ];
             for index in 0..GROUP_SIZE {
+                prefetch_later_answer(answers, index, block_index);
                 let Some(answer) = answers.get_mut(index) else { break };
                 let block = &mut answer[block_index * BLOCK_BYTES..][..BLOCK_BYTES];
                 for (target, plane) in block.chunks_exact_mut(PLANE_BYTES).zip(&planes) {

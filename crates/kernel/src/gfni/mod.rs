@@ -13,10 +13,16 @@ use crate::{Scratch, band::Band, instruction_set::x86::GfniInstructionSet, kerne
 const GROUP_SIZE: usize = 8;
 const STEP_ROW_COUNT: usize = 2 * GROUP_SIZE;
 
+/// The operands and sums of this many query groups take 720 KiB, and stay in a 1 MiB L2 cache.
+const MAX_GROUP_COUNT: usize = 48;
+
 /// One strip of one group: 8 rows of the matrix, or the sums of 8 queries.
 type StripVectors<V> = [V; 2];
 /// One strip of one step of the matrix.
 type MatrixStep<V> = [StripVectors<V>; 2];
+/// One strip of one form's product, by query group. The constant length makes the offsets of the output stage constant,
+/// and the spare element spreads them over the cache sets.
+type FormSums<V> = [StripVectors<V>; MAX_GROUP_COUNT + 1];
 /// One step of one query group: a word per row group, whose byte `j` holds the share bits of query `j`.
 type OperandStep = [u64; 2];
 
@@ -27,9 +33,8 @@ impl<I: GfniInstructionSet> Algorithm for Gfni<I> {
         crate::PLANE_BYTES / layout::get_strip_count::<I>()
     }
 
-    /// The operands and sums of this many queries take 432 KiB, and stay in the L2 cache.
     fn get_max_batch_size(&self) -> usize {
-        384
+        MAX_GROUP_COUNT * GROUP_SIZE
     }
 
     fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]) {
