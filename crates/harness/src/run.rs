@@ -12,7 +12,7 @@ use tpir_bench::load::{Clock, Generator, LoadOptions, ScheduledLookup};
 use tpir_client::ClientOptions;
 
 use crate::cluster::TestCluster;
-use crate::fault::{Fault, Injector, clock};
+use crate::fault::{Fault, Injector, clock, power_loss};
 use crate::scenario::Scenario;
 use crate::schedule::{Episode, Schedule, TimedFault};
 
@@ -68,6 +68,9 @@ pub async fn run_schedule(
     let mut cluster = TestCluster::create(executable, directory, schedule.shape).await?;
     if schedule.iterate_faults().any(|fault| matches!(fault, Fault::StepClock { .. })) {
         cluster.nodes.iter_mut().try_for_each(clock::enable_steps)?;
+    }
+    if schedule.iterate_faults().any(|fault| matches!(fault, Fault::PowerLoss(_))) {
+        tokio::task::block_in_place(|| power_loss::enable_tracking(&mut cluster.nodes, &cluster.layout.directory))?;
     }
     cluster.log.write_line("harness", format_args!("seed {}, {:?}", schedule.seed, schedule.shape));
     cluster.start().await?;

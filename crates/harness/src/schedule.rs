@@ -112,7 +112,7 @@ mod tests {
         let kinds: BTreeSet<_> =
             generate_campaign().iter().flat_map(Schedule::iterate_faults).map(Fault::get_kind).collect();
         let count_kinds = |prefix| kinds.iter().filter(|kind| kind.starts_with(prefix)).count();
-        assert_eq!(["kill", "terminate", "pause", "clock step"].map(count_kinds), [3; 4]);
+        assert_eq!(["kill", "terminate", "pause", "power loss", "clock step"].map(count_kinds), [3; 5]);
         assert_eq!(["disk", "lie"].map(count_kinds), [10, Lie::value_variants().len()]);
     }
 }

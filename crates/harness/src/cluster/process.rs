@@ -20,6 +20,7 @@ pub struct NodeProcess {
     pub layout: Process,
     pub config: RoleConfig,
     pub environment: Vec<(&'static str, PathBuf)>,
+    pub preloaded_libraries: Vec<PathBuf>,
     executable: PathBuf,
     log: Arc<EventLog>,
     child: Mutex<Option<Child>>,
@@ -32,6 +33,7 @@ impl NodeProcess {
             config: layout.load_config()?,
             layout,
             environment: vec![("TOKIO_WORKER_THREADS", "1".into()), ("RAYON_NUM_THREADS", "2".into())],
+            preloaded_libraries: Vec::new(),
             executable: executable.into(),
             log,
             child: Mutex::default(),
@@ -57,10 +59,11 @@ impl NodeProcess {
     }
 
     pub fn start(&self) -> Result<()> {
+        let preload = [("LD_PRELOAD", std::env::join_paths(&self.preloaded_libraries)?.into())];
         // With SIGXFSZ ignored, a write beyond the file size limit fails like a write to a full disk.
         let mut child = Command::new("sh")
             .args(["-c", "trap '' XFSZ; exec env \"$@\"", "sh"])
-            .args(self.environment.iter().map(|(name, value)| format!("{name}={}", value.display())))
+            .args(self.environment.iter().chain(&preload).map(|(name, value)| format!("{name}={}", value.display())))
             .arg(&self.executable)
             .args([self.layout.role.name(), "--config"])
             .arg(self.layout.get_config_file())
@@ -69,12 +72,17 @@ impl NodeProcess {
             .stderr(Stdio::piped())
             .kill_on_drop(true)
             .spawn()?;
+        let pid = child.id().expect("the child has not been awaited");
         let mut lines = BufReader::new(child.stderr.take().expect("stderr is piped")).lines();
         let (name, log, has_panicked) = (self.name().to_owned(), self.log.clone(), self.has_panicked.clone());
         tokio::spawn(async move {
             while let Ok(Some(line)) = lines.next_line().await {
                 has_panicked.fetch_or(line.contains("panicked at crates/"), Ordering::Relaxed);
                 log.write_line(&name, line);
+            }
+            // libfaketime leaves these behind when its process is killed.
+            for prefix in ["faketime_shm", "sem.faketime_sem"] {
+                _ = std::fs::remove_file(format!("/dev/shm/{prefix}_{pid}"));
             }
         });
         *self.child.lock() = Some(child);

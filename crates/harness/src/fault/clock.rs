@@ -14,12 +14,11 @@ pub const STEP_DELAY: Duration = Duration::from_millis(2500);
 /// Makes `node` read its clock offset from a file from its next start.
 pub fn enable_steps(node: &mut NodeProcess) -> Result<()> {
     let offset_file = get_offset_file(node);
+    node.preloaded_libraries.push(find_library()?);
     node.environment.extend([
-        ("LD_PRELOAD", find_library()?),
         ("FAKETIME_TIMESTAMP_FILE", offset_file),
         ("FAKETIME_CACHE_DURATION", "1".into()),
         ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
-        ("FAKETIME_DISABLE_SHM", "1".into()),
     ]);
     set_offset(node, 0)
 }

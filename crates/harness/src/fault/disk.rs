@@ -13,6 +13,7 @@ use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
 use super::SeededRng;
+use super::power_loss::mark_files_durable;
 use crate::cluster::network::{Effect, Rule};
 use crate::cluster::{NodeProcess, TestCluster};
 
@@ -49,7 +50,7 @@ pub async fn inject_fault(
             node.start()?;
             sleep(duration).await;
             node.stop(Signal::KILL).await?;
-            block_in_place(|| replace_files(directory, files))?;
+            block_in_place(|| replace_files(directory, files).and_then(|()| mark_files_durable(node)))?;
         }
         DiskFault::Empty => {
             erase_disk(node).await?;
@@ -82,7 +83,8 @@ async fn erase_disk(node: &NodeProcess) -> Result<()> {
     node.stop(Signal::KILL).await?;
     block_in_place(|| {
         fs::remove_dir_all(node.get_data_directory()?)?;
-        node.config.initialize_data_directory()
+        node.config.initialize_data_directory()?;
+        mark_files_durable(node)
     })
 }
 
@@ -114,7 +116,7 @@ fn list_paths(directory: &Path) -> Vec<PathBuf> {
     paths.into_iter().flat_map(|path| [vec![path.clone()], list_paths(&path)].concat()).collect()
 }
 
-fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     list_paths(directory).into_iter().filter_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes))).collect()
 }
 

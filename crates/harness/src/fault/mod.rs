@@ -4,6 +4,7 @@ pub mod clock;
 mod disk;
 mod feed_lag;
 mod memory;
+pub mod power_loss;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,6 +45,8 @@ pub enum Fault {
     /// A graceful shutdown and a restart.
     Terminate(NodeId),
     Pause(NodeId),
+    /// A kill that also discards the writes that were not fsynced.
+    PowerLoss(NodeId),
     Disk {
         node: NodeId,
         fault: DiskFault,
@@ -88,6 +91,14 @@ impl Injector<'_> {
                     .stop(if matches!(fault, Fault::Kill(_)) { Signal::KILL } else { Signal::TERM })
                     .await?;
                 sleep(duration).await;
+                self.get_node(id).start()
+            }
+            Fault::PowerLoss(id) => {
+                self.get_node(id).stop(Signal::KILL).await?;
+                sleep(duration).await;
+                if id.get_role() != Role::Scan {
+                    tokio::task::block_in_place(|| power_loss::discard_unsynced_writes(self.get_node(id)))?;
+                }
                 self.get_node(id).start()
             }
             Fault::Pause(id) => {
@@ -202,6 +213,7 @@ impl Fault {
         match self {
             Self::Kill(node) => format!("kill {}", node.get_role().name()),
             Self::Terminate(node) => format!("terminate {}", node.get_role().name()),
+            Self::PowerLoss(node) => format!("power loss {}", node.get_role().name()),
             Self::Pause(node) => format!("pause {}", node.get_role().name()),
             Self::Disk { node, fault, .. } => format!("disk {fault:?} {}", node.get_role().name()),
             Self::FlipMatrixBit { .. } => "matrix bit flip".into(),

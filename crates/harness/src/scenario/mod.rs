@@ -21,6 +21,8 @@ const LONG_SPAN: Span = Span { start: 0.0, end: 68.0 };
 pub enum Scenario {
     /// The leader is killed, paused or isolated
     LeaderLoss,
+    /// Bits flip on the leader's disk while it cannot commit, because both followers are down
+    DamagedLeader,
     /// Any faults of the publishers
     PublisherFaults,
     /// Any faults of two operators
@@ -53,9 +55,9 @@ pub enum Scenario {
     ClockSteps,
     /// The leader and nodes of two operators are paused for over 60 s
     LongPause,
-    /// Every process is killed at once
+    /// Every process is killed or loses power at once
     AllKilled,
-    /// Every process is killed at once, and all publishers and two mirrors lose their disks
+    /// Every process loses power at once, and all publishers and two mirrors lose their disks
     AllKilledDisksLost,
     /// Three to seven operators lie
     ManyLiars,
@@ -113,6 +115,10 @@ fn add_tolerated_faults(builder: &mut Builder, scenario: Scenario, operators: &[
                 1 => builder.add_fault(span, Fault::Pause(LEADER)),
                 _ => builder.add_partition(span, &[LEADER], &list_stateful_nodes()),
             }
+        }
+        Scenario::DamagedLeader => {
+            builder.add_faults(Span { start: 0.0, end: 8.0 }, list_publishers().split_off(1), Fault::Kill);
+            builder.add_disk_faults(Span { start: span.start, end: 12.0 }, vec![LEADER], DiskFault::FlippedBits);
         }
         Scenario::PublisherFaults => builder.add_publisher_faults(),
         Scenario::OperatorFaults => builder.add_operator_faults(pair),
@@ -206,14 +212,15 @@ fn add_excessive_faults(builder: &mut Builder, scenario: Scenario, operators: &[
     let outage = Span { start: span.start, end: span.start + 1.0 };
     match scenario {
         Scenario::AllKilled => {
-            builder.add_faults(outage, [list_publishers(), builder.list_nodes(operators)].concat(), Fault::Kill)
+            let create_fault = choose_one(builder.rng, &[Fault::Kill, Fault::PowerLoss]);
+            builder.add_faults(outage, [list_publishers(), builder.list_nodes(operators)].concat(), create_fault);
         }
         Scenario::AllKilledDisksLost => {
             builder.add_disk_faults(outage, [list_publishers(), list_mirrors(pair)].concat(), DiskFault::Empty);
             builder.add_faults(
                 outage,
                 [builder.list_scan_servers(pair), builder.list_nodes(others)].concat(),
-                Fault::Kill,
+                Fault::PowerLoss,
             );
         }
         Scenario::ManyLiars => builder.add_random_lie(span, many),
