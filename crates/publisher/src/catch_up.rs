@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tpir_node::Node;
 use tpir_replication::SourceClient;
 use tpir_store::Position;
@@ -13,6 +13,7 @@ use crate::local_table::LocalTable;
 
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_MIRROR_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct Sources {
@@ -42,6 +43,7 @@ impl Sources {
     pub async fn catch_up_until(&self, is_sufficient: impl Fn(Position) -> bool) -> Position {
         let get_result = || self.table.store.get_position().filter(|&position| is_sufficient(position));
         let mut rotation = MirrorRotation::default();
+        let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
         loop {
             if let Some(position) = get_result() {
                 return position;
@@ -59,6 +61,10 @@ impl Sources {
             }
             drop(guard);
             if get_result().is_none() {
+                if Instant::now() >= next_warning_at {
+                    tracing::warn!("no replica or mirror has delivered the version that this replica needs");
+                    next_warning_at = Instant::now() + WARNING_INTERVAL;
+                }
                 sleep(RETRY_DELAY).await;
             }
         }

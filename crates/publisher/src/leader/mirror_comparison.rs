@@ -13,12 +13,11 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tpir_pir::QUORUM_SIZE;
 use tpir_replication::MirrorTally;
 
-use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, Sources};
+use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, Sources, WARNING_INTERVAL};
 use crate::raft::Member;
 
 /// How long the last two mirrors may take to reply, and again to deliver an unacknowledged version that they claim.
 const GRACE_PERIOD: Duration = Duration::from_millis(200);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Returns once the store has every acknowledged version, adopting from the mirrors whatever is newer than its head.
 pub async fn compare_with_mirrors(sources: &Sources, member: &Member) -> Result<()> {

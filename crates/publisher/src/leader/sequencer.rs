@@ -56,7 +56,8 @@ pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
 }
 
 async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -> Result<Infallible> {
-    while raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_err() {
+    // A read barrier would not do: an earlier session of this term may have left a proposal that is not committed yet.
+    while raft.write_blank().await.is_err() {
         sleep(RETRY_DELAY).await;
     }
     replica.member.catch_up_with_commit().await;

@@ -1,12 +1,23 @@
 //! The loss and return of single replicas.
 
 use std::fs;
+use std::path::Path;
 
 use tpir_protocol::edit::{EditRequest, Precondition, compute_value_hash};
 use tpir_table::EPOCH_GAP;
 use tpir_testing::wait_until;
 
 use crate::fixture::{Fixture, create_put};
+
+fn corrupt_files(path: &Path, is_selected: fn(&Path) -> bool) {
+    if path.is_dir() {
+        path.read_dir().unwrap().for_each(|entry| corrupt_files(&entry.unwrap().path(), is_selected));
+    } else if is_selected(path) {
+        let mut bytes = fs::read(path).unwrap();
+        bytes.iter_mut().skip(1000).step_by(61).for_each(|byte| *byte ^= 4);
+        fs::write(path, bytes).unwrap();
+    }
+}
 
 #[test]
 fn edits_in_flight_are_applied_once_while_leaders_are_killed() {
@@ -52,21 +63,10 @@ fn the_group_continues_after_every_node_is_killed() {
 
 #[test]
 fn a_replica_rejoins_and_votes_after_its_disk_is_outdated_erased_or_corrupted() {
-    let corrupt_files = |fixture: &mut Fixture, index| {
-        let mut paths = vec![fixture.get_data_directory(index).to_owned()];
-        while let Some(path) = paths.pop() {
-            match fs::read(&path) {
-                Ok(mut bytes) => {
-                    bytes.iter_mut().skip(1000).step_by(61).for_each(|byte| *byte ^= 4);
-                    fs::write(path, bytes).unwrap();
-                }
-                Err(_) => paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path())),
-            }
-        }
-    };
+    let corrupt_disk = |fixture: &mut Fixture, index| corrupt_files(fixture.get_data_directory(index), |_| true);
     let mut fixture = Fixture::start();
     fixture.put_value("first", "1");
-    for damage_disk in [|_: &mut Fixture, _| (), Fixture::erase_publisher, corrupt_files] {
+    for damage_disk in [|_: &mut Fixture, _| (), Fixture::erase_publisher, corrupt_disk] {
         let mut version = fixture.wait_until_all_joined();
         let follower = (fixture.wait_for_leader() + 1) % 3;
         fixture.kill_publisher(follower);
@@ -102,4 +102,24 @@ fn an_erased_replica_does_not_elect_an_outdated_one() {
     fixture.start_publisher(leader);
     assert!(fixture.put_value("b", "1") > version);
     assert_eq!(fixture.read_value("a").unwrap(), "only on two replicas");
+}
+
+/// The damage ends the leader's session, and the next one starts in the same term, behind the pending proposal.
+#[test]
+fn edits_resume_after_a_leader_finds_damage_while_its_proposal_is_uncommitted() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    followers.into_iter().for_each(|index| fixture.kill_publisher(index));
+    fixture.assert_unacknowledged("a", 1);
+    corrupt_files(fixture.get_data_directory(leader), |path| {
+        path.extension().is_none_or(|extension| extension != "redb")
+    });
+    fixture.download_snapshot(leader).unwrap_err();
+    wait_until("the session ends", || !fixture.get_status(leader).unwrap().is_leader);
+
+    followers.into_iter().for_each(|index| fixture.start_publisher(index));
+    fixture.apply_edits(vec![create_put("a", "pending")], Some("a")).unwrap();
+    assert_eq!(fixture.read_value("a").unwrap(), "pending");
 }

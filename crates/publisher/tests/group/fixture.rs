@@ -8,10 +8,11 @@ use std::time::Duration;
 use http::Request;
 use tokio::runtime::Runtime;
 use tpir_editor::{ApiClient, ApiError};
-use tpir_net::{HttpClient, Identity, TlsClientConfig, create_body, read_body};
+use tpir_net::{HttpClient, Identity, NetError, TlsClientConfig, create_body, read_body};
 use tpir_node::NodeConfig;
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::edit::{EditRequest, ErrorReply, Operation, ReplicaStatus, STATUS_PATH};
+use tpir_protocol::replication::SNAPSHOT_PATH;
 use tpir_publisher::{Config, TableOptions};
 use tpir_replication::SourceClient;
 use tpir_table::synthetic;
@@ -182,6 +183,14 @@ impl Fixture {
             let reply = self.runtime.block_on(client.get_head()).ok()?;
             (reply.status.is_disk_intact && reply.position?.version == version).then_some(())
         });
+    }
+
+    /// Makes the replica read all its rows.
+    pub fn download_snapshot(&self, index: usize) -> Result<(), NetError> {
+        let tls =
+            TlsClientConfig::new(&self.deployment.owner_ca_certificate_pem, Some(&self.load_owner_identity())).unwrap();
+        let client = HttpClient::new(&self.deployment.publishers[index], &tls);
+        self.runtime.block_on(client.post(SNAPSHOT_PATH, Default::default(), usize::MAX)).map(drop)
     }
 
     /// Returns the version or the definite rejection.

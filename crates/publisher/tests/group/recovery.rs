@@ -89,3 +89,24 @@ fn a_hidden_suffix_is_superseded_after_a_rollback_to_the_mirrors_head() {
     (0..3).for_each(|index| fixture.back_up_publisher(index));
     assert_hidden_suffix_is_superseded(fixture, version, Fixture::restore_publisher);
 }
+
+#[test]
+fn the_group_shrinks_to_one_replica_once_its_raft_log_is_deleted() {
+    let mut fixture = Fixture::start();
+    fixture.put_value("a", "1");
+    fixture.wait_until_all_joined();
+    (0..3).for_each(|index| fixture.kill_publisher(index));
+    let mut config = fixture.publisher_configs[0].clone();
+    config.node.metrics_listen = None;
+    fixture.deployment.publishers.truncate(1);
+    std::fs::write(&config.node.deployment_file, toml::to_string(&fixture.deployment).unwrap()).unwrap();
+    let error = fixture.runtime.block_on(tpir_publisher::run(config)).unwrap_err();
+    assert!(error.to_string().contains("belongs to a group of 3"), "{error}");
+
+    // The failed start may still hold the data directory on a background thread.
+    std::fs::File::open(fixture.get_data_directory(0)).unwrap().lock().unwrap();
+    std::fs::remove_file(fixture.get_data_directory(0).join("raft.redb")).unwrap();
+    fixture.start_publisher(0);
+    fixture.put_value("b", "1");
+    assert_eq!(fixture.read_value("a").unwrap(), "1");
+}
