@@ -43,6 +43,20 @@ handshake. An unlisted replica therefore gets cold traffic only by forwarding, a
 handshakes. Clients now pick a random address of a DNS name, so an operator can spread them without a new descriptor.
 The test now includes a client that spreads its requests.
 
+## Procedures under load
+
+100,000 records of 1 KB, 2 shards x 2 replicas, `tpir bench --rate 200 --cold-share 0.5` with edits, on the shared host.
+During the run all 38 processes were restarted (22 s), a scan replica was added and drained, and a mirror and a publisher
+lost their disks (ready again after 0.8 s and 1.5 s).
+
+| Run | Load average | Lookups | Refused | Promise violations | p99 |
+|---|---|---|---|---|---|
+| Default generator threads | 230 | 20,007 | 19,963 | 0 | 25 s |
+| `--threads 4`, a later commit | 70 | 14,975 | 0 | 0 | 1.8 s |
+
+In the first run the generator started its lookups a median of 4 s late, so CPU starvation is the likely cause. Neither
+run had a control without restarts, and neither says what a restart adds to latency.
+
 ## Not tested
 
 The systemd units pass `systemd-analyze verify`, and a traced cluster made no system call outside their filter, but they
