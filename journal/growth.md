@@ -21,7 +21,7 @@ limit. So import reserves capacity first and sorts its edits by row: 0.18 rows p
   records, with 85.5% fill. The rule now compares capacities, and allows a step of 30%.
 - Any request consulted the row estimate, which rounds the mean record size up. At reference size 21 records fill all
   but 6 bytes of a row, so one slightly larger record made the estimate 20 records a row. That asks for 5% more rows, or
-  50,000 moves, in one version. It showed as a leader at 2.4 GB and edits taking 18 s. Only additions of over 0.5% of
+  50,000 moves, in one version. It is the likely cause of a run with 18 s edit latency. Only additions of over 0.5% of
   the table now use the estimate.
 
 ## Measurements
