@@ -45,6 +45,8 @@ enum Command {
     Check(commands::check::Arguments),
     /// Show the version and lag of each operator. Exits with 3 if fewer than five serve.
     Status(commands::status::Arguments),
+    /// Measure this machine's scan rate and print the hardware that each operator needs.
+    Plan(commands::plan::Arguments),
     /// Run a whole deployment on this machine.
     #[command(subcommand)]
     Cluster(commands::cluster::Arguments),
@@ -79,6 +81,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Bench(arguments) => commands::bench::run(*arguments),
         Command::Check(arguments) => commands::check::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
+        Command::Plan(arguments) => commands::plan::run(arguments),
         Command::Cluster(arguments) => commands::cluster::run(arguments),
         Command::Operator(arguments) => commands::operator::run(arguments),
         Command::Owner(arguments) => commands::owner::run(arguments),

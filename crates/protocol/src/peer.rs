@@ -19,7 +19,7 @@ pub struct Heartbeat {
     pub peer_address: Option<String>,
     pub public_address: Option<String>,
     pub shard: Shard,
-    /// Calibrated scan rate of the whole process, in GB/s.
+    /// See [`crate::lookup::Endpoint::weight`].
     pub weight: u32,
     /// `None` while the sender answers at no version.
     pub newest_version: Option<u64>,
@@ -35,10 +35,17 @@ pub struct Backlog {
     pub query_count: u32,
     /// Estimated scan time per query at full load.
     pub query_cost_ns: u64,
+    /// Time by which the last pass exceeded its queries' cost, as it does when memory bandwidth limits it.
+    pub pass_overhead_ns: u64,
 }
 
 impl Backlog {
-    pub fn to_duration(self) -> Duration {
+    pub fn estimate_scan_time(self) -> Duration {
         Duration::from_nanos(self.query_cost_ns.saturating_mul(self.query_count.into()))
+    }
+
+    /// Estimates the time to answer one more query.
+    pub fn estimate_latency(self) -> Duration {
+        self.estimate_scan_time() + Duration::from_nanos(self.pass_overhead_ns)
     }
 }

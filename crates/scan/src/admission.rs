@@ -5,7 +5,7 @@ use std::time::Duration;
 use tpir_protocol::peer::Backlog;
 use tpir_table::Geometry;
 
-/// The share, the threads' accumulators and the assembled answer of one query are in memory together.
+/// The share, the stripes' accumulators and the assembled answer of one query are in memory together.
 const ANSWER_COPY_COUNT: usize = 2;
 /// A batch up to this size costs about one pass over memory, so shedding from it would gain nothing.
 const MIN_SHED_QUERY_COUNT: f64 = 64.0;
@@ -43,7 +43,7 @@ mod tests {
         let policy = AdmissionPolicy { max_backlog: Duration::from_millis(400), max_memory_bytes: 1 << 30 };
         let geometry = Geometry { pair_count: 64, row_block_count: 100 };
         for (query_count, expected_threshold) in [(0, 0), (400, 0), (800, 192), (1600, 240)] {
-            let backlog = Backlog { query_count, query_cost_ns: 1_000_000 };
+            let backlog = Backlog { query_count, query_cost_ns: 1_000_000, pass_overhead_ns: 0 };
             for priority in 0..=u8::MAX {
                 assert_eq!(policy.is_admitted(priority, backlog, geometry), priority >= expected_threshold);
             }

@@ -11,14 +11,14 @@ use crate::lease::read_clock;
 
 /// The matrix and batch of one measurement.
 #[derive(Clone, Copy, Debug)]
-pub struct ScanShape {
+pub(crate) struct ScanShape {
     pub band_count: usize,
     pub block_count: usize,
     pub batch_size: usize,
 }
 
 /// Returns matrix bytes times queries per second of the calling thread's CPU time, over at least `duration`.
-pub fn measure_scan_rate(kernel: Kernel, shape: ScanShape, duration: Duration) -> f64 {
+pub(crate) fn measure_scan_rate(kernel: Kernel, shape: ScanShape, duration: Duration) -> f64 {
     let generate_bytes = |length| {
         let mut bytes = vec![0; length];
         rand::rng().fill_bytes(&mut bytes);

@@ -20,11 +20,11 @@ use crate::membership::{Membership, Peer, PeerHealth};
 use crate::metrics::Metrics;
 use crate::window::Version;
 
-/// Forwarding costs CPU and bandwidth, so a query leaves this replica only for a backlog that is shorter by both of
-/// these margins.
-const SPILL_RATIO: f64 = 1.15;
-const SPILL_MARGIN: Duration = Duration::from_millis(30);
-/// Random scaling of the peers' backlogs, so that servers with the same heartbeats do not all select one peer.
+/// Forwarding costs CPU and bandwidth, so a query leaves this replica only if the local queries need this much scan
+/// time and a peer is faster by `SPILL_RATIO`.
+const MIN_SPILL_SCAN_TIME: Duration = Duration::from_millis(50);
+const SPILL_RATIO: f64 = 1.3;
+/// Random scaling of the peers' latencies, so that servers with the same heartbeats do not all select one peer.
 const SELECTION_JITTER: std::ops::Range<f64> = 1.0..1.3;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -95,10 +95,10 @@ impl Dispatcher {
             return Ok((Some(candidate.peer), candidate.backlog));
         }
         let backlog = self.local.get_backlog();
-        if let Some(excess) = backlog.to_duration().checked_sub(SPILL_MARGIN)
+        if backlog.estimate_scan_time() > MIN_SPILL_SCAN_TIME
             && let Some(candidate) = self.select_peer(shard, version, &[])
             && candidate.is_preferred
-            && candidate.backlog.to_duration() < excess.div_f64(SPILL_RATIO)
+            && candidate.backlog.estimate_latency().mul_f64(SPILL_RATIO) < backlog.estimate_latency()
         {
             return Ok((Some(candidate.peer), candidate.backlog));
         }
@@ -112,9 +112,13 @@ impl Dispatcher {
             .filter(|peer| !excluded_peers.iter().any(|excluded| Arc::ptr_eq(excluded, peer)))
             .filter_map(|peer| Some((peer, peer.get_health().filter(|health| health.shard == shard)?)))
             .min_by_key(|(_, health)| {
-                let backlog =
-                    (health.backlog.to_duration() + SPILL_MARGIN).mul_f64(rand::random_range(SELECTION_JITTER));
-                (health.is_stalled, !is_preferred(health, version), backlog)
+                // The constant makes the jitter break ties between idle peers too.
+                let latency = health.backlog.estimate_latency() + Duration::from_millis(1);
+                (
+                    health.is_stalled,
+                    !is_preferred(health, version),
+                    latency.mul_f64(rand::random_range(SELECTION_JITTER)),
+                )
             })?;
         Some(Candidate { peer: peer.clone(), backlog: health.backlog, is_preferred: is_preferred(&health, version) })
     }
@@ -151,7 +155,7 @@ impl Dispatcher {
         let mut refusal = Refusal::Unavailable;
         loop {
             if let Some(peer) = next_peer.take() {
-                peer.count_query();
+                self.membership.count_forwarded_query(&peer);
                 self.metrics.forwarded_queries.inc();
                 requests.push(peer.forwarder.request_part(version.clone(), share.clone()));
                 asked_peers.push(peer);

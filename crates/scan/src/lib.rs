@@ -9,14 +9,16 @@ mod dispatch;
 mod engine;
 mod feed;
 mod forward;
+mod io_runtime;
 pub mod lease;
 mod local;
 mod membership;
 mod metrics;
+pub mod plan;
+mod rate;
 mod routes;
 mod server;
 mod window;
 
-pub use calibration::{ScanShape, measure_scan_rate};
 pub use config::{Config, ScanSettings};
 pub use server::run;

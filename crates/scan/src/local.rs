@@ -11,6 +11,7 @@ use tpir_table::Hash;
 
 use crate::admission::AdmissionPolicy;
 use crate::engine::Engine;
+use crate::rate::RateMeter;
 use crate::window::{Version, VersionWindow};
 
 /// How long a request waits for a version that is newer than this server's newest.
@@ -25,6 +26,7 @@ pub(crate) struct LocalShard {
     /// `None` while the matrix is being loaded. Only the feed writes it.
     pub table: watch::Sender<Option<LoadedTable>>,
     pub policy: AdmissionPolicy,
+    pub query_rate: RateMeter,
 }
 
 impl LocalShard {
@@ -34,6 +36,16 @@ impl LocalShard {
 
     pub fn get_backlog(&self) -> Backlog {
         self.read_table(|table| table.engine.get_backlog()).unwrap_or_default()
+    }
+
+    /// Returns the weight that this server advertises. Under load it follows the rate of queries scanned here,
+    /// forwarded ones included, so clients send queries to where forwarding would have moved them.
+    pub fn compute_weight(&self) -> u32 {
+        const CAPACITY_FRACTION: f64 = 0.25;
+        /// Below this scan cost, the cost of the request dominates.
+        const MIN_QUERY_COST_NS: u64 = 10_000;
+        let capacity = 1e9 / self.get_backlog().query_cost_ns.max(MIN_QUERY_COST_NS) as f64;
+        (self.query_rate.get_rate() + CAPACITY_FRACTION * capacity).ceil() as u32
     }
 
     /// Returns `None` if no version is served.
@@ -61,6 +73,7 @@ impl LocalShard {
     /// Returns this shard's part of the answer. `share` must have the length that `version` requires.
     pub async fn compute_part(&self, version: &Version, share: Bytes) -> Result<Bytes, Refusal> {
         let manifest = version.manifest();
+        self.query_rate.record_event();
         // The feed prunes under the write lock, so a version that is served here outlives the submission.
         let submission = self.read_table(|table| {
             table.window.find_served_version(&version.manifest_hash, manifest.version)?;

@@ -48,13 +48,6 @@ impl Peer {
         let is_stalled = received_at.elapsed() > STALL_TIMEOUT;
         Some(PeerHealth { shard, newest_version: newest_version?, is_stalled, is_draining, backlog })
     }
-
-    /// Counts a forwarded query in the peer's backlog until the next heartbeat.
-    pub fn count_query(&self) {
-        if let Some((heartbeat, _)) = &mut *self.report.lock() {
-            heartbeat.backlog.query_count = heartbeat.backlog.query_count.saturating_add(1);
-        }
-    }
 }
 
 pub(crate) struct Membership {
@@ -75,8 +68,19 @@ impl Membership {
             newest_version: self.local.get_newest_served_version(),
             is_draining: self.drain_token.is_cancelled(),
             backlog: self.local.get_backlog(),
+            weight: self.local.compute_weight(),
             known_addresses: known_addresses.collect(),
             ..self.identity.clone()
+        }
+    }
+
+    /// Counts a query in `peer`'s backlog until its next heartbeat, together with the queries that other servers,
+    /// which have the same heartbeat, are likely to send it.
+    pub fn count_forwarded_query(&self, peer: &Peer) {
+        const PEERS_PER_CONCURRENT_SENDER: usize = 3;
+        let sender_count = self.peers.read().len().div_ceil(PEERS_PER_CONCURRENT_SENDER) as u32;
+        if let Some((heartbeat, _)) = &mut *peer.report.lock() {
+            heartbeat.backlog.query_count = heartbeat.backlog.query_count.saturating_add(sender_count);
         }
     }
 
@@ -85,12 +89,12 @@ impl Membership {
         let to_endpoint = |heartbeat: &Heartbeat| {
             Some(Endpoint { address: heartbeat.public_address.clone()?, weight: heartbeat.weight })
         };
-        let is_ready = self.local.get_newest_served_version().is_some() && !self.drain_token.is_cancelled();
+        let own = self.create_heartbeat();
         let peers = self.peers.read();
         let ready_peers =
             peers.iter().filter(|peer| peer.get_health().is_some_and(|h| !h.is_stalled && !h.is_draining));
         let peer_endpoints = ready_peers.filter_map(|peer| to_endpoint(&peer.report.lock().as_ref()?.0));
-        let own_endpoint = to_endpoint(&self.identity).filter(|_| is_ready);
+        let own_endpoint = to_endpoint(&own).filter(|_| own.newest_version.is_some() && !own.is_draining);
         own_endpoint.into_iter().chain(peer_endpoints).take(MAX_ENDPOINT_COUNT).collect()
     }
 

@@ -12,36 +12,49 @@ use tpir_protocol::deployment::split_address;
 use tpir_protocol::peer::{Backlog, Heartbeat};
 
 use crate::admission::AdmissionPolicy;
+use crate::calibration::{ScanShape, measure_scan_rate};
 use crate::dispatch::Dispatcher;
 use crate::engine::EngineSettings;
 use crate::feed::Feed;
+use crate::io_runtime::create_io_runtime;
 use crate::local::LocalShard;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
+use crate::rate::RateMeter;
 use crate::routes::{create_router, get_status};
-use crate::{Config, ScanSettings, ScanShape, measure_scan_rate};
+use crate::{Config, ScanSettings};
 
 const CALIBRATION_SHAPE: ScanShape = ScanShape { band_count: 1, block_count: 16, batch_size: 256 };
 const CALIBRATION_DURATION: Duration = Duration::from_millis(40);
 
 /// Runs a scan server until it is told to shut down.
-pub async fn run(config: Config) -> Result<()> {
-    let scan = config.scan;
+pub fn run(config: Config) -> Result<()> {
+    let scan = &config.scan;
     let single_addresses = [&scan.mirror_address, &scan.public_address, &scan.peer_address].into_iter().flatten();
     for address in single_addresses.chain(scan.seed_addresses.iter().flatten()) {
         split_address(address)?;
     }
-    let settings = create_engine_settings(&scan)?;
+    let settings = create_engine_settings(scan)?;
+    let max_memory_bytes = (scan.max_query_memory_mib.get() as usize) << 20;
+    let policy = AdmissionPolicy { max_backlog: settings.max_backlog, max_memory_bytes };
+    let local = Arc::new(LocalShard { table: watch::Sender::new(None), policy, query_rate: RateMeter::new() });
+    create_io_runtime(settings.thread_count, local.clone())?.block_on(serve(config, settings, local))
+}
+
+async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>) -> Result<()> {
+    let scan = config.scan;
     let node = Node::start("scan", &config.node).await?;
     let (operator, deployment) = (node.get_operator_id()?, node.deployment());
     let descriptor = deployment.get_operator(operator);
-    let weight = (settings.scan_bytes_per_second * f64::from(settings.thread_count) / 1e9).ceil() as u32;
-    tracing::info!(kernel = settings.kernel.name(), thread_count = settings.thread_count, weight, "kernel calibrated");
+    let gigabytes_per_thread_second = (settings.scan_bytes_per_second / 1e9) as u64;
+    tracing::info!(
+        kernel = settings.kernel.name(),
+        thread_count = settings.thread_count,
+        gigabytes_per_thread_second,
+        "kernel calibrated"
+    );
 
     let metrics = Metrics::register(&node);
-    let max_memory_bytes = (scan.max_query_memory_mib.get() as usize) << 20;
-    let policy = AdmissionPolicy { max_backlog: settings.max_backlog, max_memory_bytes };
-    let local = Arc::new(LocalShard { table: watch::Sender::new(None), policy });
     let feed = Feed {
         mirror: node
             .create_operator_client(operator, scan.mirror_address.as_ref().unwrap_or(&descriptor.mirror_address)),
@@ -59,7 +72,7 @@ pub async fn run(config: Config) -> Result<()> {
         peer_address: scan.peer_address.or_else(|| scan.public_address.clone()),
         public_address: scan.public_address,
         shard: scan.shard,
-        weight,
+        weight: 0,
         newest_version: None,
         is_draining: false,
         backlog: Backlog::default(),
@@ -74,11 +87,11 @@ pub async fn run(config: Config) -> Result<()> {
 
     let dispatcher = Arc::new(Dispatcher {
         shard: scan.shard,
+        upload_budget: Arc::new(Semaphore::new(local.policy.max_memory_bytes)),
         local,
         membership,
         metrics,
         request_count: Arc::default(),
-        upload_budget: Arc::new(Semaphore::new(max_memory_bytes)),
     });
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {

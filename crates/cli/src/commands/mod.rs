@@ -10,6 +10,7 @@ pub mod import;
 pub mod node;
 pub mod operator;
 pub mod owner;
+pub mod plan;
 pub mod put;
 pub mod search;
 pub mod serve;

@@ -7,7 +7,6 @@ use tpir_deploy::{Role, RoleConfig};
 
 use crate::runtime::{block_on, block_on_threads};
 
-const SCAN_THREADS_PER_IO_THREAD: usize = 4;
 /// A mirror hashes and reads on blocking threads, so more I/O threads only cost memory (journal/storage.md).
 const MIRROR_IO_THREAD_COUNT: usize = 4;
 
@@ -22,10 +21,7 @@ pub fn run(role: Role, arguments: Arguments) -> anyhow::Result<ExitCode> {
     match RoleConfig::load(role, &arguments.config)? {
         RoleConfig::Publisher(config) => block_on(tpir_publisher::run(config))?,
         RoleConfig::Mirror(config) => block_on_threads(MIRROR_IO_THREAD_COUNT, tpir_mirror::run(config))?,
-        RoleConfig::Scan(config) => {
-            let scan_thread_count = config.scan.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
-            block_on_threads(scan_thread_count.get().div_ceil(SCAN_THREADS_PER_IO_THREAD), tpir_scan::run(config))?;
-        }
+        RoleConfig::Scan(config) => tpir_scan::run(config)?,
     }
     Ok(ExitCode::SUCCESS)
 }

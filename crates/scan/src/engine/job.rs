@@ -1,4 +1,4 @@
-//! One query, shared by the threads that each compute some of its answer's columns.
+//! One query, shared by the stripes that each compute some of its answer's columns.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -27,7 +27,7 @@ impl Drop for CountGuard {
     }
 }
 
-/// A job that some thread drops without submitting its part closes the reply channel, which withholds the answer.
+/// A job that some stripe drops without submitting its part closes the reply channel, which withholds the answer.
 pub(super) struct Job {
     pub version: u64,
     pub share: Bytes,
@@ -45,7 +45,7 @@ pub(super) struct Progress {
 }
 
 impl Job {
-    /// Records one thread's `columns` of the row and, from one of the threads, the `proof`.
+    /// Records one stripe's `columns` of the row and, from one of the stripes, the `proof`.
     pub fn submit_part(&self, columns: Shard, row_blocks: &[u8], proof: &[u8]) {
         let mut progress = self.progress.lock();
         progress.answer.resize(self.proof_bytes + self.row_bytes, 0);

@@ -3,13 +3,14 @@
 mod checked;
 mod delta_log;
 mod job;
+mod pool;
 mod proof;
 mod section;
-mod worker;
+mod stripe;
 mod writer;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,8 +25,14 @@ use tpir_table::{Geometry, Manifest, PROOF_BYTES};
 
 pub(crate) use job::{CountGuard, scatter_blocks};
 use job::{Job, Progress};
-use worker::{Command, Worker, WorkerStatistics};
+use pool::Pool;
+use stripe::{Command, Stripe, StripeStatistics};
 pub(crate) use writer::{EngineLoader, EngineWriter};
+
+/// Stripes can rotate only if they outnumber the threads, but each one transposes every share again.
+const THREADS_PER_EXTRA_STRIPE: u32 = 8;
+/// The scan uses all the CPU time that it gets, so it must yield to the threads that receive and send its queries.
+const SCAN_THREAD_NICENESS: i32 = 10;
 
 /// Returns the length of the proof in `shard`'s answer. The last shard has the fewest row blocks, so it holds the proof.
 pub(crate) fn get_proof_bytes(shard: Shard) -> usize {
@@ -47,34 +54,47 @@ pub(crate) struct EngineSettings {
     pub max_backlog: Duration,
 }
 
-/// When the engine is dropped, its threads finish their queries and exit.
 pub(crate) struct Engine {
     settings: EngineSettings,
-    threads: Vec<(mpsc::Sender<Command>, Arc<WorkerStatistics>)>,
+    pool: Arc<Pool>,
+    stripe_statistics: Vec<Arc<StripeStatistics>>,
     query_count: Arc<AtomicUsize>,
-    /// Cancelled when a thread has stopped, which before the engine's drop means a failed known-answer check.
+    /// Cancelled when a known-answer check has failed. The engine then answers nothing.
     pub failure_token: CancellationToken,
 }
 
 impl Engine {
     pub fn start(settings: EngineSettings) -> std::io::Result<Self> {
-        let failure_token = CancellationToken::new();
-        let mut threads = Vec::new();
-        for index in 0..settings.thread_count {
-            let columns = Shard { index, count: settings.thread_count };
+        let stripe_count = settings.thread_count + (settings.thread_count - 1).div_ceil(THREADS_PER_EXTRA_STRIPE);
+        let stripe_statistics: Vec<_> = (0..stripe_count).map(|_| Arc::default()).collect();
+        let stripes = (0..).zip(&stripe_statistics).map(|(index, statistics)| {
+            let columns = Shard { index, count: stripe_count };
             let has_proof = get_proof_bytes(settings.shard) > 0 && get_proof_bytes(columns) > 0;
-            let (sender, receiver) = mpsc::channel();
-            let statistics = Arc::<WorkerStatistics>::default();
-            threads.push((sender, statistics.clone()));
-            let failure_guard = failure_token.clone().drop_guard();
+            Stripe::new(settings, columns, has_proof, Arc::clone(statistics))
+        });
+        let pool = Arc::new(Pool::new(stripes.collect()));
+        let engine = Self {
+            settings,
+            pool,
+            stripe_statistics,
+            query_count: Arc::default(),
+            failure_token: CancellationToken::new(),
+        };
+        for _ in 0..settings.thread_count {
+            let (pool, failure_token) = (engine.pool.clone(), engine.failure_token.clone());
             std::thread::Builder::new().name("scan".into()).spawn(move || {
-                let _failure_guard = failure_guard;
-                if Worker::new(settings, columns, has_proof, statistics).run(&receiver).is_err() {
-                    tracing::error!(thread_index = index, "known-answer check failed; withholding the batch");
+                // Elsewhere than on Linux, niceness belongs to the whole process. A failure only costs latency.
+                if cfg!(target_os = "linux") {
+                    let _ = rustix::process::nice(SCAN_THREAD_NICENESS);
+                }
+                if pool.run_thread().is_err() {
+                    tracing::error!("known-answer check failed; withholding the batch");
+                    pool.close();
+                    failure_token.cancel();
                 }
             })?;
         }
-        Ok(Self { settings, threads, query_count: Arc::default(), failure_token })
+        Ok(engine)
     }
 
     /// Starts a query at an applied version that has not been pruned. `share` must have that version's length.
@@ -87,44 +107,49 @@ impl Engine {
     ) -> Option<oneshot::Receiver<Vec<u8>>> {
         let (sender, receiver) = oneshot::channel();
         let reply = Some((sender, CountGuard::try_new(&self.query_count, max_query_count)?));
-        self.broadcast_command(&Command::Query(Arc::new(Job {
+        self.pool.broadcast_command(&Command::Query(Arc::new(Job {
             version: manifest.version,
             share,
             proof_bytes: get_proof_bytes(self.settings.shard),
             row_bytes: get_row_bytes(self.settings.shard, manifest.geometry),
-            progress: Mutex::new(Progress { answer: Vec::new(), missing_part_count: self.threads.len(), reply }),
+            progress: Mutex::new(Progress {
+                answer: Vec::new(),
+                missing_part_count: self.stripe_statistics.len(),
+                reply,
+            }),
         })));
         Some(receiver)
     }
 
     /// Frees the deltas that only versions below `oldest_version` need.
     pub fn prune_versions(&self, oldest_version: u64) {
-        self.broadcast_command(&Command::Prune(oldest_version));
+        self.pool.broadcast_command(&Command::Prune(oldest_version));
     }
 
     pub fn get_backlog(&self) -> Backlog {
-        let costs_ns = self.threads.iter().map(|(_, statistics)| statistics.query_cost_ns.load(Relaxed));
-        Backlog { query_count: self.query_count.load(Relaxed) as u32, query_cost_ns: costs_ns.max().unwrap_or(0) }
-    }
-
-    pub fn get_matrix_bytes(&self) -> usize {
-        self.threads.iter().map(|(_, statistics)| statistics.matrix_bytes.load(Relaxed)).sum()
-    }
-
-    pub fn get_delta_bytes(&self) -> usize {
-        self.threads.iter().map(|(_, statistics)| statistics.delta_bytes.load(Relaxed)).sum()
-    }
-
-    /// A send fails only after `failure_token` is cancelled, so the error carries no information.
-    fn broadcast_command(&self, command: &Command) {
-        for (sender, _) in &self.threads {
-            let _ = sender.send(command.clone());
+        let stripe_count = self.stripe_statistics.len() as u64;
+        Backlog {
+            query_count: self.query_count.load(Relaxed) as u32,
+            query_cost_ns: self.sum_statistic(|statistics| &statistics.query_cost_ns) / stripe_count,
+            pass_overhead_ns: self.sum_statistic(|statistics| &statistics.pass_overhead_ns) / stripe_count,
         }
     }
 
-    fn send_to_proof_thread(&self, command: Command) {
-        if let Some((sender, _)) = self.threads.last() {
-            let _ = sender.send(command);
-        }
+    pub fn get_matrix_bytes(&self) -> u64 {
+        self.sum_statistic(|statistics| &statistics.matrix_bytes)
+    }
+
+    pub fn get_delta_bytes(&self) -> u64 {
+        self.sum_statistic(|statistics| &statistics.delta_bytes)
+    }
+
+    fn sum_statistic(&self, select: impl Fn(&StripeStatistics) -> &AtomicU64) -> u64 {
+        self.stripe_statistics.iter().map(|statistics| select(statistics).load(Relaxed)).sum()
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.pool.close();
     }
 }

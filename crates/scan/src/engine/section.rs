@@ -1,4 +1,4 @@
-//! One thread's columns of one versioned matrix: bands at the newest version, and the recent deltas.
+//! One stripe's columns of one versioned matrix: bands at the newest version, and the recent deltas.
 
 use std::borrow::Cow;
 

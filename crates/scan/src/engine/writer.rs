@@ -11,7 +11,7 @@ use tpir_table::{Hash, Manifest};
 
 use super::proof::{ProofTrees, create_empty_updates};
 use super::section::{MatrixUpdate, RowDelta, RowSet};
-use super::worker::{Command, VersionUpdate};
+use super::stripe::{Command, VersionUpdate};
 use super::{Engine, get_proof_bytes, get_row_bytes};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 16;
@@ -42,7 +42,7 @@ impl CommandQueue {
         }
         let rows = MatrixUpdate { row_count, block_count, deltas };
         let update = self.attach_permit(VersionUpdate { version: manifest.version, rows, tiers }).await?;
-        self.engine.broadcast_command(&Command::Update(update));
+        self.engine.pool.broadcast_command(&Command::Update(update));
         Ok(())
     }
 }
@@ -75,7 +75,7 @@ impl EngineLoader {
         );
         self.leaf_hashes.extend_from_slice(leaf_hashes);
         let rows = self.queue.attach_permit(blocks).await?;
-        self.queue.engine.broadcast_command(&Command::Load { tier: None, first_row_index, rows });
+        self.queue.engine.pool.broadcast_command(&Command::Load { tier: None, first_row_index, rows });
         Ok(())
     }
 
@@ -89,7 +89,7 @@ impl EngineLoader {
         for (tier, dimensions) in create_empty_updates(manifest.geometry).iter().enumerate() {
             for first_row_index in (0..dimensions.row_count).step_by(GROUP_PAIR_COUNT) {
                 let rows = queue.attach_permit(trees.compute_group(tier, first_row_index).into()).await?;
-                queue.engine.send_to_proof_thread(Command::Load { tier: Some(tier), first_row_index, rows });
+                queue.engine.pool.broadcast_command(&Command::Load { tier: Some(tier), first_row_index, rows });
             }
         }
         Ok(EngineWriter { queue, trees: Some(trees) })

@@ -1,4 +1,6 @@
-//! Drives one worker step by step against a model that keeps every version of the matrix.
+//! Drives one stripe step by step against a model that keeps every version of the matrix.
+
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -48,7 +50,7 @@ fn queries_that_join_at_any_step_get_their_own_version_while_the_matrix_changes_
             scan_bytes_per_second: 1e9,
             max_backlog: Duration::from_secs(1),
         };
-        let mut worker = Worker::new(settings, Shard::WHOLE, false, Arc::default());
+        let mut stripe = Stripe::new(settings, Shard::WHOLE, false, Arc::default());
         let mut rows = vec![vec![0; 2 * BLOCK_BYTES]; 2 * BAND_ROW_COUNT - 64];
         // The concatenated rows and the row width of each version, starting at version 1.
         let mut versions: Vec<(Vec<u8>, usize)> = Vec::new();
@@ -56,10 +58,10 @@ fn queries_that_join_at_any_step_get_their_own_version_while_the_matrix_changes_
         let mut replies = Vec::new();
         for _ in 0..60 {
             while versions.is_empty() || rng.random_bool(0.3) {
-                worker.execute_command(generate_update(&mut rng, versions.len() as u64 + 1, &mut rows));
+                stripe.execute_command(generate_update(&mut rng, versions.len() as u64 + 1, &mut rows));
                 versions.push((rows.concat(), rows[0].len()));
             }
-            while worker.queries.is_empty() || rng.random_bool(0.5) {
+            while stripe.queries.is_empty() || rng.random_bool(0.5) {
                 let version = rng.random_range(oldest_version..=versions.len() as u64);
                 let (matrix, row_bytes) = &versions[version as usize - 1];
                 let share = generate_bytes(&mut rng, get_share_bytes(matrix.len() / row_bytes));
@@ -68,18 +70,18 @@ fn queries_that_join_at_any_step_get_their_own_version_while_the_matrix_changes_
                 let reply = Some((sender, CountGuard::try_new(&Arc::default(), 1).unwrap()));
                 let progress = Mutex::new(Progress { answer: Vec::new(), missing_part_count: 1, reply });
                 let job = Job { version, share: share.into(), proof_bytes: 0, row_bytes: *row_bytes, progress };
-                worker.execute_command(Command::Query(Arc::new(job)));
+                stripe.execute_command(Command::Query(Arc::new(job)));
             }
             if rng.random_bool(0.2) {
                 oldest_version = rng.random_range(oldest_version..=versions.len() as u64);
-                worker.execute_command(Command::Prune(oldest_version));
+                stripe.execute_command(Command::Prune(oldest_version));
             }
-            worker.run_step().unwrap();
+            stripe.run_step(&mut Scratch::default()).unwrap();
         }
-        while !worker.queries.is_empty() {
-            worker.run_step().unwrap();
+        while !stripe.queries.is_empty() {
+            stripe.run_step(&mut Scratch::default()).unwrap();
         }
-        assert!(replies.len() > 20 && worker.rows.band_count() > 2);
+        assert!(replies.len() > 20 && stripe.rows.band_count() > 2);
         for (query_index, (mut receiver, expected)) in replies.into_iter().enumerate() {
             assert!(receiver.try_recv().unwrap() == expected, "wrong answer: seed={seed}, query_index={query_index}");
         }

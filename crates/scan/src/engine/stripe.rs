@@ -1,11 +1,11 @@
-//! One scan thread: a circular scan that queries join between any two steps.
+//! A stripe: some of a shard's columns, with a circular scan that queries join between any two steps.
 //!
 //! A pass is step 0, the version step, followed by one step per band. A query takes part in each step exactly once.
 //! The bands change only in the version step, which also corrects every answer to its query's version.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
@@ -26,7 +26,7 @@ pub(super) struct VersionUpdate {
     pub tiers: Vec<MatrixUpdate>,
 }
 
-/// A permit is released when every thread has executed its command, which bounds the queued data.
+/// A permit is released when every stripe has executed its command, which bounds the queued data.
 #[derive(Clone)]
 pub(super) enum Command {
     Update(Arc<(VersionUpdate, OwnedSemaphorePermit)>),
@@ -42,11 +42,13 @@ pub(super) enum Command {
 }
 
 #[derive(Default)]
-pub(super) struct WorkerStatistics {
+pub(super) struct StripeStatistics {
     /// Estimated wall time that one more query adds to a pass at full load.
     pub query_cost_ns: AtomicU64,
-    pub matrix_bytes: AtomicUsize,
-    pub delta_bytes: AtomicUsize,
+    /// The part of the last pass that `query_cost_ns` does not explain.
+    pub pass_overhead_ns: AtomicU64,
+    pub matrix_bytes: AtomicU64,
+    pub delta_bytes: AtomicU64,
 }
 
 struct ActiveQuery {
@@ -69,13 +71,12 @@ impl ActiveQuery {
     }
 }
 
-pub(super) struct Worker {
+pub(super) struct Stripe {
     settings: EngineSettings,
-    statistics: Arc<WorkerStatistics>,
+    statistics: Arc<StripeStatistics>,
     rows: Section,
-    /// Empty except in the last thread of the shard that holds the proof.
+    /// Empty except in the last stripe of the shard that holds the proof.
     tiers: Vec<Section>,
-    scratch: Scratch,
     /// The version of the bands.
     version: u64,
     oldest_version: u64,
@@ -87,15 +88,14 @@ pub(super) struct Worker {
     pass_query_steps: usize,
 }
 
-impl Worker {
-    pub fn new(settings: EngineSettings, columns: Shard, has_proof: bool, statistics: Arc<WorkerStatistics>) -> Self {
+impl Stripe {
+    pub fn new(settings: EngineSettings, columns: Shard, has_proof: bool, statistics: Arc<StripeStatistics>) -> Self {
         let tier_count = if has_proof { TIER_COUNT } else { 0 };
         Self {
             settings,
             statistics,
             rows: Section::new(settings.kernel, columns),
             tiers: (0..tier_count).map(|_| Section::new(settings.kernel, Shard::WHOLE)).collect(),
-            scratch: Scratch::default(),
             version: 0,
             oldest_version: 0,
             pending_updates: Vec::new(),
@@ -106,26 +106,36 @@ impl Worker {
         }
     }
 
-    /// Runs until `commands` is closed. On a failed check, every query in progress is dropped unanswered.
-    pub fn run(mut self, commands: &mpsc::Receiver<Command>) -> Result<(), CheckFailure> {
-        loop {
-            while self.queries.is_empty() {
-                self.apply_updates();
-                self.prune_deltas();
-                let Ok(command) = commands.recv() else { return Ok(()) };
-                self.start_pass();
-                self.execute_command(command);
-            }
-            commands.try_iter().for_each(|command| self.execute_command(command));
-            self.run_step()?;
+    pub fn is_idle(&self) -> bool {
+        self.queries.is_empty()
+    }
+
+    /// Executes `commands`, then one step if any query is in progress.
+    pub fn advance_scan(&mut self, commands: Vec<Command>, scratch: &mut Scratch) -> Result<(), CheckFailure> {
+        if self.is_idle() {
+            self.start_pass();
         }
+        commands.into_iter().for_each(|command| self.execute_command(command));
+        if !self.is_idle() {
+            self.run_step(scratch)?;
+        }
+        if self.is_idle() {
+            self.apply_updates();
+            self.prune_deltas();
+            self.statistics.pass_overhead_ns.store(0, Relaxed);
+        }
+        Ok(())
     }
 
     fn execute_command(&mut self, command: Command) {
         match command {
             Command::Update(update) => self.pending_updates.push(update),
             Command::Load { tier, first_row_index, rows } => {
-                tier.map_or(&mut self.rows, |tier| &mut self.tiers[tier]).load_rows(first_row_index, &rows.0);
+                // Loading precedes every query, and the first update sets the dimensions.
+                self.apply_updates();
+                if let Some(section) = tier.map_or(Some(&mut self.rows), |tier| self.tiers.get_mut(tier)) {
+                    section.load_rows(first_row_index, &rows.0);
+                }
             }
             Command::Prune(oldest_version) => self.oldest_version = oldest_version,
             Command::Query(job) => {
@@ -135,12 +145,12 @@ impl Worker {
         }
     }
 
-    fn run_step(&mut self) -> Result<(), CheckFailure> {
+    fn run_step(&mut self, scratch: &mut Scratch) -> Result<(), CheckFailure> {
         match self.next_step.checked_sub(1) {
-            None => self.run_version_step()?,
+            None => self.run_version_step(scratch)?,
             Some(band_index) => {
                 let mut queries = collect_row_queries(&mut self.queries, &self.rows);
-                self.rows.scan_band(band_index, &mut queries, &mut self.scratch)?;
+                self.rows.scan_band(band_index, &mut queries, scratch)?;
             }
         }
         self.pass_query_steps += self.queries.len();
@@ -155,18 +165,18 @@ impl Worker {
         Ok(())
     }
 
-    fn run_version_step(&mut self) -> Result<(), CheckFailure> {
+    fn run_version_step(&mut self, scratch: &mut Scratch) -> Result<(), CheckFailure> {
         let previous_version = self.version;
         self.apply_updates();
         let mut queries = collect_row_queries(&mut self.queries, &self.rows);
-        self.rows.delta_log.correct_answers(&mut queries, previous_version, &mut self.scratch)?;
-        self.scan_tiers()?;
+        self.rows.delta_log.correct_answers(&mut queries, previous_version, scratch)?;
+        self.scan_tiers(scratch)?;
         self.prune_deltas();
         Ok(())
     }
 
     /// Computes the whole proof of every query, so the tiers are scanned at one version.
-    fn scan_tiers(&mut self) -> Result<(), CheckFailure> {
+    fn scan_tiers(&mut self, scratch: &mut Scratch) -> Result<(), CheckFailure> {
         let mut shares: Vec<Bytes> = Vec::new();
         for (tier_index, tier) in self.tiers.iter().enumerate() {
             shares = match tier_index {
@@ -180,9 +190,9 @@ impl Worker {
                 queries.push(Query { version: query.job.version, first_group_index: usize::MAX, share, answer });
             }
             for band_index in 0..tier.band_count() {
-                tier.scan_band(band_index, &mut queries, &mut self.scratch)?;
+                tier.scan_band(band_index, &mut queries, scratch)?;
             }
-            tier.delta_log.correct_answers(&mut queries, self.version, &mut self.scratch)?;
+            tier.delta_log.correct_answers(&mut queries, self.version, scratch)?;
         }
         Ok(())
     }
@@ -194,7 +204,7 @@ impl Worker {
             self.tiers.iter_mut().zip(tiers).for_each(|(tier, update)| tier.apply_update(*version, update));
             self.version = *version;
         }
-        let matrix_bytes = self.rows.byte_count();
+        let matrix_bytes = self.rows.byte_count() as u64;
         if self.statistics.matrix_bytes.swap(matrix_bytes, Relaxed) != matrix_bytes {
             let calibrated_cost_ns = matrix_bytes as f64 / self.settings.scan_bytes_per_second * 1e9;
             self.statistics.query_cost_ns.fetch_max(calibrated_cost_ns as u64, Relaxed);
@@ -206,7 +216,7 @@ impl Worker {
         let mut delta_bytes = 0;
         for section in self.tiers.iter_mut().chain([&mut self.rows]) {
             section.delta_log.prune_deltas(self.oldest_version);
-            delta_bytes += section.delta_log.byte_count();
+            delta_bytes += section.delta_log.byte_count() as u64;
         }
         self.statistics.delta_bytes.store(delta_bytes, Relaxed);
     }
@@ -218,13 +228,15 @@ impl Worker {
     /// A short pass is bound by memory bandwidth and overstates the cost at full load, so it may only lower the
     /// estimate. A long pass raises it by at most a quarter, so that one pause of the process sheds no load.
     fn update_query_cost(&self) {
-        let elapsed: Duration = self.pass_started_at.elapsed();
-        let sample_ns = elapsed.as_nanos() as u64 * self.next_step as u64 / self.pass_query_steps as u64;
-        let estimate_ns = self.statistics.query_cost_ns.load(Relaxed);
+        let elapsed = self.pass_started_at.elapsed();
+        let batch_size = (self.pass_query_steps / self.next_step) as u64;
+        let sample_ns = elapsed.as_nanos() as u64 / batch_size;
+        let mut estimate_ns = self.statistics.query_cost_ns.load(Relaxed);
         if sample_ns < estimate_ns || elapsed > self.settings.max_backlog / 2 {
-            let next_ns = estimate_ns.midpoint(sample_ns).min(estimate_ns + estimate_ns / 4 + 1);
-            self.statistics.query_cost_ns.store(next_ns, Relaxed);
+            estimate_ns = estimate_ns.midpoint(sample_ns).min(estimate_ns + estimate_ns / 4 + 1);
         }
+        self.statistics.query_cost_ns.store(estimate_ns, Relaxed);
+        self.statistics.pass_overhead_ns.store(sample_ns.saturating_sub(estimate_ns) * batch_size, Relaxed);
     }
 }
 

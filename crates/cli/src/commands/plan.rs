@@ -1,0 +1,80 @@
+//! `tpir plan`: the hardware that each operator needs.
+
+use std::num::{NonZeroU32, NonZeroU64};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use tpir_kernel::Kernel;
+use tpir_scan::plan::{Requirements, compute_plan, measure_loaded_scan_rate};
+use tpir_table::{Geometry, TableSize};
+
+use crate::output::print_table;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Number of records in the table.
+    #[arg(long = "records", value_name = "COUNT")]
+    record_count: NonZeroU64,
+    /// Mean size of a record's value and title.
+    #[arg(long, value_name = "BYTES")]
+    record_bytes: u32,
+    /// Peak lookups per second.
+    #[arg(long, value_name = "N")]
+    rate: NonZeroU32,
+    /// Mean size of a key.
+    #[arg(long, value_name = "BYTES", default_value_t = 10)]
+    key_bytes: u32,
+    /// Cores of each scan host, of the same type as this machine's.
+    #[arg(long = "host-cores", value_name = "COUNT", default_value = "8")]
+    host_core_count: NonZeroU32,
+    /// Memory of each scan host.
+    #[arg(long, value_name = "GB", default_value = "32")]
+    host_memory_gb: NonZeroU32,
+    /// Traffic that occupies one core with TLS and the network stack. Software tunnels manage about 250.
+    #[arg(long, value_name = "MB_PER_SECOND", default_value = "1000")]
+    network_per_core: NonZeroU32,
+    /// The scan kernel [default: the fastest that the CPU supports].
+    #[arg(long)]
+    kernel: Option<Kernel>,
+    /// Print the plan as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let size =
+        TableSize::from_uniform_records(arguments.record_count.get(), arguments.key_bytes, arguments.record_bytes);
+    let geometry = Geometry::choose(size, None)?;
+    let requirements = Requirements {
+        geometry,
+        lookups_per_second: arguments.rate.get().into(),
+        host_core_count: arguments.host_core_count.get(),
+        host_memory_bytes: f64::from(arguments.host_memory_gb.get()) * 1e9,
+        network_bytes_per_core_second: f64::from(arguments.network_per_core.get()) * 1e6,
+    };
+    let kernel = arguments.kernel.unwrap_or_else(Kernel::detect);
+    let plan = compute_plan(requirements, |block_count, batch_size| {
+        measure_loaded_scan_rate(kernel, block_count, batch_size)
+    })?;
+    if arguments.json {
+        println!("{}", serde_json::json!({ "kernel": kernel.name(), "geometry": geometry, "operator": plan }));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let format_bandwidth = |bytes_per_second: f64| format!("{:.0} Mbit/s", bytes_per_second * 8.0 / 1e6);
+    let scan_rate = plan.scan_bytes_per_core_second / 1e9;
+    let rows = [
+        ("geometry", format!("{} row pairs, {} bytes per row", geometry.pair_count, geometry.row_bytes())),
+        ("share, answer", format!("{} bytes, {} bytes", geometry.share_bytes(), geometry.answer_bytes())),
+        ("measured scan rate", format!("{scan_rate:.0} GB/s per core ({kernel}, batch of {})", plan.batch_size)),
+        ("shards", plan.shard_count.to_string()),
+        ("replicas", format!("{}, and one more to tolerate the loss of a host", plan.replica_count)),
+        ("cores", format!("{:.1} required, {} in whole hosts", plan.required_cores, plan.provisioned_cores)),
+        ("capacity", format!("{:.0} lookups/s", plan.max_lookups_per_second)),
+        ("memory", format!("{:.2} GB per scan server", plan.scan_server_memory_bytes / 1e9)),
+        ("from readers", format_bandwidth(plan.ingress_bytes_per_second)),
+        ("to readers", format_bandwidth(plan.egress_bytes_per_second)),
+        ("between shards", format_bandwidth(plan.internal_bytes_per_second)),
+    ];
+    print_table(["ITEM", "PER OPERATOR"], rows.into_iter().map(|(name, value)| [name.into(), value]))?;
+    Ok(ExitCode::SUCCESS)
+}
