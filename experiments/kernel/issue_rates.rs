@@ -44,18 +44,39 @@ fn main() {
         mix!("2 broadcast", r"BCAST 24,16*\i", r"BCAST 25,16*\i+8"),
         mix!("1 store", r"vmovdqa64 [rsi+64*\i], zmm\i"),
         mix!("2 gfni, xor3", "GFNI 24,20,21", "GFNI 25,22,23", r"XOR3 \i,24,25"),
-        mix!("2 gfni, 2 xor", "GFNI 24,20,21", "GFNI 25,22,23", "vpxorq zmm24, zmm24, zmm25", r"vpxorq zmm\i, zmm\i, zmm24"),
+        mix!(
+            "2 gfni, 2 xor",
+            "GFNI 24,20,21",
+            "GFNI 25,22,23",
+            "vpxorq zmm24, zmm24, zmm25",
+            r"vpxorq zmm\i, zmm\i, zmm24"
+        ),
         mix!("2 gfni, xor3, broadcast", r"BCAST 21,8*\i", "GFNI 24,20,21", "GFNI 25,22,21", r"XOR3 \i,24,25"),
         mix!("2 gfni (broadcast operand), xor3", r"GFNIB 24,20,16*\i", r"GFNIB 25,22,16*\i+8", r"XOR3 \i,24,25"),
-        mix!("2 gfni, 2 xor3, 2 load", "GFNI 24,20,21", "GFNI 25,22,23", r"LOAD 26,128*\i", r"XOR3M 24,26,128*\i+64", r"XOR3 \i,24,25"),
+        mix!(
+            "2 gfni, 2 xor3, 2 load",
+            "GFNI 24,20,21",
+            "GFNI 25,22,23",
+            r"LOAD 26,128*\i",
+            r"XOR3M 24,26,128*\i+64",
+            r"XOR3 \i,24,25"
+        ),
         mix!("2 gfni, xor3, vpermb", "GFNI 24,20,21", "GFNI 25,22,23", r"XOR3 \i,24,25", "vpermb zmm26, zmm20, zmm21"),
-        mix!("2 gfni, xor3, store", "GFNI 24,20,21", "GFNI 25,22,23", r"XOR3 \i,24,25", r"vmovdqa64 [rsi+4096+64*\i], zmm20"),
+        mix!(
+            "2 gfni, xor3, store",
+            "GFNI 24,20,21",
+            "GFNI 25,22,23",
+            r"XOR3 \i,24,25",
+            r"vmovdqa64 [rsi+4096+64*\i], zmm20"
+        ),
     ];
     let mut cycle_ns = None;
     for (name, run_mix) in mixes {
         let barrier = Barrier::new(thread_count);
         let measure_samples = || {
-            let mut buffer = Buffer(std::array::from_fn(|index| (index as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_pow(3)));
+            let mut buffer = Buffer(std::array::from_fn(|index| {
+                (index as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_pow(3)
+            }));
             barrier.wait();
             let measure_sample = |_| {
                 let start = Instant::now();
@@ -70,6 +91,9 @@ fn main() {
         });
         samples.sort_by(f64::total_cmp);
         let [p10, p50, p90] = [1, 5, 9].map(|decile| samples[samples.len() * decile / 10]);
-        println!("{name:34} ns p10 {p10:.3} p50 {p50:.3} p90 {p90:.3}  cycles {:.2}", p50 / *cycle_ns.get_or_insert(p50));
+        println!(
+            "{name:34} ns p10 {p10:.3} p50 {p50:.3} p90 {p90:.3}  cycles {:.2}",
+            p50 / *cycle_ns.get_or_insert(p50)
+        );
     }
 }

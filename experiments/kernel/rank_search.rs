@@ -11,7 +11,11 @@ fn list_flips(products: &[Product], flips: &mut Vec<[usize; 3]>) {
     flips.clear();
     for first in 0..products.len() {
         for second in 0..first {
-            flips.extend((0..3).filter(|&mode| products[first][mode] == products[second][mode]).map(|mode| [first, second, mode]));
+            flips.extend(
+                (0..3)
+                    .filter(|&mode| products[first][mode] == products[second][mode])
+                    .map(|mode| [first, second, mode]),
+            );
         }
     }
 }
@@ -54,11 +58,13 @@ fn main() {
             if variant >= 2 {
                 (first, second) = (second, first);
             }
-            let changes = [(first, second, (mode + 1 + variant % 2) % 3), (second, first, (mode + 2 - variant % 2) % 3)];
+            let changes =
+                [(first, second, (mode + 1 + variant % 2) % 3), (second, first, (mode + 2 - variant % 2) % 3)];
             for (target, source, mode) in changes {
                 products[target][mode] ^= products[source][mode];
                 flips.retain(|flip| flip[2] != mode || (flip[0] != target && flip[1] != target));
-                let matches = (0..products.len()).filter(|&other| other != target && products[other][mode] == products[target][mode]);
+                let matches = (0..products.len())
+                    .filter(|&other| other != target && products[other][mode] == products[target][mode]);
                 flips.extend(matches.map(|other| [target, other, mode]));
             }
             if products[first].contains(&0) || products[second].contains(&0) {

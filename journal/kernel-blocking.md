@@ -1,0 +1,81 @@
+# Kernel: register tiles, cache blocking, prefetching and huge pages
+
+**Problem.** The first GFNI kernel ran at 61% of the issue limit on average and 70% at the 90th percentile, at batch 256.
+Its profile showed 84% of the time in the inner loop, 6% in writing answers, 3% in loop control and 3% in transposing
+shares. See [kernel-roofline.md](kernel-roofline.md) for the host and the notation.
+
+## Result
+
+Bands of 2,048 rows by 29 blocks, 8 threads. The issue limit was 1410/1550.
+
+| Commit | Batch 64 | 128 | 256 | 352 | 1,000 |
+|---|---|---|---|---|---|
+| Add the GFNI and Four Russians scan kernels | 690/910 | 769/1027 | 863/1087 | 885/1091 | 649/914 |
+| Shrink the GFNI kernel's cache footprint | 773/982 | 850/1092 | 919/1124 | 959/1179 | 762/1065 |
+| Remove Strassen and packing from the GFNI kernel | 873/1137 | 989/1264 | 1057/1267 | 1028/1269 | 872/1147 |
+| Keep the GFNI output stage in registers | 894/1172 | 1006/1282 | 1062/1283 | 1040/1284 | 868/1142 |
+
+In this table the variants of one column ran alternately. The second commit contains
+`experiments/kernel/switches.patch`, the driver and most of the switches used below.
+
+## Register tile
+
+From `experiments/kernel/register_tiles.py`: fraction of the issue limit with all operands in L1.
+
+| In registers | Best samples | Median |
+|---|---|---|
+| Sums, 12 query groups x 2 vectors (**chosen**) | 0.997 | 0.92 |
+| The same, adding two planes on the fly (**chosen** for half of the forms) | 0.996 | 0.89 |
+| The same, adding four terms, as one Strassen level needs | 0.94 | 0.80 |
+| Sums, 12 x 2, embedded broadcasts | 0.92 | 0.77 |
+| Sums, 4 x 4 | 0.997 | 0.93 |
+| Sums, 4 x 4, adding two planes | 0.986 | 0.85 |
+| Matrix, 12 row groups x 2 vectors, adding two planes; sums in memory | 0.95 | 0.81 |
+
+The 12 x 2 tile needs all 32 registers. rustc 1.95 compiles the intrinsics without a vector spill, so there is no
+inline assembly.
+
+## Each change by itself
+
+Mean rates. "Model" is `experiments/kernel/loop_orders.cpp`, which makes the scan's memory accesses but no answers.
+Identical variants differed by up to 3%.
+
+| Change | Batch | Without | With | Kept |
+|---|---|---|---|---|
+| Prefetch the matrix in the inner loop (model) | 240 | 736 | 979 | yes |
+| Prefetch it in a burst before each tile instead (model) | 240 | 979 | 740 | no |
+| Also touch each page of the next block, to batch TLB misses (model) | 240 | 979 | 980 | no |
+| Prefetch unconditionally instead of once per line | 256 | 1062 | 1089 | yes |
+| Store a strip's three planes together (model) | 240 | 923 | 970 | yes |
+| Contiguous sums per tile, with cheaper loop control (concurrent processes) | 384 | 822 | 896 | yes |
+| Store the sum of two planes once and reuse it (packing) | 32; 256 | 424; 1096 | 382; 1101 | no |
+| Packing in the AVX2 GFNI kernel | 32; 256 | 345; 382 | 330; 405 | no: both widths share one loop |
+| Matrix on huge pages | 64; 256; 1,000 | 726; 978; 1027 | 843; 1023; 1047 | yes |
+| Scratch on huge pages | 256 | 1096 | 1081 | no |
+| Split batches above 384 | 1,000; 1,400 | 885; 875 | 928; 916 | yes |
+| Bands of 1,024 rows instead of 2,048 | 256 | 828 | 788 | no |
+| Bands of 4,096 rows | 128; 256; 1,000 | 799; 790; 855 | 716; 781; 797 | no |
+| Prefetch answers 16 queries ahead in the output stage | 256; 1,000 | 957; 962 | 1018; 1038 | yes |
+| Also prefetch answers in the inner loop | 256; 1,000 | 1017; 899 | 1033; 900 | no |
+| Prefetch sums in the output stage | 256 | 1018 | 999 | no |
+| Answers aligned to 64 bytes | 256 | 855 | 862 | no |
+| Recombine the Karatsuba products after each tile (concurrent processes) | 128; 256 | 823; 824 | 807; 876 | no: not reproducible |
+| Spread share prefetches over the transposition, 1-block matrix | 256 | 750 | 810 | yes |
+| Output stage in registers, 64-row matrix | 256 | 401 | 505 | yes |
+
+Loading rows into a resident band ran at 2.8, 6.3, 7.6 and 5.3 GB/s with 1, 8, 32 (**chosen**) and 256 row groups per
+pass over the columns.
+
+## What is left
+
+Skipping the output stage gains 7%, and skipping the share transposition 3% at 29 blocks. Neither overlaps the
+multiplications. Sums that persist across bands would remove most of the first, but queries would have to join and
+leave in fixed groups of eight. That was not built.
+
+## Wrong guesses
+
+- That repeated prefetches of one line were the reason for slow small batches. The branch that removed them cost 3%.
+  The real cost was rereading planes from L2 and storing their sums.
+- That packing, which every floating-point matrix product does, pays here. The packed strip does not stay in L1 beside
+  the streams that produce it, so each store costs a fill and a write-back.
+- The model first showed no gain from prefetching. Its stride was never set.
