@@ -10,7 +10,7 @@ computed once per call. Matrix sums are formed in registers by the first tile an
 are added to their outputs from registers. It uses Strassen's original formulas: Winograd's variant saves additions
 only by storing intermediate sums, and has more terms per operand when flattened.
 
-32 threads, 2,048 rows by 29 blocks. The third column times a layout that suits one level best.
+32 threads, 2,048 rows by 29 blocks. "Best layout" stores two strips together; it was timed without checking answers.
 
 | Batch | No level | One level | One level, best layout | Two levels |
 |---|---|---|---|---|

@@ -77,7 +77,8 @@ fn run_measurements(arguments: &Arguments, libraries: &[Isal], timer: &Timer, pr
         let answer_rate = rate / table.len() as f64;
         let tile = format!("tile of {} rows x {} bytes", blocking.row_count, blocking.width);
         print_line(format!("{:12} {:6} {:8.0} {answer_rate:10.0}  {tile}", isal.name, blocking.batch_size, rate / 1e9));
-        isal_rates.insert(isal.peer_name, answer_rate);
+        let best_rate = isal_rates.entry(isal.peer_name).or_insert(answer_rate);
+        *best_rate = answer_rate.max(*best_rate);
     }
     let shard = Shard::generate(arguments.pairs, arguments.blocks, arguments.delta_rows);
     for &kernel in &arguments.kernels {

@@ -61,6 +61,7 @@ fn run_loop<I: GfniInstructionSet, const HEIGHT: usize, const HAS_TWO_PLANES: bo
     let mut local_prefetcher = *prefetcher;
     let mut sums = [StripVectors::<I::Vector>::zeroed(); HEIGHT];
     for step_index in 0..step_count {
+        // With a single tile, the scan consumes two new cache lines per step.
         local_prefetcher.prefetch_next::<2>();
         let mut rows = first_plane[step_index];
         if HAS_TWO_PLANES {
