@@ -9,4 +9,5 @@ mod lifecycle;
 mod load;
 mod lookups;
 mod monitoring;
+mod privacy;
 mod runbook;
