@@ -245,6 +245,8 @@ pub struct ReplicaStatus {
     pub is_leader: bool,
     /// Of two replicas that claim leadership, the one with the higher Raft term is current.
     pub term: u64,
+    /// The number of mirrors from which this replica has a current receipt.
+    pub connected_mirror_count: usize,
     /// `None` while the replica has no table.
     pub version: Option<u64>,
 }

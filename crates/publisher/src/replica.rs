@@ -91,6 +91,7 @@ impl Replica {
             replica_index: self.config.replica_index,
             is_leader: self.leadership.get_session().is_some(),
             term: self.member.get_term(),
+            connected_mirror_count: self.source.get_receipt_versions().iter().flatten().count(),
             version: self.table.store.get_position().map(|position| position.version),
         }
     }

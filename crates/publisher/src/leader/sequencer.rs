@@ -14,6 +14,7 @@ use tpir_store::Position;
 use tpir_table::EPOCH_GAP;
 
 use super::batch::{Batch, BatchParameters, build_batch};
+use super::connectivity::monitor_connectivity;
 use super::mirror_comparison::compare_with_mirrors;
 use super::pacer::Pacer;
 use super::request::RequestClass;
@@ -46,6 +47,7 @@ pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
             tracing::info!(term = vote.leader_id.term, "leading the Raft group");
             tokio::select! {
                 _ = wait.metrics(|metrics| metrics.vote != vote, "a new term") => tracing::info!("lost leadership"),
+                never = monitor_connectivity(replica, raft) => match never {},
                 Err(error) = run_session(replica, raft, vote.leader_id) => {
                     tracing::warn!(error = format!("{error:#}"), "not accepting edits");
                 }

@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow, ensure};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, Membership, SnapshotPolicy};
 use parking_lot::Mutex;
+use tpir_net::HttpClient;
 use tpir_node::Node;
 use tpir_store::Position;
 use tpir_table::{GENESIS_VERSION, SigningKey};
@@ -64,6 +65,11 @@ impl Member {
     /// Returns `None` until [`Self::join_group`] has completed.
     pub fn get_raft(&self) -> Option<&Raft> {
         self.raft.get()
+    }
+
+    /// By replica index, this replica included.
+    pub fn get_clients(&self) -> &[HttpClient] {
+        self.network.clients()
     }
 
     pub fn get_term(&self) -> u64 {

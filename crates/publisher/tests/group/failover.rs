@@ -123,3 +123,21 @@ fn edits_resume_after_a_leader_finds_damage_while_its_proposal_is_uncommitted() 
     fixture.apply_edits(vec![create_put("a", "pending")], Some("a")).unwrap();
     assert_eq!(fixture.read_value("a").unwrap(), "pending");
 }
+
+#[test]
+fn a_leader_that_three_mirrors_cannot_reach_transfers_leadership() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    let mut deployment = fixture.deployment.clone();
+    deployment.publishers.remove(leader);
+    let deployment_file = fixture.get_data_directory(0).with_file_name("without-leader.toml");
+    fs::write(&deployment_file, toml::to_string(&deployment).unwrap()).unwrap();
+    for index in 0..3 {
+        fixture.kill_mirror(index);
+        fixture.mirror_configs[index].node.deployment_file = deployment_file.clone();
+        fixture.start_mirror(index);
+    }
+    fixture.put_value("a", "1");
+    assert_ne!(fixture.wait_for_leader(), leader);
+}
