@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::runtime::Runtime;
 use tpir_net::{HttpClient, Traffic};
+use tpir_node::NodeConfig;
 use tpir_testing::deployment::TestDeployment;
 
 use crate::layout::Shard;
