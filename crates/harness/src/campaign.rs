@@ -14,7 +14,8 @@ use tpir_bench::load::options::parse_seconds;
 use tpir_bench::report::Percentiles;
 
 use crate::cluster::ClusterArguments;
-use crate::run::{RunResult, run_schedule};
+use crate::evaluation::RunResult;
+use crate::run::run_schedule;
 use crate::scenario::Scenario;
 use crate::schedule::Schedule;
 
@@ -90,6 +91,9 @@ async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Op
             lines.push(format!("the generator started lookups up to {} ms late", result.max_start_delay_us / 1000));
         }
         Err(error) => lines.push(format!("{error:#}")),
+    }
+    for time_us in result.iter().flat_map(|result| &result.failover_times_us) {
+        lines.push(format!("edits resumed {} ms after the leader was lost", time_us / 1000));
     }
     if arguments.keep || !has_passed {
         lines.push(format!("files: {}", directory.keep().display()));

@@ -4,6 +4,7 @@
 
 mod campaign;
 mod cluster;
+mod evaluation;
 mod fault;
 mod liar;
 mod overload;

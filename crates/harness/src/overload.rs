@@ -20,7 +20,7 @@ const STAGE_DURATION: Duration = Duration::from_secs(15);
 const PROBE_DURATION: Duration = Duration::from_secs(4);
 const INITIAL_RATE: f64 = 50.0;
 /// The search for the peak ends when its bounds are within this ratio.
-const PEAK_PRECISION: f64 = 1.1;
+const PEAK_PRECISION: f64 = 1.3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,7 +38,7 @@ pub async fn run_overload(Arguments { record_count, cluster: arguments }: Argume
     let cluster = TestCluster::create(&arguments.find_executable()?, directory.path(), shape).await?;
     cluster.start().await?;
     let peak_rate = find_peak_rate(&cluster).await?;
-    println!("peak without a refusal: {peak_rate:.0} lookups/s");
+    println!("peak: {peak_rate:.0} lookups/s");
 
     let scan_servers: Vec<_> =
         OperatorId::all().map(|operator| &cluster.nodes[cluster.find_nodes(operator, Role::Scan)[0]]).collect();
@@ -51,19 +51,23 @@ pub async fn run_overload(Arguments { record_count, cluster: arguments }: Argume
     Ok(has_passed)
 }
 
-/// Doubles the rate until lookups are refused, then bisects.
+/// Returns the highest goodput seen while doubling the rate until lookups are refused, and then bisecting.
 async fn find_peak_rate(cluster: &TestCluster) -> Result<f64> {
     let (mut sustained_rate, mut refused_rate, mut rate) = (0.0, f64::INFINITY, INITIAL_RATE);
+    let mut peak_rate: f64 = 0.0;
     while refused_rate > sustained_rate * PEAK_PRECISION {
         ensure!(rate >= 1.0, "the cluster refuses lookups at every rate");
-        if run_load(cluster, vec![rate], PROBE_DURATION).await?.summary.refused == 0 {
+        // The first stage fills the queues.
+        let summary = run_load(cluster, vec![rate; 2], PROBE_DURATION).await?.windows.remove(1).summary;
+        peak_rate = peak_rate.max(summary.lookups_per_second);
+        if summary.refused == 0 {
             sustained_rate = rate;
         } else {
             refused_rate = rate;
         }
         rate = (2.0 * rate).min(f64::midpoint(sustained_rate, refused_rate));
     }
-    Ok(sustained_rate)
+    Ok(peak_rate)
 }
 
 async fn check_overload(cluster: &TestCluster, scan_servers: &[&NodeProcess], peak_rate: f64) -> Result<bool> {

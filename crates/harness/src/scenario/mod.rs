@@ -19,7 +19,7 @@ const LONG_SPAN: Span = Span { start: 0.0, end: 68.0 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
-    /// The leader is killed, paused or isolated
+    /// The leader is killed, paused, or isolated in one or both directions. Two operators may have faults too
     LeaderLoss,
     /// Bits flip on the leader's disk while it cannot commit, because both followers are down
     DamagedLeader,
@@ -81,6 +81,15 @@ impl Scenario {
         )
     }
 
+    /// Whether two publishers and five mirrors stay connected, so that edits must not wait for the faults to end.
+    pub fn accepts_edits(self) -> bool {
+        use Scenario::*;
+        matches!(
+            self,
+            LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause
+        )
+    }
+
     pub fn is_long(self) -> bool {
         matches!(self, Self::LongPause | Self::ExpiredLeases | Self::StaleQuorum)
     }
@@ -110,15 +119,22 @@ fn add_tolerated_faults(builder: &mut Builder, scenario: Scenario, operators: &[
     match scenario {
         Scenario::LeaderLoss => {
             let span = Span { start: 0.0, end: 6.0 };
-            match builder.rng.random_range(0..3) {
+            let block_bytes = |sources, targets| Fault::Link { sources, targets, effect: Effect::BlockBytes };
+            if builder.rng.random() {
+                builder.add_operator_faults(pair);
+            }
+            match builder.rng.random_range(0..5) {
                 0 => builder.add_fault(span, Fault::Kill(LEADER)),
                 1 => builder.add_fault(span, Fault::Pause(LEADER)),
+                2 => builder.add_fault(span, block_bytes(vec![LEADER], list_stateful_nodes())),
+                3 => builder.add_fault(span, block_bytes(list_stateful_nodes(), vec![LEADER])),
                 _ => builder.add_partition(span, &[LEADER], &list_stateful_nodes()),
             }
         }
         Scenario::DamagedLeader => {
-            builder.add_faults(Span { start: 0.0, end: 8.0 }, list_publishers().split_off(1), Fault::Kill);
-            builder.add_disk_faults(Span { start: span.start, end: 12.0 }, vec![LEADER], DiskFault::FlippedBits);
+            builder.add_fault(Span { start: 0.0, end: 6.0 + span.start }, Fault::Kill(NodeId::Publisher(1)));
+            builder.add_disk_faults(Span { start: 1.0, end: 9.0 }, vec![NodeId::Publisher(2)], DiskFault::Empty);
+            builder.add_disk_faults(Span { start: 1.5, end: 11.0 }, vec![LEADER], DiskFault::FlippedBits);
         }
         Scenario::PublisherFaults => builder.add_publisher_faults(),
         Scenario::OperatorFaults => builder.add_operator_faults(pair),
