@@ -53,3 +53,7 @@ HTTP/2 settings and acknowledgments; merging them was not tried.
   that answers pings but allows no streams could have retained every share. A permit now travels in each request's body.
 - hyper's server closes a connection with more than 20 streams reset before acceptance, which a paused server can
   exceed when it resumes. The limit is now the stream limit. This came from reading the source, not from a failure.
+- A request that the server completes during graceful shutdown can still fail at the client with GOAWAY's `NO_ERROR`.
+  The shutdown test hit this in 4 of 4,000 runs on two contended cores. By its source, hyper's dispatcher checks the
+  connection again after opening a stream, and fails the request if GOAWAY arrived in between. **Not fixed:** the caller
+  sees a transport error and retries. The test now waits until the dispatcher has finished, and failed 0 of 4,000 runs.

@@ -10,8 +10,12 @@ async fn shutdown_completes_open_requests() {
     let fixture = Fixture::new();
     let (node, server) = fixture.start_node().await;
     let client = fixture.create_anonymous_client();
-    let request = tokio::spawn(async move { client.get("/blocked", 100).await });
+    let blocked_client = client.clone();
+    let request = tokio::spawn(async move { blocked_client.get("/blocked", 100).await });
     fixture.barrier.wait().await;
+    // hyper fails a request if GOAWAY arrives while its dispatcher is still opening the stream. A later reply on the
+    // same connection shows that the dispatcher has finished.
+    fetch_peer_name(&client).await.unwrap();
     node.shutdown_token().cancel();
     wait_until("the listener closes", || TcpStream::connect(fixture.config.listen).is_err());
     fixture.barrier.wait().await;
