@@ -16,6 +16,7 @@ const LOOKUP_TABLE_BYTES: usize = 32;
 /// ISA-L's widest inner loop computes this many outputs.
 const OUTPUT_COUNT: usize = 6;
 const ALIGNMENT: usize = 64;
+const FINALIST_COUNT: usize = 6;
 const TUNING_SECONDS: f64 = 0.04;
 
 pub struct Isal {
@@ -52,7 +53,7 @@ impl Isal {
         ])
     }
 
-    /// Tries a grid of blockings briefly and the three fastest for `seconds` each. Returns the best of those, with its
+    /// Tries a grid of blockings briefly and the fastest few for `seconds` each. Returns the best of those, with its
     /// rate in table bytes times queries per second.
     pub fn measure_best_rate(&self, table: &[u8], row_bytes: usize, timer: &Timer, seconds: f64) -> (Blocking, f64) {
         let table = &table[table.as_ptr().align_offset(ALIGNMENT)..];
@@ -67,7 +68,7 @@ impl Isal {
             }
         }
         results.sort_by(|left, right| right.1.total_cmp(&left.1));
-        let finalists = results[..3].iter().map(|&(blocking, _)| measure(blocking, seconds));
+        let finalists = results[..FINALIST_COUNT].iter().map(|&(blocking, _)| measure(blocking, seconds));
         finalists.max_by(|left, right| left.1.total_cmp(&right.1)).unwrap()
     }
 
@@ -117,6 +118,7 @@ impl Isal {
             let expected = terms.fold(0, |sum, (&left, &right)| sum ^ multiply_bytes(left, right));
             check_result(answers[query_index * width + column] == expected, self.name);
         }
+        bands.nth(rand::random_range(0..table.len() / (row_count * row_bytes)));
         timer.measure_rate(seconds, || scan_band(bands.next().unwrap(), &mut answers))
     }
 }

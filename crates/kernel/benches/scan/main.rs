@@ -49,38 +49,56 @@ struct Arguments {
 const TABLE_TO_MATRIX_RATIO: f64 = 2.0 * 0.9;
 const BLOCK_BYTES: usize = 192;
 
+struct Benchmark {
+    arguments: Arguments,
+    libraries: Vec<Isal>,
+    /// ISA-L's input. Each thread starts at a random offset, so that threads do not share cache lines.
+    table: Vec<u8>,
+    /// The kernels' input. Each thread loads its own copy.
+    shard: Shard,
+    /// Excludes proofs and deltas.
+    matrix_bytes: f64,
+    timer: Timer,
+}
+
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     if !arguments.bench {
         return Ok(());
     }
     let libraries = arguments.isal.as_deref().map(Isal::load_variants).transpose()?.unwrap_or_default();
-    let timer = Timer::new(arguments.threads);
+    let matrix_bytes = (arguments.pairs * arguments.blocks * BLOCK_BYTES) as f64;
     println!("{} threads; rates are per thread and per second of its CPU time", arguments.threads);
     println!("{:12} {:>6} {:>8} {:>10} {:>9} {:>8}", "kernel", "batch", "GB/s", "answers/s", "of limit", "vs ISA-L");
+    let benchmark = Benchmark {
+        table: generate_bytes(if libraries.is_empty() { 0 } else { (matrix_bytes * TABLE_TO_MATRIX_RATIO) as usize }),
+        shard: Shard::generate(arguments.pairs, arguments.blocks, arguments.delta_rows),
+        timer: Timer::new(arguments.threads),
+        arguments,
+        libraries,
+        matrix_bytes,
+    };
     std::thread::scope(|scope| {
-        for _ in 1..arguments.threads {
-            scope.spawn(|| run_measurements(&arguments, &libraries, &timer, |_| {}));
+        for _ in 1..benchmark.arguments.threads {
+            scope.spawn(|| run_measurements(&benchmark, |_| {}));
         }
-        run_measurements(&arguments, &libraries, &timer, |line| println!("{line}"));
+        run_measurements(&benchmark, |line| println!("{line}"));
     });
     Ok(())
 }
 
-/// Runs on every thread. `timer` keeps the threads in step and gives all of them the same results.
-fn run_measurements(arguments: &Arguments, libraries: &[Isal], timer: &Timer, print_line: fn(String)) {
-    let matrix_bytes = (arguments.pairs * arguments.blocks * BLOCK_BYTES) as f64;
+/// Runs on every thread. The timer keeps the threads in step and gives all of them the same results.
+fn run_measurements(benchmark: &Benchmark, print_line: fn(String)) {
+    let Benchmark { arguments, libraries, table, shard, matrix_bytes, timer } = benchmark;
     let mut isal_rates = HashMap::new();
     for isal in libraries.iter().filter(|isal| arguments.kernels.iter().any(|kernel| kernel.name() == isal.peer_name)) {
-        let table = generate_bytes((matrix_bytes * TABLE_TO_MATRIX_RATIO) as usize);
-        let (blocking, rate) = isal.measure_best_rate(&table, arguments.blocks * BLOCK_BYTES, timer, arguments.seconds);
+        let (blocking, rate) = isal.measure_best_rate(table, arguments.blocks * BLOCK_BYTES, timer, arguments.seconds);
         let answer_rate = rate / table.len() as f64;
         let tile = format!("tile of {} rows x {} bytes", blocking.row_count, blocking.width);
         print_line(format!("{:12} {:6} {:8.0} {answer_rate:10.0}  {tile}", isal.name, blocking.batch_size, rate / 1e9));
         let best_rate = isal_rates.entry(isal.peer_name).or_insert(answer_rate);
         *best_rate = answer_rate.max(*best_rate);
     }
-    let shard = Shard::generate(arguments.pairs, arguments.blocks, arguments.delta_rows);
     for &kernel in &arguments.kernels {
         let matrices = shard.load_matrices(kernel);
         for &batch_size in &arguments.batch_sizes {

@@ -67,7 +67,7 @@ fn get_group<'a>(shares: &[&'a [u8]], group_index: usize) -> [&'a [u8]; GROUP_SI
     std::array::from_fn(|index| shares[(group_index * GROUP_SIZE + index).min(shares.len() - 1)])
 }
 
-/// Writes the steps of `group` to every `stride`-th element of `planes` from `first_index`, and prefetches `next_group`.
+/// Writes the steps of `group` to every `stride`-th element of `planes` from `first_index`. Prefetches `next_group`.
 #[inline(always)]
 fn transpose_group(
     group: [&[u8]; GROUP_SIZE],
