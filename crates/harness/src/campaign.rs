@@ -31,7 +31,7 @@ pub struct Arguments {
     #[arg(long, value_delimiter = ',', conflicts_with = "duration")]
     scenarios: Vec<Scenario>,
     /// Lookups per second in each schedule
-    #[arg(long, value_name = "N", default_value_t = 800, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 700, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// Schedules that run side by side [default: half the core count]
     #[arg(long, value_name = "N")]

@@ -21,6 +21,7 @@ const EDIT_TIMEOUT: Duration = Duration::from_secs(100);
 const EPISODE_GAP: Duration = Duration::from_secs(1);
 /// Leaves each generator thread the capacity for the retries that faults cause.
 const LOOKUPS_PER_THREAD_SECOND: f64 = 400.0;
+const BURST_PERIOD: Duration = Duration::from_millis(50);
 const COLD_SHARE: f64 = 0.02;
 const RESTARTING_CLIENT_ID: u64 = u64::MAX;
 const CLIENT_RESTART_DELAY: Duration = Duration::from_millis(200);
@@ -77,6 +78,7 @@ fn create_load_options(schedule: &Schedule, rate: f64) -> LoadOptions {
         edits_per_hour: schedule.edits_per_second * 3600.0,
         insert_share: schedule.insert_share,
         keep_edits: true,
+        burst_period: BURST_PERIOD,
         lookup_timeout: LATENCY_LIMIT + schedule.episodes.iter().map(Episode::get_max_lag).max().unwrap_or_default(),
         edit_timeout: EDIT_TIMEOUT,
         threads: NonZeroUsize::new((rate / LOOKUPS_PER_THREAD_SECOND).ceil() as usize),
