@@ -22,7 +22,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     rate: NonZeroU32,
     /// Mean size of a key.
-    #[arg(long, value_name = "BYTES", default_value_t = 10)]
+    #[arg(long, value_name = "BYTES", default_value_t = 11)]
     key_bytes: u32,
     /// Cores of each scan host, of the same type as this machine's.
     #[arg(long = "host-cores", value_name = "COUNT", default_value = "8")]
