@@ -40,14 +40,16 @@ pub enum LogFormat {
     Text,
 }
 
-/// Limits on anonymous connections. Authenticated nodes are exempt.
+/// Limits on anonymous connections.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Further connections are closed before the key exchange.
+    /// Further connections are closed before the key exchange. Lowered to under 3/4 of the limit on open files.
     pub max_connections: NonZeroU32,
     /// HTTP/2's limit on concurrent streams.
     pub max_requests_per_connection: NonZeroU32,
+    /// Bounds the open requests, unfinished uploads and unread replies of all connections together.
+    pub max_buffer_mib: NonZeroU32,
     /// Bounds the TLS handshake and each pause in a request body.
     pub read_timeout_seconds: NonZeroU32,
     /// A connection is closed after a whole period of this length without a new request.
@@ -60,6 +62,7 @@ impl Default for Limits {
             Self {
                 max_connections: NonZeroU32::new(20_000).unwrap(),
                 max_requests_per_connection: NonZeroU32::new(1024).unwrap(),
+                max_buffer_mib: NonZeroU32::new(1024).unwrap(),
                 read_timeout_seconds: NonZeroU32::new(10).unwrap(),
                 idle_timeout_seconds: NonZeroU32::new(60).unwrap(),
             }

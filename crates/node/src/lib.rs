@@ -4,7 +4,9 @@
 //! calling from `axum::Extension<PeerIdentity>`.
 
 mod authority;
+mod buffer_budget;
 mod certificates;
+mod client_policy;
 mod config;
 mod connection;
 mod logging;

@@ -50,7 +50,7 @@ impl Monitoring {
         registry.register("ready", "1 if /readyz succeeds, otherwise 0", ready.clone());
         registry.register("connections_open", "Open incoming connections", open);
         registry.register("connections_accepted", "Incoming TCP connections", accepted);
-        registry.register("connections_rejected", "Connections closed because of max_connections", rejected);
+        registry.register("connections_rejected", "Connections closed because of a connection limit", rejected);
         registry.register("tls_handshake_failures", "TLS handshakes that failed or timed out", handshake_failures);
         Self { registry: registry.into(), readiness_check: None.into(), connection_metrics, ready, drain_token }
     }

@@ -87,7 +87,7 @@ impl Node {
     pub async fn serve(&self, router: Router) -> Result<()> {
         let Shared { config, certificates, monitoring, shutdown_token, .. } = &*self.0;
         let _cancel_on_exit = shutdown_token.clone().drop_guard();
-        let service = HttpService::new(router, &config.limits, shutdown_token.clone());
+        let service = HttpService::new(router, certificates.own_identity, &config.limits, shutdown_token.clone());
         let metrics = monitoring.connection_metrics.clone();
         let server = Arc::new(Server::new(service, certificates.clone(), metrics, &config.limits));
         let plaintext_listener = config.plaintext_listen.map(|address| (address, Transport::Plaintext));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
@@ -33,6 +34,18 @@ pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     listener.with_context(|| format!("cannot listen on {address}"))
 }
 
+/// Leaves file descriptors for other nodes and for the store, which stops if it cannot create a file.
+fn compute_max_connections(limits: &Limits) -> usize {
+    let configured_count = u64::from(limits.max_connections.get());
+    let open_file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let max_connections =
+        (open_file_limit / 4 * 3).saturating_sub(RESERVED_PEER_HANDSHAKES as u64).clamp(1, configured_count);
+    if max_connections < configured_count {
+        tracing::info!(max_connections, open_file_limit, "the limit on open files lowers max_connections");
+    }
+    max_connections as usize
+}
+
 pub(crate) struct Server {
     pub connection_tasks: TaskTracker,
     service: HttpService,
@@ -54,7 +67,7 @@ impl Server {
             service,
             certificates,
             metrics,
-            anonymous_permits: Semaphore::new(limits.max_connections.get() as usize),
+            anonymous_permits: Semaphore::new(compute_max_connections(limits)),
             reserved_permits: Semaphore::new(RESERVED_PEER_HANDSHAKES),
         }
     }
@@ -88,15 +101,16 @@ impl Server {
         let is_full = anonymous_permit.is_err();
         match (anonymous_permit.or_else(|_| self.reserved_permits.try_acquire()), transport) {
             (Ok(_permit), Transport::Plaintext) if !is_full => {
-                self.service.serve_connection(tpir_net::prepare_socket(socket)?, ClientKind::Browser).await;
+                self.service.serve_connection(tpir_net::prepare_socket(socket)?, ClientKind::Browser).await?;
                 return Ok(());
             }
             (Ok(permit), Transport::Tls) => {
                 let handshake = self.certificates.accept_tls(tpir_net::prepare_socket(socket)?, is_full);
                 if let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? {
                     let _permit = (!matches!(kind, ClientKind::Peer(_))).then_some(permit);
-                    self.service.serve_connection(stream, kind).await;
-                    return Ok(());
+                    if self.service.serve_connection(stream, kind).await.is_ok() {
+                        return Ok(());
+                    }
                 }
             }
             _ => {}

@@ -35,7 +35,7 @@ pub struct ScanSettings {
     pub kernel: Option<String>,
     /// Queries are shed by priority once the admitted ones need more than this much scan time.
     pub max_backlog_ms: NonZeroU32,
-    /// Bounds the shares and answers of the queries in progress and, separately, the unfinished uploads.
+    /// Bounds the shares and answers of the queries in progress.
     pub max_query_memory_mib: NonZeroU32,
     pub shard: Shard,
 }

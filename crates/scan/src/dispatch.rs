@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use tokio::sync::Semaphore;
 use tpir_protocol::feed::Shard;
 use tpir_protocol::lookup::Refusal;
 use tpir_protocol::peer::Backlog;
@@ -41,8 +40,6 @@ pub(crate) struct Dispatcher {
     pub membership: Arc<Membership>,
     pub metrics: Metrics,
     pub request_count: Arc<AtomicUsize>,
-    /// One permit for each byte of the client requests that are still being received.
-    pub upload_budget: Arc<Semaphore>,
 }
 
 impl Dispatcher {

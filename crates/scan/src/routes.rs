@@ -3,17 +3,14 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::Context;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Router};
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::try_join_all;
 use serde::Deserialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tpir_net::{NetError, read_body};
 use tpir_node::PeerIdentity;
 use tpir_pir::{GROUP_BYTES, GROUP_PAIR_COUNT};
@@ -71,7 +68,7 @@ async fn handle_directory(State(dispatcher): State<Arc<Dispatcher>>, body: Body)
 }
 
 async fn handle_query(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
-    let body = read_request(limit_upload(body, dispatcher.upload_budget.clone()), MAX_QUERY_BYTES).await?;
+    let body = read_request(body, MAX_QUERY_BYTES).await?;
     let request: QueryRequest = decode_request(&body)?;
     let received_at = Instant::now();
     let outcome = match dispatcher.reserve_request() {
@@ -134,21 +131,6 @@ async fn resolve_version(
 
 fn to_wire_outcome(outcome: &Outcome) -> QueryOutcome<'_> {
     outcome.as_deref().map_or_else(|&refusal| QueryOutcome::Refused(refusal), QueryOutcome::Answer)
-}
-
-/// Charges the received bytes to `budget` until the body is dropped, so that unfinished uploads use bounded memory.
-fn limit_upload(body: Body, budget: Arc<Semaphore>) -> Body {
-    let mut charge: Option<OwnedSemaphorePermit> = None;
-    Body::from_stream(body.into_data_stream().map(move |chunk| -> anyhow::Result<Bytes> {
-        let chunk = chunk?;
-        let permit = budget.clone().try_acquire_many_owned(chunk.len().try_into()?);
-        let mut permit = permit.context("unfinished uploads exceed max_query_memory_mib")?;
-        if let Some(earlier_permit) = charge.take() {
-            permit.merge(earlier_permit);
-        }
-        charge = Some(permit);
-        Ok(chunk)
-    }))
 }
 
 async fn read_peer_request(dispatcher: &Dispatcher, peer: PeerIdentity, body: Body) -> Result<Bytes, Rejection> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::RwLock;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tpir_kernel::Kernel;
 use tpir_node::Node;
 use tpir_protocol::deployment::split_address;
@@ -85,14 +85,8 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>)
         membership.add_peer(address, true);
     }
 
-    let dispatcher = Arc::new(Dispatcher {
-        shard: scan.shard,
-        upload_budget: Arc::new(Semaphore::new(local.policy.max_memory_bytes)),
-        local,
-        membership,
-        metrics,
-        request_count: Arc::default(),
-    });
+    let dispatcher =
+        Arc::new(Dispatcher { shard: scan.shard, local, membership, metrics, request_count: Arc::default() });
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {
         update_gauges(&dispatcher);

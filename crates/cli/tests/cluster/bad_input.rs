@@ -1,12 +1,14 @@
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use tpir_net::{HttpClient, NetError, TlsClientConfig};
 use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH, HeadReply, QUERY_PATH, QueryRequest};
 use tpir_protocol::{decode, encode};
+use tpir_testing::{fetch_metric, wait_until};
 
-use crate::fixture::Fixture;
+use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
 
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
@@ -78,6 +80,25 @@ fn node_refuses_a_missing_data_directory() {
         fixture.assert_usage_error(&format!("{role} --config {name}/config.toml"), &data_directory);
         assert!(!fixture.get_path(&data_directory).exists());
     }
+}
+
+#[test]
+fn node_rejects_connections_before_it_exhausts_its_file_descriptors() {
+    const OPEN_FILE_LIMIT: usize = 400;
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--no-start"));
+    let mirror = fixture.find_process("mirror-1");
+    let script = format!("ulimit -n {OPEN_FILE_LIMIT} && exec \"$0\" mirror --config \"$1\"");
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_tpir")]).arg(mirror.get_config_file()).stderr(Stdio::null());
+    let _child = ChildGuard(command.spawn().unwrap());
+    let address = mirror.load_config().unwrap().get_node_config().listen;
+    wait_until("the mirror listens", || TcpStream::connect(address).is_ok());
+
+    let _sockets = [address; OPEN_FILE_LIMIT].map(|address| TcpStream::connect(address).unwrap());
+    wait_until("connections are rejected", || {
+        fetch_metric(get_metrics_address(&mirror), "tpir_connections_rejected_total") > Some(0.0)
+    });
 }
 
 #[tokio::test]

@@ -101,6 +101,10 @@ impl Fixture {
         Cluster::open(self.directory.path()).unwrap().processes
     }
 
+    pub fn find_process(&self, name: &str) -> Process {
+        self.list_processes().into_iter().find(|process| process.name == name).unwrap()
+    }
+
     /// Signals the processes that match `filter` and waits until they have exited.
     pub fn stop_processes(&self, signal: Signal, filter: impl FnMut(&Process) -> bool) {
         let processes: Vec<_> = self.list_processes().into_iter().filter(filter).collect();

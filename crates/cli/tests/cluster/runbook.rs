@@ -127,7 +127,7 @@ fn replaced_operator_serves_with_new_keys() {
 fn renewed_certificate_is_loaded_on_sighup() {
     let fixture = Fixture::with_synthetic_cluster("");
     fixture.kill_operators(&[6, 7]);
-    let process = fixture.list_processes().into_iter().find(|process| process.name == "scan-1-r0-s0").unwrap();
+    let process = fixture.find_process("scan-1-r0-s0");
     let fetch_expiry = || fetch_metric(get_metrics_address(&process), "tpir_certificate_expiry_timestamp_seconds");
     let old_expiry = fetch_expiry().unwrap();
     fixture.assert_usage_error("node renew --dir scan-1-r0-s0 --keys keys/operator-2", "do not belong");

@@ -17,6 +17,8 @@ pub use tpir_testing::deployment::{OUTSIDER, OWNER};
 use tpir_testing::wait_until;
 
 pub const SERVER_OPERATOR: usize = 1;
+/// Exceeds the client's stream window, so the server holds the reply until the client reads it.
+pub const LARGE_REPLY_BYTES: usize = 48 << 20;
 
 pub struct Fixture {
     pub config: NodeConfig,
@@ -58,6 +60,7 @@ impl Fixture {
             .route("/peer", get(async |Extension(peer): Extension<PeerIdentity>| peer.to_string()))
             .route("/echo", post(async |body: Bytes| body))
             .route("/frames", post(send_lines_as_frames))
+            .route("/large", get(async || vec![0u8; LARGE_REPLY_BYTES]))
             .route("/endless", get(send_endless_reply))
             .route("/blocked", get(reply_after_barrier));
         let node = Node::start("test", &self.config).await.unwrap();

@@ -3,13 +3,21 @@ use std::net::TcpStream;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use axum::body::{Body, BodyDataStream};
 use axum::http::Request;
 use bytes::Bytes;
-use futures::FutureExt;
-use tpir_net::{NetError, create_frame_body};
+use futures::{FutureExt, StreamExt, stream};
+use tpir_net::{HttpClient, NetError, create_body, create_frame_body};
 use tpir_testing::wait_until;
 
-use crate::fixture::{Fixture, OWNER, SERVER_OPERATOR, fetch_peer_name};
+use crate::fixture::{Fixture, LARGE_REPLY_BYTES, OWNER, SERVER_OPERATOR, fetch_peer_name};
+
+/// Requests `/large` and reads only the first chunk. Returns `None` if the server refuses or resets the stream.
+async fn start_large_download(client: &HttpClient) -> Option<BodyDataStream> {
+    let request = Request::get("/large").body(create_body(Bytes::new())).unwrap();
+    let mut chunks = Body::new(client.send_checked(request).await.ok()?).into_data_stream();
+    chunks.next().await?.ok().map(|_| chunks)
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn full_server_rejects_anonymous_clients_and_accepts_nodes() {
@@ -38,7 +46,7 @@ async fn stalled_handshake_and_stalled_body_time_out() {
     fixture.start_node().await;
     let mut silent_socket = TcpStream::connect(fixture.config.listen).unwrap();
 
-    let request = Request::post("/echo").body(create_frame_body::<NetError>(futures::stream::pending())).unwrap();
+    let request = Request::post("/echo").body(create_frame_body::<NetError>(stream::pending())).unwrap();
     assert_eq!(fixture.create_anonymous_client().send(request).await.unwrap().status(), 400);
     assert_eq!(silent_socket.read(&mut [0]).unwrap(), 0);
 }
@@ -78,4 +86,57 @@ async fn client_frees_cancelled_requests_while_the_server_allows_no_stream() {
     drop(blocked_request);
     drop(client);
     wait_until("every request is freed", || Arc::strong_count(&body) == 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_replies_are_bounded_and_one_connection_cannot_use_the_whole_budget() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.max_buffer_mib = NonZeroU32::new(100).unwrap();
+    fixture.start_node().await;
+    let clients = [(); 3].map(|()| fixture.create_anonymous_client());
+    let first_download = start_large_download(&clients[0]).await.unwrap();
+    assert!(start_large_download(&clients[0]).await.is_none());
+    let second_download = start_large_download(&clients[1]).await.unwrap();
+    assert!(start_large_download(&clients[2]).await.is_none());
+    fetch_peer_name(&clients[2]).await.unwrap();
+
+    drop((first_download, second_download, clients));
+    wait_until("dropped clients have disconnected", || fixture.fetch_metric("tpir_connections_open") == 0.0);
+    let client = fixture.create_anonymous_client();
+    for _ in 0..3 {
+        assert_eq!(client.get("/large", LARGE_REPLY_BYTES).await.unwrap().len(), LARGE_REPLY_BYTES);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn upload_that_exceeds_the_budget_is_refused_and_released() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.max_buffer_mib = NonZeroU32::MIN;
+    fixture.start_node().await;
+    let client = fixture.create_anonymous_client();
+    let error = client.post("/echo", vec![0; 600_000].into(), 1 << 20).await.unwrap_err();
+    assert!(error.to_string().contains("buffers are full"), "{error}");
+    assert_eq!(client.post("/echo", vec![0; 400_000].into(), 1 << 20).await.unwrap().len(), 400_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_operator_exhausts_only_its_own_buffers_and_connections() {
+    const FAULTY_OPERATOR: usize = 2;
+    let fixture = Fixture::new();
+    fixture.start_node().await;
+    let create_client = |issuer_index| fixture.create_client(SERVER_OPERATOR, Some(issuer_index));
+    let clients = [FAULTY_OPERATOR; 16].map(create_client);
+    for client in &clients {
+        fetch_peer_name(client).await.unwrap();
+    }
+    fetch_peer_name(&create_client(FAULTY_OPERATOR)).await.unwrap_err();
+
+    let mut downloads = Vec::new();
+    for client in &clients {
+        downloads.extend(start_large_download(client).await);
+    }
+    assert_eq!(downloads.len(), (256 << 20) / LARGE_REPLY_BYTES);
+    for issuer_index in [OWNER, SERVER_OPERATOR, FAULTY_OPERATOR + 1] {
+        assert!(start_large_download(&create_client(issuer_index)).await.is_some());
+    }
 }
