@@ -121,9 +121,9 @@ impl Feed {
             for delta in deltas {
                 self.apply_delta(&mut writer, delta).await?;
             }
-            if let Some(head_version) = reply.head_version {
-                self.modify_table(|table| table.engine.prune_versions(table.window.record_head(sent_at, head_version)));
-            }
+            self.modify_table(|table| {
+                table.engine.prune_versions(table.window.record_poll(sent_at, reply.head_version))
+            });
             if is_unchanged && self.local.get_newest_served_version().is_none() {
                 sleep(RETRY_DELAY).await;
             }

@@ -93,10 +93,13 @@ impl VersionWindow {
         self.older_versions.push_back(std::mem::replace(&mut self.newest, Arc::new(version)));
     }
 
-    /// Renews the lease, drops the expired versions and returns the number of the oldest remaining one.
-    pub fn record_head(&mut self, sent_at: Timestamp, head_version: u64) -> u64 {
-        self.lease.record_head(sent_at, head_version);
-        let oldest_version = self.lease.get_oldest_version(sent_at).unwrap_or(head_version);
+    /// Renews the lease if the mirror reported a head, drops the expired versions and returns the number of the
+    /// oldest remaining one.
+    pub fn record_poll(&mut self, sent_at: Timestamp, head_version: Option<u64>) -> u64 {
+        if let Some(head_version) = head_version {
+            self.lease.record_head(sent_at, head_version);
+        }
+        let oldest_version = self.lease.get_oldest_version(sent_at).unwrap_or(u64::MAX);
         while self.older_versions.pop_front_if(|version| version.manifest().version < oldest_version).is_some() {}
         self.get_oldest_held_version()
     }
@@ -157,5 +160,33 @@ impl VersionWindow {
 
     fn get_oldest_held_version(&self) -> u64 {
         self.older_versions.front().unwrap_or(&self.newest).manifest().version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tpir_testing::table::TestTable;
+
+    use super::*;
+
+    #[test]
+    fn versions_expire_while_the_mirror_reports_no_head() {
+        let mut table = TestTable::new(10);
+        let directory = Arc::new(Directory::new([0; 32], vec![0]).unwrap());
+        let mut create_version = || {
+            let signed_manifest = table.apply_random_edits(1).manifest;
+            Version { manifest_hash: signed_manifest.compute_hash(), signed_manifest, directory: directory.clone() }
+        };
+        let mut window = VersionWindow::new(create_version());
+        let (first_version, started_at) = (window.newest().manifest().version, Timestamp::now());
+        window.record_poll(started_at, Some(first_version));
+        window.push_version(create_version(), directory.diff(&directory));
+
+        for (elapsed_seconds, expected_version) in [(29, first_version), (30, first_version + 1)] {
+            let since_boot = started_at.since_boot + Duration::from_secs(elapsed_seconds);
+            assert_eq!(window.record_poll(Timestamp { since_boot, ..started_at }, None), expected_version);
+        }
     }
 }
