@@ -9,6 +9,8 @@ use anyhow::Result;
 use tokio::time::{Instant, timeout_at};
 use tpir_client::{Client, ClientConfig, ClientFactory, ClientOptions};
 
+use crate::runtime::block_on_threads;
+
 #[derive(clap::Args)]
 pub struct ReaderArguments {
     /// The client configuration, such as DIR/client.toml.
@@ -21,24 +23,30 @@ pub struct ReaderArguments {
 }
 
 /// Runs `request` on a new client, passes its output to `report_output`, and lets outstanding requests finish.
-pub fn run_reader<T>(
+///
+/// Printing takes a time that depends on the record, and blocks on a full pipe. It therefore runs on another thread,
+/// and the connections close without waiting for it.
+pub fn run_reader<T: Send>(
     arguments: &ReaderArguments,
     request: impl AsyncFnOnce(&Client) -> T,
-    report_output: impl FnOnce(T) -> Result<ExitCode>,
+    report_output: impl FnOnce(T) -> Result<ExitCode> + Send,
 ) -> Result<ExitCode> {
     let config: ClientConfig = tpir_net::load_config(&arguments.config)?;
     let factory = ClientFactory::new(&config)?;
     let lookup_timeout = Duration::from_secs(arguments.timeout.into());
     let options = ClientOptions { lookup_timeout, floor_file: config.floor_file, ..ClientOptions::default() };
     let client = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)?;
-    crate::runtime::block_on_threads(1, async {
-        let started_at = Instant::now();
-        let output = request(&client).await;
-        // Exiting cancels the outstanding requests. If some never finish, exit on a whole second from the start,
-        // so that the time of cancellation does not show when the result verified or how long it took to print.
-        let exit_deadline = started_at + Duration::from_secs(started_at.elapsed().as_secs() + 1);
-        let result = report_output(output);
-        _ = timeout_at(exit_deadline, client.wait_until_idle()).await;
-        result
+    std::thread::scope(|scope| {
+        let report_thread = block_on_threads(1, async move {
+            let started_at = Instant::now();
+            let output = request(&client).await;
+            // Closing cancels the outstanding requests. If some never finish, close on a whole second from the start,
+            // so that the time of cancellation does not show when the result verified.
+            let close_deadline = started_at + Duration::from_secs(started_at.elapsed().as_secs() + 1);
+            let report_thread = scope.spawn(|| report_output(output));
+            _ = timeout_at(close_deadline, client.wait_until_idle()).await;
+            Ok(report_thread)
+        })?;
+        report_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }

@@ -9,6 +9,7 @@ use crate::editing::OperationArguments;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key of the record. Deleting an absent key succeeds.
+    #[arg(allow_hyphen_values = true)]
     key: String,
     #[command(flatten)]
     operation: OperationArguments,

@@ -14,6 +14,7 @@ use crate::reader::{ReaderArguments, run_reader};
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key of the record.
+    #[arg(allow_hyphen_values = true)]
     key: String,
     #[command(flatten)]
     reader: ReaderArguments,

@@ -14,6 +14,7 @@ use crate::editing::OperationArguments;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key of the record.
+    #[arg(allow_hyphen_values = true)]
     key: String,
     /// The file that holds the value, or - for standard input.
     #[arg(long, required_unless_present = "value", conflicts_with = "value")]

@@ -1,11 +1,14 @@
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
+use tpir_testing::wait_until;
 
-use crate::fixture::{Fixture, get_repository_path};
+use crate::fixture::{ChildGuard, Fixture, get_repository_path};
 
 const CONCURRENT_LOOKUP_COUNT: usize = 8;
 
@@ -60,6 +63,41 @@ fn get_reports_found_not_found_and_edits() {
     let version = &fixture.run_json_command("delete new --config editor.toml")["version"];
     let output = fixture.assert_exit_code(&format!("get new --config client.toml --json --min-version {version}"), 1);
     assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["status"], "not_found");
+}
+
+#[test]
+fn key_may_start_with_a_hyphen() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let version = &fixture.run_json_command("put -key --value text --config editor.toml")["version"];
+    assert_eq!(fixture.run_command(&format!("get --config client.toml -key --min-version {version}")), b"text");
+    let version = &fixture.run_json_command("delete -key --config editor.toml")["version"];
+    fixture.assert_exit_code(&format!("get -key --config client.toml --min-version {version}"), 1);
+    fixture.assert_usage_error("get key-0 --config client.toml --misspelled", "--misspelled");
+}
+
+/// Otherwise the time at which the connections close would show whether the value exceeds the pipe's capacity.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "reads /proc")]
+fn get_closes_its_connections_while_its_output_is_blocked() {
+    const VALUE_BYTES: usize = 100_000;
+    let fixture = Fixture::new();
+    fixture.start_cluster(&format!("--synthetic 1x{VALUE_BYTES}"));
+    let mut command = fixture.create_command("get key-0 --config client.toml");
+    let mut child = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut stdout = child.0.stdout.take().unwrap();
+    stdout.read_exact(&mut [0]).unwrap();
+
+    wait_until("the connections close", || !has_tcp_socket(child.0.id()));
+    assert_eq!(stdout.read_to_end(&mut Vec::new()).unwrap(), VALUE_BYTES - 1);
+    assert!(child.0.wait().unwrap().success());
+}
+
+fn has_tcp_socket(pid: u32) -> bool {
+    fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten().any(|descriptor| {
+        let mut protocol_name = [0; 32];
+        rustix::fs::getxattr(descriptor.path(), "system.sockprotoname", &mut protocol_name).is_ok()
+            && protocol_name.starts_with(b"TCP")
+    })
 }
 
 /// Checks every record with all operators and with each of the 21 pairs killed, then the refusal with three killed.
