@@ -1,4 +1,4 @@
-//! Helpers for tests that start servers.
+//! Fixtures for tests that start servers.
 
 pub mod deployment;
 pub mod files;
@@ -14,7 +14,7 @@ pub const PORT_COUNT: u16 = 200;
 /// Below the ephemeral range, so that no outgoing connection takes a port while its server restarts.
 const CANDIDATE_PORTS: std::ops::Range<u16> = 20_000..32_000;
 /// Only reached by a failing test.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Loopback ports that no other test, in any process, uses until this is dropped.
 pub struct PortRange {

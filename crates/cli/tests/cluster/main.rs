@@ -11,3 +11,5 @@ mod lookups;
 mod monitoring;
 mod privacy;
 mod runbook;
+mod scan;
+mod scan_client;
