@@ -14,7 +14,7 @@ use tpir_protocol::edit::{ErrorCode, ErrorReply};
 use tpir_store::View;
 
 use super::error::{ApiResult, create_unauthorized_error, create_unavailable_error};
-use super::router::{ApiState, SMALL_BODY_BYTES, run_blocking};
+use super::state::{ApiState, SMALL_BODY_BYTES, run_blocking};
 use crate::credentials::Credential;
 use crate::leader::Session;
 use crate::local_table::read_record;

@@ -17,7 +17,7 @@ use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
 use super::authentication::Caller;
 use super::error::{ApiResult, convert_table_error, create_invalid_error};
-use super::router::{SMALL_BODY_BYTES, parse_json, run_blocking};
+use super::state::{SMALL_BODY_BYTES, parse_json, run_blocking};
 use crate::credentials::{Credential, create_credential_key, validate_name};
 use crate::leader::{Change, ConditionalEdit, Request};
 

@@ -7,7 +7,7 @@ use tpir_table::validate_key;
 
 use super::authentication::Caller;
 use super::error::{ApiResult, convert_table_error};
-use super::router::{parse_json, run_blocking};
+use super::state::{parse_json, run_blocking};
 use crate::local_table::read_record;
 
 pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ReadReply>> {

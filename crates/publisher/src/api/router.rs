@@ -1,49 +1,21 @@
-//! The routes, their shared state and their limits.
+//! The routes and their middleware.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
-use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::middleware::{map_request_with_state, map_response_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use futures::TryStreamExt;
-use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tpir_protocol::edit::{self, ErrorCode, ErrorReply, HexHash};
+use tpir_protocol::edit;
 
 use super::authentication::authenticate_request;
-use super::error::{create_invalid_error, create_unavailable_error};
+use super::state::ApiState;
 use super::{edits, reads, scans};
 use crate::replica::Replica;
 
-/// Requests of up to this size have their own limit, so that a bulk release cannot crowd them out.
-pub const SMALL_BODY_BYTES: usize = 64 << 10;
-const MAX_OPEN_SMALL_REQUEST_COUNT: usize = 4096;
-const MAX_OPEN_LARGE_BODY_BYTES: usize = 256 << 20;
-const MAX_OPEN_SCAN_COUNT: usize = 64;
-
-#[derive(Clone)]
-pub struct ApiState {
-    pub replica: Arc<Replica>,
-    /// When each token hash was last found valid.
-    pub verified_tokens: Arc<Mutex<HashMap<HexHash, Instant>>>,
-    small_requests: Arc<Semaphore>,
-    large_body_bytes: Arc<Semaphore>,
-    scans: Arc<Semaphore>,
-}
-
 pub fn build_router(replica: &Arc<Replica>) -> Router {
-    let [small_requests, large_body_bytes, scans] =
-        [MAX_OPEN_SMALL_REQUEST_COUNT, MAX_OPEN_LARGE_BODY_BYTES, MAX_OPEN_SCAN_COUNT]
-            .map(Semaphore::new)
-            .map(Arc::new);
-    let state =
-        ApiState { replica: replica.clone(), verified_tokens: Arc::default(), small_requests, large_body_bytes, scans };
+    let state = ApiState::new(replica.clone());
     Router::new()
         .route(edit::EDITS_PATH, post(edits::apply_edits))
         .route(edit::RESERVE_PATH, post(edits::reserve_capacity))
@@ -61,59 +33,4 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
 async fn count_response(State(state): State<ApiState>, response: Response) -> Response {
     state.replica.metrics.api_requests.get_or_create(&[("status", response.status().as_u16())]).inc();
     response
-}
-
-impl ApiState {
-    /// Reads `body`, reserving memory as it arrives, since its length may be undeclared. The caller holds the permit
-    /// until it replies.
-    pub async fn read_body(&self, body: Body) -> Result<(Vec<u8>, OwnedSemaphorePermit), ErrorReply> {
-        check_body_bytes(body.size_hint().lower() as usize)?;
-        let reserve_bytes = |byte_count| acquire_permits(&self.large_body_bytes, byte_count as u32, "large requests");
-        let mut permit = acquire_permits(&self.small_requests, 1, "requests")?;
-        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-        while let Some(chunk) = chunks.try_next().await.map_err(create_unavailable_error)? {
-            let byte_count = bytes.len() + chunk.len();
-            check_body_bytes(byte_count)?;
-            if bytes.len() > SMALL_BODY_BYTES {
-                permit.merge(reserve_bytes(chunk.len())?);
-            } else if byte_count > SMALL_BODY_BYTES {
-                permit = reserve_bytes(byte_count)?;
-            }
-            bytes.extend_from_slice(&chunk);
-        }
-        Ok((bytes, permit))
-    }
-
-    pub fn admit_scan(&self) -> Result<OwnedSemaphorePermit, ErrorReply> {
-        acquire_permits(&self.scans, 1, "listings and exports")
-    }
-}
-
-fn check_body_bytes(byte_count: usize) -> Result<(), ErrorReply> {
-    if byte_count <= edit::MAX_REQUEST_BYTES {
-        return Ok(());
-    }
-    Err(ErrorReply::new(ErrorCode::TooLarge, format!("the body exceeds {} bytes", edit::MAX_REQUEST_BYTES)))
-}
-
-fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32, subject: &str) -> Result<OwnedSemaphorePermit, ErrorReply> {
-    let permit = semaphore.clone().try_acquire_many_owned(count);
-    permit.map_err(|_| ErrorReply::new(ErrorCode::Overloaded, format!("too many {subject} are open")))
-}
-
-pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ErrorReply> {
-    /// serde quotes the offending input, which may be the whole body.
-    const MAX_REASON_CHARS: usize = 300;
-    serde_json::from_slice(body)
-        .map_err(|error| create_invalid_error(format!("invalid JSON body: {:.MAX_REASON_CHARS$}", error.to_string())))
-}
-
-/// Runs `read`, which changes nothing, on the blocking thread pool.
-pub async fn run_blocking<T: Send + 'static>(
-    read: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
-) -> Result<T, ErrorReply> {
-    // Without a limit, a burst of requests starts hundreds of threads and delays the Raft state machine's tasks.
-    static THREADS: Semaphore = Semaphore::const_new(16);
-    let _permit = THREADS.acquire().await;
-    tokio::task::spawn_blocking(read).await.map_err(create_unavailable_error)?.map_err(create_unavailable_error)
 }

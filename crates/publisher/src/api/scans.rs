@@ -19,7 +19,7 @@ use tpir_table::{RecordRef, decode_row};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
-use super::router::run_blocking;
+use super::state::run_blocking;
 use crate::credentials::parse_credential_key;
 
 /// The size of the rows that one blocking task reads.

@@ -20,8 +20,14 @@ use tpir_net::HttpClient;
 use tpir_node::Node;
 use tpir_protocol::{decode, encode};
 
-use super::routes::{APPEND_PATH, PRE_VOTE_PATH, SNAPSHOT_PATH, TRANSFER_PATH, VOTE_PATH};
 use super::types::{Checkpoint, Snapshot, TypeConfig, Vote};
+
+pub const FLOOR_PATH: &str = "/v1/raft/floor";
+pub const APPEND_PATH: &str = "/v1/raft/append";
+pub const VOTE_PATH: &str = "/v1/raft/vote";
+pub const PRE_VOTE_PATH: &str = "/v1/raft/pre-vote";
+pub const SNAPSHOT_PATH: &str = "/v1/raft/snapshot";
+pub const TRANSFER_PATH: &str = "/v1/raft/transfer";
 
 /// Bounds an RPC to a live peer that does not reply.
 const RPC_TIMEOUT: Duration = Duration::from_secs(30);

@@ -20,15 +20,9 @@ use tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES;
 use tpir_protocol::{decode, encode};
 
 use super::Member;
+use super::network::{APPEND_PATH, FLOOR_PATH, PRE_VOTE_PATH, SNAPSHOT_PATH, TRANSFER_PATH, VOTE_PATH};
 use super::types::{Checkpoint, LogId, Raft, TypeConfig, Vote};
 use super::vote_floor::VoteFloor;
-
-pub const FLOOR_PATH: &str = "/v1/raft/floor";
-pub const APPEND_PATH: &str = "/v1/raft/append";
-pub const VOTE_PATH: &str = "/v1/raft/vote";
-pub const PRE_VOTE_PATH: &str = "/v1/raft/pre-vote";
-pub const SNAPSHOT_PATH: &str = "/v1/raft/snapshot";
-pub const TRANSFER_PATH: &str = "/v1/raft/transfer";
 
 /// Bounds the memory of a follower that cannot apply entries, for example while it copies the table.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 64;

@@ -11,8 +11,7 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tpir_net::HttpClient;
 
-use super::network::call_peer;
-use super::routes::FLOOR_PATH;
+use super::network::{FLOOR_PATH, call_peer};
 use super::types::{LogId, Vote};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
