@@ -1,6 +1,6 @@
 //! Pulling from every publisher and every other mirror.
 //!
-//! Each source has its own task, so a lying or stalled one delays the others only by a bounded wait for a turn.
+//! Each source has its own task, so a lying or stalled one delays the others only by a bounded wait for a lock.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use crate::replica::Replica;
 
 /// Another mirror is asked only for versions that no publisher has delivered within this time.
 const PEER_DELAY: Duration = Duration::from_millis(250);
-/// After this long, a task fetches versions even though another one holds the turn.
-const TURN_TIMEOUT: Duration = Duration::from_millis(300);
+/// After this long, a task fetches versions even though another one holds the lock.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Before a snapshot, a source with a longer log gets this long to deliver the missing versions.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
@@ -35,7 +35,8 @@ pub(crate) fn spawn_followers(
     replica: Arc<Replica>,
     metrics: Metrics,
 ) -> JoinSet<()> {
-    let shared = Arc::new(Shared { replica, metrics, turns: Turns::default(), snapshot_demands: Default::default() });
+    let shared =
+        Arc::new(Shared { replica, metrics, locks: PullLocks::default(), snapshot_demands: Default::default() });
     let deployment = node.deployment();
     let publishers =
         deployment.publishers.iter().map(|address| (PeerIdentity::Owner, node.create_owner_client(address)));
@@ -55,13 +56,13 @@ pub(crate) fn spawn_followers(
 struct Shared {
     replica: Arc<Replica>,
     metrics: Metrics,
-    turns: Turns,
+    locks: PullLocks,
     snapshot_demands: parking_lot::Mutex<HashSet<PeerIdentity>>,
 }
 
 /// First-in, first-out locks that keep tasks from downloading the same data.
 #[derive(Default)]
-struct Turns {
+struct PullLocks {
     publisher: Mutex<()>,
     peer: Mutex<()>,
     snapshot: Mutex<()>,
@@ -129,8 +130,8 @@ impl Follower {
 
     async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {
         let shared = self.shared.clone();
-        let turn = if self.source == PeerIdentity::Owner { &shared.turns.publisher } else { &shared.turns.peer };
-        let guard = timeout(TURN_TIMEOUT, turn.lock()).await;
+        let lock = if self.source == PeerIdentity::Owner { &shared.locks.publisher } else { &shared.locks.peer };
+        let guard = timeout(LOCK_TIMEOUT, lock.lock()).await;
         let result = self.pull_versions(claimed_version).await;
         drop(guard);
         let Some(version) = result.inspect_err(|error| self.versions_tolerance.adapt_to_error(error))? else {
@@ -148,7 +149,7 @@ impl Follower {
             demand.tolerance.adapt_to_error(error);
             self.snapshot_demand = Some(demand);
         })?;
-        // The delay starts again, so one source cannot keep the turn with a series of outdated snapshots.
+        // The delay starts again, so one source cannot keep the lock with a series of outdated snapshots.
         if is_delivered {
             self.clear_snapshot_demand();
         }
@@ -158,16 +159,16 @@ impl Follower {
     /// Appends one batch, unless the store has reached `version`.
     ///
     /// If a snapshot is required, returns the least version that it must have. That version provably exists, so a
-    /// false claim cannot occupy the snapshot turn.
+    /// false claim cannot occupy the snapshot lock.
     async fn pull_versions(&self, version: u64) -> Result<Option<u64>, PullError> {
-        let Shared { replica, turns, .. } = &*self.shared;
+        let Shared { replica, locks, .. } = &*self.shared;
         // A slow local append is no reason to download its versions again.
-        drop(turns.append.lock().await);
+        drop(locks.append.lock().await);
         if self.has_version(version) {
             return Ok(None);
         }
         let versions = self.client.with_tolerance(self.versions_tolerance).fetch_versions(&replica.store).await?;
-        let _guard = turns.append.lock().await;
+        let _guard = locks.append.lock().await;
         match versions.append(|_| {}).await? {
             PullOutcome::SnapshotRequired { min_version } => Ok(Some(min_version)),
             PullOutcome::NothingNewer if !self.has_version(version) => {
@@ -179,10 +180,10 @@ impl Follower {
 
     /// Returns whether this source delivered a snapshot.
     async fn pull_snapshot(&self, min_version: u64, tolerance: Tolerance) -> Result<bool, PullError> {
-        let Shared { replica, metrics, turns, .. } = &*self.shared;
+        let Shared { replica, metrics, locks, .. } = &*self.shared;
         let installed_count = metrics.installed_snapshots.get();
-        let _guard = turns.snapshot.lock().await;
-        // This source's log may continue the table that a previous holder of the turn has installed.
+        let _guard = locks.snapshot.lock().await;
+        // This source's log may continue the table that a previous holder of the lock has installed.
         if metrics.installed_snapshots.get() != installed_count {
             return Ok(false);
         }

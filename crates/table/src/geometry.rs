@@ -1,13 +1,13 @@
 //! The dimensions of the matrix, and their automatic choice.
 
 use serde::{Deserialize, Serialize};
+pub use tpir_pir::BLOCK_BYTES;
+use tpir_pir::GROUP_PAIR_COUNT;
 
 use crate::{MAX_VALUE_BYTES, PROOF_BYTES, RECORD_HEADER_BYTES, TREE_DEPTH, TableError, compute_max_record_bytes};
 
-/// Rows are sequences of blocks: three bit planes of 64 bytes.
-pub const BLOCK_BYTES: usize = 192;
 /// `pair_count` is a multiple of this.
-pub const PAIRS_PER_GROUP: u32 = 64;
+pub const PAIRS_PER_GROUP: u32 = GROUP_PAIR_COUNT as u32;
 pub const MAX_PAIR_COUNT: u32 = 1 << TREE_DEPTH;
 pub const MAX_ROW_COUNT: u32 = 2 * MAX_PAIR_COUNT;
 pub const MAX_ROW_BLOCK_COUNT: u32 = 1 << 15;
