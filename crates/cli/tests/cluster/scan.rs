@@ -49,7 +49,7 @@ async fn every_operator_proves_old_and_new_versions_after_rows_are_added_and_wid
     let (client, editor) = (ScanClient::new(&fixture), create_editor(&fixture));
 
     let mut snapshots = Vec::new();
-    for (record_count, max_value_bytes) in [(0, None), (250_000, None), (0, Some(20_000))] {
+    for (record_count, max_value_bytes) in [(0, None), (400_000, None), (0, Some(20_000))] {
         let total_bytes = record_count * SYNTHETIC_VALUE_BYTES as u64;
         editor.reserve_capacity(ReserveRequest { record_count, total_bytes, max_value_bytes }).await.unwrap();
         let value = vec![snapshots.len() as u8 + 1; max_value_bytes.unwrap_or(1) as usize];
