@@ -130,7 +130,8 @@ impl TableFile {
         ensure!(path.metadata()?.is_file(), "expected a regular file, since it is validated before it is imported");
         let file = File::open(path)?;
         let mut reader = LineReader::from_start(&file);
-        let decoder: Box<dyn RowDecoder> = match arguments.format.or_else(|| FileFormat::from_path(path)) {
+        let format = arguments.format.or_else(|| FileFormat::from_path(path)).or_else(|| detect_json_lines(&file));
+        let decoder: Box<dyn RowDecoder> = match format {
             Some(FileFormat::Jsonl) => Box::new(JsonLinesDecoder::new(&mut LineReader::from_start(&file), arguments)?),
             Some(format) => Box::new(DelimitedDecoder::new(&mut reader, format, arguments)?),
             None => bail!("the file extension is not .csv, .tsv or .jsonl; save it as one of those or pass --format"),
@@ -161,6 +162,12 @@ impl RecordLocation {
     pub fn offset(&self) -> u64 {
         self.offset
     }
+}
+
+fn detect_json_lines(file: &File) -> Option<FileFormat> {
+    let mut prefix = [0; 1];
+    file.read_exact_at(&mut prefix, 0).ok()?;
+    (&prefix == b"{").then_some(FileFormat::Jsonl)
 }
 
 fn decode_text(bytes: &[u8]) -> Result<&str> {
