@@ -1,4 +1,4 @@
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Parser;
@@ -187,11 +187,17 @@ fn a_spreadsheet_reads_exported_formulas_and_numbers_as_text() {
     assert_eq!(content.lines().nth(1), Some(r#""'007","Flu","'=1+1","","key value""#));
 }
 
-/// The files are not part of the repository, so the test does nothing where they are absent.
 #[test]
-fn real_health_tables_need_no_options() {
-    let data_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data");
-    let Ok(source) = std::fs::read_to_string(data_directory.join("medquad_guides.jsonl")) else { return };
+fn json_lines_need_no_file_extension() {
+    let records = read_content("", r#"{"key": "a", "value": "1"}"#, &[]).unwrap();
+    assert_eq!(records, [create_record("a", None, "1")]);
+}
+
+#[test]
+#[ignore = "needs the data sets in TPIR_TEST_DATA_DIRECTORY"]
+fn real_data_sets_need_no_options() {
+    let data_directory = PathBuf::from(std::env::var("TPIR_TEST_DATA_DIRECTORY").unwrap());
+    let source = std::fs::read_to_string(data_directory.join("medquad_guides.jsonl")).unwrap();
     let expected = source.lines().map(|line| {
         let guide: serde_json::Value = serde_json::from_str(line).unwrap();
         create_record(guide["id"].as_str().unwrap(), guide["question"].as_str(), guide["answer"].as_str().unwrap())

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 use tpir_testing::wait_until;
 
-use crate::fixture::{ChildGuard, Fixture, get_repository_path};
+use crate::fixture::{ChildGuard, Fixture};
 
 const CONCURRENT_LOOKUP_COUNT: usize = 8;
 
@@ -31,10 +31,10 @@ fn generated_records_come_back_with_any_two_operators_killed() {
 }
 
 #[test]
-fn medquad_guides_come_back_with_any_two_operators_killed() {
-    let Ok(text) = fs::read_to_string(get_repository_path("../shared/data/medquad_guides.jsonl")) else {
-        return eprintln!("skipped: ../shared/data/medquad_guides.jsonl is absent");
-    };
+#[ignore = "needs the data sets in TPIR_TEST_DATA_DIRECTORY"]
+fn real_data_comes_back_with_any_two_operators_killed() {
+    let data_directory = std::env::var("TPIR_TEST_DATA_DIRECTORY").unwrap();
+    let text = fs::read_to_string(format!("{data_directory}/medquad_guides.jsonl")).unwrap();
     let parse_line = |line| {
         let guide: Value = serde_json::from_str(line).unwrap();
         (guide["id"].as_str().unwrap().into(), guide["answer"].as_str().unwrap().into())
