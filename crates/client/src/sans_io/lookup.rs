@@ -24,7 +24,11 @@ use super::version_choice::Candidates;
 use crate::{Outcome, Refusal, RefusalReason};
 
 /// The polling interval while a lookup waits for another lookup, from which it receives no event.
-const RECHECK_INTERVAL: Duration = Duration::from_millis(3);
+const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(3);
+/// The interval grows with the lookup's age, so that a backlog of lookups does not spend the CPU on polling.
+const RECHECK_AGE_DIVISOR: u32 = 64;
+/// If most of the chosen endpoints are silent, there is no latency to adapt to. Others are tried after this long.
+const MIN_HEAD_TIMEOUT: Duration = Duration::from_millis(2500);
 /// After the fifth head, the last two get as long again, within these bounds. Their ranges let the client choose
 /// a version that all seven serve.
 const MIN_HEAD_GRACE: Duration = Duration::from_millis(2);
@@ -66,6 +70,7 @@ pub struct Lookup {
     floor: Floor,
     key: Vec<u8>,
     min_version: u64,
+    started_at: Duration,
     deadline: Duration,
     rng: StdRng,
     phase: Phase,
@@ -120,6 +125,7 @@ impl Lookup {
             floor,
             key: key.to_vec(),
             min_version: options.min_version,
+            started_at: now,
             deadline: now.saturating_add(options.timeout),
             rng: StdRng::from_seed(seed),
             phase: validate_key(key).map_or(Phase::Refused(RefusalReason::InvalidKey), |()| Phase::ChoosingVersion),
@@ -186,7 +192,7 @@ impl Lookup {
             Phase::Holding { ref outcome, until }
                 if now < until && self.floor.would_overtake_lookup(outcome.version) =>
             {
-                (phase, Some(Step::WaitUntil(now + RECHECK_INTERVAL)))
+                (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
             }
             Phase::Holding { outcome, .. } => {
                 let step = Step::PersistFloor(outcome.version);
@@ -198,6 +204,14 @@ impl Lookup {
             Phase::Persisting(outcome) => self.finish(Ok(outcome)),
             Phase::Refused(reason) => self.finish(Err(Refusal { reason, attempt_count: self.attempt_count })),
         })
+    }
+
+    fn get_age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.started_at)
+    }
+
+    fn compute_recheck_time(&self, now: Duration) -> Duration {
+        now + MIN_RECHECK_INTERVAL.max(self.get_age(now) / RECHECK_AGE_DIVISOR)
     }
 
     fn get_min_version(&self) -> u64 {
@@ -244,7 +258,9 @@ impl Lookup {
     fn start_head_round(&mut self, now: Duration) -> Phase {
         let mut session = self.session.lock();
         let tickets = session.create_round_tickets(RequestKind::Head, &mut self.rng, now);
-        let round = Box::new(Round::new(&tickets));
+        let mut round = Box::new(Round::new(&tickets));
+        // Later rounds wait as long as the lookup has run, so that a slow link does not restart them forever.
+        round.initial_timeout = self.get_age(now).clamp(MIN_HEAD_TIMEOUT, round.initial_timeout);
         self.outbox.extend(tickets.into_iter().map(|ticket| Request::new(ticket, Bytes::new())));
         // Saves a cold client one round trip: this directory is the chosen version's, or a small diff from it.
         if session.directories.get_latest().is_none() {
@@ -292,7 +308,7 @@ impl Lookup {
         drop(session);
         match snapshot {
             Some(snapshot) => (self.start_attempt(snapshot, now), None),
-            None => (Phase::AwaitingDirectory(manifest), Some(Step::WaitUntil(now + RECHECK_INTERVAL))),
+            None => (Phase::AwaitingDirectory(manifest), Some(Step::WaitUntil(self.compute_recheck_time(now)))),
         }
     }
 

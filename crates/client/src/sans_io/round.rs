@@ -17,6 +17,8 @@ const MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL: Duration = Duration::from_millis(
 pub(super) struct Round {
     id: u64,
     started_at: Duration,
+    /// The stall timeout until three operators have replied successfully.
+    pub(super) initial_timeout: Duration,
     endpoints: Vec<Arc<str>>,
     replies: [Option<Reply>; OPERATOR_COUNT],
     /// In order of arrival.
@@ -29,6 +31,7 @@ impl Round {
         Self {
             id: tickets[0].round_id,
             started_at: tickets[0].sent_at,
+            initial_timeout: REQUEST_TIMEOUT,
             endpoints: tickets.iter().map(|ticket| ticket.endpoint.clone()).collect(),
             replies: Default::default(),
             success_latencies: Vec::with_capacity(OPERATOR_COUNT),
@@ -92,7 +95,7 @@ impl Round {
         let min_timeout = if has_refusal { MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL } else { MIN_STALL_TIMEOUT };
         let timeout = match self.success_latencies.get(MAX_FAULT_COUNT) {
             Some(&latency) => min_timeout.max(latency * STALL_LATENCY_FACTOR),
-            None => REQUEST_TIMEOUT,
+            None => self.initial_timeout,
         };
         self.started_at + timeout
     }

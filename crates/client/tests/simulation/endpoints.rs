@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tpir_client::EndpointPolicy;
+use tpir_client::sans_io::Session;
 use tpir_protocol::lookup::Endpoint;
 
 use crate::driver::{Response, START_TIME, SentRequest, Simulation};
 use crate::operator::Server;
-use crate::table::format_address;
+use crate::table::{create_config, format_address};
 
 const INTERVAL: Duration = Duration::from_millis(20);
 
@@ -94,5 +95,19 @@ fn drained_killed_or_silent_replica_fails_no_lookup() {
                 assert!(compute_query_fraction(&simulation, 7..10, 0) > 0.3);
             }
         }
+    }
+}
+
+#[test]
+fn cold_client_leaves_silent_replicas_even_if_it_chose_one_at_most_operators() {
+    let mut config = create_config();
+    config.operators.iter_mut().for_each(|operator| operator.endpoints.push(format_address(operator.id, 1)));
+    for seed in 0..50 {
+        let mut simulation = Simulation::new(seed, |request| {
+            if is_sent_to(request, 0) { Response::SILENCE } else { Server::default().handle_request(request) }
+        });
+        simulation.session = Session::new(&config, EndpointPolicy::Sticky).unwrap();
+        let completion = simulation.run_lookup("key-1");
+        assert!(completion.result.is_ok() && completion.latency < Duration::from_secs(4), "{completion:?}");
     }
 }
