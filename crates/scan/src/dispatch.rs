@@ -95,6 +95,8 @@ impl Dispatcher {
         if backlog.estimate_scan_time() > MIN_SPILL_SCAN_TIME
             && let Some(candidate) = self.select_peer(shard, version, &[])
             && candidate.is_preferred
+            // Forwarding between saturated replicas only adds to their load.
+            && candidate.backlog.estimate_latency() < self.local.policy.max_backlog / 2
             && candidate.backlog.estimate_latency().mul_f64(SPILL_RATIO) < backlog.estimate_latency()
         {
             return Ok((Some(candidate.peer), candidate.backlog));

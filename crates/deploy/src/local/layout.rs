@@ -34,7 +34,7 @@ pub struct ClusterOptions {
     pub host: IpAddr,
     /// The first of the consecutive ports. Defaults to the first free range from 7700.
     pub base_port: Option<u16>,
-    /// Threads of each scan server. By default one replica of every operator can use all cores.
+    /// Threads of each scan server. By default the servers divide the cores: more threads evict each other's caches.
     pub scan_thread_count: Option<NonZeroUsize>,
     pub kernel: Option<Kernel>,
 }
@@ -136,7 +136,9 @@ fn plan_nodes(
     }
     let shard_count = u32::from(options.shard_count.get());
     let scan_count = shard_count * u32::from(options.replica_count.get());
-    let default_thread_count = NonZeroUsize::new(get_core_count().div_ceil(OPERATOR_COUNT * shard_count as usize));
+    let scan_server_count = OPERATOR_COUNT * shard_count as usize * usize::from(options.replica_count.get());
+    let default_thread_count =
+        NonZeroUsize::new(((get_core_count() + scan_server_count / 2) / scan_server_count).max(1));
     for id in OperatorId::all() {
         add_node(format!("mirror-{id}"), Some(id), RoleOptions::Mirror { data_directory: None }, false);
         for scan_index in 0..scan_count {
