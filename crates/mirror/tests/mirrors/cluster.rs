@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::net::TcpStream;
 use std::path::PathBuf;
 
 use axum::Router;
@@ -42,6 +43,7 @@ impl Cluster {
     pub fn start_publisher(&mut self, is_confirmed_leader: bool) {
         self.source = create_source(&self.store, is_confirmed_leader);
         self.start_server(OWNER, self.source.build_router());
+        wait_until("the publisher listens", || TcpStream::connect(&self.deployment.deployment.publishers[0]).is_ok());
     }
 
     /// Serves `router` with the identity and the address of organisation `index`, replacing its node.
