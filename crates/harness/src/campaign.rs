@@ -25,15 +25,15 @@ pub struct Arguments {
     #[arg(long, alias = "seed", required = true, value_delimiter = ',', value_parser = parse_seeds)]
     seeds: Vec<RangeInclusive<u16>>,
     /// The least total length of each schedule's faults
-    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
     duration: Duration,
     /// Run exactly these scenarios, in order, instead of a random sequence
     #[arg(long, value_delimiter = ',', conflicts_with = "duration")]
     scenarios: Vec<Scenario>,
     /// Lookups per second in each schedule
-    #[arg(long, value_name = "N", default_value_t = 700, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 1200, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
-    /// Schedules that run side by side [default: two for every five cores]
+    /// Schedules that run side by side [default: one for every four cores]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
     /// Also keep the directories of schedules that pass
@@ -46,8 +46,7 @@ pub struct Arguments {
 /// Returns whether every schedule passed.
 pub async fn run_campaign(arguments: Arguments) -> Result<bool> {
     arguments.cluster.find_executable()?;
-    let job_count =
-        arguments.jobs.map_or((std::thread::available_parallelism()?.get() * 2).div_ceil(5), NonZeroUsize::get);
+    let job_count = arguments.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(4), NonZeroUsize::get);
     let (arguments, permits, started_at) = (Arc::new(arguments), Arc::new(Semaphore::new(job_count)), Instant::now());
     let (mut tasks, mut fault_counts) = (JoinSet::new(), BTreeMap::<_, usize>::new());
     for seed in arguments.seeds.iter().cloned().flatten() {

@@ -20,9 +20,9 @@ const EDIT_TIMEOUT: Duration = Duration::from_secs(100);
 /// Fault-free load before and after each episode.
 const EPISODE_GAP: Duration = Duration::from_secs(1);
 /// Leaves each generator thread the capacity for the retries that faults cause.
-const LOOKUPS_PER_THREAD_SECOND: f64 = 400.0;
-const BURST_PERIOD: Duration = Duration::from_millis(50);
-const COLD_SHARE: f64 = 0.02;
+const LOOKUPS_PER_THREAD_SECOND: f64 = 600.0;
+const BURST_PERIOD: Duration = Duration::from_millis(100);
+const COLD_SHARE: f64 = 0.012;
 const RESTARTING_CLIENT_ID: u64 = u64::MAX;
 const CLIENT_RESTART_DELAY: Duration = Duration::from_millis(200);
 

@@ -96,7 +96,7 @@ mod tests {
     use crate::liar::Lie;
 
     fn generate_campaign() -> Vec<Schedule> {
-        (1..=100).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
+        (1..=100).map(|seed| Schedule::generate(seed, Duration::from_secs(30), &[])).collect()
     }
 
     #[test]

@@ -61,8 +61,9 @@ impl NodeProcess {
     pub fn start(&self) -> Result<()> {
         let preload = [("LD_PRELOAD", std::env::join_paths(&self.preloaded_libraries)?.into())];
         // With SIGXFSZ ignored, a write beyond the file size limit fails like a write to a full disk.
+        // Without `nice`, hundreds of node threads crowd out the few generator threads whenever the host is busy.
         let mut child = Command::new("sh")
-            .args(["-c", "trap '' XFSZ; exec env \"$@\"", "sh"])
+            .args(["-c", "trap '' XFSZ; exec nice -n 10 env \"$@\"", "sh"])
             .args(self.environment.iter().chain(&preload).map(|(name, value)| format!("{name}={}", value.display())))
             .arg(&self.executable)
             .args([self.layout.role.name(), "--config"])

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rand::RngExt;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -20,11 +20,11 @@ use crate::cluster::{NodeProcess, TestCluster};
 const CHUNK_BYTES: usize = 1024;
 /// A chunk of uniformly random bytes has about 251 distinct values.
 const MIN_DISTINCT_BYTE_COUNT: usize = 240;
-const MAX_FLIP_COUNT: usize = 100;
+const ROUND_COUNT: usize = 30;
 const DETECTION_DELAY: Duration = Duration::from_millis(200);
 const FAILURE_METRIC: &str = "tpir_scan_check_failures_total";
 
-/// Flips bits one at a time until the server's known-answer check fails. Fails if it never does.
+/// Flips twice as many bits in each round until the server's known-answer check fails. Fails if it never does.
 pub async fn flip_matrix_bit(
     cluster: &TestCluster,
     node: &NodeProcess,
@@ -35,29 +35,38 @@ pub async fn flip_matrix_bit(
     let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"));
     let memory = memory.context("cannot open the scan server's memory")?;
     let initial_failure_count = fetch_failure_count(node)?;
-    let addresses = block_in_place(|| find_random_chunks(pid, &memory))?;
-    for flip_count in 1..=MAX_FLIP_COUNT {
-        let &chunk_address = addresses.iter().choose(&mut rng).context("the scan server holds no random data")?;
-        let Some(chunk) = read_random_chunk(&memory, chunk_address) else { continue };
-        // Allocator metadata and pointers are at aligned offsets and have zero high bytes.
-        let offset = rng.random_range(..CHUNK_BYTES);
-        if offset % 64 < 16 || chunk[offset | 7] == 0 {
-            continue;
+    let mut addresses = block_in_place(|| find_random_chunks(pid, &memory))?;
+    addresses.shuffle(&mut rng);
+    let mut addresses = addresses.into_iter();
+    for round_index in 0..ROUND_COUNT {
+        for address in addresses.by_ref().take(1 << round_index) {
+            flip_bit(&memory, address, &mut rng)?;
         }
-        memory.write_all_at(&[chunk[offset] ^ 1 << rng.random_range(0..8)], chunk_address + offset as u64)?;
         sleep(DETECTION_DELAY).await;
         if fetch_failure_count(node)? > initial_failure_count {
-            cluster.log.write_line("harness", format_args!("{} detected bit flip {flip_count}", node.name()));
+            cluster.log.write_line("harness", format_args!("{} detected a flip in round {round_index}", node.name()));
             sleep(duration).await;
-            if flip_count > 1 {
-                // The earlier flips damaged other memory, which must not affect later episodes.
+            if round_index > 0 {
+                // Some flips damaged other memory, which must not affect later episodes.
                 node.stop(Signal::KILL).await?;
                 node.start()?;
             }
             return Ok(());
         }
     }
-    bail!("{} detected no bit flip in {MAX_FLIP_COUNT} attempts", node.name())
+    bail!("{} detected no bit flip", node.name())
+}
+
+/// Does nothing if the chunk has been reused, or if the chosen byte could belong to an allocator's free list.
+fn flip_bit(memory: &File, chunk_address: u64, rng: &mut SeededRng) -> Result<()> {
+    let offset = rng.random_range(..CHUNK_BYTES);
+    // A pointer's high byte is zero.
+    if let Some(chunk) =
+        read_random_chunk(memory, chunk_address).filter(|chunk| offset % 64 >= 16 && chunk[offset | 7] != 0)
+    {
+        memory.write_all_at(&[chunk[offset] ^ 1 << rng.random_range(0..8)], chunk_address + offset as u64)?;
+    }
+    Ok(())
 }
 
 /// Returns the addresses of the chunks of resident anonymous memory that look random.

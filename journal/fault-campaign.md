@@ -1,0 +1,71 @@
+# The fault campaign
+
+The harness and the checker were written separately from the servers and the client. All runs used one shared
+32-vCPU host, with the data directories on tmpfs. Scenarios were added between runs, so a seed names the same
+schedule only within one commit.
+
+## Product failures
+
+**The publisher stopped accepting edits permanently** (seed 58 at `88c6767`; fixed in `4cd180f`). The leader had an
+uncommitted proposal for version 314 while both followers were down. It found a flipped bit in its table and started a
+new session in the same Raft term. When the followers returned, the session planned version 413 on top of 313, behind
+the pending 314. Both committed, no replica could ever apply 413, and every later leader waited for it. A session now
+commits a blank entry first. Killing both followers at once did not reproduce the race (0 of 16 episodes); staggering
+them as in seed 58 did. That is the scenario `damaged-leader`: the old binary stopped making progress in 10 of 10
+schedules, and the fixed one passed 12 of 12.
+
+**A cold client waited for paused replicas although every operator had a running one** (seeds 14, 20 and 35 at
+`81de653`; fixed in `c7d7255`). The stall timeout adapts to the third reply. A client that drew three paused and two
+killed replicas never got a third reply, and waited for the 10 s request timeout. A head round now stalls after 2.5 s.
+
+In the same commit, waiting lookups poll less often as they age. They polled every 3 ms, which is a plausible part of
+the collapse described under "CPU starvation". Its effect was not measured separately.
+
+## Failures of the tests
+
+**The latency limit contradicted P4 under lag** (seeds 5 and 6). A client whose floor is ahead of one of the five
+remaining operators must wait for it, for up to the lag. The limit was a flat 5 s. It is now 5 s plus the largest
+injected lag, only for lookups that overlap an episode with lag.
+
+**A planted bug was missed.** Without fsync in the store, killing everything lost nothing: the short schedule's
+versions were all still in the Raft log. The patch now runs with the publishers' disks lost too. Killing a process also
+cannot reveal a missing fsync of a plain file, so the harness gained a simulated power loss and a second planted bug.
+
+**The overload test was too lenient.** It took the highest rate without a refusal as the peak, and reported a goodput
+of 141%. The peak is now the highest goodput at any probed rate.
+
+**Edits could pass by waiting for a fault to end.** They now have the 5 s limit in scenarios that leave a quorum.
+
+## CPU starvation
+
+P5 applies below capacity, and most failed schedules came from running beyond the host's. They show median latencies of
+seconds with no fault active, and a generator that starts lookups 0.3 to 1.5 s late. None had a wrong, stale, lost or
+backward result. They are not counted as passes, and the limits were not changed for them.
+
+| Schedules side by side | Lookups/s each | Other load on the host | Failed |
+|---|---|---|---|
+| 8 | 300 | Builds; load average 85 | 2 of 23 |
+| 5 | 800 | Builds; load average 95 | 5 of 5 |
+| 7 | 800 | Builds | 4 of 7, two of them the lag limit above |
+| 12 | 150 | Builds | 1 of 60: the publisher failure |
+| 14 | 200 | Builds | 0 of 12, stopped early |
+| 16 | 800 | A full-host benchmark | 14 of 14, stopped early |
+| 16 | 700, in bursts | Builds on about 11 cores | 15 of 20, stopped early |
+| 8 | 700, in bursts | Light | 3 of 58: the client failure |
+
+A starved high-rate client recovers slowly or not at all. Requests are never cancelled, for privacy, so those of
+lookups that have timed out still use the CPU. The client has no limit on its own concurrent lookups.
+
+With Poisson arrivals and a tiny table, nothing batches, and a lookup cost 4.6 ms of CPU over all processes. Starting
+lookups in bursts every 50 ms lowered that to 2.4 ms (491 s against 256 s for the same four schedules, one run each).
+Narrower rows were not an option: the smallest value limit is 4 KiB.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Partitions | A TCP relay for each pair of nodes | Network namespaces need root. |
+| Lag | A proxy that withholds versions from the scan servers | Delaying bytes by 20 s only times connections out. |
+| Detecting a lost edit that is later overwritten | Compare-and-set on every edit | A final listing sees only each key's last edit. |
+| Merging hosts | Every lookup in the history, 33 bytes each after gzip | Histograms cannot be checked or cut into windows afterwards. |
+| Locating the matrix for a bit flip | Random-looking memory, until the server reports a failed check | A test hook in the server |
