@@ -1,5 +1,6 @@
 //! The `tpir` command.
 
+mod allocator;
 mod commands;
 mod editing;
 mod exit_code;
@@ -11,9 +12,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tpir_deploy::Role;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Private, verified lookups in a table served by seven independent operators.
 #[derive(Parser)]
@@ -94,7 +92,11 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     runtime::raise_open_file_limit();
-    run_command(Command::parse()).unwrap_or_else(|error| {
+    let command = Command::parse();
+    if matches!(command, Command::Scan(_) | Command::Bench(_)) {
+        allocator::disable_purging();
+    }
+    run_command(command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         exit_code::USAGE.into()
     })
