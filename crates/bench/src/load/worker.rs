@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::TaskTracker;
 use tpir_client::Client;
 
@@ -13,6 +14,9 @@ use crate::history::Lookup;
 
 /// A lookup returns on five answers. The last two get this long to arrive, so that their bytes are counted.
 const LAST_REPLY_DELAY: Duration = Duration::from_millis(200);
+const POLL_DELAY: Duration = Duration::from_millis(2);
+/// With the default thread count, this many lookups in progress imply a mean latency above 50 ms.
+const MIN_LOOKUP_COUNT_FOR_POLL_DELAY: usize = 32;
 
 pub(super) struct Worker {
     pub index: usize,
@@ -32,6 +36,17 @@ impl Worker {
     }
 }
 
+/// Under load, the thread sleeps for [`POLL_DELAY`] when it runs out of work, so that one wake-up handles many
+/// replies. The delay is part of the reported latency; see `journal/io-cost.md`.
+fn create_runtime(lookup_tasks: TaskTracker) -> std::io::Result<Runtime> {
+    let delay_poll = move || {
+        if lookup_tasks.len() >= MIN_LOOKUP_COUNT_FOR_POLL_DELAY {
+            std::thread::sleep(POLL_DELAY);
+        }
+    };
+    Builder::new_current_thread().on_thread_park(delay_poll).enable_all().build()
+}
+
 /// Runs `schedule_lookups` on each of `thread_count` threads and returns all lookups once they have finished.
 pub(super) async fn run_workers(
     thread_count: usize,
@@ -42,8 +57,9 @@ pub(super) async fn run_workers(
     let threads = (0..thread_count).map(|index| {
         let schedule_lookups = schedule_lookups.clone();
         tokio::task::spawn_blocking(move || {
-            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-                let worker = Worker { index, clock, tasks: TaskTracker::new(), lookups: Arc::default() };
+            let tasks = TaskTracker::new();
+            create_runtime(tasks.clone())?.block_on(async {
+                let worker = Worker { index, clock, tasks, lookups: Arc::default() };
                 schedule_lookups(&worker).await?;
                 worker.tasks.close();
                 worker.tasks.wait().await;
