@@ -260,7 +260,7 @@ impl Lookup {
         let tickets = session.create_round_tickets(RequestKind::Head, &mut self.rng, now);
         let mut round = Box::new(Round::new(&tickets));
         // Later rounds wait as long as the lookup has run, so that a slow link does not restart them forever.
-        round.initial_timeout = self.get_age(now).clamp(MIN_HEAD_TIMEOUT, round.initial_timeout);
+        round.max_stall_timeout = self.get_age(now).clamp(MIN_HEAD_TIMEOUT, round.max_stall_timeout);
         self.outbox.extend(tickets.into_iter().map(|ticket| Request::new(ticket, Bytes::new())));
         // Saves a cold client one round trip: this directory is the chosen version's, or a small diff from it.
         if session.directories.get_latest().is_none() {

@@ -17,8 +17,8 @@ const MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL: Duration = Duration::from_millis(
 pub(super) struct Round {
     id: u64,
     started_at: Duration,
-    /// The stall timeout until three operators have replied successfully.
-    pub(super) initial_timeout: Duration,
+    /// Bounds the stall timeout, and is its value until three operators have replied successfully.
+    pub(super) max_stall_timeout: Duration,
     endpoints: Vec<Arc<str>>,
     replies: [Option<Reply>; OPERATOR_COUNT],
     /// In order of arrival.
@@ -31,7 +31,7 @@ impl Round {
         Self {
             id: tickets[0].round_id,
             started_at: tickets[0].sent_at,
-            initial_timeout: REQUEST_TIMEOUT,
+            max_stall_timeout: REQUEST_TIMEOUT,
             endpoints: tickets.iter().map(|ticket| ticket.endpoint.clone()).collect(),
             replies: Default::default(),
             success_latencies: Vec::with_capacity(OPERATOR_COUNT),
@@ -94,8 +94,8 @@ impl Round {
         let has_refusal = self.replies.iter().any(|reply| matches!(reply, Some(Reply::VersionRefused)));
         let min_timeout = if has_refusal { MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL } else { MIN_STALL_TIMEOUT };
         let timeout = match self.success_latencies.get(MAX_FAULT_COUNT) {
-            Some(&latency) => min_timeout.max(latency * STALL_LATENCY_FACTOR),
-            None => self.initial_timeout,
+            Some(&latency) => (latency * STALL_LATENCY_FACTOR).clamp(min_timeout, self.max_stall_timeout),
+            None => self.max_stall_timeout,
         };
         self.started_at + timeout
     }

@@ -104,7 +104,13 @@ fn cold_client_leaves_silent_replicas_even_if_it_chose_one_at_most_operators() {
     config.operators.iter_mut().for_each(|operator| operator.endpoints.push(format_address(operator.id, 1)));
     for seed in 0..50 {
         let mut simulation = Simulation::new(seed, |request| {
-            if is_sent_to(request, 0) { Response::SILENCE } else { Server::default().handle_request(request) }
+            let response = Server::default().handle_request(request);
+            match (is_sent_to(request, 0), request.operator.get()) {
+                (false, _) => response,
+                // A late third reply must not extend the wait for the silent replicas.
+                (true, 1) => response.with_delay(Duration::from_secs(2)),
+                (true, _) => Response::SILENCE,
+            }
         });
         simulation.session = Session::new(&config, EndpointPolicy::Sticky).unwrap();
         let completion = simulation.run_lookup("key-1");
