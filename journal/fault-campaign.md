@@ -1,8 +1,17 @@
 # The fault campaign
 
-The harness and the checker were written separately from the servers and the client. All runs used one shared
-32-vCPU host, with the data directories on tmpfs. Scenarios were added between runs, so a seed names the same
+The harness and the checker were written separately from the servers and the client. All runs but the final one used
+one shared 32-vCPU host, with the data directories on tmpfs. Scenarios were added between runs, so a seed names the same
 schedule only within one commit.
+
+## Final run
+
+Seeds 1 to 100 at `35dc621`, with default options, ran on twenty 8-core Zen 5 hosts, five seeds each, in 122 to 164 s
+per host. All passed; `docs/testing.md` has the totals. The first attempt there failed, mostly at start-up, with port
+conflicts: those hosts take ephemeral ports from 16384 to 32767, which overlaps the harness's range. The second used a
+new network namespace and no other change.
+
+No complete run on a single 32-core host exists. By extrapolation from the hosts' times it takes about 12 minutes.
 
 ## Product failures
 
@@ -16,16 +25,19 @@ schedules, and the fixed one passed 12 of 12.
 
 **A cold client waited for paused replicas although every operator had a running one** (seeds 14, 20 and 35 at
 `81de653`; fixed in `c7d7255`). The stall timeout adapts to the third reply. A client that drew three paused and two
-killed replicas never got a third reply, and waited for the 10 s request timeout. A head round now stalls after 2.5 s.
+killed replicas never got a third reply, and waited for the 5 s connection timeout. A head round without three
+replies now stalls after 2.5 s. That fix was incomplete, and seed 14 failed again: a replica that resumed supplied a
+late third reply, which set the timeout to four times its latency. The 2.5 s now bound that case too.
 
 In the same commit, waiting lookups poll less often as they age. They polled every 3 ms, which is a plausible part of
-the collapse described under "CPU starvation". Its effect was not measured separately.
+the collapse described under "CPU starvation". Its effect was not measured separately. The author of the harness made
+these client changes.
 
 ## Failures of the tests
 
 **The latency limit contradicted P4 under lag** (seeds 5 and 6). A client whose floor is ahead of one of the five
 remaining operators must wait for it, for up to the lag. The limit was a flat 5 s. It is now 5 s plus the largest
-injected lag, only for lookups that overlap an episode with lag.
+injected lag, only for lookups that overlap an episode with lag. This change has had no independent review.
 
 **A planted bug was missed.** Without fsync in the store, killing everything lost nothing: the short schedule's
 versions were all still in the Raft log. The patch now runs with the publishers' disks lost too. Killing a process also
@@ -34,12 +46,17 @@ cannot reveal a missing fsync of a plain file, so the harness gained a simulated
 **The overload test was too lenient.** It took the highest rate without a refusal as the peak, and reported a goodput
 of 141%. The peak is now the highest goodput at any probed rate.
 
+**Matrix bit flips missed the matrix** (seeds 33, 34 and 50). The smallest matrix is a small part of a busy server's
+random-looking memory, and 100 single flips went undetected. The number of flips now doubles until every candidate
+address is covered, and all 28 injections of the final run were detected.
+
 **Edits could pass by waiting for a fault to end.** They now have the 5 s limit in scenarios that leave a quorum.
 
 ## CPU starvation
 
 P5 applies below capacity, and most failed schedules came from running beyond the host's. They show median latencies of
-seconds with no fault active, and a generator that starts lookups 0.3 to 1.5 s late. None had a wrong, stale, lost or
+seconds, and a generator that starts lookups 0.2 to 1.9 s late. About a dozen were read in detail; the rest were
+classified by that delay. None had a wrong, stale, lost or
 backward result. They are not counted as passes, and the limits were not changed for them.
 
 | Schedules side by side | Lookups/s each | Other load on the host | Failed |
@@ -52,12 +69,17 @@ backward result. They are not counted as passes, and the limits were not changed
 | 16 | 800 | A full-host benchmark | 14 of 14, stopped early |
 | 16 | 700, in bursts | Builds on about 11 cores | 15 of 20, stopped early |
 | 8 | 700, in bursts | Light | 3 of 58: the client failure |
+| 13 | 700, in bursts | Builds, one of them the planted bugs' | 31 of 48, stopped early |
+| 8 | 1,200, in bursts | Light, then builds and two scan benchmarks | 9 of 56: the incomplete client fix, and the eight that ran after the other load began |
 
 A starved high-rate client recovers slowly or not at all. Requests are never cancelled, for privacy, so those of
 lookups that have timed out still use the CPU. The client has no limit on its own concurrent lookups.
 
 With Poisson arrivals and a tiny table, nothing batches, and a lookup cost 4.6 ms of CPU over all processes. Starting
 lookups in bursts every 50 ms lowered that to 2.4 ms (491 s against 256 s for the same four schedules, one run each).
+The workload changed once more after the failures with 13 schedules. Nodes now run under `nice`, so that they do not
+crowd out the generator. A cluster has a fixed cost, so there are 8 schedules at 1,200 lookups/s with at least 30 s of
+faults each, instead of 13 at 700 with 60 s, and bursts are 100 ms apart.
 Narrower rows were not an option: the smallest value limit is 4 KiB.
 
 ## Choices
