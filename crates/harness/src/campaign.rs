@@ -25,7 +25,7 @@ pub struct Arguments {
     #[arg(long, alias = "seed", required = true, value_delimiter = ',', value_parser = parse_seeds)]
     seeds: Vec<RangeInclusive<u16>>,
     /// The least total length of each schedule's faults
-    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     duration: Duration,
     /// Run exactly these scenarios, in order, instead of a random sequence
     #[arg(long, value_delimiter = ',', conflicts_with = "duration")]
