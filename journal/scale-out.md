@@ -1,7 +1,7 @@
 # Runs on separate hosts
 
 [docs/performance.md](../docs/performance.md#separate-hosts) has the method and the results. This entry has the rest.
-The large runs used commit `5734f72`. All runs on separate hosts together took 547 core-hours.
+The large runs used commit `5734f72`. With the rehearsals and the power-loss and row-width runs, they took 547 core-hours.
 
 ## Choice of layout
 
