@@ -44,18 +44,19 @@ Zen 5, `4903d2a`, 28 servers, two alternated rounds of 4 s stages.
 
 ## Every 60 s run of `4903d2a`
 
-| Lookups/s | 3,000 | 2,700 | 2,400 | 3,000 | 1,700 |
-|---|---|---|---|---|---|
-| p50/p99 ms | 155/386 | 183/357 | 181/615 | 178/347 | 146/245 |
+| Lookups/s | 3,000 | 2,700 | 2,400 | 3,000 | 1,700 | 3,000 |
+|---|---|---|---|---|---|---|
+| p50/p99 ms | 155/386 | 183/357 | 181/615 | 178/347 | 146/245 | 181/427 |
 
 Latency barely follows the rate, which points at the host. An hour earlier, `5734f72` held 4,000/s for 16 s at 132/228.
-A memory read loop gave 7.3 GB/s per thread at the start of the day and 5.0 just before the last two runs.
+A memory read loop gave 7.3 GB/s per thread at the start of the day and 5.0 to 5.6 before the last three runs.
 
 ## Open problems
 
-- **833 edits/s** made every stage from 1,050 lookups/s shed load. The run was not profiled. Each of the 28 servers
-  stores 42 MB/s of deltas as whole rows, faults in 1.3 GB for them, and writes single rows into its bands at about
-  0.4 GB/s. Keeping only the changed blocks, and building delta matrices only for versions that are queried, is the
+- **833 edits/s** made every stage from 1,050 to 1,890 lookups/s refuse 6 to 17% during the first 30 s, while each of
+  the 28 servers faulted in 1.3 GB of deltas. A 60 s run at 1,500/s then settled at a p99 of 435 ms. Its profile has 61%
+  in the kernel, which scans deltas as whole rows, 2% in the known-answer sums, and 20% in the publishers, mirrors and
+  generator. Keeping only the changed blocks, and building delta matrices only for versions that are queried, is the
   next thing to try.
 - During the 20% release the checker reported wrong answers, because it does not know another editor's changes. In the
   second run they were compared with the release file: all 3,508 had the imported value, no key returned to its old
