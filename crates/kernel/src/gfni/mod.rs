@@ -13,8 +13,8 @@ use crate::{Scratch, band::Band, instruction_set::x86::GfniInstructionSet, kerne
 const GROUP_SIZE: usize = 8;
 const STEP_ROW_COUNT: usize = 2 * GROUP_SIZE;
 
-/// The operands and sums of this many query groups take 720 KiB, and stay in a 1 MiB L2 cache.
-const MAX_GROUP_COUNT: usize = 48;
+/// Above this, operands that miss the L2 cache cost more than a second read of the matrix.
+const MAX_GROUP_COUNT: usize = 80;
 
 /// One strip of one group: 8 rows of the matrix, or the sums of 8 queries.
 type StripVectors<V> = [V; 2];
