@@ -9,10 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, Request};
-use hyper::body::Incoming;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tpir_net::{HttpClient, Identity, NetError, TlsClientConfig, TlsError, create_body, read_body};
+use tpir_net::{HttpClient, Identity, NetError, ReplyBody, TlsClientConfig, TlsError, read_body};
 use tpir_protocol::deployment::{Deployment, EditorConfig};
 use tpir_protocol::edit::{
     self, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry, ReadReply,
@@ -144,7 +143,7 @@ impl ApiClient {
         path: &str,
         headers: &HeaderMap,
         body: Bytes,
-        read_reply: fn(Incoming) -> F,
+        read_reply: fn(ReplyBody) -> F,
     ) -> Result<T, ApiError> {
         let mut last_failure = None;
         let attempts = async {
@@ -152,7 +151,7 @@ impl ApiClient {
             loop {
                 let leader = self.leader_tracker.wait_for_leader(None).await;
                 let builder = Request::builder().method(&method).uri(path);
-                let mut request = builder.body(create_body(body.clone())).map_err(NetError::from)?;
+                let mut request = builder.body(body.clone()).map_err(NetError::from)?;
                 request.headers_mut().clone_from(headers);
                 let replica = &self.replicas[leader.replica_index];
                 last_failure.get_or_insert_with(|| format!("the leader at {} has not replied", replica.address()));
@@ -178,7 +177,7 @@ impl ApiClient {
     }
 }
 
-async fn send_once(replica: &HttpClient, request: Request<tpir_net::Body>) -> Result<Incoming, ApiError> {
+async fn send_once(replica: &HttpClient, request: Request<Bytes>) -> Result<ReplyBody, ApiError> {
     let response = replica.send(request).await?;
     if response.status().is_success() {
         return Ok(response.into_body());
@@ -186,7 +185,7 @@ async fn send_once(replica: &HttpClient, request: Request<tpir_net::Body>) -> Re
     Err(ApiError::Rejected(read_json(response.into_body()).await?))
 }
 
-async fn read_json<T: DeserializeOwned>(body: Incoming) -> Result<T, ApiError> {
+async fn read_json<T: DeserializeOwned>(body: ReplyBody) -> Result<T, ApiError> {
     parse_json(&read_body(body, MAX_REPLY_BYTES).await?)
 }
 

@@ -4,9 +4,10 @@ use std::convert::Infallible;
 
 use futures::executor::block_on;
 use futures::{TryStreamExt, stream};
+use http_body_util::Full;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tpir_net::{create_body, create_frame_body, read_body, read_frames};
+use tpir_net::{create_frame_body, read_body, read_frames};
 use tpir_protocol::{decode, deployment, edit, encode, feed, lookup, peer, replication};
 
 use crate::Target;
@@ -97,7 +98,7 @@ fn check_toml<T: Serialize + DeserializeOwned>(input: &[u8]) {
 }
 
 fn check_frames(input: &[u8]) {
-    let stream = read_frames(create_body(input.to_vec()), MAX_FRAME_BYTES);
+    let stream = read_frames(Full::from(input.to_vec()), MAX_FRAME_BYTES);
     let Ok(frames) = block_on(stream.try_collect::<Vec<_>>()) else { return };
     assert!(frames.iter().all(|frame| frame.len() <= MAX_FRAME_BYTES));
     let body = create_frame_body::<Infallible>(stream::iter(frames.into_iter().map(Ok)));

@@ -1,22 +1,40 @@
-//! HTTP bodies that fit in memory.
+//! HTTP bodies.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
+use http_body::Frame;
+use http_body_util::BodyExt;
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full};
 
 use crate::NetError;
 
 /// An outgoing body. In a server, wrap it with `axum::body::Body::new`.
 pub type Body = UnsyncBoxBody<Bytes, NetError>;
 
-pub fn create_body(bytes: impl Into<Bytes>) -> Body {
-    Full::new(bytes.into()).map_err(|never| match never {}).boxed_unsync()
+/// The body of a reply. Dropping it resets the stream.
+pub struct ReplyBody {
+    pub(crate) stream: h2::RecvStream,
+    pub(crate) _request_token: Arc<()>,
+}
+
+impl http_body::Body for ReplyBody {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        let Some(chunk) = ready!(self.stream.poll_data(context)?) else { return Poll::Ready(None) };
+        self.stream.flow_control().release_capacity(chunk.len())?;
+        Poll::Ready(Some(Ok(Frame::data(chunk))))
+    }
 }
 
 /// Reads a whole body of at most `max_bytes`. A body that arrives in one HTTP/2 frame is not copied.
 pub async fn read_body<B>(mut body: B, max_bytes: usize) -> Result<Bytes, NetError>
 where
-    B: hyper::body::Body<Data = Bytes> + Unpin,
+    B: http_body::Body<Data = Bytes> + Unpin,
     B::Error: std::error::Error + Send + Sync + 'static,
 {
     if body.size_hint().lower() > max_bytes as u64 {

@@ -1,24 +1,23 @@
 //! An HTTP/2 client for one server.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::{Request, Response, Uri};
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
-use hyper::client::conn::http2::SendRequest;
+use http::{Request, Response, Uri, header};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinHandle;
 
-use crate::connection::{Connection, open_connection};
+use crate::connection::{Connection, MAX_HTTP2_FRAME_BYTES, RequestData, run_connection};
+use crate::error::format_error_chain;
 use crate::tls::ANONYMOUS_SERVER_NAME;
-use crate::{Body, FrameStream, NetError, TlsClientConfig, Traffic, create_body, read_body, read_frames};
+use crate::{FrameStream, NetError, ReplyBody, TlsClientConfig, Traffic, read_body, read_frames};
 
 /// Requests fail at once for this long after a failed connection attempt, so a dead server costs little CPU.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
-/// hyper's queue is unbounded, and keeps a cancelled request until the server allows another stream.
+/// h2's queue is unbounded, and keeps a cancelled request until the server allows another stream.
 const MAX_UNSENT_REQUESTS: usize = 256;
 const MAX_ERROR_BODY_BYTES: usize = 16 << 10;
 
@@ -34,11 +33,13 @@ struct Shared {
     tls: TlsClientConfig,
     traffic: Arc<Traffic>,
     unsent_request_permits: Arc<Semaphore>,
-    connection: Mutex<Option<watch::Receiver<ConnectionState>>>,
+    state: Mutex<ConnectionState>,
+    attempt_finished: Notify,
 }
 
 enum ConnectionState {
-    Connecting,
+    Unused,
+    Connecting(JoinHandle<()>),
     Open(Connection),
     Failed { error: NetError, failed_at: Instant },
 }
@@ -56,7 +57,8 @@ impl HttpClient {
             tls: tls.clone(),
             traffic,
             unsent_request_permits: Arc::new(Semaphore::new(MAX_UNSENT_REQUESTS)),
-            connection: Mutex::new(None),
+            state: Mutex::new(ConnectionState::Unused),
+            attempt_finished: Notify::new(),
         }))
     }
 
@@ -66,18 +68,18 @@ impl HttpClient {
 
     /// Opens the connection now, unless it is open.
     pub async fn connect(&self) -> Result<(), NetError> {
-        self.get_sender().await.map(drop)
+        self.use_connection(|_| Ok(())).await
     }
 
     /// Returns the body of a 2xx reply; any other status is [`NetError::Status`].
     pub async fn get(&self, path: &str, max_reply_bytes: usize) -> Result<Bytes, NetError> {
-        let request = Request::get(path).body(create_body(Bytes::new()))?;
+        let request = Request::get(path).body(Bytes::new())?;
         read_body(self.send_checked(request).await?, max_reply_bytes).await
     }
 
     /// Returns the body of a 2xx reply; any other status is [`NetError::Status`].
     pub async fn post(&self, path: &str, body: Bytes, max_reply_bytes: usize) -> Result<Bytes, NetError> {
-        let request = Request::post(path).body(create_body(body))?;
+        let request = Request::post(path).body(body)?;
         read_body(self.send_checked(request).await?, max_reply_bytes).await
     }
 
@@ -88,30 +90,28 @@ impl HttpClient {
         body: Bytes,
         max_frame_bytes: usize,
     ) -> Result<FrameStream, NetError> {
-        let request = Request::post(path).body(create_body(body))?;
+        let request = Request::post(path).body(body)?;
         Ok(read_frames(self.send_checked(request).await?, max_frame_bytes))
     }
 
     /// Sends `request`, whose URI is a path and query, and returns the reply whatever its status.
-    pub async fn send(&self, mut request: Request<Body>) -> Result<Response<Incoming>, NetError> {
-        let mut uri_parts = std::mem::take(request.uri_mut()).into_parts();
+    pub async fn send(&self, request: Request<Bytes>) -> Result<Response<ReplyBody>, NetError> {
+        let (mut head, bytes) = request.into_parts();
+        let mut uri_parts = head.uri.into_parts();
         uri_parts.scheme = Some(http::uri::Scheme::HTTPS);
         uri_parts.authority = Some(http::uri::Authority::from_static(ANONYMOUS_SERVER_NAME));
-        *request.uri_mut() = Uri::from_parts(uri_parts).map_err(http::Error::from)?;
+        head.uri = Uri::from_parts(uri_parts).map_err(http::Error::from)?;
+        // This lets the server refuse an oversized body before it has arrived.
+        if bytes.len() > MAX_HTTP2_FRAME_BYTES as usize {
+            head.headers.insert(header::CONTENT_LENGTH, bytes.len().into());
+        }
         let permit = self.0.unsent_request_permits.clone().acquire_owned().await;
-        let request = request.map(|body| attach_guard(body, permit));
-
-        let mut error = match self.get_sender().await?.try_send_request(request).await {
-            Ok(response) => return Ok(response),
-            Err(error) => error,
-        };
-        // hyper returns the request if the connection closed before any of it was written.
-        let Some(request) = error.take_message() else { return Err(NetError::from_transport(error.into_error())) };
-        self.get_sender().await?.send_request(request).await.map_err(NetError::from_transport)
+        let body = RequestData { bytes, _permit: permit.expect("the semaphore is never closed") };
+        self.use_connection(|connection| connection.start_request(Request::from_parts(head, ()), body)).await?.await
     }
 
     /// Like [`HttpClient::send`], but a status other than 2xx is [`NetError::Status`].
-    pub async fn send_checked(&self, request: Request<Body>) -> Result<Incoming, NetError> {
+    pub async fn send_checked(&self, request: Request<Bytes>) -> Result<ReplyBody, NetError> {
         let response = self.send(request).await?;
         let status = response.status();
         if status.is_success() {
@@ -121,47 +121,54 @@ impl HttpClient {
         Err(NetError::Status { status, message: String::from_utf8_lossy(&body).into_owned() })
     }
 
-    async fn get_sender(&self) -> Result<SendRequest<Body>, NetError> {
-        let mut connection = self.get_or_start_connection();
-        let state = connection.wait_for(|state| !matches!(state, ConnectionState::Connecting)).await;
-        match state.as_deref() {
-            Ok(ConnectionState::Open(Connection { sender, .. })) => Ok(sender.clone()),
-            Ok(ConnectionState::Failed { error, .. }) => Err(error.clone()),
-            _ => Err(NetError::Connect { address: self.0.address.clone(), reason: "the runtime stopped".into() }),
+    /// Calls `action` with the open connection. A failed connection attempt is not repeated.
+    async fn use_connection<T>(&self, action: impl FnOnce(&Connection) -> Result<T, NetError>) -> Result<T, NetError> {
+        let mut has_waited = false;
+        loop {
+            let attempt_finished = {
+                let mut state = self.0.state.lock();
+                match &mut *state {
+                    // The task ends in this state only if its runtime has stopped.
+                    ConnectionState::Connecting(task) if !task.is_finished() => {}
+                    ConnectionState::Open(connection) => {
+                        if has_waited || connection.accepts_requests() {
+                            return action(connection);
+                        }
+                        *state = self.start_connection();
+                    }
+                    ConnectionState::Failed { error, failed_at }
+                        if has_waited || failed_at.elapsed() < RECONNECT_DELAY =>
+                    {
+                        return Err(error.clone());
+                    }
+                    _ => *state = self.start_connection(),
+                }
+                self.0.attempt_finished.notified()
+            };
+            attempt_finished.await;
+            has_waited = true;
         }
     }
 
     /// The attempt runs in its own task: concurrent requests share it, and cancelling one does not abort it.
-    fn get_or_start_connection(&self) -> watch::Receiver<ConnectionState> {
-        let mut current = self.0.connection.lock();
-        if let Some(connection) = &*current {
-            let is_usable = match &*connection.borrow() {
-                ConnectionState::Connecting => connection.has_changed().is_ok(),
-                ConnectionState::Open(Connection { sender, .. }) => !sender.is_closed(),
-                ConnectionState::Failed { failed_at, .. } => failed_at.elapsed() < RECONNECT_DELAY,
-            };
-            if is_usable {
-                return connection.clone();
-            }
-        }
-        let (state_sender, connection) = watch::channel(ConnectionState::Connecting);
+    fn start_connection(&self) -> ConnectionState {
         let (address, tls, traffic) = (self.0.address.clone(), self.0.tls.clone(), self.0.traffic.clone());
-        tokio::spawn(async move {
-            state_sender.send_replace(match open_connection(&address, tls, traffic).await {
-                Ok(connection) => ConnectionState::Open(connection),
-                Err(error) => ConnectionState::Failed { error, failed_at: Instant::now() },
-            });
-        });
-        current.insert(connection).clone()
+        let client = Arc::downgrade(&self.0);
+        ConnectionState::Connecting(tokio::spawn(async move {
+            let on_open = |connection| finish_attempt(&client, ConnectionState::Open(connection));
+            if let Err(error) = run_connection(&address, tls, traffic, on_open).await {
+                let error = NetError::Connect { address, reason: format_error_chain(&*error) };
+                finish_attempt(&client, ConnectionState::Failed { error, failed_at: Instant::now() });
+            }
+        }))
     }
 }
 
-/// Returns a body that drops `guard` when it has been sent or discarded.
-fn attach_guard(body: Body, guard: impl Send + 'static) -> Body {
-    let body = body.inspect_err(move |_| {
-        let _captured = &guard;
-    });
-    body.boxed_unsync()
+fn finish_attempt(client: &Weak<Shared>, state: ConnectionState) {
+    if let Some(client) = client.upgrade() {
+        *client.state.lock() = state;
+        client.attempt_finished.notify_waiters();
+    }
 }
 
 impl fmt::Debug for HttpClient {

@@ -1,125 +1,147 @@
-//! Opening one HTTP/2 connection.
+//! One HTTP/2 connection. It uses h2 directly, because hyper's client adds two tasks and three channels to a request.
 
-use std::io;
-use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use rand::seq::SliceRandom;
-use tokio::io::BufReader;
-use tokio::net::TcpStream;
+use bytes::{Buf, Bytes};
+use h2::client::{Builder, SendRequest};
+use h2::{Ping, PingPong, Reason};
+use http::{Request, Response};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::coalescing::CoalescingSocket;
-use crate::error::format_error_chain;
+use crate::dial::connect_socket;
 use crate::traffic::{Traffic, count_traffic};
-use crate::{Body, BoxError, NetError, TlsClientConfig};
+use crate::{BoxError, BufferedSocket, NetError, ReplyBody, SocketDriver, TlsClientConfig};
 
 /// Large enough that a share or an answer is one frame, which the receiver does not copy.
 pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
 
-const READ_BUFFER_BYTES: usize = 32 << 10;
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// Applies until the server's settings arrive. RFC 9113 recommends that servers allow at least this many.
+const INITIAL_MAX_STREAM_COUNT: usize = 100;
 /// Covers name resolution and the TCP and TLS handshakes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
-/// A connection with an open request is pinged after this long without a received frame.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A connection with an open request is pinged if it has received nothing between two checks.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(6);
 
-pub(crate) struct Connection {
-    pub sender: SendRequest<Body>,
-    /// Opens the streams, and would wait forever on a server that allows none. Open streams do not need it.
-    _dispatcher: AbortOnDropHandle<hyper::Result<()>>,
+/// A request's body. h2 drops it, and so releases the permit, when it has been sent or discarded.
+pub(crate) struct RequestData {
+    pub bytes: Bytes,
+    pub _permit: OwnedSemaphorePermit,
 }
 
-/// Disables Nagle's algorithm and adds a read buffer, without which rustls makes one system call per 4 KiB.
-pub fn prepare_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
-}
+impl Buf for RequestData {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
 
-pub(crate) async fn open_connection(
-    address: &str,
-    tls: TlsClientConfig,
-    traffic: Arc<Traffic>,
-) -> Result<Connection, NetError> {
-    let reason = match tokio::time::timeout(CONNECT_TIMEOUT, perform_handshakes(address, tls, traffic)).await {
-        Ok(Ok(connection)) => return Ok(connection),
-        Ok(Err(error)) => format_error_chain(&*error),
-        Err(_) => format!("timed out after {CONNECT_TIMEOUT:?}"),
-    };
-    Err(NetError::Connect { address: address.into(), reason })
-}
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
 
-async fn perform_handshakes(
-    address: &str,
-    tls: TlsClientConfig,
-    traffic: Arc<Traffic>,
-) -> Result<Connection, BoxError> {
-    let socket = count_traffic(prepare_socket(connect_socket(address).await?)?, traffic);
-    let stream = TlsConnector::from(tls.config).connect(tls.server_name, socket).await?;
-    let (sender, dispatcher) = Builder::new(TokioExecutor::new())
-        .timer(TokioTimer::new())
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_frame_size(MAX_HTTP2_FRAME_BYTES)
-        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-        .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
-        .handshake(TokioIo::new(CoalescingSocket::new(stream)))
-        .await?;
-    // A connection error also fails every open request, which reports it.
-    Ok(Connection { sender, _dispatcher: AbortOnDropHandle::new(tokio::spawn(dispatcher)) })
-}
-
-/// Connects to a random address of the host, so that one DNS name spreads new clients over several servers.
-async fn connect_socket(address: &str) -> io::Result<TcpStream> {
-    let mut candidates: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-    candidates.shuffle(&mut rand::rng());
-    race_connections(candidates, TcpStream::connect).await
-}
-
-/// Returns the first connection to succeed. The next attempt starts on a failure or after [`NEXT_ADDRESS_DELAY`].
-async fn race_connections<T, F: Future<Output = io::Result<T>>>(
-    mut candidates: Vec<SocketAddr>,
-    connect: impl Fn(SocketAddr) -> F,
-) -> io::Result<T> {
-    let mut attempts = FuturesUnordered::new();
-    let mut last_error = io::Error::other("the host has no address");
-    loop {
-        attempts.extend(candidates.pop().map(&connect));
-        tokio::select! {
-            result = attempts.next() => match result {
-                Some(Ok(socket)) => return Ok(socket),
-                Some(Err(error)) => last_error = error,
-                None => return Err(last_error),
-            },
-            () = tokio::time::sleep(NEXT_ADDRESS_DELAY), if !candidates.is_empty() => {}
-        }
+    fn advance(&mut self, byte_count: usize) {
+        self.bytes.advance(byte_count);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// The connection closes when this handle has been dropped and no request is open.
+pub(crate) struct Connection {
+    sender: SendRequest<RequestData>,
+    activity: Arc<Activity>,
+}
 
-    #[tokio::test]
-    async fn silent_and_refusing_addresses_are_skipped() {
-        let [accepting, refusing, silent] = [1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-        let connect_mock = |address| async move {
-            if address == silent {
-                std::future::pending::<()>().await;
-            }
-            if address == refusing { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(address) }
-        };
-        assert_eq!(race_connections(vec![accepting, refusing, silent], connect_mock).await.unwrap(), accepting);
-        let error = race_connections(vec![refusing, refusing], connect_mock).await.unwrap_err();
-        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+#[derive(Default)]
+struct Activity {
+    request_started: Notify,
+    /// Every open request holds a clone.
+    request_token: Arc<()>,
+}
+
+impl Connection {
+    pub fn accepts_requests(&mut self) -> bool {
+        !matches!(self.sender.poll_ready(&mut Context::from_waker(Waker::noop())), Poll::Ready(Err(_)))
+    }
+
+    /// Queues a request and returns the future of its reply. After an error, none of the request has been sent.
+    pub fn start_request(
+        &self,
+        request: Request<()>,
+        body: RequestData,
+    ) -> Result<impl Future<Output = Result<Response<ReplyBody>, NetError>> + use<>, NetError> {
+        // One handle may queue only one request beyond the server's limit on streams.
+        let (response, mut stream) = self.sender.clone().send_request(request, false)?;
+        // If this fails, so does `response`.
+        let _ = stream.send_data(body, true);
+        let request_token = self.activity.request_token.clone();
+        self.activity.request_started.notify_one();
+        // Without an explicit reset, h2 would still send the whole body of a cancelled request.
+        let stream = scopeguard::guard(stream, |mut stream| stream.send_reset(Reason::CANCEL));
+        Ok(async move {
+            let response = response.await?;
+            drop(scopeguard::ScopeGuard::into_inner(stream));
+            Ok(response.map(|stream| ReplyBody { stream, _request_token: request_token }))
+        })
+    }
+}
+
+/// Connects, passes the handle to `on_open` and runs the connection until it closes. Returns an error only if
+/// `on_open` has not been called; a later one fails every open request instead.
+pub(crate) async fn run_connection(
+    address: &str,
+    tls: TlsClientConfig,
+    traffic: Arc<Traffic>,
+    on_open: impl FnOnce(Connection),
+) -> Result<(), BoxError> {
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    let describe_timeout = |_| format!("timed out after {CONNECT_TIMEOUT:?}");
+    let stream = timeout_at(deadline, connect_socket(address)).await.map_err(describe_timeout)??;
+    let (socket, driver) = BufferedSocket::new(stream)?;
+    let run_protocols = pin!(async {
+        let handshake = TlsConnector::from(tls.config).connect(tls.server_name, count_traffic(socket, traffic));
+        let stream = timeout_at(deadline, handshake).await.map_err(describe_timeout)??;
+        // This does not wait for the server.
+        let (sender, mut connection) = Builder::new()
+            .enable_push(false)
+            .initial_max_send_streams(INITIAL_MAX_STREAM_COUNT)
+            .initial_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_HTTP2_FRAME_BYTES)
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .handshake(Box::new(stream))
+            .await?;
+        let ping_pong = connection.ping_pong().expect("this is the first call");
+        let activity = Arc::<Activity>::default();
+        on_open(Connection { sender, activity: activity.clone() });
+        tokio::select! {
+            biased;
+            _ = &mut connection => {}
+            () = wait_for_dead_server(ping_pong, &activity, &driver) => {}
+        }
+        Ok(())
+    });
+    driver.run_connection(run_protocols).await
+}
+
+async fn wait_for_dead_server(mut ping_pong: PingPong, activity: &Activity, driver: &SocketDriver) {
+    let has_open_request = || Arc::strong_count(&activity.request_token) > 1;
+    loop {
+        if !has_open_request() {
+            activity.request_started.notified().await;
+        }
+        let received_bytes = driver.get_received_bytes();
+        sleep(KEEP_ALIVE_INTERVAL).await;
+        if has_open_request()
+            && driver.get_received_bytes() == received_bytes
+            && !matches!(timeout(KEEP_ALIVE_TIMEOUT, ping_pong.ping(Ping::opaque())).await, Ok(Ok(_)))
+        {
+            return;
+        }
     }
 }

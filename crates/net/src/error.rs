@@ -29,6 +29,12 @@ impl NetError {
     }
 }
 
+impl From<h2::Error> for NetError {
+    fn from(error: h2::Error) -> Self {
+        Self::from_transport(error)
+    }
+}
+
 impl From<http::Error> for NetError {
     fn from(error: http::Error) -> Self {
         Self::InvalidRequest(error.to_string())

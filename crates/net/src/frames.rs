@@ -5,8 +5,8 @@ use std::io;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::Frame;
 use tokio_util::codec::{LengthDelimitedCodec, LengthDelimitedCodecError};
 use tokio_util::io::StreamReader;
 
@@ -30,7 +30,7 @@ pub fn create_frame_body<E: Into<BoxError>>(frames: impl Stream<Item = Result<By
 /// Decodes a request or response body. A truncated frame, or one above `max_frame_bytes`, is an error.
 pub fn read_frames<B>(body: B, max_frame_bytes: usize) -> FrameStream
 where
-    B: hyper::body::Body<Data = Bytes> + Send + 'static,
+    B: http_body::Body<Data = Bytes> + Send + 'static,
     B::Error: Into<BoxError>,
 {
     let reader = StreamReader::new(TryStreamExt::map_err(body.into_data_stream(), io::Error::other));

@@ -5,21 +5,23 @@
 
 mod body;
 mod client;
-mod coalescing;
 pub mod config;
 mod connection;
+mod dial;
 mod error;
 mod frames;
 mod identity;
+mod socket;
 pub mod tls;
 mod traffic;
 
-pub use body::{Body, create_body, read_body};
+pub use body::{Body, ReplyBody, read_body};
 pub use client::HttpClient;
 pub use config::{ConfigError, ResolvePaths, load_config, load_toml, resolve_path};
-pub use connection::{MAX_HTTP2_FRAME_BYTES, prepare_socket};
+pub use connection::MAX_HTTP2_FRAME_BYTES;
 pub use error::{BoxError, NetError};
 pub use frames::{FrameStream, create_frame_body, read_frames};
 pub use identity::{Identity, IdentityFiles};
+pub use socket::{BufferedSocket, SocketDriver};
 pub use tls::{TlsClientConfig, TlsError};
 pub use traffic::Traffic;

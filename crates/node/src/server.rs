@@ -1,6 +1,7 @@
 //! Listening sockets and connection admission. Client addresses are dropped at `accept`, so nothing can log them.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
+use tpir_net::BufferedSocket;
 
 use crate::Limits;
 use crate::certificates::{Certificates, ClientKind};
@@ -89,26 +91,32 @@ impl Server {
     async fn track_connection(self: Arc<Self>, socket: TcpStream, transport: Transport) {
         self.metrics.accepted.inc();
         self.metrics.open.inc();
-        if let Err(error) = self.handle_connection(socket, transport).await {
+        if let Err(error) = self.run_connection(socket, transport).await {
             self.metrics.handshake_failures.inc();
             tracing::debug!(%error, "TLS handshake failed");
         }
         self.metrics.open.dec();
     }
 
-    async fn handle_connection(&self, socket: TcpStream, transport: Transport) -> Result<()> {
+    async fn run_connection(&self, stream: TcpStream, transport: Transport) -> Result<()> {
+        let (socket, driver) = BufferedSocket::new(stream)?;
+        driver.run_connection(pin!(self.handle_connection(socket, transport))).await
+    }
+
+    async fn handle_connection(&self, socket: BufferedSocket, transport: Transport) -> Result<()> {
         let anonymous_permit = self.anonymous_permits.try_acquire();
         let is_full = anonymous_permit.is_err();
         match (anonymous_permit.or_else(|_| self.reserved_permits.try_acquire()), transport) {
             (Ok(_permit), Transport::Plaintext) if !is_full => {
-                self.service.serve_connection(tpir_net::prepare_socket(socket)?, ClientKind::Browser).await?;
+                self.service.serve_connection(socket, ClientKind::Browser).await?;
                 return Ok(());
             }
             (Ok(permit), Transport::Tls) => {
-                let handshake = self.certificates.accept_tls(tpir_net::prepare_socket(socket)?, is_full);
+                let handshake = self.certificates.accept_tls(socket, is_full);
                 if let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? {
                     let _permit = (!matches!(kind, ClientKind::Peer(_))).then_some(permit);
-                    if self.service.serve_connection(stream, kind).await.is_ok() {
+                    // Each of hyper's states would otherwise have room for the 1 KiB stream.
+                    if self.service.serve_connection(Box::new(stream), kind).await.is_ok() {
                         return Ok(());
                     }
                 }

@@ -6,10 +6,10 @@ use std::marker::PhantomData;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyDataStream;
-use hyper::body::Incoming;
 use serde::de::DeserializeOwned;
 use tokio_util::codec::{FramedRead, LinesCodec, LinesCodecError};
 use tokio_util::io::StreamReader;
+use tpir_net::ReplyBody;
 use tpir_protocol::edit::StreamLine;
 
 use super::{ApiError, MAX_REPLY_BYTES, parse_json};
@@ -24,7 +24,7 @@ pub struct RecordStream<T> {
 }
 
 impl<T: DeserializeOwned> RecordStream<T> {
-    pub(super) async fn open(body: Incoming) -> Result<Self, ApiError> {
+    pub(super) async fn open(body: ReplyBody) -> Result<Self, ApiError> {
         let reader = StreamReader::new(BodyDataStream::new(body).map_err(io::Error::other));
         let lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_REPLY_BYTES)).boxed();
         let mut stream = Self { version: 0, lines, record_count: 0, is_complete: false, record_type: PhantomData };

@@ -1,9 +1,12 @@
 use std::net::TcpStream;
+use std::time::Duration;
 
+use tokio::time::timeout;
+use tpir_net::{HttpClient, NetError};
 use tpir_node::Node;
 use tpir_testing::{fetch_http, wait_until};
 
-use crate::fixture::{Fixture, fetch_peer_name};
+use crate::fixture::{Fixture, SERVER_OPERATOR, fetch_peer_name};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn shutdown_completes_open_requests() {
@@ -13,9 +16,6 @@ async fn shutdown_completes_open_requests() {
     let blocked_client = client.clone();
     let request = tokio::spawn(async move { blocked_client.get("/blocked", 100).await });
     fixture.barrier.wait().await;
-    // hyper fails a request if GOAWAY arrives while its dispatcher is still opening the stream. A later reply on the
-    // same connection shows that the dispatcher has finished.
-    fetch_peer_name(&client).await.unwrap();
     node.shutdown_token().cancel();
     wait_until("the listener closes", || TcpStream::connect(fixture.config.listen).is_err());
     fixture.barrier.wait().await;
@@ -64,4 +64,22 @@ async fn plaintext_listener_is_loopback_only_and_allows_any_origin() {
     let response = fetch_http(address, "/peer").unwrap();
     assert_eq!(response.headers()["access-control-allow-origin"], "*");
     assert_eq!(response.body(), "an anonymous client");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_request_outlives_the_keep_alive_timeout_and_fails_once_the_link_is_silent() {
+    let fixture = Fixture::new();
+    fixture.start_node().await;
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let tls = fixture.create_tls_config(SERVER_OPERATOR, None);
+    let client = HttpClient::new(proxy.local_addr().unwrap().to_string(), &tls);
+    let request = tokio::spawn(async move { client.get("/blocked", 100).await });
+    let mut client_socket = proxy.accept().await.unwrap().0;
+    let mut server_socket = tokio::net::TcpStream::connect(fixture.config.listen).await.unwrap();
+    let relay_bytes = tokio::io::copy_bidirectional(&mut client_socket, &mut server_socket);
+    timeout(Duration::from_secs(9), relay_bytes).await.unwrap_err();
+    assert!(!request.is_finished());
+
+    let result = timeout(Duration::from_secs(60), request).await.unwrap().unwrap();
+    assert!(matches!(result, Err(NetError::Transport(_))), "{result:?}");
 }

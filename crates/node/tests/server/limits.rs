@@ -6,15 +6,18 @@ use std::sync::Arc;
 use axum::body::{Body, BodyDataStream};
 use axum::http::Request;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream};
-use tpir_net::{HttpClient, NetError, create_body, create_frame_body};
+use futures::{FutureExt, StreamExt};
+use tokio_rustls::TlsConnector;
+use tpir_net::tls::{ANONYMOUS_SERVER_NAME, get_crypto_provider, parse_authority};
+use tpir_net::{HttpClient, NetError};
+use tpir_protocol::deployment::Deployment;
 use tpir_testing::wait_until;
 
 use crate::fixture::{Fixture, LARGE_REPLY_BYTES, OWNER, SERVER_OPERATOR, fetch_peer_name};
 
 /// Requests `/large` and reads only the first chunk. Returns `None` if the server refuses or resets the stream.
 async fn start_large_download(client: &HttpClient) -> Option<BodyDataStream> {
-    let request = Request::get("/large").body(create_body(Bytes::new())).unwrap();
+    let request = Request::get("/large").body(Bytes::new()).unwrap();
     let mut chunks = Body::new(client.send_checked(request).await.ok()?).into_data_stream();
     chunks.next().await?.ok().map(|_| chunks)
 }
@@ -46,8 +49,18 @@ async fn stalled_handshake_and_stalled_body_time_out() {
     fixture.start_node().await;
     let mut silent_socket = TcpStream::connect(fixture.config.listen).unwrap();
 
-    let request = Request::post("/echo").body(create_frame_body::<NetError>(stream::pending())).unwrap();
-    assert_eq!(fixture.create_anonymous_client().send(request).await.unwrap().status(), 400);
+    let deployment: Deployment = tpir_net::load_toml(&fixture.config.deployment_file).unwrap();
+    let authority = parse_authority(&deployment.operators[SERVER_OPERATOR - 1].ca_certificate_pem).unwrap();
+    let builder = rustls::ClientConfig::builder_with_provider(get_crypto_provider());
+    let tls =
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(authority).with_no_client_auth();
+    let socket = tokio::net::TcpStream::connect(fixture.config.listen).await.unwrap();
+    let handshake = TlsConnector::from(Arc::new(tls)).connect(ANONYMOUS_SERVER_NAME.try_into().unwrap(), socket);
+    let (mut sender, connection) = h2::client::handshake(handshake.await.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+    let request = Request::post(format!("https://{ANONYMOUS_SERVER_NAME}/echo")).body(()).unwrap();
+    let (response, _unfinished_body) = sender.send_request(request, false).unwrap();
+    assert_eq!(response.await.unwrap().status(), 400);
     assert_eq!(silent_socket.read(&mut [0]).unwrap(), 0);
 }
 

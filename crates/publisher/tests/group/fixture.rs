@@ -8,7 +8,7 @@ use std::time::Duration;
 use http::Request;
 use tokio::runtime::Runtime;
 use tpir_editor::{ApiClient, ApiError};
-use tpir_net::{HttpClient, Identity, NetError, TlsClientConfig, create_body, read_body};
+use tpir_net::{HttpClient, Identity, NetError, TlsClientConfig, read_body};
 use tpir_node::NodeConfig;
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::edit::{EditRequest, ErrorReply, Operation, ReplicaStatus, STATUS_PATH};
@@ -229,7 +229,7 @@ impl Fixture {
             let client = self.create_http_client(self.wait_for_leader());
             let builder =
                 Request::builder().method(method).uri(path).header("authorization", format!("Bearer {token}"));
-            let response = self.runtime.block_on(client.send(builder.body(create_body(body.to_owned())).unwrap()));
+            let response = self.runtime.block_on(client.send(builder.body(body.to_owned().into()).unwrap()));
             let (parts, body) = response.unwrap().into_parts();
             let body = self.runtime.block_on(read_body(body, usize::MAX)).unwrap();
             (parts.status != 503 && parts.status != 504)

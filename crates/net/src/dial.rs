@@ -1,0 +1,58 @@
+//! Opening a TCP connection to a host name.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tokio::net::TcpStream;
+
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+
+/// Connects to a random address of the host, so that one DNS name spreads new clients over several servers.
+pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+    let mut candidates: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    candidates.shuffle(&mut rand::rng());
+    race_connections(candidates, TcpStream::connect).await
+}
+
+/// Returns the first connection to succeed. The next attempt starts on a failure or after [`NEXT_ADDRESS_DELAY`].
+async fn race_connections<T, F: Future<Output = io::Result<T>>>(
+    mut candidates: Vec<SocketAddr>,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
+    let mut attempts = FuturesUnordered::new();
+    let mut last_error = io::Error::other("the host has no address");
+    loop {
+        attempts.extend(candidates.pop().map(&connect));
+        tokio::select! {
+            result = attempts.next() => match result {
+                Some(Ok(socket)) => return Ok(socket),
+                Some(Err(error)) => last_error = error,
+                None => return Err(last_error),
+            },
+            () = tokio::time::sleep(NEXT_ADDRESS_DELAY), if !candidates.is_empty() => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_and_refusing_addresses_are_skipped() {
+        let [accepting, refusing, silent] = [1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let connect_mock = |address| async move {
+            if address == silent {
+                std::future::pending::<()>().await;
+            }
+            if address == refusing { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(address) }
+        };
+        assert_eq!(race_connections(vec![accepting, refusing, silent], connect_mock).await.unwrap(), accepting);
+        let error = race_connections(vec![refusing, refusing], connect_mock).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+    }
+}

@@ -1,0 +1,203 @@
+//! A TCP socket that needs few system calls and has no buffers while it is idle.
+//!
+//! rustls reads 4 KiB at a time and h2 flushes after every frame. This socket reads ahead, and sends everything that
+//! one poll of the connection has written at once. `journal/io-cost.md` has the measurements.
+
+use std::cell::RefCell;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+const BUFFER_BYTES: usize = 64 << 10;
+const MAX_POOLED_BUFFER_COUNT: usize = 16;
+/// A write of up to this size, such as an acknowledgment, is often followed by a message from another task.
+const MAX_DEFERRED_BYTES: usize = 512;
+
+thread_local! {
+    /// Last in, first out, so that successive connections use memory that is in the CPU's cache.
+    static BUFFER_POOL: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A byte queue that takes its memory from [`BUFFER_POOL`] and returns it when it is empty.
+#[derive(Default)]
+struct PooledBuffer {
+    bytes: Vec<u8>,
+    consumed_bytes: usize,
+}
+
+impl PooledBuffer {
+    fn get_remaining(&self) -> &[u8] {
+        &self.bytes[self.consumed_bytes..]
+    }
+
+    fn acquire_storage(&mut self) -> &mut Vec<u8> {
+        if self.bytes.capacity() == 0 {
+            self.bytes = BUFFER_POOL.with_borrow_mut(Vec::pop).unwrap_or_else(|| Vec::with_capacity(BUFFER_BYTES));
+        }
+        &mut self.bytes
+    }
+
+    fn consume_bytes(&mut self, byte_count: usize) {
+        self.consumed_bytes += byte_count;
+        if self.get_remaining().is_empty() && self.bytes.capacity() > 0 {
+            let mut bytes = std::mem::take(self).bytes;
+            bytes.clear();
+            BUFFER_POOL.with_borrow_mut(|pool| pool.extend((pool.len() < MAX_POOLED_BUFFER_COUNT).then_some(bytes)));
+        }
+    }
+}
+
+struct Shared {
+    stream: TcpStream,
+    write_buffer: PooledBuffer,
+    received_bytes: u64,
+}
+
+impl Shared {
+    fn poll_send(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while !self.write_buffer.get_remaining().is_empty() {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, self.write_buffer.get_remaining()))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                byte_count => self.write_buffer.consume_bytes(byte_count),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// `flush` does nothing, so use the socket only inside [`SocketDriver::run_connection`].
+pub struct BufferedSocket {
+    shared: Arc<Mutex<Shared>>,
+    read_buffer: PooledBuffer,
+}
+
+/// Sends what has been written to a [`BufferedSocket`].
+pub struct SocketDriver(Arc<Mutex<Shared>>);
+
+impl BufferedSocket {
+    /// Disables Nagle's algorithm on `stream`.
+    pub fn new(stream: TcpStream) -> io::Result<(Self, SocketDriver)> {
+        stream.set_nodelay(true)?;
+        let shared = Arc::new(Mutex::new(Shared { stream, write_buffer: PooledBuffer::default(), received_bytes: 0 }));
+        Ok((Self { shared: shared.clone(), read_buffer: PooledBuffer::default() }, SocketDriver(shared)))
+    }
+}
+
+impl SocketDriver {
+    /// Polls `connection`, which owns the socket, and sends its output after each poll. Before a small write it
+    /// yields to other tasks once. It uses no timer.
+    pub async fn run_connection<T>(&self, mut connection: Pin<&mut impl Future<Output = T>>) -> T {
+        let mut has_yielded = false;
+        std::future::poll_fn(|context| {
+            let result = connection.as_mut().poll(context);
+            let mut shared = self.0.lock();
+            let is_small = (1..=MAX_DEFERRED_BYTES).contains(&shared.write_buffer.get_remaining().len());
+            has_yielded = is_small && !has_yielded && result.is_pending();
+            if has_yielded {
+                context.waker().wake_by_ref();
+            } else {
+                // A write error is permanent, so `connection` sees it in its next read or write.
+                let _ = shared.poll_send(context);
+            }
+            result
+        })
+        .await
+    }
+
+    pub(crate) fn get_received_bytes(&self) -> u64 {
+        self.0.lock().received_bytes
+    }
+}
+
+impl AsyncRead for BufferedSocket {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, target: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { shared, read_buffer } = self.get_mut();
+        let mut result = Poll::Ready(Ok(()));
+        if read_buffer.get_remaining().is_empty() {
+            let Shared { stream, received_bytes, .. } = &mut *shared.lock();
+            result = tokio_util::io::poll_read_buf(Pin::new(stream), context, read_buffer.acquire_storage())
+                .map_ok(|byte_count| *received_bytes += byte_count as u64);
+        }
+        let byte_count = target.remaining().min(read_buffer.get_remaining().len());
+        target.put_slice(&read_buffer.get_remaining()[..byte_count]);
+        read_buffer.consume_bytes(byte_count);
+        result
+    }
+}
+
+impl AsyncWrite for BufferedSocket {
+    fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let mut shared = self.shared.lock();
+        if shared.write_buffer.bytes.len() == BUFFER_BYTES {
+            ready!(shared.poll_send(context))?;
+        }
+        let bytes = shared.write_buffer.acquire_storage();
+        let previous_length = bytes.len();
+        for slice in slices {
+            bytes.extend_from_slice(&slice[..slice.len().min(BUFFER_BYTES - bytes.len())]);
+        }
+        Poll::Ready(Ok(bytes.len() - previous_length))
+    }
+
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        let mut shared = self.shared.lock();
+        ready!(shared.poll_send(context))?;
+        Pin::new(&mut shared.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    async fn connect_sockets() -> [(BufferedSocket, SocketDriver); 2] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        [client, listener.accept().await.unwrap().0].map(|stream| BufferedSocket::new(stream).unwrap())
+    }
+
+    #[tokio::test]
+    async fn messages_of_any_size_arrive_without_a_flush_and_before_a_shutdown() {
+        for byte_count in [1, MAX_DEFERRED_BYTES + 1, BUFFER_BYTES, BUFFER_BYTES + 1, (32 << 20) + 1] {
+            let expected: Vec<u8> = (0..byte_count).map(|index| (index % 251) as u8).collect();
+            let [(mut client, client_driver), (mut server, server_driver)] = connect_sockets().await;
+            let echo = async move {
+                let mut message = vec![0; byte_count];
+                server.read_exact(&mut message).await.unwrap();
+                server.write_all(&message).await.unwrap();
+                server.shutdown().await.unwrap();
+            };
+            tokio::spawn(async move { server_driver.run_connection(pin!(echo)).await });
+            let mut reply = Vec::new();
+            let exchange = async {
+                client.write_all(&expected).await.unwrap();
+                client.read_to_end(&mut reply).await.unwrap();
+            };
+            client_driver.run_connection(pin!(exchange)).await;
+            assert!(reply == expected, "the reply to {byte_count} bytes differs");
+            assert_eq!(client.read_buffer.bytes.capacity() + client.shared.lock().write_buffer.bytes.capacity(), 0);
+        }
+    }
+}
