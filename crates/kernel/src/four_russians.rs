@@ -3,6 +3,8 @@
 //! For each Karatsuba form, a lookup table holds all sums of `BITS` consecutive rows, and each query selects one entry
 //! with `BITS` bits of its share. A strip is a whole plane, with its bits in their original order.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 
 use crate::{
@@ -31,12 +33,14 @@ impl<I: InstructionSet> Algorithm for FourRussians<I> {
         1536
     }
 
-    fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]) {
-        let (isa, row_bytes) = (self.0, band.block_count * BLOCK_BYTES);
+    fn xor_blocks(&self, band: &mut Band, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {
+        let (isa, row_bytes) = (self.0, block_indices.len() * BLOCK_BYTES);
         isa.run_vectorized(
             #[inline(always)]
             || {
-                for (strip_index, strip) in band.bytes.chunks_exact_mut(band.row_count * PLANE_BYTES).enumerate() {
+                let strips = band.bytes.chunks_exact_mut(band.row_count * PLANE_BYTES);
+                let strips = strips.take(block_indices.end * PLANE_COUNT).skip(block_indices.start * PLANE_COUNT);
+                for (strip_index, strip) in strips.enumerate() {
                     let targets = &mut bytemuck::cast_slice_mut(strip)[first_row_index..];
                     for (target, row) in targets.iter_mut().zip(rows.chunks_exact(row_bytes)) {
                         let source = bytemuck::pod_read_unaligned(&row[strip_index * PLANE_BYTES..][..PLANE_BYTES]);

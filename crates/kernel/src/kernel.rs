@@ -1,6 +1,6 @@
 //! Run-time selection of the algorithm and the instruction set.
 
-use std::{fmt, str::FromStr, sync::LazyLock};
+use std::{fmt, ops::Range, str::FromStr, sync::LazyLock};
 
 use crate::{Scratch, band::Band, four_russians::FourRussians, instruction_set::Portable};
 #[cfg(target_arch = "x86_64")]
@@ -17,7 +17,8 @@ pub(crate) trait Algorithm: Send + Sync {
     /// Returns the size above which a batch is split evenly and the band is scanned once for each part.
     fn get_max_batch_size(&self) -> usize;
 
-    fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]);
+    /// `rows` holds the blocks `block_indices` of each row.
+    fn xor_blocks(&self, band: &mut Band, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]);
 
     /// `shares` is not empty and covers only the rows of `band`.
     fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch);

@@ -1,5 +1,7 @@
 //! The scanned matrix: argument checks and the division into bands.
 
+use std::ops::Range;
+
 use crate::{
     BAND_ROW_COUNT, BLOCK_BYTES, Kernel, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT, band::Band, buffer::Buffer,
 };
@@ -73,8 +75,18 @@ impl Matrix {
     ///
     /// # Panics
     /// If `rows` is not a whole number of rows, or extends past the last row.
-    pub fn xor_rows(&mut self, first_row_index: usize, mut rows: &[u8]) {
-        let row_bytes = self.block_count * BLOCK_BYTES;
+    pub fn xor_rows(&mut self, first_row_index: usize, rows: &[u8]) {
+        self.xor_blocks(first_row_index, 0..self.block_count, rows);
+    }
+
+    /// Like [`Self::xor_rows`], where `rows` holds only the blocks `block_indices` of each row.
+    pub fn xor_blocks(&mut self, first_row_index: usize, block_indices: Range<usize>, mut rows: &[u8]) {
+        assert!(
+            block_indices.end <= self.block_count,
+            "blocks {block_indices:?} exceed block_count {}",
+            self.block_count
+        );
+        let row_bytes = block_indices.len() * BLOCK_BYTES;
         assert!(
             rows.len().is_multiple_of(row_bytes),
             "rows has {} bytes, expected a multiple of {row_bytes}",
@@ -87,7 +99,12 @@ impl Matrix {
             let (band_index, index_in_band) = (row_index / BAND_ROW_COUNT, row_index % BAND_ROW_COUNT);
             let row_count = (end_index - row_index).min(BAND_ROW_COUNT - index_in_band);
             let (band_rows, remaining_rows) = rows.split_at(row_count * row_bytes);
-            self.kernel.algorithm.xor_rows(&mut self.bands[band_index], index_in_band, band_rows);
+            self.kernel.algorithm.xor_blocks(
+                &mut self.bands[band_index],
+                index_in_band,
+                block_indices.clone(),
+                band_rows,
+            );
             (row_index, rows) = (row_index + row_count, remaining_rows);
         }
     }

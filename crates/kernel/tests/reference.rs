@@ -1,5 +1,7 @@
 //! Compares every supported kernel with a symbol-by-symbol reference.
 
+use std::ops::Range;
+
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
 use tpir_kernel::{BAND_ROW_COUNT, Kernel, Matrix, Scratch};
 
@@ -52,12 +54,18 @@ impl Fixture {
     }
 
     fn xor_random_rows(&mut self, first_row_index: usize, row_count: usize) {
-        let row_bytes = self.block_count * BLOCK_BYTES;
+        self.xor_random_blocks(first_row_index, row_count, 0..self.block_count);
+    }
+
+    fn xor_random_blocks(&mut self, first_row_index: usize, row_count: usize, block_indices: Range<usize>) {
+        let row_bytes = block_indices.len() * BLOCK_BYTES;
         let rows = generate_bytes(&mut self.rng, row_count * row_bytes);
-        self.matrices.iter_mut().for_each(|(_, matrix)| matrix.xor_rows(first_row_index, &rows));
+        self.matrices
+            .iter_mut()
+            .for_each(|(_, matrix)| matrix.xor_blocks(first_row_index, block_indices.clone(), &rows));
         for (index, target) in self.symbol_rows[first_row_index..][..row_count].iter_mut().enumerate() {
             let symbols = decode_symbols(&rows[index * row_bytes..][..row_bytes], 64);
-            target.iter_mut().zip(symbols).for_each(|(target, symbol)| *target ^= symbol);
+            target[block_indices.start * 512..].iter_mut().zip(symbols).for_each(|(target, symbol)| *target ^= symbol);
         }
     }
 
@@ -112,7 +120,7 @@ fn every_small_row_count_matches_the_reference() {
 #[test]
 fn full_bands_match_the_reference() {
     let mut fixture = Fixture::new(3, BAND_ROW_COUNT, 3);
-    [1, 9, 33, 64, 100, 150, 256, 351, 700].into_iter().for_each(|batch_size| fixture.check_batch(batch_size));
+    [1, 9, 33, 64, 100, 150, 256, 351, 640, 700].into_iter().for_each(|batch_size| fixture.check_batch(batch_size));
     Fixture::new(4, BAND_ROW_COUNT, 1).check_batch(2100);
     Fixture::new(5, BAND_ROW_COUNT, 23).check_batch(20);
 }
@@ -143,6 +151,9 @@ fn updates_and_growth_match_the_reference() {
         let first_row_index = rng.random_range(0..row_count);
         fixture.xor_random_rows(first_row_index, rng.random_range(0..=row_count - first_row_index));
         fixture.xor_random_rows(rng.random_range(0..row_count), 1);
+        let first_block_index = rng.random_range(0..block_count);
+        let block_indices = first_block_index..rng.random_range(first_block_index..=block_count);
+        fixture.xor_random_blocks(first_row_index, rng.random_range(1..=row_count - first_row_index), block_indices);
         fixture.check_batch(3);
     }
 }

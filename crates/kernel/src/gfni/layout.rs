@@ -1,5 +1,7 @@
 //! Transposition of rows into the layout that GFNI multiplies, and of its sums back into answers.
 
+use std::ops::Range;
+
 use bytemuck::Zeroable;
 
 use super::{FormSums, GROUP_SIZE, StripVectors};
@@ -48,18 +50,24 @@ fn deinterleave_group<I: GfniInstructionSet>(isa: I, vectors: [I::Vector; 8]) ->
 
 /// XORs `rows` into `band`, where a word holds 8 rows by 8 columns: bit `r` of byte `7 - c` is row `r`, column `c`.
 #[inline(always)]
-pub(super) fn xor_rows<I: GfniInstructionSet>(isa: I, band: &mut Band, first_row_index: usize, rows: &[u8]) {
+pub(super) fn xor_blocks<I: GfniInstructionSet>(
+    isa: I,
+    band: &mut Band,
+    first_row_index: usize,
+    block_indices: Range<usize>,
+    rows: &[u8],
+) {
     /// Row groups per pass over the columns: long enough for sequential writes, short enough for cached reads.
     const CHUNK_GROUP_COUNT: usize = 32;
 
-    let (row_bytes, group_count) = (band.block_count * BLOCK_BYTES, band.row_count / GROUP_SIZE);
+    let (row_bytes, group_count) = (block_indices.len() * BLOCK_BYTES, band.row_count / GROUP_SIZE);
     let row_indices = first_row_index..first_row_index + rows.len() / row_bytes;
     let end_group = row_indices.end.div_ceil(GROUP_SIZE);
     let strips: &mut [StripVectors<I::Vector>] = bytemuck::cast_slice_mut(&mut band.bytes);
     let column_selectors = isa.broadcast_word(0x0102_0408_1020_4080);
     for first_group in (first_row_index / GROUP_SIZE..end_group).step_by(CHUNK_GROUP_COUNT) {
         for offset in (0..row_bytes).step_by(I::VECTOR_BYTES) {
-            let (block_index, plane) = (offset / BLOCK_BYTES, offset % BLOCK_BYTES / PLANE_BYTES);
+            let (block_index, plane) = (block_indices.start + offset / BLOCK_BYTES, offset % BLOCK_BYTES / PLANE_BYTES);
             let first_strip = (block_index * PLANE_BYTES + offset % PLANE_BYTES) * get_strip_count::<I>() / PLANE_BYTES;
             let strips = &mut strips[(first_strip * PLANE_COUNT + plane) * group_count..];
             for group_index in first_group..end_group.min(first_group + CHUNK_GROUP_COUNT) {

@@ -8,6 +8,8 @@ mod operands;
 mod scan;
 mod tile;
 
+use std::ops::Range;
+
 use crate::{Scratch, band::Band, instruction_set::x86::GfniInstructionSet, kernel::Algorithm};
 
 const GROUP_SIZE: usize = 8;
@@ -37,10 +39,10 @@ impl<I: GfniInstructionSet> Algorithm for Gfni<I> {
         MAX_GROUP_COUNT * GROUP_SIZE
     }
 
-    fn xor_rows(&self, band: &mut Band, first_row_index: usize, rows: &[u8]) {
+    fn xor_blocks(&self, band: &mut Band, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {
         self.0.run_vectorized(
             #[inline(always)]
-            || layout::xor_rows(self.0, band, first_row_index, rows),
+            || layout::xor_blocks(self.0, band, first_row_index, block_indices, rows),
         );
     }
 
