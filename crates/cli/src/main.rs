@@ -93,8 +93,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 fn main() -> ExitCode {
     runtime::raise_open_file_limit();
     let command = Command::parse();
-    if matches!(command, Command::Scan(_) | Command::Bench(_)) {
-        allocator::disable_purging();
+    match command {
+        Command::Scan(_) | Command::Bench(_) => allocator::set_purge_delay(allocator::NEVER_PURGE),
+        Command::Mirror(_) | Command::Publisher(_) => allocator::set_purge_delay(allocator::NODE_PURGE_DELAY_MS),
+        _ => {}
     }
     run_command(command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
