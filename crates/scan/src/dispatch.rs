@@ -154,7 +154,6 @@ impl Dispatcher {
         let mut refusal = Refusal::Unavailable;
         loop {
             if let Some(peer) = next_peer.take() {
-                self.membership.count_forwarded_query(&peer);
                 self.metrics.forwarded_queries.inc();
                 requests.push(peer.forwarder.request_part(version.clone(), share.clone()));
                 asked_peers.push(peer);

@@ -1,8 +1,8 @@
 //! Sends queries to one peer in batches.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -13,13 +13,11 @@ use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QueryOutcome, QueryRequest, Refu
 use tpir_protocol::peer::FORWARD_PATH;
 use tpir_protocol::{decode, encode};
 
+use crate::engine::CountGuard;
 use crate::window::Version;
 
 pub(crate) const MAX_BATCH_QUERY_COUNT: usize = 64;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
-/// While other batches are in progress, a batch collects queries for this fraction of the last round trip.
-const LINGER_DIVISOR: u32 = 32;
-const MAX_LINGER: Duration = Duration::from_millis(6);
 
 struct ForwardedQuery {
     version: Arc<Version>,
@@ -28,13 +26,21 @@ struct ForwardedQuery {
 }
 
 /// The queue is bounded by the dispatcher's limit on queries in progress.
-pub(crate) struct Forwarder(mpsc::UnboundedSender<ForwardedQuery>);
+pub(crate) struct Forwarder {
+    sender: mpsc::UnboundedSender<ForwardedQuery>,
+    query_count: Arc<AtomicUsize>,
+}
 
 impl Forwarder {
     pub fn start(client: HttpClient) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         tokio::spawn(send_batches(client, receiver));
-        Self(sender)
+        Self { sender, query_count: Arc::default() }
+    }
+
+    /// Returns the number of queries that wait for the peer.
+    pub fn get_query_count(&self) -> u32 {
+        self.query_count.load(Relaxed) as u32
     }
 
     /// Returns the peer's part of the answer.
@@ -45,28 +51,28 @@ impl Forwarder {
     ) -> impl Future<Output = Result<Bytes, Refusal>> + use<> {
         let (reply, receiver) = oneshot::channel();
         // A failed send drops `reply`, which `receiver` reports.
-        let _ = self.0.send(ForwardedQuery { version, share, reply });
-        async { receiver.await.unwrap_or(Err(Refusal::Unavailable)) }
+        let _ = self.sender.send(ForwardedQuery { version, share, reply });
+        let count_guard = CountGuard::try_new(&self.query_count, usize::MAX);
+        async move {
+            let _count_guard = count_guard;
+            receiver.await.unwrap_or(Err(Refusal::Unavailable))
+        }
     }
 }
 
 async fn send_batches(client: HttpClient, mut receiver: mpsc::UnboundedReceiver<ForwardedQuery>) {
-    let round_trip_ns = Arc::new(AtomicU64::new(0));
     let mut batches = JoinSet::new();
     while let Some(first_query) = receiver.recv().await {
         while batches.try_join_next().is_some() {}
-        let linger = MAX_LINGER.min(Duration::from_nanos(round_trip_ns.load(Relaxed)) / LINGER_DIVISOR);
-        if !batches.is_empty() && linger.as_millis() > 0 && receiver.len() < MAX_BATCH_QUERY_COUNT {
-            tokio::time::sleep(linger).await;
-        }
+        // The other queries that arrived during the poll delay join this batch.
+        tokio::task::yield_now().await;
         let queued_queries = std::iter::from_fn(|| receiver.try_recv().ok());
         let queries = std::iter::once(first_query).chain(queued_queries).take(MAX_BATCH_QUERY_COUNT).collect();
-        let (client, round_trip_ns, started_at) = (client.clone(), round_trip_ns.clone(), Instant::now());
+        let client = client.clone();
         batches.spawn(async move {
             if let Err(error) = send_batch(&client, queries).await {
                 tracing::debug!(peer = client.address(), %error, "cannot forward queries");
             }
-            round_trip_ns.store(started_at.elapsed().as_nanos() as u64, Relaxed);
         });
     }
 }

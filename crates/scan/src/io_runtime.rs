@@ -10,8 +10,8 @@ use crate::local::LocalShard;
 
 const SCAN_THREADS_PER_IO_THREAD: u32 = 4;
 /// An I/O thread that runs out of work sleeps for this fraction of the scan backlog before it polls again.
-const POLL_DELAY_DIVISOR: u32 = 16;
-const MAX_POLL_DELAY: Duration = Duration::from_millis(4);
+const POLL_DELAY_DIVISOR: u32 = 8;
+const MAX_POLL_DELAY: Duration = Duration::from_millis(16);
 
 /// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. The
 /// poll delay makes each wake-up handle many messages. It is zero when no query is in progress.

@@ -23,12 +23,23 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A learned peer is forgotten after failing for this long. Seeds are never forgotten.
 const FORGET_TIMEOUT: Duration = Duration::from_secs(60);
+const PEERS_PER_CONCURRENT_SENDER: usize = 2;
 
 pub(crate) struct Peer {
     client: HttpClient,
     pub forwarder: Forwarder,
-    /// The last heartbeat reply and its arrival time; `None` after a failed heartbeat.
-    report: Mutex<Option<(Heartbeat, Instant)>>,
+    /// `None` after a failed heartbeat.
+    report: Mutex<Option<Report>>,
+}
+
+/// A peer's last heartbeat reply.
+struct Report {
+    heartbeat: Heartbeat,
+    received_at: Instant,
+    /// The number of this server's queries that were waiting for the peer then.
+    forwarded_query_count: u32,
+    /// The estimated number of servers that select the peer on the basis of the same heartbeats.
+    sender_count: u32,
 }
 
 /// What replica selection knows of a peer that answers queries.
@@ -44,7 +55,11 @@ pub(crate) struct PeerHealth {
 impl Peer {
     pub fn get_health(&self) -> Option<PeerHealth> {
         let report = self.report.lock();
-        let (Heartbeat { shard, newest_version, is_draining, backlog, .. }, received_at) = *report.as_ref()?;
+        let Report { ref heartbeat, received_at, forwarded_query_count, sender_count } = *report.as_ref()?;
+        let Heartbeat { shard, newest_version, is_draining, mut backlog, .. } = *heartbeat;
+        // Each sender's part of the backlog has probably changed as this server's has.
+        backlog.query_count = (backlog.query_count.saturating_add(sender_count * self.forwarder.get_query_count()))
+            .saturating_sub(sender_count * forwarded_query_count);
         let is_stalled = received_at.elapsed() > STALL_TIMEOUT;
         Some(PeerHealth { shard, newest_version: newest_version?, is_stalled, is_draining, backlog })
     }
@@ -63,7 +78,8 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn create_heartbeat(&self) -> Heartbeat {
         let peers = self.peers.read();
-        let known_addresses = peers.iter().filter_map(|peer| peer.report.lock().as_ref()?.0.peer_address.clone());
+        let known_addresses =
+            peers.iter().filter_map(|peer| peer.report.lock().as_ref()?.heartbeat.peer_address.clone());
         Heartbeat {
             newest_version: self.local.get_newest_served_version(),
             is_draining: self.drain_token.is_cancelled(),
@@ -71,16 +87,6 @@ impl Membership {
             weight: self.local.compute_weight(),
             known_addresses: known_addresses.collect(),
             ..self.identity.clone()
-        }
-    }
-
-    /// Counts a query in `peer`'s backlog until its next heartbeat, together with the queries that other servers,
-    /// which have the same heartbeat, are likely to send it.
-    pub fn count_forwarded_query(&self, peer: &Peer) {
-        const PEERS_PER_CONCURRENT_SENDER: usize = 3;
-        let sender_count = self.peers.read().len().div_ceil(PEERS_PER_CONCURRENT_SENDER) as u32;
-        if let Some((heartbeat, _)) = &mut *peer.report.lock() {
-            heartbeat.backlog.query_count = heartbeat.backlog.query_count.saturating_add(sender_count);
         }
     }
 
@@ -93,7 +99,7 @@ impl Membership {
         let peers = self.peers.read();
         let ready_peers =
             peers.iter().filter(|peer| peer.get_health().is_some_and(|h| !h.is_stalled && !h.is_draining));
-        let peer_endpoints = ready_peers.filter_map(|peer| to_endpoint(&peer.report.lock().as_ref()?.0));
+        let peer_endpoints = ready_peers.filter_map(|peer| to_endpoint(&peer.report.lock().as_ref()?.heartbeat));
         let own_endpoint = to_endpoint(&own).filter(|_| own.newest_version.is_some() && !own.is_draining);
         own_endpoint.into_iter().chain(peer_endpoints).take(MAX_ENDPOINT_COUNT).collect()
     }
@@ -135,7 +141,14 @@ impl Membership {
                 heartbeat.instance_id == self.identity.instance_id
                     || heartbeat.peer_address.as_ref().is_some_and(|address| address != peer.client.address())
             };
-            *peer.report.lock() = heartbeat.filter(|heartbeat| !is_alias(heartbeat)).map(|h| (h, replied_at));
+            let sender_count = self.peers.read().len().div_ceil(PEERS_PER_CONCURRENT_SENDER) as u32;
+            let forwarded_query_count = peer.forwarder.get_query_count();
+            *peer.report.lock() = (heartbeat.filter(|heartbeat| !is_alias(heartbeat))).map(|heartbeat| Report {
+                heartbeat,
+                received_at: replied_at,
+                forwarded_query_count,
+                sender_count,
+            });
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
         self.peers.write().retain(|other| !Arc::ptr_eq(other, &peer));
