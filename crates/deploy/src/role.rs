@@ -58,6 +58,7 @@ pub enum RoleOptions {
     Scan {
         shard: Shard,
         thread_count: Option<NonZeroUsize>,
+        core_share: Option<f64>,
         kernel: Option<Kernel>,
         advertised_address: Option<String>,
     },
@@ -88,7 +89,7 @@ impl RoleOptions {
             Self::Mirror { data_directory } => {
                 RoleConfig::Mirror(tpir_mirror::Config::new(node, data_directory.unwrap_or(DATA_DIRECTORY.into())))
             }
-            Self::Scan { shard, thread_count, kernel, advertised_address } => {
+            Self::Scan { shard, thread_count, core_share, kernel, advertised_address } => {
                 ensure!(shard.is_valid(), "shard index {} must be below the shard count {}", shard.index, shard.count);
                 ensure!(
                     advertised_address.is_some() || !node.listen.ip().is_unspecified(),
@@ -100,6 +101,7 @@ impl RoleOptions {
                 let scan = ScanSettings {
                     shard,
                     thread_count,
+                    core_share,
                     kernel: kernel.map(|kernel| kernel.name().into()),
                     public_address: Some(public_address),
                     ..ScanSettings::default()

@@ -31,6 +31,10 @@ pub struct ScanSettings {
     pub seed_addresses: Option<Vec<String>>,
     /// Number of scan threads. Default: the number of cores.
     pub thread_count: Option<NonZeroUsize>,
+    /// The number of cores that are this server's share of a host with other busy servers. It enables pacing, which
+    /// raises such a host's peak rate. It is off by default, because on a host of its own pacing only adds latency.
+    /// See `journal/scan-pacing.md`.
+    pub core_share: Option<f64>,
     /// Name of the scan kernel. Default: the fastest that the CPU supports.
     pub kernel: Option<String>,
     /// Queries are shed by priority once the admitted ones need more than this much scan time.
@@ -48,6 +52,7 @@ impl Default for ScanSettings {
             peer_address: None,
             seed_addresses: None,
             thread_count: None,
+            core_share: None,
             kernel: None,
             max_backlog_ms: const { NonZeroU32::new(400).unwrap() },
             max_query_memory_mib: const { NonZeroU32::new(512).unwrap() },

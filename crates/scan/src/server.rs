@@ -26,6 +26,7 @@ use crate::{Config, ScanSettings};
 
 const CALIBRATION_SHAPE: ScanShape = ScanShape { band_count: 1, block_count: 16, batch_size: 256 };
 const CALIBRATION_DURATION: Duration = Duration::from_millis(40);
+const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
 
 /// Runs a scan server until it is told to shut down.
 pub fn run(config: Config) -> Result<()> {
@@ -98,11 +99,15 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>)
 fn create_engine_settings(scan: &ScanSettings) -> Result<EngineSettings> {
     let shard = scan.shard;
     ensure!(shard.is_valid(), "shard.index {} must be less than shard.count {}", shard.index, shard.count);
+    if let Some(core_share) = scan.core_share {
+        ensure!(CORE_SHARE_RANGE.contains(&core_share), "core_share {core_share} must be in {CORE_SHARE_RANGE:?}");
+    }
     let kernel = scan.kernel.as_deref().map_or_else(|| Ok(Kernel::detect()), str::parse)?;
     Ok(EngineSettings {
         kernel,
         shard,
         thread_count: scan.thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get().try_into()?,
+        core_share: scan.core_share,
         scan_bytes_per_second: measure_scan_rate(kernel, CALIBRATION_SHAPE, CALIBRATION_DURATION),
         max_backlog: Duration::from_millis(scan.max_backlog_ms.get().into()),
     })

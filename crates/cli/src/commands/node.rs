@@ -138,7 +138,7 @@ fn create_node(arguments: CreateArguments) -> Result<()> {
         }
         CreateArguments::Scan { node, advertised_address, shard_index, shard_count, thread_count, kernel } => {
             let shard = Shard { index: shard_index, count: shard_count };
-            (node, RoleOptions::Scan { shard, thread_count, kernel, advertised_address })
+            (node, RoleOptions::Scan { shard, thread_count, core_share: None, kernel, advertised_address })
         }
     };
     let (directory, certificate) = node.identity.into_parts();

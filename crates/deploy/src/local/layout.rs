@@ -136,9 +136,10 @@ fn plan_nodes(
     }
     let shard_count = u32::from(options.shard_count.get());
     let scan_count = shard_count * u32::from(options.replica_count.get());
-    let scan_server_count = OPERATOR_COUNT * shard_count as usize * usize::from(options.replica_count.get());
-    let default_thread_count =
-        NonZeroUsize::new(((get_core_count() + scan_server_count / 2) / scan_server_count).max(1));
+    // A lone lookup uses one replica of each shard, and should get all cores.
+    let cores_per_shard = get_core_count() as f64 / (OPERATOR_COUNT as f64 * f64::from(shard_count));
+    let core_share = (cores_per_shard / f64::from(options.replica_count.get()) * 100.0).ceil() / 100.0;
+    let default_thread_count = NonZeroUsize::new(cores_per_shard.floor().max(core_share.ceil()) as usize);
     for id in OperatorId::all() {
         add_node(format!("mirror-{id}"), Some(id), RoleOptions::Mirror { data_directory: None }, false);
         for scan_index in 0..scan_count {
@@ -146,6 +147,7 @@ fn plan_nodes(
             let role = RoleOptions::Scan {
                 shard,
                 thread_count: options.scan_thread_count.or(default_thread_count),
+                core_share: Some(core_share),
                 kernel: options.kernel,
                 advertised_address: None,
             };

@@ -1,13 +1,16 @@
 //! A matrix that verifies every scan with a known-answer query.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use rand::seq::IndexedRandom;
 use tpir_kernel::{Kernel, Matrix, Scratch};
 use tpir_pir::{BLOCK_BYTES, GROUP_BYTES, GROUP_PAIR_COUNT, OperatorId, add_half};
 
+use super::update::RowDelta;
+
 /// The largest `row_count` of a [`CheckedMatrix`].
-pub(super) const MAX_ROW_COUNT: usize = tpir_kernel::BAND_ROW_COUNT;
+const MAX_ROW_COUNT: usize = tpir_kernel::BAND_ROW_COUNT;
 
 /// Random non-zero symbols. The operators' points are exactly the non-zero field elements.
 static CHECK_SYMBOLS: LazyLock<Vec<OperatorId>> = LazyLock::new(|| {
@@ -34,26 +37,46 @@ pub(super) fn get_share_bytes(row_count: usize) -> usize {
     row_count.div_ceil(GROUP_PAIR_COUNT) * GROUP_BYTES
 }
 
+/// A matrix's answer to [`CHECK_SHARE`], computed from the rows as they are written and without the kernel.
+#[derive(Clone, Default)]
+pub(super) struct KnownAnswer(Vec<u8>);
+
+impl KnownAnswer {
+    pub fn grow(&mut self, block_count: usize) {
+        self.0.resize(block_count * BLOCK_BYTES, 0);
+    }
+
+    /// `rows` holds the blocks `block_indices` of each row. The range must not be empty.
+    pub fn xor_blocks(&mut self, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {
+        let rows = rows.chunks_exact(block_indices.len() * BLOCK_BYTES);
+        for (row, &symbol) in rows.zip(&CHECK_SYMBOLS[first_row_index..]) {
+            add_half(symbol, 1, row, &mut self.0[block_indices.start * BLOCK_BYTES..]);
+        }
+    }
+}
+
 pub(super) struct CheckedMatrix {
     matrix: Matrix,
-    /// The answer to `CHECK_SHARE`, computed from the rows as they are written and without the kernel.
-    expected_answer: Vec<u8>,
+    known_answer: KnownAnswer,
 }
 
 impl CheckedMatrix {
     pub fn new(kernel: Kernel, row_count: usize, block_count: usize) -> Self {
-        Self {
-            matrix: Matrix::new(kernel, row_count, block_count),
-            expected_answer: vec![0; block_count * BLOCK_BYTES],
+        let known_answer = KnownAnswer(vec![0; block_count * BLOCK_BYTES]);
+        Self { matrix: Matrix::new(kernel, row_count, block_count), known_answer }
+    }
+
+    /// Creates a matrix with one row per delta. Its scans fail unless `known_answer` was computed from equal deltas.
+    pub fn from_deltas(kernel: Kernel, deltas: &[RowDelta], known_answer: KnownAnswer) -> Self {
+        let mut matrix = Matrix::new(kernel, deltas.len(), known_answer.0.len() / BLOCK_BYTES);
+        for (row_index, delta) in deltas.iter().enumerate() {
+            matrix.xor_blocks(row_index, delta.get_block_indices(), &delta.blocks);
         }
+        Self { matrix, known_answer }
     }
 
     pub fn row_count(&self) -> usize {
         self.matrix.row_count()
-    }
-
-    pub fn row_bytes(&self) -> usize {
-        self.expected_answer.len()
     }
 
     pub fn byte_count(&self) -> usize {
@@ -62,14 +85,12 @@ impl CheckedMatrix {
 
     pub fn grow(&mut self, row_count: usize, block_count: usize) {
         self.matrix.grow(row_count, block_count);
-        self.expected_answer.resize(block_count * BLOCK_BYTES, 0);
+        self.known_answer.grow(block_count);
     }
 
-    pub fn xor_rows(&mut self, first_row_index: usize, rows: &[u8]) {
-        self.matrix.xor_rows(first_row_index, rows);
-        for (row, &symbol) in rows.chunks_exact(self.row_bytes()).zip(&CHECK_SYMBOLS[first_row_index..]) {
-            add_half(symbol, 1, row, &mut self.expected_answer);
-        }
+    pub fn xor_blocks(&mut self, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {
+        self.known_answer.xor_blocks(first_row_index, block_indices.clone(), rows);
+        self.matrix.xor_blocks(first_row_index, block_indices, rows);
     }
 
     /// For each (share, answer) in `queries`, adds the product of share and matrix to the start of the answer.
@@ -78,9 +99,9 @@ impl CheckedMatrix {
         queries: impl Iterator<Item = (&'a [u8], &'a mut [u8])>,
         scratch: &mut Scratch,
     ) -> Result<(), CheckFailure> {
-        let mut difference = self.expected_answer.clone();
+        let mut difference = self.known_answer.0.clone();
         let (mut shares, mut answers): (Vec<_>, Vec<_>) =
-            queries.map(|(share, answer)| (share, &mut answer[..self.row_bytes()])).unzip();
+            queries.map(|(share, answer)| (share, &mut answer[..self.known_answer.0.len()])).unzip();
         shares.push(&CHECK_SHARE[..get_share_bytes(self.row_count())]);
         answers.push(&mut difference);
         self.matrix.accumulate(&shares, &mut answers, scratch);
@@ -95,7 +116,7 @@ mod tests {
     #[test]
     fn a_flipped_bit_in_any_row_or_plane_fails_the_check() {
         let mut checked = CheckedMatrix::new(Kernel::detect(), 100, 1);
-        checked.xor_rows(0, &(0..100 * BLOCK_BYTES).map(|index| (index % 251) as u8).collect::<Vec<_>>());
+        checked.xor_blocks(0, 0..1, &(0..100 * BLOCK_BYTES).map(|index| (index % 251) as u8).collect::<Vec<_>>());
         let mut scratch = Scratch::default();
         for row_index in 0..100 {
             let mut error = [0; BLOCK_BYTES];

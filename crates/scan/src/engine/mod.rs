@@ -3,10 +3,12 @@
 mod checked;
 mod delta_log;
 mod job;
+mod pacer;
 mod pool;
 mod proof;
 mod section;
 mod stripe;
+mod update;
 mod writer;
 
 use std::sync::Arc;
@@ -25,6 +27,7 @@ use tpir_table::{Geometry, Manifest, PROOF_BYTES};
 
 pub(crate) use job::{CountGuard, scatter_blocks};
 use job::{Job, Progress};
+use pacer::Pacer;
 use pool::Pool;
 use stripe::{Command, Stripe, StripeStatistics};
 pub(crate) use writer::{EngineLoader, EngineWriter};
@@ -33,6 +36,8 @@ pub(crate) use writer::{EngineLoader, EngineWriter};
 const THREADS_PER_EXTRA_STRIPE: u32 = 8;
 /// The scan uses all the CPU time that it gets, so it must yield to the threads that receive and send its queries.
 const SCAN_THREAD_NICENESS: i32 = 10;
+/// Pacing extends a pass to at most this fraction of `max_backlog`.
+const PACED_BACKLOG_FRACTION: f64 = 0.375;
 
 /// Returns the length of the proof in `shard`'s answer. The last shard has the fewest row blocks, so it holds the proof.
 pub(crate) fn get_proof_bytes(shard: Shard) -> usize {
@@ -49,9 +54,23 @@ pub(crate) struct EngineSettings {
     pub kernel: Kernel,
     pub shard: Shard,
     pub thread_count: u32,
+    /// See [`crate::ScanSettings::core_share`].
+    pub core_share: Option<f64>,
     /// Calibrated rate of one thread, in matrix bytes times queries.
     pub scan_bytes_per_second: f64,
     pub max_backlog: Duration,
+}
+
+impl EngineSettings {
+    fn get_stripe_count(self) -> u32 {
+        self.thread_count + (self.thread_count - 1).div_ceil(THREADS_PER_EXTRA_STRIPE)
+    }
+
+    /// Returns the calibrated rate of one stripe at full load.
+    fn estimate_stripe_rate(self) -> f64 {
+        let cores_per_stripe = self.core_share.map_or(1.0, |share| share / f64::from(self.get_stripe_count()));
+        self.scan_bytes_per_second * cores_per_stripe.min(1.0)
+    }
 }
 
 pub(crate) struct Engine {
@@ -65,14 +84,16 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub fn start(settings: EngineSettings) -> std::io::Result<Self> {
-        let stripe_count = settings.thread_count + (settings.thread_count - 1).div_ceil(THREADS_PER_EXTRA_STRIPE);
+        let stripe_count = settings.get_stripe_count();
         let stripe_statistics: Vec<_> = (0..stripe_count).map(|_| Arc::default()).collect();
         let stripes = (0..).zip(&stripe_statistics).map(|(index, statistics)| {
             let columns = Shard { index, count: stripe_count };
             let has_proof = get_proof_bytes(settings.shard) > 0 && get_proof_bytes(columns) > 0;
             Stripe::new(settings, columns, has_proof, Arc::clone(statistics))
         });
-        let pool = Arc::new(Pool::new(stripes.collect()));
+        let max_pass_duration = settings.max_backlog.mul_f64(PACED_BACKLOG_FRACTION);
+        let pacer = settings.core_share.map(|core_share| Pacer { core_share, max_pass_duration });
+        let pool = Arc::new(Pool::new(stripes.collect(), pacer));
         let engine = Self {
             settings,
             pool,
@@ -80,14 +101,14 @@ impl Engine {
             query_count: Arc::default(),
             failure_token: CancellationToken::new(),
         };
-        for _ in 0..settings.thread_count {
+        for thread_index in 0..settings.thread_count {
             let (pool, failure_token) = (engine.pool.clone(), engine.failure_token.clone());
             std::thread::Builder::new().name("scan".into()).spawn(move || {
                 // Elsewhere than on Linux, niceness belongs to the whole process. A failure only costs latency.
                 if cfg!(target_os = "linux") {
                     let _ = rustix::process::nice(SCAN_THREAD_NICENESS);
                 }
-                if pool.run_thread().is_err() {
+                if pool.run_thread(thread_index).is_err() {
                     tracing::error!("known-answer check failed; withholding the batch");
                     pool.close();
                     failure_token.cancel();

@@ -4,37 +4,51 @@
 //! every stripe, so stripes rotate between the threads after each step, and all advance at the mean speed.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::time::ClockId;
 use tpir_kernel::Scratch;
 
 use super::checked::CheckFailure;
+use super::pacer::{Pacer, Schedule, StepUsage};
 use super::stripe::{Command, Stripe};
+use crate::lease::read_clock;
 
-#[derive(Default)]
 struct PoolState {
     /// The commands that each stripe has not executed. Empty once the pool is closed.
     inboxes: Vec<Vec<Command>>,
     /// Stripes with their indices. A stripe that a thread is running is in neither list.
     runnable: VecDeque<(usize, Stripe)>,
     idle: VecDeque<(usize, Stripe)>,
+    schedule: Schedule,
+}
+
+impl PoolState {
+    fn new(stripes: Vec<Stripe>) -> Self {
+        Self {
+            inboxes: vec![Vec::new(); stripes.len()],
+            runnable: VecDeque::new(),
+            idle: stripes.into_iter().enumerate().collect(),
+            schedule: Schedule::unlimited(Instant::now()),
+        }
+    }
 }
 
 pub(super) struct Pool {
     state: Mutex<PoolState>,
     state_changed: Condvar,
+    pacer: Option<Pacer>,
 }
 
 impl Pool {
-    pub fn new(stripes: Vec<Stripe>) -> Self {
-        let inboxes = vec![Vec::new(); stripes.len()];
-        let state = PoolState { inboxes, runnable: VecDeque::new(), idle: stripes.into_iter().enumerate().collect() };
-        Self { state: Mutex::new(state), state_changed: Condvar::new() }
+    pub fn new(stripes: Vec<Stripe>, pacer: Option<Pacer>) -> Self {
+        Self { state: Mutex::new(PoolState::new(stripes)), state_changed: Condvar::new(), pacer }
     }
 
     /// Queues `command` for every stripe. A closed pool drops it.
     pub fn broadcast_command(&self, command: &Command) {
-        let PoolState { inboxes, runnable, idle } = &mut *self.state.lock();
+        let PoolState { inboxes, runnable, idle, .. } = &mut *self.state.lock();
         inboxes.iter_mut().for_each(|inbox| inbox.push(command.clone()));
         if !idle.is_empty() {
             runnable.append(idle);
@@ -44,20 +58,37 @@ impl Pool {
 
     /// Frees the matrix, drops the queries in progress unanswered, and makes the threads return.
     pub fn close(&self) {
-        let _dropped_after_unlock = std::mem::take(&mut *self.state.lock());
+        let _dropped_after_unlock = std::mem::replace(&mut *self.state.lock(), PoolState::new(Vec::new()));
         self.state_changed.notify_all();
     }
 
-    pub fn run_thread(&self) -> Result<(), CheckFailure> {
+    pub fn run_thread(&self, thread_index: u32) -> Result<(), CheckFailure> {
         let mut scratch = Scratch::default();
         let mut state = self.state.lock();
         while !state.inboxes.is_empty() {
-            let Some((index, mut stripe)) = state.runnable.pop_front() else {
+            if state.runnable.is_empty() || thread_index >= state.schedule.thread_count {
                 self.state_changed.wait(&mut state);
                 continue;
-            };
-            let commands = std::mem::take(&mut state.inboxes[index]);
-            MutexGuard::unlocked(&mut state, || stripe.advance_scan(commands, &mut scratch))?;
+            }
+            let next_step_at = state.schedule.next_step_at;
+            if Instant::now() < next_step_at {
+                self.state_changed.wait_until(&mut state, next_step_at);
+                continue;
+            }
+            let (index, mut stripe) = state.runnable.pop_front().expect("the queue is not empty");
+            let (commands, stripe_count) = (std::mem::take(&mut state.inboxes[index]), state.inboxes.len());
+            let step = MutexGuard::unlocked(&mut state, || {
+                let started_at = read_clock(ClockId::ThreadCPUTime);
+                let pass_fraction = stripe.advance_scan(commands, &mut scratch)? / stripe_count as f64;
+                let cpu_time = read_clock(ClockId::ThreadCPUTime).saturating_sub(started_at);
+                Ok(StepUsage { cpu_time, pass_fraction, query_count: stripe.get_query_count() })
+            })?;
+            if let Some(pacer) = self.pacer {
+                let schedule = pacer.advance_schedule(state.schedule, step, Instant::now());
+                if std::mem::replace(&mut state.schedule, schedule).thread_count < schedule.thread_count {
+                    self.state_changed.notify_all();
+                }
+            }
             match state.inboxes.get(index) {
                 Some(inbox) if inbox.is_empty() && stripe.is_idle() => state.idle.push_back((index, stripe)),
                 Some(_) => state.runnable.push_back((index, stripe)),

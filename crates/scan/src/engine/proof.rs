@@ -1,9 +1,11 @@
 //! The proof tiers' matrices, derived from the two halves' Merkle trees.
 
+use std::collections::BTreeMap;
+
 use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT, OperatorId, add_half};
 use tpir_table::{Geometry, Hash, LEVELS_PER_TIER, MerkleTree, TIER_COUNT};
 
-use super::section::{MatrixUpdate, RowDelta, RowSet};
+use super::update::{MatrixUpdate, RowDelta, RowSet};
 
 /// Returns each tier's dimensions. Rows come in whole groups, so a group that growth adds starts as zero.
 pub(super) fn create_empty_updates(geometry: Geometry) -> Vec<MatrixUpdate> {
@@ -37,23 +39,31 @@ impl ProofTrees {
         rows
     }
 
-    /// Sets the leaves, given as (row index, hash). A changed node becomes one delta of the rows below its sibling.
+    /// Sets the leaves, given as (row index, hash). The changes of a node in both trees become one delta of the
+    /// rows below its sibling. The deltas are in row order.
     pub fn update_leaves(&mut self, geometry: Geometry, leaf_hashes: &[(u32, Hash)]) -> Vec<MatrixUpdate> {
-        let mut updates = create_empty_updates(geometry);
+        let mut tier_deltas: [BTreeMap<RowSet, Vec<u8>>; TIER_COUNT] = Default::default();
         for (half, tree) in self.trees.iter_mut().enumerate() {
             let leaves = leaf_hashes.iter().filter(|(row_index, _)| *row_index as usize % 2 == half);
             for change in tree.update(leaves.map(|&(row_index, hash)| (row_index / 2, hash))) {
                 let level = usize::from(change.level);
                 // The root is in no tier.
-                let Some(update) = updates.get_mut(level / LEVELS_PER_TIER) else { continue };
+                let Some(deltas) = tier_deltas.get_mut(level / LEVELS_PER_TIER) else { continue };
                 let slot_index = level % LEVELS_PER_TIER;
                 let mut slots = [Hash::default(); LEVELS_PER_TIER];
                 slots[slot_index] = change.delta;
-                let mut blocks = vec![0; BLOCK_BYTES];
-                add_half(self.operator, half, slots.as_flattened(), &mut blocks);
                 let rows = RowSet::from_range((change.index as usize ^ 1) << slot_index, 1 << slot_index);
-                update.deltas.push(RowDelta { rows, skipped_block_count: 0, blocks });
+                let blocks = deltas.entry(rows).or_insert_with(|| vec![0; BLOCK_BYTES]);
+                add_half(self.operator, half, slots.as_flattened(), blocks);
             }
+        }
+        let mut updates = create_empty_updates(geometry);
+        for (update, deltas) in updates.iter_mut().zip(tier_deltas) {
+            update.deltas.extend(deltas.into_iter().map(|(rows, blocks)| RowDelta {
+                rows,
+                skipped_block_count: 0,
+                blocks,
+            }));
         }
         updates
     }

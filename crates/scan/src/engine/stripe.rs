@@ -16,8 +16,14 @@ use tpir_table::TIER_COUNT;
 
 use super::EngineSettings;
 use super::checked::CheckFailure;
+use super::delta_log::Query;
 use super::job::Job;
-use super::section::{MatrixUpdate, Query, Section};
+use super::section::Section;
+use super::update::MatrixUpdate;
+
+/// Allocations of one size start at equal offsets in their pages, so the kernel would update the same block of every
+/// answer in the same few cache sets. Answers therefore start after a varying number of blocks, below this count.
+const ANSWER_OFFSET_COUNT: usize = 16;
 
 /// A version's changes to the row matrix and, in the shard that holds them, to each proof tier's matrix.
 pub(super) struct VersionUpdate {
@@ -53,20 +59,25 @@ pub(super) struct StripeStatistics {
 
 struct ActiveQuery {
     job: Arc<Job>,
+    /// Copies of the job's fields, which save a cache miss in every step.
+    version: u64,
+    share: Bytes,
     first_step: usize,
-    row_answer: Vec<u8>,
+    /// The answer starts at `row_offset`.
+    row_buffer: Vec<u8>,
+    row_offset: usize,
     proof: Vec<u8>,
 }
 
 impl ActiveQuery {
     fn borrow_row_query(&mut self, row_bytes: usize) -> Query<'_> {
-        self.row_answer.resize(row_bytes, 0);
+        self.row_buffer.resize(self.row_offset + row_bytes, 0);
         let first_band_index = self.first_step.checked_sub(1);
         Query {
-            version: self.job.version,
+            version: self.version,
             first_group_index: first_band_index.map_or(usize::MAX, |index| index * BAND_ROW_COUNT / GROUP_PAIR_COUNT),
-            share: &self.job.share,
-            answer: &mut self.row_answer,
+            share: &self.share,
+            answer: &mut self.row_buffer[self.row_offset..],
         }
     }
 }
@@ -110,21 +121,23 @@ impl Stripe {
         self.queries.is_empty()
     }
 
-    /// Executes `commands`, then one step if any query is in progress.
-    pub fn advance_scan(&mut self, commands: Vec<Command>, scratch: &mut Scratch) -> Result<(), CheckFailure> {
+    pub fn get_query_count(&self) -> usize {
+        self.queries.len()
+    }
+
+    /// Executes `commands`, then one step if any query is in progress. Returns the scanned fraction of the rows.
+    pub fn advance_scan(&mut self, commands: Vec<Command>, scratch: &mut Scratch) -> Result<f64, CheckFailure> {
         if self.is_idle() {
             self.start_pass();
         }
         commands.into_iter().for_each(|command| self.execute_command(command));
-        if !self.is_idle() {
-            self.run_step(scratch)?;
-        }
+        let row_fraction = if self.is_idle() { 0.0 } else { self.run_step(scratch)? };
         if self.is_idle() {
             self.apply_updates();
             self.prune_deltas();
             self.statistics.pass_overhead_ns.store(0, Relaxed);
         }
-        Ok(())
+        Ok(row_fraction)
     }
 
     fn execute_command(&mut self, command: Command) {
@@ -138,15 +151,21 @@ impl Stripe {
                 }
             }
             Command::Prune(oldest_version) => self.oldest_version = oldest_version,
-            Command::Query(job) => {
-                let first_step = self.next_step;
-                self.queries.push(ActiveQuery { job, first_step, row_answer: Vec::new(), proof: Vec::new() });
-            }
+            Command::Query(job) => self.queries.push(ActiveQuery {
+                version: job.version,
+                share: job.share.clone(),
+                job,
+                first_step: self.next_step,
+                row_buffer: Vec::new(),
+                row_offset: rand::random_range(..ANSWER_OFFSET_COUNT) * BLOCK_BYTES,
+                proof: Vec::new(),
+            }),
         }
     }
 
-    fn run_step(&mut self, scratch: &mut Scratch) -> Result<(), CheckFailure> {
-        match self.next_step.checked_sub(1) {
+    fn run_step(&mut self, scratch: &mut Scratch) -> Result<f64, CheckFailure> {
+        let band_index = self.next_step.checked_sub(1);
+        match band_index {
             None => self.run_version_step(scratch)?,
             Some(band_index) => {
                 let mut queries = collect_row_queries(&mut self.queries, &self.rows);
@@ -160,9 +179,9 @@ impl Stripe {
             self.start_pass();
         }
         for query in self.queries.extract_if(.., |query| query.first_step == self.next_step) {
-            query.job.submit_part(self.rows.columns(), &query.row_answer, &query.proof);
+            query.job.submit_part(self.rows.columns(), &query.row_buffer[query.row_offset..], &query.proof);
         }
-        Ok(())
+        Ok(band_index.map_or(0.0, |index| self.rows.get_band_fraction(index)))
     }
 
     fn run_version_step(&mut self, scratch: &mut Scratch) -> Result<(), CheckFailure> {
@@ -180,14 +199,14 @@ impl Stripe {
         let mut shares: Vec<Bytes> = Vec::new();
         for (tier_index, tier) in self.tiers.iter().enumerate() {
             shares = match tier_index {
-                0 => self.queries.iter().map(|query| query.job.share.clone()).collect(),
+                0 => self.queries.iter().map(|query| query.share.clone()).collect(),
                 _ => shares.iter().map(|share| fold_share(share).into()).collect(),
             };
             let mut queries = Vec::with_capacity(shares.len());
             for (query, share) in self.queries.iter_mut().zip(&shares) {
                 query.proof.resize(query.job.proof_bytes, 0);
                 let answer = &mut query.proof[tier_index * BLOCK_BYTES..];
-                queries.push(Query { version: query.job.version, first_group_index: usize::MAX, share, answer });
+                queries.push(Query { version: query.version, first_group_index: usize::MAX, share, answer });
             }
             for band_index in 0..tier.band_count() {
                 tier.scan_band(band_index, &mut queries, scratch)?;
@@ -206,7 +225,7 @@ impl Stripe {
         }
         let matrix_bytes = self.rows.byte_count() as u64;
         if self.statistics.matrix_bytes.swap(matrix_bytes, Relaxed) != matrix_bytes {
-            let calibrated_cost_ns = matrix_bytes as f64 / self.settings.scan_bytes_per_second * 1e9;
+            let calibrated_cost_ns = matrix_bytes as f64 / self.settings.estimate_stripe_rate() * 1e9;
             self.statistics.query_cost_ns.fetch_max(calibrated_cost_ns as u64, Relaxed);
         }
     }

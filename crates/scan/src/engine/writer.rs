@@ -10,8 +10,8 @@ use tpir_protocol::feed::{CHUNK_PAIR_COUNT, PairDelta};
 use tpir_table::{Hash, Manifest};
 
 use super::proof::{ProofTrees, create_empty_updates};
-use super::section::{MatrixUpdate, RowDelta, RowSet};
 use super::stripe::{Command, VersionUpdate};
+use super::update::{MatrixUpdate, RowDelta, RowSet};
 use super::{Engine, get_proof_bytes, get_row_bytes};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 16;

@@ -12,7 +12,7 @@ use tpir_pir::compute_reference_answer;
 use super::*;
 use crate::engine::checked::get_share_bytes;
 use crate::engine::job::{CountGuard, Progress};
-use crate::engine::section::{RowDelta, RowSet};
+use crate::engine::update::{RowDelta, RowSet};
 
 fn generate_bytes(rng: &mut StdRng, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
@@ -47,6 +47,7 @@ fn queries_that_join_at_any_step_get_their_own_version_while_the_matrix_changes_
             kernel: Kernel::detect(),
             shard: Shard::WHOLE,
             thread_count: 1,
+            core_share: None,
             scan_bytes_per_second: 1e9,
             max_backlog: Duration::from_secs(1),
         };
