@@ -7,6 +7,7 @@ mod edit_requests;
 mod keys;
 mod lookup_load;
 pub mod options;
+mod prefault;
 mod reply_faults;
 mod trace_file;
 mod trace_replay;
@@ -64,6 +65,7 @@ impl Generator {
         // A refusal is no error here: measuring a cluster that refuses is a valid run.
         _ = probe.get_with_min_version("absent", keys.initial_version).await;
 
+        prefault::prefault_heap(&options);
         let (clock, options) = (Clock::new(options.start_at)?, Arc::new(options));
         let (warm_traffic, cold_traffic) = Default::default();
         Ok(Arc::new(Self {
@@ -95,8 +97,7 @@ impl Generator {
     pub async fn run_stages(self: &Arc<Self>) -> Result<History> {
         let (generator, options, stages) = (self.clone(), &self.options, self.options.list_stages());
         let end_us = stages.last().context("at least one rate is required")?.loaded.end_us;
-        let thread_count =
-            options.choose_thread_count(options.rates.iter().copied().fold(0.0, f64::max), options.cold_share);
+        let thread_count = options.choose_thread_count(options.get_peak_rate(), options.cold_share);
         let lookups = run_workers(thread_count, self.clock(), async move |worker: &Worker| {
             lookup_load::schedule_lookups(&generator, worker, thread_count).await
         });

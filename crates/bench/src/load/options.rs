@@ -12,9 +12,9 @@ use crate::history::{GeneratorId, Interval, Window};
 const MAX_SECONDS: f64 = 1e6;
 const MAX_RATE: f64 = 1e8;
 /// A thread is about half busy at this rate of warm lookups on the reference table.
-const LOOKUPS_PER_THREAD_SECOND: f64 = 600.0;
+const LOOKUPS_PER_THREAD_SECOND: f64 = 900.0;
 /// The seven TLS handshakes of a cold lookup cost about as much as this many warm lookups.
-const COLD_LOOKUP_EXTRA_COST: f64 = 4.0;
+const COLD_LOOKUP_EXTRA_COST: f64 = 5.0;
 
 #[derive(Clone, Debug, Parser)]
 #[command(about = None, long_about = None)]
@@ -106,6 +106,10 @@ impl LoadOptions {
             Stage { rate, loaded, measured: Window { name: format!("rate {rate}"), interval } }
         };
         (0..).zip(&self.rates).map(create_stage).collect()
+    }
+
+    pub(super) fn get_peak_rate(&self) -> f64 {
+        self.rates.iter().copied().fold(0.0, f64::max)
     }
 
     /// Busier threads need fewer system calls for each lookup, so the default is the fewest that keep up.

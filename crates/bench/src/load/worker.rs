@@ -14,9 +14,10 @@ use crate::history::Lookup;
 
 /// A lookup returns on five answers. The last two get this long to arrive, so that their bytes are counted.
 const LAST_REPLY_DELAY: Duration = Duration::from_millis(200);
-const POLL_DELAY: Duration = Duration::from_millis(2);
-/// With the default thread count, this many lookups in progress imply a mean latency above 50 ms.
+/// With the default thread count, the poll delay is about a sixteenth of the mean latency, once that exceeds 35 ms.
+const POLL_DELAY_PER_LOOKUP: Duration = Duration::from_micros(70);
 const MIN_LOOKUP_COUNT_FOR_POLL_DELAY: usize = 32;
+const MAX_POLL_DELAY: Duration = Duration::from_millis(10);
 
 pub(super) struct Worker {
     pub index: usize,
@@ -36,12 +37,12 @@ impl Worker {
     }
 }
 
-/// Under load, the thread sleeps for [`POLL_DELAY`] when it runs out of work, so that one wake-up handles many
+/// Under load, the thread sleeps when it runs out of work, so that one wake-up handles many
 /// replies. The delay is part of the reported latency; see `journal/io-cost.md`.
 fn create_runtime(lookup_tasks: TaskTracker) -> std::io::Result<Runtime> {
     let delay_poll = move || {
         if lookup_tasks.len() >= MIN_LOOKUP_COUNT_FOR_POLL_DELAY {
-            std::thread::sleep(POLL_DELAY);
+            std::thread::sleep(MAX_POLL_DELAY.min(POLL_DELAY_PER_LOOKUP * lookup_tasks.len() as u32));
         }
     };
     Builder::new_current_thread().on_thread_park(delay_poll).enable_all().build()
