@@ -23,6 +23,9 @@ use crate::window::Version;
 /// time and a peer is faster by `SPILL_RATIO`.
 const MIN_SPILL_SCAN_TIME: Duration = Duration::from_millis(50);
 const SPILL_RATIO: f64 = 1.3;
+/// Paced replicas on one host have equal latency until it is saturated, so only a pass that is late by this factor
+/// counts as a difference between them.
+const PACED_SPILL_FACTOR: f64 = 1.6;
 /// Random scaling of the peers' latencies, so that servers with the same heartbeats do not all select one peer.
 const SELECTION_JITTER: std::ops::Range<f64> = 1.0..1.3;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(300);
@@ -36,6 +39,8 @@ struct Candidate {
 
 pub(crate) struct Dispatcher {
     pub shard: Shard,
+    /// Zero without pacing.
+    pub paced_pass_duration: Duration,
     pub local: Arc<LocalShard>,
     pub membership: Arc<Membership>,
     pub metrics: Metrics,
@@ -93,6 +98,7 @@ impl Dispatcher {
         }
         let backlog = self.local.get_backlog();
         if backlog.estimate_scan_time() > MIN_SPILL_SCAN_TIME
+            && backlog.estimate_latency() > self.paced_pass_duration.mul_f64(PACED_SPILL_FACTOR)
             && let Some(candidate) = self.select_peer(shard, version, &[])
             && candidate.is_preferred
             // Forwarding between saturated replicas only adds to their load.

@@ -86,8 +86,15 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>)
         membership.add_peer(address, true);
     }
 
-    let dispatcher =
-        Arc::new(Dispatcher { shard: scan.shard, local, membership, metrics, request_count: Arc::default() });
+    let paced_pass_duration = settings.create_pacer().map_or(Duration::ZERO, |pacer| pacer.max_pass_duration);
+    let dispatcher = Arc::new(Dispatcher {
+        shard: scan.shard,
+        paced_pass_duration,
+        local,
+        membership,
+        metrics,
+        request_count: Arc::default(),
+    });
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {
         update_gauges(&dispatcher);

@@ -62,6 +62,11 @@ pub(crate) struct EngineSettings {
 }
 
 impl EngineSettings {
+    pub fn create_pacer(self) -> Option<Pacer> {
+        let max_pass_duration = self.max_backlog.mul_f64(PACED_BACKLOG_FRACTION);
+        self.core_share.map(|core_share| Pacer { core_share, max_pass_duration })
+    }
+
     fn get_stripe_count(self) -> u32 {
         self.thread_count + (self.thread_count - 1).div_ceil(THREADS_PER_EXTRA_STRIPE)
     }
@@ -91,9 +96,7 @@ impl Engine {
             let has_proof = get_proof_bytes(settings.shard) > 0 && get_proof_bytes(columns) > 0;
             Stripe::new(settings, columns, has_proof, Arc::clone(statistics))
         });
-        let max_pass_duration = settings.max_backlog.mul_f64(PACED_BACKLOG_FRACTION);
-        let pacer = settings.core_share.map(|core_share| Pacer { core_share, max_pass_duration });
-        let pool = Arc::new(Pool::new(stripes.collect(), pacer));
+        let pool = Arc::new(Pool::new(stripes.collect(), settings.create_pacer()));
         let engine = Self {
             settings,
             pool,

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 /// With fewer queries in progress the host is probably idle, so every thread runs at once.
 const MIN_PACED_QUERY_COUNT: usize = 8;
-/// The scan's part of the server's cores. The rest is for connections, and for servers that have fallen behind.
-const SCAN_CPU_FRACTION: f64 = 0.6;
+/// The part of its cores that a server normally uses. The rest is for other processes and for servers that lag.
+const TARGET_CPU_FRACTION: f64 = 0.67;
 /// A scan that is this far behind its schedule uses twice as many threads.
 const EXTRA_THREAD_LAG: Duration = Duration::from_millis(15);
 /// A scan does not make up for more lost time than this.
@@ -17,6 +17,7 @@ const MAX_LAG: Duration = Duration::from_millis(50);
 /// One completed step of a stripe.
 #[derive(Clone, Copy)]
 pub(super) struct StepUsage {
+    /// Of the whole process, since the previous step of any stripe.
     pub cpu_time: Duration,
     /// The scanned fraction of the server's matrix.
     pub pass_fraction: f64,
@@ -38,18 +39,18 @@ impl Schedule {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Pacer {
+pub(crate) struct Pacer {
     pub core_share: f64,
     /// The scan exceeds its share rather than let a pass take longer than this.
     pub max_pass_duration: Duration,
 }
 
 impl Pacer {
-    pub fn advance_schedule(self, schedule: Schedule, step: StepUsage, now: Instant) -> Schedule {
+    pub(super) fn advance_schedule(self, schedule: Schedule, step: StepUsage, now: Instant) -> Schedule {
         if step.query_count < MIN_PACED_QUERY_COUNT {
             return Schedule::unlimited(now);
         }
-        let core_count = self.core_share * SCAN_CPU_FRACTION;
+        let core_count = self.core_share * TARGET_CPU_FRACTION;
         let interval = step.cpu_time.div_f64(core_count).min(self.max_pass_duration.mul_f64(step.pass_fraction));
         let next_step_at = schedule.next_step_at + interval;
         let lag = now.saturating_duration_since(next_step_at);

@@ -4,7 +4,7 @@
 //! every stripe, so stripes rotate between the threads after each step, and all advance at the mean speed.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::time::ClockId;
@@ -22,6 +22,8 @@ struct PoolState {
     runnable: VecDeque<(usize, Stripe)>,
     idle: VecDeque<(usize, Stripe)>,
     schedule: Schedule,
+    /// The process's CPU time when the last step ended.
+    charged_cpu_time: Duration,
 }
 
 impl PoolState {
@@ -31,6 +33,7 @@ impl PoolState {
             runnable: VecDeque::new(),
             idle: stripes.into_iter().enumerate().collect(),
             schedule: Schedule::unlimited(Instant::now()),
+            charged_cpu_time: Duration::ZERO,
         }
     }
 }
@@ -77,13 +80,15 @@ impl Pool {
             }
             let (index, mut stripe) = state.runnable.pop_front().expect("the queue is not empty");
             let (commands, stripe_count) = (std::mem::take(&mut state.inboxes[index]), state.inboxes.len());
-            let step = MutexGuard::unlocked(&mut state, || {
-                let started_at = read_clock(ClockId::ThreadCPUTime);
-                let pass_fraction = stripe.advance_scan(commands, &mut scratch)? / stripe_count as f64;
-                let cpu_time = read_clock(ClockId::ThreadCPUTime).saturating_sub(started_at);
-                Ok(StepUsage { cpu_time, pass_fraction, query_count: stripe.get_query_count() })
-            })?;
+            let row_fraction = MutexGuard::unlocked(&mut state, || stripe.advance_scan(commands, &mut scratch))?;
             if let Some(pacer) = self.pacer {
+                let process_cpu_time = read_clock(ClockId::ProcessCPUTime);
+                let step = StepUsage {
+                    cpu_time: process_cpu_time
+                        .saturating_sub(std::mem::replace(&mut state.charged_cpu_time, process_cpu_time)),
+                    pass_fraction: row_fraction / stripe_count as f64,
+                    query_count: stripe.get_query_count(),
+                };
                 let schedule = pacer.advance_schedule(state.schedule, step, Instant::now());
                 if std::mem::replace(&mut state.schedule, schedule).thread_count < schedule.thread_count {
                     self.state_changed.notify_all();
