@@ -100,6 +100,8 @@ impl Server {
 
     async fn run_connection(&self, stream: TcpStream, transport: Transport) -> Result<()> {
         let (socket, driver) = BufferedSocket::new(stream)?;
+        // The first bytes have usually arrived. Yielding polls for them now instead of after a scan server's poll delay.
+        tokio::task::yield_now().await;
         driver.run_connection(pin!(self.handle_connection(socket, transport))).await
     }
 
