@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 const MIN_PACED_QUERY_COUNT: usize = 8;
 /// The part of its cores that a server normally uses. The rest is for other processes and for servers that lag.
 const TARGET_CPU_FRACTION: f64 = 0.67;
+/// A step counts as at most this multiple of its duration, since delaying a cheap scan frees no CPU time.
+const MAX_CPU_TIME_FACTOR: u32 = 2;
 /// A scan that is this far behind its schedule uses twice as many threads.
 const EXTRA_THREAD_LAG: Duration = Duration::from_millis(15);
 /// A scan does not make up for more lost time than this.
@@ -17,6 +19,7 @@ const MAX_LAG: Duration = Duration::from_millis(50);
 /// One completed step of a stripe.
 #[derive(Clone, Copy)]
 pub(super) struct StepUsage {
+    pub duration: Duration,
     /// Of the whole process, since the previous step of any stripe.
     pub cpu_time: Duration,
     /// The scanned fraction of the server's matrix.
@@ -51,7 +54,8 @@ impl Pacer {
             return Schedule::unlimited(now);
         }
         let core_count = self.core_share * TARGET_CPU_FRACTION;
-        let interval = step.cpu_time.div_f64(core_count).min(self.max_pass_duration.mul_f64(step.pass_fraction));
+        let cpu_time = step.cpu_time.min(step.duration * MAX_CPU_TIME_FACTOR);
+        let interval = cpu_time.div_f64(core_count).min(self.max_pass_duration.mul_f64(step.pass_fraction));
         let next_step_at = schedule.next_step_at + interval;
         let lag = now.saturating_duration_since(next_step_at);
         Schedule {
@@ -67,8 +71,9 @@ mod tests {
 
     /// Simulates a pass of ten steps on one thread. Returns its duration in ms and the final thread count.
     fn simulate_pass(cpu_ms: u64, query_count: usize, initial_lag: Duration) -> (u64, u32) {
-        let pacer = Pacer { core_share: 1.0, max_pass_duration: Duration::from_millis(150) };
-        let step = StepUsage { cpu_time: Duration::from_millis(cpu_ms) / 10, pass_fraction: 0.1, query_count };
+        let pacer = Pacer { core_share: 0.6 / TARGET_CPU_FRACTION, max_pass_duration: Duration::from_millis(150) };
+        let duration = Duration::from_millis(cpu_ms) / 10;
+        let step = StepUsage { duration, cpu_time: duration, pass_fraction: 0.1, query_count };
         let mut schedule = Schedule::unlimited(Instant::now());
         let started_at = schedule.next_step_at + initial_lag;
         let mut now = started_at;
@@ -90,6 +95,14 @@ mod tests {
     #[test]
     fn a_small_batch_is_not_paced() {
         assert_eq!(simulate_pass(60, 1, Duration::ZERO), (60, u32::MAX));
+    }
+
+    #[test]
+    fn busy_connections_do_not_delay_a_cheap_scan() {
+        let pacer = Pacer { core_share: 1.0, max_pass_duration: Duration::from_millis(150) };
+        let (duration, cpu_time, now) = (Duration::from_micros(100), Duration::from_secs(1), Instant::now());
+        let step = StepUsage { duration, cpu_time, pass_fraction: 1.0, query_count: 100 };
+        assert!(pacer.advance_schedule(Schedule::unlimited(now), step, now).next_step_at < now + 4 * duration);
     }
 
     #[test]

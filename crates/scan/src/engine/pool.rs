@@ -73,8 +73,8 @@ impl Pool {
                 self.state_changed.wait(&mut state);
                 continue;
             }
-            let next_step_at = state.schedule.next_step_at;
-            if Instant::now() < next_step_at {
+            let (started_at, next_step_at) = (Instant::now(), state.schedule.next_step_at);
+            if started_at < next_step_at {
                 self.state_changed.wait_until(&mut state, next_step_at);
                 continue;
             }
@@ -84,6 +84,7 @@ impl Pool {
             if let Some(pacer) = self.pacer {
                 let process_cpu_time = read_clock(ClockId::ProcessCPUTime);
                 let step = StepUsage {
+                    duration: started_at.elapsed(),
                     cpu_time: process_cpu_time
                         .saturating_sub(std::mem::replace(&mut state.charged_cpu_time, process_cpu_time)),
                     pass_fraction: row_fraction / stripe_count as f64,
