@@ -22,7 +22,7 @@ mod share;
 pub use decode::{Quorum, decode_answers};
 pub use operator::{InvalidOperatorId, OperatorId};
 pub use pairing::{add_half, compute_reference_answer};
-pub use share::{Share, fold_share, generate_shares};
+pub use share::{Share, fold_groups, fold_share, generate_shares};
 
 /// Number of operators, which is the number of non-zero elements of GF(8).
 pub const OPERATOR_COUNT: usize = 7;

@@ -29,6 +29,7 @@ pub fn compute_reference_answer(share: &[u8], paired_rows: &[u8], row_bytes: usi
     answer
 }
 
+/// The running time depends on `scalar`.
 fn add_scaled(scalar: Element, source: &[u8], target: &mut [u8]) {
     assert!(
         source.len().is_multiple_of(BLOCK_BYTES) && source.len() <= target.len(),
@@ -36,7 +37,22 @@ fn add_scaled(scalar: Element, source: &[u8], target: &mut [u8]) {
         source.len(),
         target.len()
     );
+    const FUNCTIONS: [fn(&[u8], &mut [u8]); 8] = [
+        |_, _| {},
+        add_multiple::<1>,
+        add_multiple::<2>,
+        add_multiple::<3>,
+        add_multiple::<4>,
+        add_multiple::<5>,
+        add_multiple::<6>,
+        add_multiple::<7>,
+    ];
+    FUNCTIONS[usize::from(scalar.0)](source, target);
+}
+
+/// A constant factor reduces the product to a few XORs.
+fn add_multiple<const FACTOR: u8>(source: &[u8], target: &mut [u8]) {
     for (source, target) in source.chunks_exact(BLOCK_BYTES).zip(target.chunks_exact_mut(BLOCK_BYTES)) {
-        (Block::load(target) + Block::load(source) * scalar).store(target);
+        (Block::load(target) + Block::load(source) * Element(FACTOR)).store(target);
     }
 }

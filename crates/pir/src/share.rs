@@ -73,16 +73,27 @@ pub fn generate_shares(
 /// If the length of `share` is not a multiple of [`GROUP_BYTES`].
 pub fn fold_share(share: &[u8]) -> Vec<u8> {
     assert!(share.len().is_multiple_of(GROUP_BYTES), "share length {} is not a whole group count", share.len());
-    let spans = share.chunks(GROUP_PAIR_COUNT * GROUP_BYTES);
-    let mut folded_share = vec![0; spans.len() * GROUP_BYTES];
-    for (span, target) in spans.zip(folded_share.chunks_exact_mut(GROUP_BYTES)) {
-        let mut sums = Group::ZERO;
-        for (bit, group) in span.chunks_exact(GROUP_BYTES).enumerate() {
-            for ([sum], [plane]) in sums.0.iter_mut().zip(Group::load(group).0) {
-                *sum |= u64::from(plane.count_ones() & 1) << bit;
-            }
-        }
-        sums.store(target);
+    let spans = share.as_chunks::<GROUP_BYTES>().0.chunks(GROUP_PAIR_COUNT);
+    Vec::from_iter(spans.map(|span| fold_groups(span.iter().map(|group| (group, u64::MAX))))).into_flattened()
+}
+
+/// Returns the group whose symbol `i` is the sum of the symbols that the `i`-th mask selects in its group. Uses at
+/// most 64 of `masked_groups`; the symbols of missing ones are zero.
+#[inline]
+pub fn fold_groups<'a>(masked_groups: impl Iterator<Item = (&'a [u8; GROUP_BYTES], u64)>) -> [u8; GROUP_BYTES] {
+    let mut words = [[0; 3]; GROUP_PAIR_COUNT];
+    for (planes, (group, mask)) in words.iter_mut().zip(masked_groups) {
+        *planes = Group::load(group).0.map(|[plane]| plane & mask);
     }
-    folded_share
+    // Each round halves the bits of every word without changing its parity, and interleaves two words in one.
+    let words = words.as_flattened_mut();
+    let mut fold_words = |shift: usize| {
+        let mask = u64::MAX / ((1 << shift) + 1);
+        let (lower_words, upper_words) = words.split_at_mut(3 * shift);
+        for (lower, &mut upper) in lower_words.iter_mut().zip(upper_words) {
+            *lower = (*lower ^ *lower >> shift) & mask | (upper ^ upper << shift) & !mask;
+        }
+    };
+    [32, 16, 8, 4, 2, 1].into_iter().for_each(&mut fold_words);
+    array::from_fn(|index| words[index / 8].to_le_bytes()[index % 8])
 }

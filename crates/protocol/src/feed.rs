@@ -3,7 +3,7 @@
 //! Row data in the feed is already combined for the operator: `a + x_j b` for each pair.
 
 use serde::{Deserialize, Serialize};
-use tpir_table::{Directory, DirectoryDiff, Hash, SignedManifest};
+use tpir_table::{BLOCK_BYTES, Directory, DirectoryDiff, Hash, SignedManifest};
 
 /// `POST` [`LoadRequest`], answered with a stream of length-delimited frames from one consistent view: one
 /// [`LoadHeader`], then [`LoadChunk`]s in pair order until every pair is covered. Status 503 without a table.
@@ -33,6 +33,19 @@ impl Shard {
     /// Returns this shard's block indices in a row of `row_block_count` blocks.
     pub fn get_block_indices(self, row_block_count: usize) -> impl ExactSizeIterator<Item = usize> + Clone {
         (self.index as usize..row_block_count).step_by(self.count as usize)
+    }
+
+    /// Given the `blocks` of a row that follow its first `skipped_block_count`, returns the same two values for this
+    /// shard's part of the row, without leading and trailing zero blocks. Returns `None` if that part is zero.
+    pub fn select_blocks(self, skipped_block_count: usize, blocks: &[u8]) -> Option<(usize, Vec<u8>)> {
+        let blocks = blocks.as_chunks::<BLOCK_BYTES>().0;
+        let get_block = |index: usize| &blocks[self.index as usize + index * self.count as usize - skipped_block_count];
+        let [start, end] = [0, blocks.len()].map(|count| self.get_block_indices(skipped_block_count + count).len());
+        let is_nonzero = |&index: &usize| *get_block(index) != [0; BLOCK_BYTES];
+        let (first, last) = ((start..end).find(is_nonzero)?, (start..end).rfind(is_nonzero)?);
+        let mut selected = Vec::with_capacity((last + 1 - first) * BLOCK_BYTES);
+        (first..=last).for_each(|index| selected.extend_from_slice(get_block(index)));
+        Some((first, selected))
     }
 }
 
@@ -103,4 +116,20 @@ pub struct PairDelta {
     pub skipped_block_count: u32,
     #[serde(with = "serde_bytes")]
     pub blocks: Vec<u8>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selected_blocks_are_the_shards_own_without_zeros_at_either_end() {
+        let create_blocks = |values: &[u8]| Vec::from_iter(values.iter().flat_map(|&value| [value; BLOCK_BYTES]));
+        // Blocks 4 to 14 of a row.
+        let blocks = create_blocks(&[0, 5, 0, 7, 0, 0, 10, 11, 0, 0, 14]);
+        let select_blocks = |index| Shard { index, count: 3 }.select_blocks(4, &blocks);
+        assert_eq!(select_blocks(0), None);
+        assert_eq!(select_blocks(1), Some((2, create_blocks(&[7, 10]))));
+        assert_eq!(select_blocks(2), Some((1, create_blocks(&[5, 0, 11, 14]))));
+    }
 }

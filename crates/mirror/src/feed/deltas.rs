@@ -8,8 +8,6 @@ use tpir_protocol::feed::{PairDelta, Shard, VersionDelta};
 use tpir_store::{Position, StoreError, VersionChanges, View};
 use tpir_table::{BLOCK_BYTES, RowChange};
 
-use super::columns::gather_blocks;
-
 const CACHE_BYTES: usize = 32 << 20;
 const CACHE_VERSION_COUNT: usize = 16;
 
@@ -22,11 +20,11 @@ pub(super) struct DeltaCache {
 
 /// A version's delta in all columns.
 pub(super) struct WholeDelta {
+    /// Counts whole rows, since the time to compute and to apply a delta depends on their number.
     pub byte_count: usize,
     /// Has no pairs.
     header: VersionDelta,
-    /// Pair index and blocks.
-    pairs: Vec<(u32, Vec<u8>)>,
+    pairs: Vec<PairDelta>,
 }
 
 impl DeltaCache {
@@ -58,25 +56,27 @@ impl DeltaCache {
 
 impl WholeDelta {
     pub fn select_shard(&self, shard: Shard) -> VersionDelta {
-        let mut blocks = Vec::new();
-        let pairs = self.pairs.iter().filter_map(|(pair_index, row)| {
-            gather_blocks(shard, row, &mut blocks);
-            let (blocks, _) = blocks.as_chunks::<BLOCK_BYTES>();
-            let is_changed = |block: &[u8; BLOCK_BYTES]| *block != [0; BLOCK_BYTES];
-            let (first, last) = (blocks.iter().position(is_changed)?, blocks.iter().rposition(is_changed)?);
-            let blocks = blocks[first..=last].as_flattened().to_vec();
-            Some(PairDelta { pair_index: *pair_index, skipped_block_count: first as u32, blocks })
-        });
+        let pairs = self
+            .pairs
+            .iter()
+            .filter_map(|pair| create_pair_delta(shard, pair.pair_index, pair.skipped_block_count, &pair.blocks));
         VersionDelta { pairs: pairs.collect(), ..self.header.clone() }
     }
 
     fn new(operator: OperatorId, VersionChanges { manifest, directory_diff, mut rows }: VersionChanges) -> Self {
         let leaf_hashes: Vec<_> = rows.iter().map(|row| (row.row_index, row.new_leaf)).collect();
         let pairs = rows.chunk_by_mut(|left, right| left.row_index / 2 == right.row_index / 2);
-        let pairs: Vec<_> = pairs.map(|rows| (rows[0].row_index / 2, combine_changes(operator, rows))).collect();
-        let byte_count = size_of::<Self>() + pairs.iter().map(|(_, blocks)| blocks.len()).sum::<usize>();
+        let pairs = Vec::from_iter(pairs.filter_map(|rows| {
+            create_pair_delta(Shard::WHOLE, rows[0].row_index / 2, 0, &combine_changes(operator, rows))
+        }));
+        let byte_count = size_of::<Self>() + rows.iter().map(|row| row.old_row.len()).sum::<usize>();
         Self { byte_count, header: VersionDelta { manifest, directory_diff, leaf_hashes, pairs: Vec::new() }, pairs }
     }
+}
+
+fn create_pair_delta(shard: Shard, pair_index: u32, skipped_block_count: u32, blocks: &[u8]) -> Option<PairDelta> {
+    let (skipped_block_count, blocks) = shard.select_blocks(skipped_block_count as usize, blocks)?;
+    Some(PairDelta { pair_index, skipped_block_count: skipped_block_count as u32, blocks })
 }
 
 /// Returns the XOR of a pair's old and new combined row, given its one or two changed `rows`, which it overwrites.

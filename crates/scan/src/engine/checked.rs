@@ -11,6 +11,8 @@ use super::update::RowDelta;
 
 /// The largest `row_count` of a [`CheckedMatrix`].
 const MAX_ROW_COUNT: usize = tpir_kernel::BAND_ROW_COUNT;
+/// The GFNI kernels write this many rows as fast as one.
+const WRITE_ROW_COUNT: usize = 8;
 
 /// Random non-zero symbols. The operators' points are exactly the non-zero field elements.
 static CHECK_SYMBOLS: LazyLock<Vec<OperatorId>> = LazyLock::new(|| {
@@ -68,9 +70,16 @@ impl CheckedMatrix {
 
     /// Creates a matrix with one row per delta. Its scans fail unless `known_answer` was computed from equal deltas.
     pub fn from_deltas(kernel: Kernel, deltas: &[RowDelta], known_answer: KnownAnswer) -> Self {
-        let mut matrix = Matrix::new(kernel, deltas.len(), known_answer.0.len() / BLOCK_BYTES);
-        for (row_index, delta) in deltas.iter().enumerate() {
-            matrix.xor_blocks(row_index, delta.get_block_indices(), &delta.blocks);
+        let row_bytes = known_answer.0.len();
+        let mut matrix = Matrix::new(kernel, deltas.len(), row_bytes / BLOCK_BYTES);
+        let mut rows = Vec::new();
+        for (index, deltas) in deltas.chunks(WRITE_ROW_COUNT).enumerate() {
+            rows.clear();
+            rows.resize(deltas.len() * row_bytes, 0);
+            for (row, delta) in rows.chunks_exact_mut(row_bytes).zip(deltas) {
+                row[delta.skipped_block_count * BLOCK_BYTES..][..delta.blocks.len()].copy_from_slice(&delta.blocks);
+            }
+            matrix.xor_rows(index * WRITE_ROW_COUNT, &rows);
         }
         Self { matrix, known_answer }
     }

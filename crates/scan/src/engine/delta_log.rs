@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tpir_kernel::{Kernel, Scratch};
-use tpir_pir::{GROUP_BYTES, GROUP_PAIR_COUNT};
+use tpir_pir::{GROUP_BYTES, GROUP_PAIR_COUNT, fold_groups};
 
 use super::checked::{CheckFailure, CheckedMatrix, KnownAnswer, get_share_bytes};
 use super::update::{RowDelta, RowSet};
@@ -43,19 +43,12 @@ impl Chunk {
     fn append_coefficients(&self, query: &Query, previous_version: u64, coefficients: &mut Vec<u8>) {
         let groups = query.share.as_chunks::<GROUP_BYTES>().0;
         for entries in self.entries.chunks(GROUP_PAIR_COUNT) {
-            let mut planes = [0u64; 3];
-            for (bit, &(version, rows)) in entries.iter().enumerate() {
+            coefficients.extend(fold_groups(entries.iter().map(|&(version, rows)| {
                 let is_scanned = version <= previous_version || rows.group_index < query.first_group_index;
                 let is_requested = version <= query.version;
-                if is_scanned != is_requested
-                    && let Some(group) = groups.get(rows.group_index)
-                {
-                    for (plane, word) in planes.iter_mut().zip(group.as_chunks().0) {
-                        *plane |= u64::from((u64::from_le_bytes(*word) & rows.mask).count_ones() & 1) << bit;
-                    }
-                }
-            }
-            coefficients.extend_from_slice(planes.map(u64::to_le_bytes).as_flattened());
+                let mask = if is_scanned == is_requested { 0 } else { rows.mask };
+                (groups.get(rows.group_index).unwrap_or(&[0; GROUP_BYTES]), mask)
+            })));
         }
     }
 }

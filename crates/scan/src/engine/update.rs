@@ -36,13 +36,10 @@ impl RowDelta {
         self.skipped_block_count..self.skipped_block_count + self.blocks.len() / BLOCK_BYTES
     }
 
-    /// Returns the delta of the matrix that consists of `columns`, unless it is empty.
+    /// Returns the delta of the matrix that consists of `columns`, unless it is zero.
     pub fn select_columns(&self, columns: Shard) -> Option<Self> {
-        let skipped_block_count = columns.get_block_indices(self.skipped_block_count).len();
-        let block_indices = columns.get_block_indices(self.get_block_indices().end).skip(skipped_block_count);
-        let source = self.blocks.as_chunks::<BLOCK_BYTES>().0;
-        let blocks = Vec::from_iter(block_indices.map(|index| source[index - self.skipped_block_count]));
-        (!blocks.is_empty()).then(|| Self { rows: self.rows, skipped_block_count, blocks: blocks.into_flattened() })
+        let (skipped_block_count, blocks) = columns.select_blocks(self.skipped_block_count, &self.blocks)?;
+        Some(Self { rows: self.rows, skipped_block_count, blocks })
     }
 }
 
