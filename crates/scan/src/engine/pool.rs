@@ -100,6 +100,10 @@ impl Pool {
                 Some(_) => state.runnable.push_back((index, stripe)),
                 None => {}
             }
+            // The permitted threads may have found the queue empty while this one held the stripe.
+            if thread_index >= state.schedule.thread_count {
+                self.state_changed.notify_all();
+            }
         }
         Ok(())
     }
