@@ -8,7 +8,6 @@ use bytes::Bytes;
 use http::{Request, Response, Uri, header};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
-use tokio::task::JoinHandle;
 
 use crate::connection::{Connection, MAX_HTTP2_FRAME_BYTES, RequestData, run_connection};
 use crate::error::format_error_chain;
@@ -39,7 +38,7 @@ struct Shared {
 
 enum ConnectionState {
     Unused,
-    Connecting(JoinHandle<()>),
+    Connecting,
     Open(Connection),
     Failed { error: NetError, failed_at: Instant },
 }
@@ -125,49 +124,62 @@ impl HttpClient {
     async fn use_connection<T>(&self, action: impl FnOnce(&Connection) -> Result<T, NetError>) -> Result<T, NetError> {
         let mut has_waited = false;
         loop {
-            let attempt_finished = {
+            let (attempt_finished, previous_state) = {
                 let mut state = self.0.state.lock();
-                match &mut *state {
-                    // The task ends in this state only if its runtime has stopped.
-                    ConnectionState::Connecting(task) if !task.is_finished() => {}
-                    ConnectionState::Open(connection) => {
-                        if has_waited || connection.accepts_requests() {
-                            return action(connection);
-                        }
-                        *state = self.start_connection();
-                    }
-                    ConnectionState::Failed { error, failed_at }
-                        if has_waited || failed_at.elapsed() < RECONNECT_DELAY =>
-                    {
-                        return Err(error.clone());
-                    }
-                    _ => *state = self.start_connection(),
+                if let ConnectionState::Open(connection) = &mut *state
+                    && (has_waited || connection.accepts_requests())
+                {
+                    return action(connection);
                 }
-                self.0.attempt_finished.notified()
+                if let ConnectionState::Failed { error, failed_at } = &*state
+                    && (has_waited || failed_at.elapsed() < RECONNECT_DELAY)
+                {
+                    return Err(error.clone());
+                }
+                (self.0.attempt_finished.notified(), std::mem::replace(&mut *state, ConnectionState::Connecting))
             };
+            if !matches!({ previous_state }, ConnectionState::Connecting) {
+                self.start_connection();
+            }
             attempt_finished.await;
             has_waited = true;
         }
     }
 
     /// The attempt runs in its own task: concurrent requests share it, and cancelling one does not abort it.
-    fn start_connection(&self) -> ConnectionState {
+    fn start_connection(&self) {
         let (address, tls, traffic) = (self.0.address.clone(), self.0.tls.clone(), self.0.traffic.clone());
-        let client = Arc::downgrade(&self.0);
-        ConnectionState::Connecting(tokio::spawn(async move {
-            let on_open = |connection| finish_attempt(&client, ConnectionState::Open(connection));
-            if let Err(error) = run_connection(&address, tls, traffic, on_open).await {
-                let error = NetError::Connect { address, reason: format_error_chain(&*error) };
-                finish_attempt(&client, ConnectionState::Failed { error, failed_at: Instant::now() });
+        let mut attempt = ConnectionAttempt(Arc::downgrade(&self.0));
+        tokio::spawn(async move {
+            if let Err(error) =
+                run_connection(&address, tls, traffic, |connection| attempt.set_result(Ok(connection))).await
+            {
+                attempt.set_result(Err(&format_error_chain(&*error)));
             }
-        }))
+        });
     }
 }
 
-fn finish_attempt(client: &Weak<Shared>, state: ConnectionState) {
-    if let Some(client) = client.upgrade() {
-        *client.state.lock() = state;
+/// Ends a client's [`ConnectionState::Connecting`] exactly once, at the latest when it is dropped.
+struct ConnectionAttempt(Weak<Shared>);
+
+impl ConnectionAttempt {
+    fn set_result(&mut self, result: Result<Connection, &str>) {
+        let Some(client) = std::mem::take(&mut self.0).upgrade() else { return };
+        *client.state.lock() = match result {
+            Ok(connection) => ConnectionState::Open(connection),
+            Err(reason) => ConnectionState::Failed {
+                error: NetError::Connect { address: client.address.clone(), reason: reason.into() },
+                failed_at: Instant::now(),
+            },
+        };
         client.attempt_finished.notify_waiters();
+    }
+}
+
+impl Drop for ConnectionAttempt {
+    fn drop(&mut self) {
+        self.set_result(Err("the runtime stopped"));
     }
 }
 

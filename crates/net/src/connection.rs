@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 const INITIAL_MAX_STREAM_COUNT: usize = 100;
 /// Covers name resolution and the TCP and TLS handshakes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection with an open request is pinged if it has received nothing between two checks.
+/// A connection is pinged if it receives nothing for this long after a request has started or was seen open.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(6);
 
@@ -59,7 +60,9 @@ pub(crate) struct Connection {
 
 #[derive(Default)]
 struct Activity {
-    request_started: Notify,
+    /// Notified when a request starts or the [`Connection`] is dropped.
+    changed: Notify,
+    is_handle_dropped: AtomicBool,
     /// Every open request holds a clone.
     request_token: Arc<()>,
 }
@@ -80,14 +83,21 @@ impl Connection {
         // If this fails, so does `response`.
         let _ = stream.send_data(body, true);
         let request_token = self.activity.request_token.clone();
-        self.activity.request_started.notify_one();
-        // Without an explicit reset, h2 would still send the whole body of a cancelled request.
+        self.activity.changed.notify_one();
+        // An explicit reset discards the unsent data of a cancelled request, provided that its stream has opened.
         let stream = scopeguard::guard(stream, |mut stream| stream.send_reset(Reason::CANCEL));
         Ok(async move {
             let response = response.await?;
             drop(scopeguard::ScopeGuard::into_inner(stream));
             Ok(response.map(|stream| ReplyBody { stream, _request_token: request_token }))
         })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.activity.is_handle_dropped.store(true, Ordering::Release);
+        self.activity.changed.notify_one();
     }
 }
 
@@ -122,23 +132,24 @@ pub(crate) async fn run_connection(
         tokio::select! {
             biased;
             _ = &mut connection => {}
-            () = wait_for_dead_server(ping_pong, &activity, &driver) => {}
+            () = wait_until_unusable(ping_pong, &activity, &driver) => {}
         }
         Ok(())
     });
     driver.run_connection(run_protocols).await
 }
 
-async fn wait_for_dead_server(mut ping_pong: PingPong, activity: &Activity, driver: &SocketDriver) {
+/// Returns when the server misses a ping, or when it keeps an abandoned connection open by withholding its window.
+async fn wait_until_unusable(mut ping_pong: PingPong, activity: &Activity, driver: &SocketDriver) {
     let has_open_request = || Arc::strong_count(&activity.request_token) > 1;
-    loop {
-        if !has_open_request() {
-            activity.request_started.notified().await;
+    let has_handle = || !activity.is_handle_dropped.load(Ordering::Acquire);
+    while has_handle() || has_open_request() {
+        if has_handle() && !has_open_request() {
+            activity.changed.notified().await;
         }
         let received_bytes = driver.get_received_bytes();
         sleep(KEEP_ALIVE_INTERVAL).await;
-        if has_open_request()
-            && driver.get_received_bytes() == received_bytes
+        if driver.get_received_bytes() == received_bytes
             && !matches!(timeout(KEEP_ALIVE_TIMEOUT, ping_pong.ping(Ping::opaque())).await, Ok(Ok(_)))
         {
             return;
