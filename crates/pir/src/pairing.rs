@@ -37,8 +37,8 @@ fn add_scaled(scalar: Element, source: &[u8], target: &mut [u8]) {
         source.len(),
         target.len()
     );
-    const FUNCTIONS: [fn(&[u8], &mut [u8]); 8] = [
-        |_, _| {},
+    let functions = [
+        add_multiple::<0>,
         add_multiple::<1>,
         add_multiple::<2>,
         add_multiple::<3>,
@@ -47,7 +47,7 @@ fn add_scaled(scalar: Element, source: &[u8], target: &mut [u8]) {
         add_multiple::<6>,
         add_multiple::<7>,
     ];
-    FUNCTIONS[usize::from(scalar.0)](source, target);
+    functions[usize::from(scalar.0)](source, target);
 }
 
 /// A constant factor reduces the product to a few XORs.

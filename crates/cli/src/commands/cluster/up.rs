@@ -63,7 +63,7 @@ struct LayoutArguments {
     /// The address to listen on and to advertise.
     #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
     host: IpAddr,
-    /// Scan threads of each scan server [default: cores per scan server].
+    /// Scan threads of each scan server [default: cores per operator and shard].
     #[arg(long = "scan-threads", value_name = "COUNT")]
     scan_thread_count: Option<NonZeroUsize>,
     /// The scan kernel [default: the fastest that the CPU supports].
