@@ -12,7 +12,7 @@ use tpir_table::Directory;
 
 use self::batches::split_into_batches;
 use self::plan::PendingEdit;
-pub use self::plan::{ImportCounts, ImportPlan, ScannedFile};
+pub use self::plan::{ImportCounts, ImportOptions, ImportPlan, ScannedFile};
 use crate::{ApiClient, TableFile};
 
 /// Enough to fill the publisher's next version while earlier ones await their receipts.
@@ -41,7 +41,7 @@ pub async fn apply_import(
         let mut acknowledgments =
             stream::iter(split_into_batches(&mut edits, &directory, table.row_bytes, record_count))
                 .map(async |batch| {
-                    let reply = client.apply_edits(&build_request(file, batch)?, None).await?;
+                    let reply = client.apply_edits(&build_request(file, batch, plan.options)?, None).await?;
                     report_progress(batch.len() as u64);
                     anyhow::Ok(reply.version)
                 })
@@ -53,11 +53,12 @@ pub async fn apply_import(
     Ok(version)
 }
 
-fn build_request(file: &TableFile, batch: &[PendingEdit]) -> Result<EditRequest> {
+fn build_request(file: &TableFile, batch: &[PendingEdit], options: ImportOptions) -> Result<EditRequest> {
     let operations = batch.iter().map(|edit| match edit.location {
-        Some(location) => {
-            file.read_record(location).map(|record| Operation::put(&*edit.key, record.title, record.value))
-        }
+        Some(location) => file.read_record(location).map(|record| match record.title {
+            None if !options.delete_missing_titles => Operation::put_value(&*edit.key, record.value),
+            title => Operation::put(&*edit.key, title, record.value),
+        }),
         None => Ok(Operation::delete(&*edit.key)),
     });
     Ok(EditRequest { operations: operations.collect::<Result<_>>()? })

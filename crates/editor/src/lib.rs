@@ -5,5 +5,5 @@ mod import;
 mod table_file;
 
 pub use api_client::{ApiClient, ApiError, RecordStream};
-pub use import::{ImportCounts, ImportPlan, ScannedFile, apply_import};
+pub use import::{ImportCounts, ImportOptions, ImportPlan, ScannedFile, apply_import};
 pub use table_file::{FileFormat, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};

@@ -65,8 +65,8 @@ pub struct Operation {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Inserts the record, or replaces both its title and its value.
-    Put { title: Option<String>, value: Vec<u8> },
+    /// Inserts or replaces the record. If `title` is `None` and `keep_title` is set, a replaced record's title stays.
+    Put { title: Option<String>, keep_title: bool, value: Vec<u8> },
     /// Removes the record if it exists.
     Delete,
 }
@@ -80,8 +80,14 @@ pub enum Precondition {
 }
 
 impl Operation {
+    /// Replaces the whole record, so a `title` of `None` removes the title.
     pub fn put(key: impl Into<String>, title: Option<String>, value: Vec<u8>) -> Self {
-        Self { key: key.into(), action: Action::Put { title, value }, precondition: None }
+        Self { key: key.into(), action: Action::Put { title, keep_title: false, value }, precondition: None }
+    }
+
+    /// Replaces only the value. A new record has no title.
+    pub fn put_value(key: impl Into<String>, value: Vec<u8>) -> Self {
+        Self { key: key.into(), action: Action::Put { title: None, keep_title: true, value }, precondition: None }
     }
 
     pub fn delete(key: impl Into<String>) -> Self {
@@ -107,6 +113,8 @@ struct WireOperation {
     key: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     title: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    keep_title: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -123,11 +131,17 @@ impl TryFrom<WireOperation> for Operation {
     type Error = String;
 
     fn try_from(wire: WireOperation) -> Result<Self, String> {
+        let keep_title = wire.keep_title;
+        if keep_title && !matches!((&wire.op, &wire.title), (OperationKind::Put, None)) {
+            return Err("keep_title requires a put without a title".into());
+        }
         let action = match (wire.op, wire.title, wire.value, wire.value_base64) {
-            (OperationKind::Put, title, Some(text), None) => Action::Put { title, value: text.into_bytes() },
+            (OperationKind::Put, title, Some(text), None) => {
+                Action::Put { title, keep_title, value: text.into_bytes() }
+            }
             (OperationKind::Put, title, None, Some(encoded)) => {
                 let value = BASE64.decode(encoded).map_err(|error| format!("invalid value_base64: {error}"))?;
-                Action::Put { title, value }
+                Action::Put { title, keep_title, value }
             }
             (OperationKind::Put, ..) => return Err("put requires exactly one of value and value_base64".into()),
             (OperationKind::Delete, None, None, None) => Action::Delete,
@@ -145,9 +159,11 @@ impl TryFrom<WireOperation> for Operation {
 
 impl From<Operation> for WireOperation {
     fn from(Operation { key, action, precondition }: Operation) -> Self {
-        let (op, title, value_base64) = match action {
-            Action::Put { title, value } => (OperationKind::Put, title, Some(BASE64.encode(value))),
-            Action::Delete => (OperationKind::Delete, None, None),
+        let (op, title, keep_title, value_base64) = match action {
+            Action::Put { title, keep_title, value } => {
+                (OperationKind::Put, title, keep_title, Some(BASE64.encode(value)))
+            }
+            Action::Delete => (OperationKind::Delete, None, false, None),
         };
         let (if_absent, if_present, if_content_hash) = match precondition {
             None => (false, false, None),
@@ -155,7 +171,7 @@ impl From<Operation> for WireOperation {
             Some(Precondition::Present) => (false, true, None),
             Some(Precondition::ContentHash(hash)) => (false, false, Some(hash)),
         };
-        Self { op, key, title, value: None, value_base64, if_absent, if_present, if_content_hash }
+        Self { op, key, title, keep_title, value: None, value_base64, if_absent, if_present, if_content_hash }
     }
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tpir_editor::{ApiClient, ImportCounts, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import};
+use tpir_editor::{
+    ApiClient, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
+};
 
 use crate::editing::{EditorArguments, run_editor_task, start_progress};
 
@@ -27,6 +29,9 @@ pub struct Arguments {
     /// Delete the records whose keys are not in the file.
     #[arg(long)]
     delete_missing: bool,
+    /// Remove the title of each record whose row has none. Implied by --no-title.
+    #[arg(long)]
+    delete_missing_titles: bool,
     /// Write nothing if more than this percentage of the table's records would be deleted.
     #[arg(long, value_name = "PERCENT", default_value_t = 50, value_parser = clap::value_parser!(u64).range(..=100))]
     max_delete_percent: u64,
@@ -75,7 +80,11 @@ async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments
         eprintln!("warning: {warning}");
     }
     let _progress = start_progress("Comparing", None);
-    let plan = ImportPlan::new(client, scanned_file, arguments.delete_missing).await?;
+    let options = ImportOptions {
+        delete_missing: arguments.delete_missing,
+        delete_missing_titles: arguments.delete_missing_titles || arguments.table_file.no_title,
+    };
+    let plan = ImportPlan::new(client, scanned_file, options).await?;
     let (deleted_count, existing_count) = (plan.counts.deleted, plan.counts.count_existing_records());
     ensure!(
         100 * deleted_count <= arguments.max_delete_percent * existing_count,
@@ -89,12 +98,15 @@ fn print_summary(arguments: &Arguments, counts: ImportCounts, version: u64) -> R
     let mut report = json!(counts);
     report["version"] = version.into();
     report["dry_run"] = arguments.dry_run.into();
-    let ImportCounts { added, changed, unchanged, deleted, kept } = counts;
+    let ImportCounts { added, changed, unchanged, deleted, kept, kept_titles } = counts;
     let prefix = if arguments.dry_run { "dry run against version" } else { "version" };
     let mut text =
         format!("{prefix} {version}: {added} added, {changed} changed, {unchanged} unchanged, {deleted} deleted");
     if kept > 0 {
         text += &format!(", {kept} not in the file (--delete-missing deletes them)");
+    }
+    if kept_titles > 0 {
+        text += &format!(", {kept_titles} titles not in the file (--delete-missing-titles deletes them)");
     }
     arguments.editor.print_result(report, text)
 }

@@ -22,9 +22,12 @@ pub struct Arguments {
     /// The value itself.
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     value: Option<String>,
-    /// The searchable title. Without it, the record has none, even if the replaced record had one.
+    /// The searchable title. Without it, an existing record keeps its title.
     #[arg(long)]
     title: Option<String>,
+    /// Remove the record's title, and so its search entry.
+    #[arg(long, conflicts_with = "title")]
+    no_title: bool,
     /// Refuse if the key exists.
     #[arg(long, conflicts_with = "if_content_hash")]
     if_absent: bool,
@@ -38,9 +41,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         None => arguments.value.unwrap_or_default().into_bytes(),
     };
     let precondition = arguments.if_absent.then_some(Precondition::Absent);
-    arguments
-        .operation
-        .apply_operation(Operation { precondition, ..Operation::put(arguments.key, arguments.title, value) })
+    let operation = match arguments.title {
+        None if !arguments.no_title => Operation::put_value(arguments.key, value),
+        title => Operation::put(arguments.key, title, value),
+    };
+    arguments.operation.apply_operation(Operation { precondition, ..operation })
 }
 
 fn read_value(path: &Path) -> Result<Vec<u8>> {

@@ -80,3 +80,48 @@ fn edits_honour_preconditions_idempotency_keys_and_the_value_limit() {
     let (version, _) = import_file(&fixture, "large.csv --max-value-bytes 32768");
     assert_eq!(fixture.get_value("large", version), large_value.as_bytes());
 }
+
+/// Runs an editing command, and returns its report and the title that the record `a` then has.
+#[track_caller]
+fn run_edit(fixture: &Fixture, command: &str) -> (Value, Value) {
+    let report = fixture.run_json_command(&format!("{command} --config editor.toml"));
+    let record = fixture.run_json_command(&format!("get a --config client.toml --min-version {}", report["version"]));
+    (report, record["title"].clone())
+}
+
+#[test]
+fn put_keeps_the_title_unless_no_title_is_set() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    run_edit(&fixture, "put a --value one --title Asthma");
+    let update = "put a --value two --idempotency-key update";
+    let (report, title) = run_edit(&fixture, update);
+    assert_eq!(title, "Asthma");
+    assert_eq!(fixture.get_value("a", get_version(&report)), b"two");
+    assert_eq!(fixture.run_command("search asthma --config client.toml"), b"a\tAsthma\n");
+
+    run_edit(&fixture, "put a --value three --title Allergy");
+    assert_eq!(run_edit(&fixture, update), (report, "Allergy".into()));
+
+    assert_eq!(run_edit(&fixture, "put a --value four --no-title").1, Value::Null);
+    fixture.assert_exit_code("search allergy --config client.toml", 1);
+}
+
+#[test]
+fn import_keeps_missing_titles_unless_an_option_deletes_them() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    for (name, content, option) in [
+        ("no_column.csv", "key,value\na,two\n", "--delete-missing-titles"),
+        ("empty_cell.csv", "key,title,value\na,,two\n", "--delete-missing-titles"),
+        ("no_member.jsonl", r#"{"key":"a","value":"two"}"#, "--no-title"),
+    ] {
+        fixture.write_file(name, content);
+        run_edit(&fixture, "put a --value one --title Asthma");
+        for changed_count in [1, 0] {
+            let (report, title) = run_edit(&fixture, &format!("import {name}"));
+            assert_eq!(title, "Asthma", "{name}");
+            assert!(report["changed"] == changed_count && report["kept_titles"] == 1, "{name}: {report}");
+            assert_eq!(fixture.get_value("a", get_version(&report)), b"two");
+        }
+        assert_eq!(run_edit(&fixture, &format!("import {name} {option}")).1, Value::Null, "{name}");
+    }
+}

@@ -22,10 +22,20 @@ struct ScannedRecord {
     content_bytes: u32,
 }
 
+/// What an import deletes. By default, nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ImportOptions {
+    /// Deletes the records whose keys are not in the file.
+    pub delete_missing: bool,
+    /// Removes the title of each record whose row has none.
+    pub delete_missing_titles: bool,
+}
+
 pub struct ImportPlan {
     /// The version that the file was compared with.
     pub base_version: u64,
     pub counts: ImportCounts,
+    pub(super) options: ImportOptions,
     pub(super) puts: Vec<PendingEdit>,
     pub(super) deletions: Vec<PendingEdit>,
     /// The net growth of the table that `puts` cause.
@@ -41,6 +51,8 @@ pub struct ImportCounts {
     pub deleted: u64,
     /// Absent from the file and left in the table.
     pub kept: u64,
+    /// Changed or unchanged records that keep a title which their row lacks.
+    pub kept_titles: u64,
 }
 
 pub(super) struct PendingEdit {
@@ -74,23 +86,27 @@ impl ScannedFile {
 
 impl ImportPlan {
     /// Compares `file` with the table's newest version. Writes nothing.
-    pub async fn new(client: &ApiClient, file: ScannedFile, delete_missing: bool) -> Result<Self, ApiError> {
+    pub async fn new(client: &ApiClient, file: ScannedFile, options: ImportOptions) -> Result<Self, ApiError> {
         let mut records = file.records;
         let (mut counts, mut puts, mut deletions) = (ImportCounts::default(), Vec::new(), Vec::new());
         let (mut written_bytes, mut replaced_bytes) = (0, 0);
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
             match records.remove_entry(entry.key.as_str()) {
-                Some((_, record)) if record.value_hash == entry.value_hash && record.has_same_title(&entry) => {
-                    counts.unchanged += 1
-                }
                 Some((key, record)) => {
+                    let is_title_kept = record.title.is_none() && has_title(&entry) && !options.delete_missing_titles;
+                    counts.kept_titles += u64::from(is_title_kept);
+                    let title_change_count = if is_title_kept { 0 } else { record.count_title_changes(Some(&entry)) };
+                    if record.value_hash == entry.value_hash && title_change_count == 0 {
+                        counts.unchanged += 1;
+                        continue;
+                    }
                     counts.changed += 1;
                     written_bytes += u64::from(record.value_bytes);
                     replaced_bytes += entry.value_bytes;
-                    puts.push(record.to_edit(key, Some(&entry)));
+                    puts.push(record.to_edit(key, title_change_count));
                 }
-                None if delete_missing => {
+                None if options.delete_missing => {
                     counts.deleted += 1;
                     deletions.push(PendingEdit {
                         content_bytes: entry.key.len() as u32,
@@ -105,11 +121,12 @@ impl ImportPlan {
         for (key, record) in records {
             counts.added += 1;
             written_bytes += u64::from(record.content_bytes);
-            puts.push(record.to_edit(key, None));
+            puts.push(record.to_edit(key, record.count_title_changes(None)));
         }
         Ok(Self {
             base_version: entries.version,
             counts,
+            options,
             puts,
             deletions,
             added_bytes: written_bytes.saturating_sub(replaced_bytes),
@@ -132,11 +149,14 @@ impl ScannedRecord {
         compute_content_hash(self.title.as_deref(), entry.value_hash) == entry.content_hash
     }
 
-    fn to_edit(&self, key: Box<str>, replaced_entry: Option<&KeyEntry>) -> PendingEdit {
-        let title_change_count = match replaced_entry {
+    fn count_title_changes(&self, replaced_entry: Option<&KeyEntry>) -> u8 {
+        match replaced_entry {
             Some(entry) if self.has_same_title(entry) => 0,
             _ => u8::from(replaced_entry.is_some_and(has_title)) + u8::from(self.title.is_some()),
-        };
+        }
+    }
+
+    fn to_edit(&self, key: Box<str>, title_change_count: u8) -> PendingEdit {
         PendingEdit { key, location: Some(self.location), content_bytes: self.content_bytes, title_change_count }
     }
 }

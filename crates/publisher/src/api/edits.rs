@@ -55,11 +55,13 @@ fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, Erro
         }
     }
     let edits = operations.into_iter().map(|Operation { key, action, precondition }| {
-        let edit = match action {
-            Action::Put { title, value } => Edit::Put(Record { key: key.into_bytes(), title, value }),
-            Action::Delete => Edit::Delete(key.into_bytes()),
+        let (edit, keep_title) = match action {
+            Action::Put { title, keep_title, value } => {
+                (Edit::Put(Record { key: key.into_bytes(), title, value }), keep_title)
+            }
+            Action::Delete => (Edit::Delete(key.into_bytes()), false),
         };
-        ConditionalEdit { edit, precondition }
+        ConditionalEdit { edit, precondition, keep_title }
     });
     Ok(Change::Edits(edits.collect()))
 }
@@ -71,7 +73,7 @@ fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> 
         CredentialRequest::Issue { name, token_hash } => (Edit::Put(Credential { name, token_hash }.to_record()), None),
         CredentialRequest::Revoke { name } => (Edit::Delete(create_credential_key(&name)), Some(Precondition::Present)),
     };
-    Ok(Change::Edits(vec![ConditionalEdit { edit, precondition }]))
+    Ok(Change::Edits(vec![ConditionalEdit::new(edit, precondition)]))
 }
 
 /// Parses the body of `request` as a `T`, queues the result of `convert`, and waits for the acknowledgment.

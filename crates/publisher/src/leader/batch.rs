@@ -169,14 +169,17 @@ impl BatchBuilder<'_> {
         }
     }
 
-    fn add_edits(&mut self, conditional_edits: Vec<ConditionalEdit>) -> Result<Decision, RequestError> {
+    fn add_edits(&mut self, mut conditional_edits: Vec<ConditionalEdit>) -> Result<Decision, RequestError> {
         let (mut title_changes, mut record_bytes) = (Vec::new(), self.record_bytes);
-        for (operation_index, conditional_edit) in conditional_edits.iter().enumerate() {
+        for (operation_index, conditional_edit) in conditional_edits.iter_mut().enumerate() {
             let old_record = self.plan.get_record(conditional_edit.get_key())?;
             check_precondition(conditional_edit.precondition, old_record.as_ref())
                 .map_err(|error| error.with_operation_index(operation_index))?;
             let mut new_title = None;
-            if let Edit::Put(record) = &conditional_edit.edit {
+            if let Edit::Put(record) = &mut conditional_edit.edit {
+                if conditional_edit.keep_title {
+                    record.title = old_record.as_ref().and_then(|old_record| old_record.title.clone());
+                }
                 let validation = record.validate(self.get_manifest().max_value_bytes);
                 validation.map_err(|error| convert_table_error(error).with_operation_index(operation_index))?;
                 record_bytes += record.encoded_bytes() as u64;
@@ -204,7 +207,7 @@ impl BatchBuilder<'_> {
             Some(value) => Edit::Put(Record { key: page.key, title: None, value }),
             None => Edit::Delete(page.key),
         });
-        Ok(edits.map(|edit| ConditionalEdit { edit, precondition: None }).collect())
+        Ok(edits.map(|edit| ConditionalEdit::new(edit, None)).collect())
     }
 
     fn add_reservation(&mut self, reservation: ReserveRequest) -> Result<Decision, RequestError> {

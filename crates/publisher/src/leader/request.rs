@@ -26,6 +26,8 @@ pub enum Change {
 pub struct ConditionalEdit {
     pub edit: Edit,
     pub precondition: Option<Precondition>,
+    /// A put takes its title from the record that it replaces.
+    pub keep_title: bool,
 }
 
 /// Requests are queued and paced by class, so that a bulk release does not delay single edits.
@@ -50,6 +52,10 @@ impl Request {
 }
 
 impl ConditionalEdit {
+    pub fn new(edit: Edit, precondition: Option<Precondition>) -> Self {
+        Self { edit, precondition, keep_title: false }
+    }
+
     pub fn get_key(&self) -> &[u8] {
         match &self.edit {
             Edit::Put(record) => &record.key,
