@@ -48,3 +48,17 @@ of equal size rewrote 9.0 rows. Such an update now moves nothing.
 
 The aim was 40 us. Wider vectors would need run-time dispatch in a crate without unsafe code, and fewer probes would
 more often fail to place a large record: one that fills two thirds of a row passes only about one probe in three.
+
+## Records that a directory change misplaces
+
+A changed separator or an added row can map a record of an unpatched row elsewhere. `TableState` checks only patched
+rows, so a planning bug of that kind was signed, and would have given a verified "not found". No such bug is known.
+
+| Option | Result |
+|---|---|
+| Mirrors read the rows whose separators changed | Not built. It covers lowered separators only: a raised one or an added row takes records from any row. |
+| Mirrors keep a planner | Not built. About 30 bytes a record and a table scan at each start. Rejecting a committed version also stops all edits, and a malicious publisher can simply delete the record. |
+| The leader checks before it proposes (chosen) | `Planner::apply` already lists the rerouted records, and now compares their rows. A failure commits nothing. |
+
+The check derives the rerouted records from the final directory, not from the rebalancer's list of source rows. Both use
+`list_affected_items` and `list_remapped_items`, so a bug there is left to the placement tests, which check every row.

@@ -41,10 +41,12 @@ impl Planner {
     }
 
     /// Advances to the next version, whichever replica planned it. On error, the planner is unchanged.
+    ///
+    /// Fails if the new directory maps a record that stays in its row to another row. [`tpir_table::TableState`] checks
+    /// that only for changed rows, since it has no index of the keys.
     pub fn apply(&mut self, transition: &Transition) -> Result<(), TableError> {
-        let mismatch = TableError::ManifestMismatch { version: transition.manifest.version };
         if transition.manifest.previous_hash != self.manifest.compute_hash() {
-            return Err(mismatch);
+            return Err(TableError::ManifestMismatch { version: transition.manifest.version });
         }
         let (mut old_items, mut new_items) = (Vec::new(), Vec::new());
         for row in &transition.rows {
@@ -52,16 +54,22 @@ impl Planner {
             old_items.extend(self.subtract_records(&old_records, &new_records));
             new_items.extend(self.subtract_records(&new_records, &old_records));
         }
-        self.layout = self.build_next_layout(transition, old_items, new_items).ok_or(mismatch)?;
+        self.layout = self.build_next_layout(transition, old_items, new_items)?;
         self.manifest = transition.manifest.clone();
         self.directory = Arc::new(transition.directory.clone());
         Ok(())
     }
 
-    fn build_next_layout(&self, transition: &Transition, old_items: Vec<Item>, new_items: Vec<Item>) -> Option<Layout> {
+    fn build_next_layout(
+        &self,
+        transition: &Transition,
+        old_items: Vec<Item>,
+        new_items: Vec<Item>,
+    ) -> Result<Layout, TableError> {
+        let create_mismatch = || TableError::ManifestMismatch { version: transition.manifest.version };
         let mut layout = self.layout.clone();
         for item in old_items {
-            layout.remove_item(item)?;
+            layout.remove_item(item).ok_or_else(create_mismatch)?;
         }
 
         // An item that stays in its row may still reach that row through different probes.
@@ -72,19 +80,23 @@ impl Planner {
         for &(row_index, separator) in changed_separators.iter().filter(|(index, _)| *index < layout.row_count()) {
             rerouted_items.extend(layout.get_row(row_index).list_affected_items(separator));
         }
-        for &item in &rerouted_items {
-            layout.remove_item(item)?;
-        }
+        let row_indices: Option<Vec<u32>> = rerouted_items.iter().map(|&item| layout.remove_item(item)).collect();
+        let row_indices = row_indices.ok_or_else(create_mismatch)?;
 
         layout.row_block_count = transition.manifest.geometry.row_block_count;
         layout.set_row_count(transition.directory.row_count());
         for (row_index, separator) in changed_separators {
             layout.set_separator(row_index, separator);
         }
-        for item in rerouted_items.into_iter().chain(new_items) {
-            layout.add_item(item)?;
+        for (item, row_index) in rerouted_items.into_iter().zip(row_indices) {
+            if layout.add_item(item) != Some(row_index) {
+                return Err(TableError::MisplacedRecord { row_index });
+            }
         }
-        Some(layout)
+        for item in new_items {
+            layout.add_item(item).ok_or_else(create_mismatch)?;
+        }
+        Ok(layout)
     }
 
     /// Returns the items of `records` for which `others`, sorted by key, has no record of the same key and size.

@@ -6,7 +6,7 @@ use common::{MemoryTable, Sizes, build_planner};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_placement::{Edit, PlacementError, Planner};
-use tpir_table::{Directory, Record, TableState, find_record, summarize_row, synthetic};
+use tpir_table::{Directory, Record, TableChange, TableError, TableState, find_record, summarize_row, synthetic};
 
 const ALL_SIZES: [Sizes; 7] = [
     Sizes::Equal(0),
@@ -204,4 +204,31 @@ fn a_small_reservation_moves_no_record() {
     let matrix_bytes = table.state.manifest().geometry.matrix_bytes();
     assert_eq!(table.commit_plan(|plan| assert!(plan.reserve(6000, 6000 * 210).unwrap())), 0);
     assert!(table.state.manifest().geometry.matrix_bytes() > matrix_bytes);
+}
+
+#[test]
+fn a_directory_that_misplaces_records_of_unchanged_rows_is_rejected() {
+    let records = Sizes::Equal(1024).generate_records(0..2000, &mut StdRng::seed_from_u64(1));
+    let table = MemoryTable::create(&records, 4096, None);
+    let (manifest, directory) = (table.state.manifest(), table.state.directory());
+    let mutations: [fn(&mut Vec<u8>); 3] = [
+        |separators| separators[0] = 0,
+        |separators| separators.fill(tpir_table::OPEN_SEPARATOR),
+        |separators| separators.push(tpir_table::OPEN_SEPARATOR),
+    ];
+    for mutate in mutations {
+        let mut separators = directory.separators().to_vec();
+        mutate(&mut separators);
+        let change = TableChange {
+            geometry: tpir_table::Geometry::from_min_row_count(
+                separators.len() as u32,
+                manifest.geometry.row_block_count,
+            ),
+            max_value_bytes: manifest.max_value_bytes,
+            directory_diff: directory.diff(&Directory::new(*directory.seed(), separators).unwrap()),
+            row_patches: Vec::new(),
+        };
+        let transition = table.state.prepare_version(2, &change, &[], |row_index| table.read_row(row_index)).unwrap();
+        assert!(matches!(table.planner.clone().apply(&transition), Err(TableError::MisplacedRecord { .. })));
+    }
 }

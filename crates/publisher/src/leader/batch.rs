@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::sync::oneshot;
-use tpir_placement::{Edit, PlacementError, Plan, RowReader};
+use tpir_placement::{Edit, PlacementError, Plan, Planner, RowReader};
 use tpir_protocol::edit::{
     ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_content_hash, compute_value_hash,
 };
@@ -111,7 +111,7 @@ pub fn build_batch(
         cumulative_bytes[class as usize] = builder.plan.changed_bytes();
     }
     let [interactive_bytes, changed_bytes] = cumulative_bytes;
-    let proposal = is_version_required.then(|| builder.build_proposal(table, &read_row)).transpose()?;
+    let proposal = is_version_required.then(|| builder.build_proposal(table, &planner, &read_row)).transpose()?;
     Ok(Batch { proposal, replies, interactive_bytes, changed_bytes })
 }
 
@@ -120,19 +120,19 @@ impl BatchBuilder<'_> {
         self.view.get_manifest().get_unverified()
     }
 
-    fn build_proposal(self, table: &LocalTable, read_row: &RowReader) -> Result<Proposal> {
+    fn build_proposal(self, table: &LocalTable, planner: &Planner, read_row: &RowReader) -> Result<Proposal> {
         let requests: Vec<_> =
             self.body_hashes.into_iter().map(|(id, body_hash)| RequestRecord { id, body_hash }).collect();
         let change = self.plan.finish()?;
-        let manifest = table
-            .store
-            .with_state(|_, state| state.prepare_version(self.version, &change, &requests, read_row))??
-            .manifest;
+        let transition =
+            table.store.with_state(|_, state| state.prepare_version(self.version, &change, &requests, read_row))??;
+        // Mirrors check only the changed rows, so a record lost from another row must be detected before signing.
+        planner.clone().apply(&transition).context("the planned version is inconsistent")?;
         let changes = tpir_table::encode_changes(&change.directory_diff, &change.row_patches, &requests);
         // A committed version that cannot be replicated would stop the table for good.
         let max_bytes = tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES / 4 * 3;
         ensure!(changes.len() <= max_bytes, "the version has {} bytes; the limit is {max_bytes}", changes.len());
-        Ok(Proposal { manifest, changes: changes.into() })
+        Ok(Proposal { manifest: transition.manifest, changes: changes.into() })
     }
 
     /// A rejected request leaves the plan unchanged.
