@@ -36,7 +36,17 @@ failover times in `publisher-rejoin.md` include it.
 
 Mirrors become intact only through a leader, so a new table's first leader must count empty mirrors. It also begins no
 epoch, so that the first edit is version 2. The exception needs a marker that only `create_table` writes. A backup from
-before the first edit has that marker, so the manual forbids restoring one.
+before the first edit has that marker, and restoring one signed version 2 again.
+
+An intact mirror proves an earlier leader, so a leader that hears of one now begins an epoch even with the marker. Once
+five mirrors are intact, any five replies include three of them, and one of those is honest. A restart before the first
+edit, or a liar, now costs one empty version.
+
+- **Always begin an epoch.** Not built: the first edit of every table would be version 102.
+- **Also require five intact mirrors once one is intact.** Not built: one liar could then block a new table for good.
+  So a restored marker still counts empty mirrors, and the model loses an edit with two liars and one lost disk.
+- **Sign version 2 only once five mirrors are intact.** Not built. It would also cover a table that is edited and then
+  restored before five mirrors have ever served it.
 
 ## Credentials
 

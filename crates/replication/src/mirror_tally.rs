@@ -31,4 +31,10 @@ impl MirrorTally {
         let required_count = if is_new_table { QUORUM_SIZE } else { OPERATOR_COUNT };
         self.intact_count >= QUORUM_SIZE || self.agreeing_count >= required_count
     }
+
+    /// A backup of a new table also looks new, but one intact mirror shows that the table has had a leader. A mirror
+    /// that claims so falsely costs one empty version.
+    pub fn requires_epoch(&self, is_new_table: bool) -> bool {
+        !is_new_table || self.intact_count > 0
+    }
 }

@@ -45,8 +45,6 @@ struct Faults {
     publisher_losses: u8,
     /// Every publisher replica gets an older copy of its disk.
     publisher_rollbacks: u8,
-    /// Such a copy may date from before the table's first edit.
-    includes_new_table_backup: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,6 +60,7 @@ enum Weakening {
     NoReceiptsAfterEpoch,
     UnlimitedUnacknowledged,
     AdoptedGenesisCountsAsNew,
+    RestoredGenesisBeginsNoEpoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,13 +99,15 @@ impl Model for Replication {
 
     fn init_states(&self) -> Vec<State> {
         let mirror = Mirror { stored: Some(0), is_intact: true, ..Mirror::default() };
-        vec![State {
+        let create_state = |phase| State {
             versions: vec![Version { number: GENESIS_VERSION, parent: None, is_empty: false }],
-            publisher: Publisher { head: Some(0), is_new_table: true, phase: Phase::Comparing },
-            mirrors: vec![mirror; OPERATOR_COUNT - self.liar_count],
+            publisher: Publisher { head: Some(0), is_new_table: true, phase },
+            mirrors: vec![mirror.clone(); OPERATOR_COUNT - self.liar_count],
             acknowledged: None,
             remaining_faults: self.faults,
-        }]
+        };
+        // The first leader, which made the mirrors intact, has either stopped or is still serving.
+        [Phase::Comparing, Phase::IDLE].map(create_state).into()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -159,7 +160,9 @@ impl Model for Replication {
                 state.publisher = Publisher { head: Some(version), is_new_table, phase };
             }
             Action::ConfirmLeader => {
-                let skips_epoch = is_new_table || self.is_weakened(Weakening::NoNewEpoch);
+                let skips_epoch = can_skip_epoch(&state)
+                    || self.is_weakened(Weakening::NoNewEpoch)
+                    || (is_new_table && self.is_weakened(Weakening::RestoredGenesisBeginsNoEpoch));
                 state.publisher.phase = if skips_epoch { Phase::IDLE } else { Phase::BeginningEpoch };
             }
             Action::FailOver => {
@@ -198,7 +201,7 @@ impl Model for Replication {
             }),
             Property::<Self>::sometimes("every node recovers from every fault", |model, state| {
                 let head = Some(model.max_version_count as VersionIndex - 1);
-                Faults { includes_new_table_backup: false, ..state.remaining_faults } == Faults::default()
+                state.remaining_faults == Faults::default()
                     && state.acknowledged.is_some()
                     && state.publisher.is_confirmed()
                     && state.mirrors.iter().all(|mirror| mirror.claims.is_none() && mirror.stored == head)
@@ -254,9 +257,7 @@ impl Replication {
             }
             Action::LosePublisherDisks => faults.publisher_losses > 0,
             Action::RollBackPublishers(version) => {
-                faults.publisher_rollbacks > 0
-                    && (version > 0 || faults.includes_new_table_backup)
-                    && state.contains_version(head, version)
+                faults.publisher_rollbacks > 0 && state.contains_version(head, version)
             }
             Action::Mirror(index, action) => self.is_mirror_action_enabled(state, &state.mirrors[index], action),
         }
@@ -327,6 +328,18 @@ impl Replication {
         (0..OPERATOR_COUNT).for_each(|index| tally.add_reply(index, &create_reply(state, index), own_version));
         tally.has_quorum(state.publisher.is_new_table)
     }
+}
+
+/// In the worst case, liars deny that their disks are intact, and intact honest mirrors reply last.
+fn can_skip_epoch(state: &State) -> bool {
+    let (mut tally, Publisher { head, is_new_table, .. }) = (MirrorTally::default(), state.publisher);
+    let mut replies = Vec::from_iter((0..OPERATOR_COUNT).map(|index| create_reply(state, index)));
+    replies[state.mirrors.len()..].iter_mut().for_each(|reply| reply.status.is_disk_intact = false);
+    replies.sort_by_key(|reply| reply.status.is_disk_intact);
+    replies.iter().enumerate().any(|(index, reply)| {
+        tally.add_reply(index, reply, state.get_number(head));
+        tally.has_quorum(is_new_table) && !tally.requires_epoch(is_new_table)
+    })
 }
 
 /// Sorting renames the mirrors, so each round replaces the previous one, and names the sources by rank.

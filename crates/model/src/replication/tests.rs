@@ -7,7 +7,6 @@ const NO_FAULTS: Faults = Faults {
     failovers: 0,
     publisher_losses: 0,
     publisher_rollbacks: 0,
-    includes_new_table_backup: false,
 };
 const MIRROR_FAULTS: Faults = Faults { mirror_restarts: 1, mirror_losses: 2, ..NO_FAULTS };
 const MIXED_FAULTS: Faults = Faults { mirror_losses: 2, publisher_losses: 1, ..NO_FAULTS };
@@ -53,6 +52,7 @@ fn every_rule_is_necessary() {
         (Weakening::NoReceiptsAfterEpoch, create_model(PUBLISHER_FAULTS, 4), UNIQUE),
         (Weakening::UnlimitedUnacknowledged, create_model(PUBLISHER_FAULTS, 5), UNIQUE),
         (Weakening::AdoptedGenesisCountsAsNew, create_model(MIXED_FAULTS, 2), RECOVERED),
+        (Weakening::RestoredGenesisBeginsNoEpoch, create_model(PUBLISHER_FAULTS, 3), UNIQUE),
     ] {
         Replication { weakening: Some(weakening), ..model }.assert_violates(property);
     }
@@ -79,7 +79,9 @@ fn old_mirror_disk_counts_as_one_liar() {
 }
 
 #[test]
-fn restoring_every_publisher_to_the_new_table_can_reuse_a_version_number() {
-    let faults = Faults { publisher_rollbacks: 1, includes_new_table_backup: true, ..NO_FAULTS };
-    create_model(faults, 3).assert_violates(UNIQUE);
+fn restoring_every_publisher_to_the_new_table_tolerates_two_faulty_mirrors_but_not_three() {
+    let model = create_model(Faults { publisher_rollbacks: 1, mirror_losses: 1, ..NO_FAULTS }, 3);
+    Replication { liar_count: 1, ..model }.assert_holds();
+    model.assert_violates(RECOVERED);
+    create_model(Faults { mirror_losses: 3, ..model.faults }, 3).assert_violates(UNIQUE);
 }

@@ -20,7 +20,7 @@ use crate::raft::Member;
 const GRACE_PERIOD: Duration = Duration::from_millis(200);
 
 /// Returns once the store has every acknowledged version, adopting from the mirrors whatever is newer than its head.
-pub async fn compare_with_mirrors(sources: &Sources, member: &Member) -> Result<()> {
+pub async fn compare_with_mirrors(sources: &Sources, member: &Member) -> Result<MirrorTally> {
     let get_version = || anyhow::Ok(sources.table.store.get_view()?.get_position().version);
     let mut rotation = MirrorRotation::default();
     let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
@@ -31,7 +31,7 @@ pub async fn compare_with_mirrors(sources: &Sources, member: &Member) -> Result<
             // Adopting an unacknowledged version is optional, but saves its holders a snapshot.
             let pulls = tally.newer_indices.iter().map(|&index| sources.pull_from(&sources.mirrors[index]));
             let _ = timeout(GRACE_PERIOD, join_all(pulls)).await;
-            return Ok(());
+            return Ok(tally);
         }
         rotation.pull_from_next(sources, &tally.newer_indices).await;
         let version = get_version()?;

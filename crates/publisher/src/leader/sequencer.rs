@@ -63,7 +63,7 @@ async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -
         sleep(RETRY_DELAY).await;
     }
     replica.member.catch_up_with_commit().await;
-    compare_with_mirrors(&replica.sources, &replica.member).await?;
+    let tally = compare_with_mirrors(&replica.sources, &replica.member).await?;
     let head = replica.table.store.get_view()?.get_position();
     let guard = replica.leadership.begin_session(raft.clone(), leader_id);
     tracing::info!(version = head.version, "accepting edits");
@@ -74,14 +74,14 @@ async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -
     let mut positions = replica.table.store.subscribe();
     let wait_for_damage = async { drop(positions.wait_for(Option::is_none).await) };
     tokio::select! {
-        result = sequencer.run() => result,
+        result = sequencer.run(tally.requires_epoch(replica.member.is_new_table())) => result,
         () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
     }
 }
 
 impl Sequencer<'_> {
-    async fn run(&mut self) -> Result<Infallible> {
-        if !self.replica.member.is_new_table() {
+    async fn run(&mut self, requires_epoch: bool) -> Result<Infallible> {
+        if requires_epoch {
             self.begin_epoch().await?;
         }
         let mut unacknowledged_versions = VecDeque::new();

@@ -163,12 +163,16 @@ impl Fixture {
         wait_until("the replica has the version", || self.get_version(index) >= version);
     }
 
+    pub fn wait_until_ready(&self, index: usize) {
+        let fetch_readiness = || fetch_http(self.publisher_configs[index].node.metrics_listen.unwrap(), "/readyz");
+        wait_until("the replica is ready", || fetch_readiness().is_some_and(|response| response.status() == 200));
+    }
+
     /// Waits until every replica is ready and has applied a new edit, whose version it returns.
     pub fn wait_until_all_joined(&self) -> u64 {
         let version = self.put_value("probe", "1");
-        for (index, config) in self.publisher_configs.iter().enumerate() {
-            let fetch_readiness = || fetch_http(config.node.metrics_listen.unwrap(), "/readyz");
-            wait_until("the replica is ready", || fetch_readiness().is_some_and(|response| response.status() == 200));
+        for index in 0..self.publisher_configs.len() {
+            self.wait_until_ready(index);
             self.wait_for_version(index, version);
         }
         version

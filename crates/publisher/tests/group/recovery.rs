@@ -91,6 +91,15 @@ fn a_hidden_suffix_is_superseded_after_a_rollback_to_the_mirrors_head() {
 }
 
 #[test]
+fn a_hidden_suffix_is_superseded_after_a_rollback_to_version_one() {
+    let fixture = Fixture::start();
+    (0..7).for_each(|index| fixture.wait_for_mirror(index, 1));
+    (0..3).for_each(|index| fixture.wait_until_ready(index));
+    (0..3).for_each(|index| fixture.back_up_publisher(index));
+    assert_hidden_suffix_is_superseded(fixture, 1, Fixture::restore_publisher);
+}
+
+#[test]
 fn the_group_shrinks_to_one_replica_once_its_raft_log_is_deleted() {
     let mut fixture = Fixture::start();
     fixture.put_value("a", "1");
