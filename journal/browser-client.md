@@ -47,7 +47,8 @@ Fetching the index root when the search box gets focus would hide one round, sin
 It was rejected unbuilt: operators would see how long the reader typed, which correlates with the term's length.
 
 The delay that hides the work between rounds was first 25 ms. That work took 0.2 to 3.2 ms in most runs and 9 ms at
-worst, which leaves too little margin for a slow phone, so the delay is 50 ms.
+worst, which leaves too little margin for a slow phone, so the delay became 50 ms. It now grows from there on a slow
+device; see `search.md`.
 
 ## First build
 

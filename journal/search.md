@@ -76,6 +76,31 @@ Compression also raises recall, since a page holds more titles: three words on I
 the publisher 9.1 ms instead of 4.1 ms per new title. The stop words are a fixed English list, because a list learned
 at import would be empty for a table that grows from nothing.
 
+## The delay between rounds
+
+A fixed 50 ms did not hide `Search::advance` on a device that needs longer, and its duration depends on the term.
+
+| Option | Result |
+|---|---|
+| A longer fixed delay | Not built. Every reader pays, and some device is still slower. |
+| Round an overrun up to the next 50 ms | Not built. Whether it overran still depends on the term. |
+| A constant-time `advance` | Not built. It needs branch pages without DEFLATE and with padded separators, so a new index format. |
+| Scale the delay by timing a fixed workload (chosen) | Independent of the term. It is a margin, not a proof, and shows operators the device's speed in 50 ms steps. |
+
+The workload selects among 3,075 ranges for 16 words. Native, `opt-level = 2`, one run on a loaded Zen 5 host, with
+40,000 generated titles in each set; each set's figure is the slowest round of 100 whole-title terms, best of three:
+
+| Work | Time |
+|---|---|
+| Reference workload, best of ten | 3.5 ms |
+| One word and a number | 0.1 ms |
+| Pairs of hospital names | 0.7 ms |
+| 15 fixed words and a number | 2.0 ms |
+| One word 15 times and a number | 4.1 ms |
+
+So the workload is not an upper bound, and the factor of four leaves 3.4 for the worst set. Two runs of it precede each
+search. Under Node they took 16 to 27 ms and gave 50 ms; the first call, with compilation, took 47 ms and gave 100 ms.
+
 ## Left open
 
 - Pages split but never merge. An empty page is deleted, and the height falls only when the last title goes.

@@ -118,12 +118,13 @@ export class Client {
   }
 
   async #runSearch(term: string): Promise<SearchResults> {
+    const roundDelayMs = Search.measureRoundDelayMs();
     const search = new Search(term);
     try {
       let keys = search.listKeys();
       for (;;) {
         const records = await Promise.all(keys.map((key) => this.#trackTask(this.#runLookup(key, 0n))));
-        const delay = new Promise((resolve) => setTimeout(resolve, Search.getRoundDelayMs()));
+        const delay = new Promise((resolve) => setTimeout(resolve, roundDelayMs));
         const values = records.map((record) => (record.status === "found" ? record.value : undefined));
         const results: SearchResults | undefined = search.advance(values);
         if (results) return results;

@@ -48,6 +48,18 @@ describe("the Node.js client", () => {
     assert.equal(await new DirectoryFloorStore(`${config.floor_file}.d`, config.table_id).raiseVersion(0n), version);
   });
 
+  test("lengthens the delay between search rounds on a slow device", async (context) => {
+    const client = await openClient(context);
+    const workloadMs = 500;
+    const startMs = performance.now();
+    let readingCount = 0;
+    const clock = context.mock.method(performance, "now", () => workloadMs * readingCount++);
+    const search = client.search("kidney");
+    clock.mock.restore();
+    assert.equal((await search).hits.length, 1);
+    assert.ok(performance.now() - startMs > 4 * workloadMs);
+  });
+
   test("refuses versions below the stored floor", async (context) => {
     const floorStore = new DirectoryFloorStore(join(cluster.temporaryDirectory, "high-floor"), config.table_id);
     await floorStore.raiseVersion(1n << 60n);

@@ -9,10 +9,12 @@ mod entry;
 mod page;
 mod query;
 mod reader;
+mod round_delay;
 mod text;
 mod writer;
 
-pub use reader::{LOOKUPS_PER_LEVEL, MAX_HIT_COUNT, ROUND_DELAY, Search, SearchHit, SearchResults, SearchStep};
+pub use reader::{LOOKUPS_PER_LEVEL, MAX_HIT_COUNT, Search, SearchHit, SearchResults, SearchStep};
+pub use round_delay::measure_round_delay;
 pub use text::{select_indexed_words, split_words};
 pub use writer::{IndexEdit, IndexRecord, TitleChange, build_index, update_index};
 

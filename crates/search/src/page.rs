@@ -16,7 +16,7 @@ const MAX_UNCOMPRESSED_BYTES: usize = 64 * 1024;
 const MAX_SEPARATOR_BYTES: usize = 2000;
 
 /// Bounds the reader's work on one page.
-const MAX_ITEM_COUNT: usize = 1024;
+pub(crate) const MAX_ITEM_COUNT: usize = 1024;
 
 /// Bounds the number of rounds of a search.
 const MAX_LEVEL: u8 = 15;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::iter::once;
-use std::time::Duration;
 
 use crate::IndexError;
 use crate::entry::Entry;
@@ -14,11 +13,6 @@ pub const LOOKUPS_PER_LEVEL: usize = 3;
 
 /// Most hits that a search returns.
 pub const MAX_HIT_COUNT: usize = 50;
-
-/// Time from the end of one round's lookups to the start of the next round's.
-///
-/// The duration of [`Search::advance`] depends on the term. A driver hides it by starting this timer before the call.
-pub const ROUND_DELAY: Duration = Duration::from_millis(50);
 
 /// A record whose title matches the term.
 #[derive(Clone, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! Case folding, accent folding and word splitting. Any change here changes the index format.
 
 /// Words after this many indexed words are matched, but do not lead to a title.
-const MAX_INDEXED_WORD_COUNT: usize = 16;
+pub(crate) const MAX_INDEXED_WORD_COUNT: usize = 16;
 
 /// English function words, sorted. "a" and "i" are absent because they occur in names: vitamin A, type I.
 const STOP_WORDS: [&str; 27] = [

@@ -1,8 +1,10 @@
 //! Bindings of [`tpir_search::Search`].
 
+use std::time::Duration;
+
 use serde::Serialize;
 use serde_bytes::ByteBuf;
-use tpir_search::{ROUND_DELAY, SearchStep};
+use tpir_search::{SearchStep, measure_round_delay};
 use wasm_bindgen::prelude::*;
 
 use crate::convert_to_js;
@@ -22,6 +24,12 @@ struct SearchResults {
     is_approximate: bool,
 }
 
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(js_namespace = performance, js_name = now)]
+    fn get_time_ms() -> f64;
+}
+
 const ENDED_MESSAGE: &str = "the search has ended";
 
 #[wasm_bindgen]
@@ -34,9 +42,9 @@ impl Search {
         Self(Some(tpir_search::Search::new(term)))
     }
 
-    #[wasm_bindgen(js_name = getRoundDelayMs)]
-    pub fn get_round_delay_ms() -> u32 {
-        ROUND_DELAY.as_millis() as u32
+    #[wasm_bindgen(js_name = measureRoundDelayMs)]
+    pub fn measure_round_delay_ms() -> u32 {
+        measure_round_delay(|| Duration::from_secs_f64(get_time_ms() / 1000.0)).as_millis() as u32
     }
 
     #[wasm_bindgen(js_name = listKeys, unchecked_return_type = "Uint8Array[]")]

@@ -1,7 +1,9 @@
 //! The tokio driver of [`tpir_search::Search`].
 
+use std::time::Instant;
+
 use futures::future::join_all;
-use tpir_search::{IndexError, ROUND_DELAY, Search, SearchResults, SearchStep};
+use tpir_search::{IndexError, Search, SearchResults, SearchStep, measure_round_delay};
 
 use crate::{Client, Refusal};
 
@@ -17,11 +19,13 @@ pub enum SearchError {
 impl Client {
     /// Privately searches the titles. The number and timing of its lookups do not depend on `term`.
     pub async fn search(&self, term: &str) -> Result<SearchResults, SearchError> {
+        let started_at = Instant::now();
+        let round_delay = measure_round_delay(|| started_at.elapsed());
         let mut search = Search::new(term);
         let mut keys = search.list_keys();
         loop {
             let outcomes = join_all(keys.iter().map(|key| self.get(key))).await;
-            let delay = tokio::time::sleep(ROUND_DELAY);
+            let delay = tokio::time::sleep(round_delay);
             let values = outcomes.into_iter().map(|outcome| Ok(outcome?.into_record().map(|record| record.value)));
             match search.advance(&values.collect::<Result<Vec<_>, Refusal>>()?)? {
                 SearchStep::Continue(next) => search = next,
