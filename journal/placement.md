@@ -62,3 +62,4 @@ rows, so a planning bug of that kind was signed, and would have given a verified
 
 The check derives the rerouted records from the final directory, not from the rebalancer's list of source rows. Both use
 `list_affected_items` and `list_remapped_items`, so a bug there is left to the placement tests, which check every row.
+In one run of the placement tests, with tables in memory, it took 6 to 33% of the time to plan and prepare a version.

@@ -33,7 +33,7 @@ fn promises_hold_with_two_liars_and_repeated_publisher_recovery() {
 }
 
 #[test]
-#[ignore = "visits three million states"]
+#[ignore = "visits millions of states"]
 fn promises_hold_with_repeated_publisher_recovery_and_six_versions() {
     create_model(PUBLISHER_FAULTS, 6).assert_holds();
 }
