@@ -104,3 +104,16 @@ Narrower rows were not an option: the smallest value limit is 4 KiB.
 | Detecting a lost edit that is later overwritten | Compare-and-set on every edit | A final listing sees only each key's last edit. |
 | Merging hosts | Every lookup in the history, 33 bytes each after gzip | Histograms cannot be checked or cut into windows afterwards. |
 | Locating the matrix for a bit flip | Random-looking memory, until the server reports a failed check | A test hook in the server |
+
+## After the h2 client, pacing and sparse deltas
+
+A model that had not written the changes ran seeds 1 to 100 once each, with unchanged settings, on commit c511b95. All
+passed; [docs/testing.md](../docs/testing.md#results) has the totals. The overload test passed too, but its peaks were
+950 and 174 lookups/s against 1,007 and 219 before, and refusals took 43 ms against 25 at p99. Those are single runs on
+different machines. The longer poll delay would explain the refusals.
+
+It also replaced all 38 processes of a 0.1.0 cluster one at a time under 500 lookups/s, in both orders of roles:
+187,699 answers checked, with no refusal, violation or failed edit, and identical exports.
+
+Independent reviews judged the changed shutdown, stalled-body and model tests at least as strict as before. Gaps in the
+model: all mirrors start intact, so a table's first start is not covered, and no case has two lost disks without a liar.

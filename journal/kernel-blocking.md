@@ -79,3 +79,33 @@ leave in fixed groups of eight. That was not built.
 - That packing, which every floating-point matrix product does, pays here. The packed strip does not stay in L1 beside
   the streams that produce it, so each store costs a fill and a write-back.
 - The model first showed no gain from prefetching. Its stride was never set.
+
+## Second attempt: the output stage and large batches
+
+32 threads, 57 blocks, mean GB/s. The variants of one row ran alternately in one process.
+
+| Change | Batch | Without | With | Kept |
+|---|---|---|---|---|
+| Split batches above 640 instead of 384 | 280; 400; 450; 510; 630 | 776; 720; 724; 779; 795 | 796; 794; 803; 803; 811 | yes |
+| Answers at varied offsets in their pages | 200; 400 | 627; 685 | 659; 702 | yes, in the scan server |
+| Recombine products from registers and prefetch answers between tiles | 280; 380; 560; 768 | 811; 827; 844; 851 | 822; 849; 849; 834 | no |
+| The same with hints that fetch operands from L2 | 280; 380; 480; 768 | 915; 908; 874; 910 | 906; 900; 880; 895 | no |
+
+The last two are `experiments/kernel/register-recombination.patch`, on commit 64f9a3c. The allocator gives buffers of one
+size equal page offsets, so one block of every answer fell in the same few cache sets.
+
+A model of sums that persist across bands, which computes no answers:
+
+| Model | Batch 192 | 288 | 384 | 768 |
+|---|---|---|---|---|
+| Everything in L1 | 1,041 | 1,058 | 1,053 | 1,070 |
+| The product's loop order, 2,048 rows | 730 | 837 | 877 | 916 |
+| 1,024 rows | 678 | 800 | 854 | 897 |
+| One tile's operands stay in L1 over four strips | 622 | 744 | 762 | 868 |
+| Plane sums packed in L1, 1,024 rows | 613 | 760 | 818 | 893 |
+| The same with a 6 x 3 tile | 649 | 757 | 846 | 904 |
+
+**Wrong guess:** the model first seemed 14% to 23% faster than the kernel. They had run one after the other, while the
+host's speed changed. In one process, the kernel with the model's output stage was no faster, and it too reached 900.
+Persistent sums were therefore not built. Below batch 300 the model stays slow even when every load hits L1, as long as
+its prefetches run: the slower vCPUs are out of memory bandwidth.

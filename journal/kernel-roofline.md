@@ -39,3 +39,27 @@ sibling, and the mean is what a busy host delivers.
 
 - That two loads per cycle are free. Broadcast operands embedded in the GFNI instruction reach only 80% to 92%.
 - That the idle fourth vector pipe is the resource to exploit. The scarce ones are L2 bandwidth and capacity.
+
+## The ceiling with 32 threads
+
+These runs had no other process in the guest. The host's other tenants were active. Each loop kept all operands in L1,
+and the loops ran alternately on 32 threads, in mean GB/s per thread.
+
+| Loop | 32 threads | 8 threads |
+|---|---|---|
+| GFNI alone | 1,275 | 1,491 |
+| With the XORs that accumulate, from registers | 1,180 | 1,376 |
+| With loads: 12 x 2 tile (the product's), one plane; two planes | 1,026; 1,015 | 1,313; 1,273 |
+| 7 x 3 | 1,071; 963 | 1,328; 1,254 |
+| 5 x 4 | 1,051; 991 | 1,308; 1,242 |
+| 3 x 5 | 1,046; 910 | 1,295; 1,193 |
+| 12 x 2 with embedded broadcasts in 4 groups; in 8 | 1,100; 1,036 | 1,264; 1,256 |
+| Embedded broadcasts only: 13 x 2; 8 x 3 | 955; 900 | 1,161; 1,119 |
+
+So the inner loop reaches 80% of the issue limit before it touches L2 or DRAM. In probes over two hours it had
+70% to 82%. A target of 85% on 32 such vCPUs is above that. Zero operands ran as fast as random ones, which rules out
+power throttling. 192 `nop` instructions took as long as one step of the tile, so the shared front end is the limit.
+
+Pinned threads kept their speed for seconds, from 680 to 1,150 GB/s depending on the vCPU. A dependent load took 7 ns
+within 384 KB, 73 ns within 2 MB and over 200 ns within 4 MB: a vCPU gets about 1 MB of the L3 cache. 6,000 lines on
+separate 4 KiB pages of the guest's huge pages took 16 to 30 ns, which suggests small pages on the host.

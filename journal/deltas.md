@@ -1,0 +1,43 @@
+# Deltas at 100 times the edit rate
+
+## Problem
+
+At 833 edits/s, a scan server kept 30 s of whole changed rows and grew from 0.7 to 2.0 GiB. On the shared host, writing
+those rows took 1.9 cores and page faults 3. About 28% of the generated edits insert or delete, which moves records
+between rows and shifts the rest of each row. An update of equal size changes six or seven blocks of 114.
+
+## Options
+
+Single runs on the 32-vCPU Zen 5 host with four replicas, whose speed varied between them.
+
+| Design | Result |
+|---|---|
+| Changed blocks, plus each version's matrix until it is unused for 16 passes | Collapsed at 2,000 and 4,000 lookups/s. Longer passes kept more matrices, whose page faults took 12 cores and lengthened the passes. |
+| Changed blocks only; each correction builds a temporary matrix | 3,500 lookups/s: 7% refused |
+| The same with the changes below (**chosen**) | 3,600 lookups/s: 33 and 0 refused in two runs; 1.3 GiB |
+
+A temporary matrix is checked against a known answer computed when the deltas arrived, so a bit that flips while they
+wait is still detected.
+
+The next changes were made together. Their separate effects are from profiles, in cores of the host:
+
+| Change | Before | After |
+|---|---|---|
+| Coefficients by folding 64 words together, not by 64 parities | 1.0 | 0.5 |
+| Constant factors in the known answer's products | 0.43 | under 0.1 |
+| Write the temporary matrix eight rows at a time | 2.1 | 1.8 |
+| Mirrors trim a delta once, not once per scan server (all mirror time, also with fewer page faults) | 3.3 | 2.3 |
+
+## The limit
+
+Keeping 90% of the peak leaves 3.2 cores for edits. The seven mirrors and three publishers alone use 3.3 to 3.7, since
+each reads, patches and hashes every changed row. The 28 scan servers then each apply every change, and the GFNI layout
+makes one changed block touch 24 cache lines.
+
+For its first 30 s, a surge also adds about 20 MB/s to each server's memory, and the page faults take up to 4 cores.
+
+## Not built
+
+- Fetching old deltas from the mirror on demand, which would bound the memory. The mirror may have compacted them, so the
+  advertised range of versions would no longer be a guarantee.
+- Contiguous stripes. A small edit now reaches all five interleaved stripes, but interleaving lets rows widen in place.
