@@ -66,8 +66,9 @@ Release 0.1.0 and c511b95 ran in turn on new clusters, in stages of 6 to 8 s. Ce
 | Network threads and generator at 5,000/s, ms per lookup | 1.41 to 1.48 | 0.94 to 0.97 |
 
 The last run of 0.1.0 in the first two rows came 20 minutes later. It replaces one in which a second generator was
-running by mistake. That run reported one wrong answer, whose details were not kept. Two generators with the same index
-edit the same popular keys, and each counts the other's values as wrong.
+running by mistake. That run reported one wrong answer, whose details were not kept. The checker counts another editor's
+values as wrong: two generators on 2,000 records reported 201 and 339, and one alone none. About 70 foreign edits in a
+million records make one such hit likely, so that is the probable cause.
 
 **The host matters more than these changes.** Release 0.1.0 held 2,000 but not 3,000 lookups/s when the kernel's inner
 loop ran at 960 GB/s on 32 threads and memory gave each 6.7 GB/s. Two hours later, at 1,240 and 10, it held 5,000. For
