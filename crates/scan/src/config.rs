@@ -32,8 +32,8 @@ pub struct ScanSettings {
     /// Number of scan threads. Default: the number of cores.
     pub thread_count: Option<NonZeroUsize>,
     /// The number of cores that are this server's share of a host with other busy servers. It enables pacing, which
-    /// raises such a host's peak rate. It is off by default, because on a host of its own pacing only adds latency.
-    /// See `journal/scan-pacing.md`.
+    /// lets `thread_count` exceed that share, for a lower idle latency, without a collapse of the peak rate. It is off
+    /// by default, because on a host of its own pacing only adds latency. See `journal/scan-pacing.md`.
     pub core_share: Option<f64>,
     /// Name of the scan kernel. Default: the fastest that the CPU supports.
     pub kernel: Option<String>,

@@ -20,7 +20,7 @@ pub(super) struct Query<'a> {
     pub first_group_index: usize,
     /// Counts as zero-extended if the matrix has grown since `version`.
     pub share: &'a [u8],
-    /// At least [`Section::row_bytes`] long.
+    /// At least as long as one of the section's rows.
     pub answer: &'a mut [u8],
 }
 
