@@ -105,6 +105,9 @@ A model of sums that persist across bands, which computes no answers:
 | Plane sums packed in L1, 1,024 rows | 613 | 760 | 818 | 893 |
 | The same with a 6 x 3 tile | 649 | 757 | 846 | 904 |
 
+Prefetch variants of the model at batch 384, against 842: none 613, non-temporal 813, a second cursor 865, hints from L2
+to L1 859 to 868. In another run, touching each page ahead gave 866 against 866.
+
 **Wrong guess:** the model first seemed 14% to 23% faster than the kernel. They had run one after the other, while the
 host's speed changed. In one process, the kernel with the model's output stage was no faster, and it too reached 900.
 Persistent sums were therefore not built. Below batch 300 the model stays slow even when every load hits L1, as long as

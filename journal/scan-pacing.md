@@ -7,7 +7,7 @@ target of 25. With more threads it takes 17 to 29 ms, but the peak rate collapse
 lookups/s also showed uneven work: 46% of the scan time went to batches under 128, at 430 to 580 GB/s, while other
 servers fell behind with batches of 400 at 700 GB/s. A circular scan never idles, so fast vCPUs give nothing to slow ones.
 
-Cells are p50/p99 in ms. "shed" means refusals: over 1% of the lookups, or over 50 lookups in the first table.
+Cells are p50/p99 in ms. "shed" means refusals: over 1% of the lookups, or over 50 lookups under "Options".
 
 ## Options
 
@@ -26,6 +26,20 @@ third. This pacing was a fixed pass of 120 ms.
 | 4 x 1, 2 | Paced | 180/244, 167/185, shed |
 | 1 x 4, 1 | None | 143/206, 128/189, 249/494 |
 | 1 x 4, 3 | None | 262/762, shed, shed |
+
+Further variants of the first row: poll delays of 4 and 2 ms in servers and generator instead of 12 and 6 gave 191/347,
+138/259 and shed; 24 and 12 ms gave 292/487, 168/293 and 215/395; forwarding between replicas gave 192/288, 159/214
+and 351/480.
+
+On Zen 5 at 1M x 1 KB, 2 x 2 with three stripes, 4,500 lookups/s for 4 s, three alternated rounds:
+
+| Policy | Rounds |
+|---|---|
+| One thread | 372/657, shed, shed |
+| Two threads | shed, shed, shed |
+| Second thread only for a pass over 110 ms | shed, 334/775, 270/500 |
+| Two threads, paced | shed, 324/532, 204/311 |
+| The same with poll delays of 24 and 12 ms and five generator threads | 216/293, 219/323, 233/492 |
 
 A fixed pass would also delay a small table, whose pass takes 1 ms. So the product limits CPU use instead, up to a pass
 of 150 ms. It counts the whole process's CPU time: at 3,200 lookups/s with 70% cold clients on Zen 5, that gave a p99 of
@@ -73,7 +87,7 @@ million records make one such hit likely, so that is the probable cause.
 **The host matters more than these changes.** Release 0.1.0 held 2,000 but not 3,000 lookups/s when the kernel's inner
 loop ran at 960 GB/s on 32 threads and memory gave each 6.7 GB/s. Two hours later, at 1,240 and 10, it held 5,000. For
 about ten minutes the host withheld 15% to 25% of the CPU time, and no variant held 3,600. With a compiler running at
-idle priority in the guest, the new code had a p99 of 306 ms at 5,000/s.
+idle priority in the guest, the new code had a p99 of 306 ms at 5,000/s, and refused 4.5% at 5,600/s.
 
 ## What pacing costs
 
@@ -91,7 +105,12 @@ One unpaced thread is best for warm clients on unsharded replicas. The default i
 idle latency, lowers the p99 with cold clients, who are most of the real traffic, and makes shards usable.
 
 `experiments/scan-variants/late-second-thread.patch`, on c511b95, paces to 90 ms and adds the second thread only beyond
-150 ms. With four stripes it gave 172/247, 267/638 and 196/289, which is no gain. `SCHED_IDLE` gave a p99 of 267 and 242
+150 ms. With four stripes it gave 172/247, 267/638 and 196/289, which is no gain. Without any
+waiting it gave 202/320, 228/364 and 186/255, and also without the second thread 259/498, 272/508 and 138/239. At 3,000/s
+with 70% cold clients, that last variant had a p99 of 417 and 379 ms, against 282 and 256 when paced to 150 ms.
+Sleeping 5 ms longer at a time gave 197, 180 and 185 ms at 4,800/s, against 201, 187 and 184.
+
+`SCHED_IDLE` gave a p99 of 267 and 242
 ms against 281 and 319 with cold clients. It was rejected again, since any other work would starve the scan.
 
 Not built: one stripe whose bands are divided among threads only while the batch is small. Five stripes cost about 4%
