@@ -40,6 +40,9 @@ so absolute times are high. Variants ran alternately; each cell is the median an
   provider has the group, and the byte counts show that the server used it. Native clients now offer only X25519, which
   saves a fifth of a cold request and 16 KB of a cold lookup. The cost: someone who records four of a native reader's
   links and later has a quantum computer learns the row. Servers still support the hybrid group, for browsers.
+- **Reversed after 0.1.0:** that cost is a leak under default settings, which a fifth of a handshake does not justify.
+  It also applied to shares that scan servers forward to each other. Every link now prefers X25519MLKEM768. Most cold
+  readers are browsers, which already paid for it.
 
 What remains of a cold request is flat: 37% of the profile is the kernel, and the largest single symbols are the curve
 operations at 3% each. A cold request costs about twelve warm ones. A trace shows three small writes by the server for

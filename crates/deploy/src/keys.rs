@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tpir_node::{CertificateAuthority, IssuedIdentity};
+use tpir_authority::{CertificateAuthority, IssuedIdentity};
 
 use crate::file_names::{CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, NODE_KEY};
 use crate::files::{FileMode, read_text, write_text};

@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use tpir_authority::IssuedIdentity;
 use tpir_net::IdentityFiles;
-use tpir_node::{IssuedIdentity, NodeConfig};
+use tpir_node::NodeConfig;
 use tpir_protocol::deployment::Deployment;
 
 use crate::file_names::{CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, SIGNING_KEY};

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
-use tpir_node::CertificateAuthority;
+use anyhow::Result;
+use tpir_authority::CertificateAuthority;
 use tpir_pir::OperatorId;
+use tpir_protocol::browser_url::validate_browser_urls;
 use tpir_protocol::deployment::{OperatorDescriptor, split_address};
 
 use crate::file_names::DESCRIPTOR;
@@ -28,12 +29,11 @@ pub fn create_operator(key_directory: &Path, options: OperatorOptions) -> Result
     }
     for url in &mut browser_urls {
         url.truncate(url.trim_end_matches('/').len());
-        let is_loopback = url.strip_prefix("http://127.0.0.1:").is_some_and(|port| port.parse::<u16>().is_ok());
-        ensure!(url.starts_with("https://") || is_loopback, "browser URL {url:?} must start with https://");
     }
     let authority = CertificateAuthority::generate(&format!("tpir operator {id}"))?;
     let ca_certificate_pem = authority.certificate_pem().into();
     let descriptor = OperatorDescriptor { id, name, mirror_address, endpoints, browser_urls, ca_certificate_pem };
+    validate_browser_urls(std::slice::from_ref(&descriptor))?;
     create_empty_directory(key_directory)?;
     write_authority(key_directory, &authority)?;
     write_toml(&key_directory.join(DESCRIPTOR), &descriptor, FileMode::Public)?;

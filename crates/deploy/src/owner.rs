@@ -4,8 +4,10 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tpir_node::{CertificateAuthority, PeerVerifier};
+use tpir_authority::CertificateAuthority;
+use tpir_node::PeerVerifier;
 use tpir_pir::OperatorId;
+use tpir_protocol::browser_url::validate_browser_urls;
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor, split_address};
 use tpir_table::{SigningKey, TableId};
 
@@ -65,6 +67,7 @@ fn validate_deployment(deployment: &Deployment) -> Result<()> {
     for address in deployment.publishers.iter().chain(operator_addresses) {
         ensure!(addresses.insert(split_address(address)?), "address {address} is used more than once");
     }
+    validate_browser_urls(&deployment.operators)?;
     let mut browser_urls = HashSet::new();
     for url in deployment.operators.iter().flat_map(|operator| &operator.browser_urls) {
         ensure!(browser_urls.insert(url), "browser URL {url} is used more than once");

@@ -36,10 +36,7 @@ pub struct TlsClientConfig {
 impl TlsClientConfig {
     /// Trusts only `ca_certificate_pem`. With an `identity`, connections use mutual TLS.
     pub fn new(ca_certificate_pem: &str, identity: Option<&Identity>) -> Result<Self, TlsError> {
-        // Offering X25519MLKEM768 would add 2.3 KB and CPU time to each of seven handshakes; see journal/transport.md.
-        let provider =
-            CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::X25519], ..(*get_crypto_provider()).clone() };
-        let builder = ClientConfig::builder_with_provider(Arc::new(provider))
+        let builder = ClientConfig::builder_with_provider(get_crypto_provider())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(parse_authority(ca_certificate_pem)?);
         let (mut config, server_name) = match identity {
@@ -54,7 +51,8 @@ impl TlsClientConfig {
     }
 }
 
-/// Returns the algorithms of every link, cheapest first.
+/// Returns the algorithms of every link, in order of preference. The hybrid key exchange keeps recorded shares secret
+/// from a future quantum computer.
 pub fn get_crypto_provider() -> Arc<CryptoProvider> {
     use aws_lc_rs::{cipher_suite, kx_group};
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -64,7 +62,7 @@ pub fn get_crypto_provider() -> Arc<CryptoProvider> {
                 cipher_suite::TLS13_AES_256_GCM_SHA384,
                 cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
             ],
-            kx_groups: vec![kx_group::X25519, kx_group::X25519MLKEM768, kx_group::SECP256R1],
+            kx_groups: vec![kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1],
             ..aws_lc_rs::default_provider()
         })
     });

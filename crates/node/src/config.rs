@@ -44,15 +44,17 @@ pub enum LogFormat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Further connections are closed before the key exchange. Lowered to under 3/4 of the limit on open files.
+    /// Near this count, each new connection evicts an idle one. Lowered to under 3/4 of the limit on open files.
     pub max_connections: NonZeroU32,
     /// HTTP/2's limit on concurrent streams.
     pub max_requests_per_connection: NonZeroU32,
     /// Bounds the open requests, unfinished uploads and unread replies of all connections together.
     pub max_buffer_mib: NonZeroU32,
-    /// Bounds the TLS handshake and each pause in a request body.
+    /// Bounds the TLS handshake, each pause in a request body, and the protection of an unfinished lookup from eviction.
     pub read_timeout_seconds: NonZeroU32,
-    /// A connection is closed after a whole period of this length without a new request.
+    /// A connection is closed after a whole period of this length in which its client does not read a reply.
+    pub write_timeout_seconds: NonZeroU32,
+    /// A connection is closed after a whole period of this length without an open request.
     pub idle_timeout_seconds: NonZeroU32,
 }
 
@@ -64,6 +66,7 @@ impl Default for Limits {
                 max_requests_per_connection: NonZeroU32::new(1024).unwrap(),
                 max_buffer_mib: NonZeroU32::new(1024).unwrap(),
                 read_timeout_seconds: NonZeroU32::new(10).unwrap(),
+                write_timeout_seconds: NonZeroU32::new(30).unwrap(),
                 idle_timeout_seconds: NonZeroU32::new(60).unwrap(),
             }
         }

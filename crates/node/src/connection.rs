@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -13,24 +12,35 @@ use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{Semaphore, TryAcquireError};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 use tower_http::cors::{Any, CorsLayer};
 use tower_http::timeout::TimeoutBody;
+use tpir_protocol::lookup::QUERY_PATH;
 
+use crate::activity::{ConnectionActivity, TrackedBody};
 use crate::buffer_budget::ConnectionUsage;
 use crate::certificates::ClientKind;
 use crate::client_policy::ClientPolicies;
+use crate::connection_table::ConnectionSlot;
 use crate::{Limits, PeerIdentity};
 
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(24 * 60 * 60);
+
+pub(crate) enum CloseReason {
+    Finished,
+    /// The server, or the client's organisation, has too many connections.
+    Rejected,
+    WriteTimeout,
+}
 
 pub(crate) struct HttpService {
     router: Router,
     browser_router: Router,
     policies: ClientPolicies,
     pub read_timeout: Duration,
+    write_timeout: Duration,
     idle_timeout: Duration,
     shutdown_token: CancellationToken,
 }
@@ -49,14 +59,15 @@ impl HttpService {
             router: router.with_state(()),
             policies: ClientPolicies::new(own_identity, limits),
             read_timeout: Duration::from_secs(limits.read_timeout_seconds.get().into()),
+            write_timeout: Duration::from_secs(limits.write_timeout_seconds.get().into()),
             idle_timeout: Duration::from_secs(limits.idle_timeout_seconds.get().into()),
             shutdown_token,
         }
     }
 
-    /// Returns when the connection has closed. On shutdown or idle timeout, open requests complete first. Fails at
-    /// once if the client's organisation has too many connections.
-    pub async fn serve_connection<S>(&self, stream: S, kind: ClientKind) -> Result<(), TryAcquireError>
+    /// Returns when the connection has closed. On shutdown, eviction or idle timeout, open requests complete first.
+    /// `slot` is `None` for a node.
+    pub async fn serve_connection<S>(&self, stream: S, kind: ClientKind, slot: Option<ConnectionSlot>) -> CloseReason
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
@@ -66,33 +77,44 @@ impl HttpService {
             ClientKind::Browser => (&self.browser_router, PeerIdentity::Anonymous),
         };
         let policy = self.policies.get_policy(peer);
-        let _permit = policy.connection_permits.as_ref().map(Semaphore::try_acquire).transpose()?;
-        let usage = policy.buffer_budget.clone().map(ConnectionUsage::new);
-        let has_new_request = AtomicBool::new(false);
-        let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
-            has_new_request.store(true, Ordering::Relaxed);
-            request.extensions_mut().insert(peer);
-            handle_request(router.clone(), request, usage.clone(), self.read_timeout)
-        });
-        let wait_until_idle = async {
-            tokio::time::sleep(self.idle_timeout).await;
-            while has_new_request.swap(false, Ordering::Relaxed) {
-                tokio::time::sleep(self.idle_timeout).await;
-            }
+        let Ok(_permit) = policy.connection_permits.as_ref().map(Semaphore::try_acquire).transpose() else {
+            return CloseReason::Rejected;
         };
+        let usage = policy.buffer_budget.clone().map(ConnectionUsage::new);
+        let is_trusted = usage.is_none();
+        let signals = slot.as_ref().map(|slot| slot.signals.clone()).unwrap_or_default();
+        let activity = ConnectionActivity::new(slot, self.read_timeout);
+        let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(peer);
+            let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
+            let open_request = (!is_trusted).then(|| activity.start_request(ends_lookup));
+            let response = handle_request(router.clone(), request, usage.clone(), self.read_timeout);
+            async { response.await.map(|response| response.map(|body| TrackedBody::new(body, open_request))) }
+        });
         // Polling a token locks it, so each connection polls its own child.
         let shutdown_token = self.shutdown_token.child_token();
+        let is_anonymous = peer == PeerIdentity::Anonymous;
+        let mut stall = pin!(activity.wait_until_stalled(self.write_timeout));
         let mut connection = pin!(policy.builder.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             biased;
-            _ = &mut connection => return Ok(()),
+            _ = &mut connection => return CloseReason::Finished,
+            () = &mut stall, if !is_trusted => return CloseReason::WriteTimeout,
             () = shutdown_token.cancelled() => {}
-            () = wait_until_idle, if peer == PeerIdentity::Anonymous => {}
+            () = signals.close_token.cancelled() => {}
+            () = activity.wait_until_idle(self.idle_timeout), if is_anonymous => {}
         }
         connection.as_mut().graceful_shutdown();
-        // An error here means that the client went away.
-        let _ = connection.await;
-        Ok(())
+        tokio::select! {
+            biased;
+            // An error here means that the client went away.
+            _ = &mut connection => {}
+            () = stall, if !is_trusted => return CloseReason::WriteTimeout,
+            () = signals.abort_token.cancelled() => {}
+            // The client has not acknowledged the shutdown.
+            () = activity.wait_until_idle(self.read_timeout), if is_anonymous => {}
+        }
+        CloseReason::Finished
     }
 }
 

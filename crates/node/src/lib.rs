@@ -3,12 +3,13 @@
 //! A role calls [`Node::start`], builds an `axum::Router` and passes it to [`Node::serve`]. Handlers learn who is
 //! calling from `axum::Extension<PeerIdentity>`.
 
-mod authority;
+mod activity;
 mod buffer_budget;
 mod certificates;
 mod client_policy;
 mod config;
 mod connection;
+mod connection_table;
 mod logging;
 mod monitoring;
 mod node;
@@ -16,7 +17,6 @@ mod peer;
 mod server;
 mod signals;
 
-pub use authority::{CertificateAuthority, IssuedIdentity};
 pub use config::{Limits, LogFormat, NodeConfig};
 pub use node::Node;
 pub use peer::{PeerIdentity, PeerVerifier};

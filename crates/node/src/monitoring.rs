@@ -33,6 +33,8 @@ pub(crate) struct ConnectionMetrics {
     pub open: Gauge,
     pub accepted: Counter,
     pub rejected: Counter,
+    pub evicted: Counter,
+    pub write_timeouts: Counter,
     pub handshake_failures: Counter,
 }
 
@@ -45,12 +47,19 @@ impl Monitoring {
         let mut registry = Registry::with_prefix_and_labels("tpir", labels.into_iter());
         let ready = Gauge::default();
         let connection_metrics = ConnectionMetrics::default();
-        let ConnectionMetrics { open, accepted, rejected, handshake_failures } = connection_metrics.clone();
+        let ConnectionMetrics { open, accepted, rejected, evicted, write_timeouts, handshake_failures } =
+            connection_metrics.clone();
         registry.register("build", "The running release", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
         registry.register("ready", "1 if /readyz succeeds, otherwise 0", ready.clone());
         registry.register("connections_open", "Open incoming connections", open);
         registry.register("connections_accepted", "Incoming TCP connections", accepted);
         registry.register("connections_rejected", "Connections closed because of a connection limit", rejected);
+        registry.register("connections_evicted", "Idle connections closed to admit new ones", evicted);
+        registry.register(
+            "write_timeouts",
+            "Connections closed because the client did not read a reply",
+            write_timeouts,
+        );
         registry.register("tls_handshake_failures", "TLS handshakes that failed or timed out", handshake_failures);
         Self { registry: registry.into(), readiness_check: None.into(), connection_metrics, ready, drain_token }
     }

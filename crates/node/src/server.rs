@@ -3,18 +3,19 @@
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
 use tpir_net::BufferedSocket;
 
 use crate::Limits;
 use crate::certificates::{Certificates, ClientKind};
-use crate::connection::HttpService;
+use crate::connection::{CloseReason, HttpService};
+use crate::connection_table::{ConnectionSlot, ConnectionTable};
 use crate::monitoring::ConnectionMetrics;
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -53,8 +54,15 @@ pub(crate) struct Server {
     service: HttpService,
     certificates: Arc<Certificates>,
     metrics: ConnectionMetrics,
-    anonymous_permits: Semaphore,
-    reserved_permits: Semaphore,
+    anonymous_connections: Arc<ConnectionTable>,
+    reserved_permits: Arc<Semaphore>,
+    /// Bounds the sockets of unauthenticated clients, including those that have lost their slot and are about to close.
+    socket_permits: Arc<Semaphore>,
+}
+
+enum Admission {
+    AnyClient(ConnectionSlot),
+    PeerOnly { _permit: OwnedSemaphorePermit },
 }
 
 impl Server {
@@ -64,13 +72,15 @@ impl Server {
         metrics: ConnectionMetrics,
         limits: &Limits,
     ) -> Self {
+        let max_connections = compute_max_connections(limits);
         Self {
             connection_tasks: TaskTracker::new(),
+            anonymous_connections: ConnectionTable::new(max_connections, metrics.evicted.clone()),
+            reserved_permits: Arc::new(Semaphore::new(RESERVED_PEER_HANDSHAKES)),
+            socket_permits: Arc::new(Semaphore::new(max_connections + RESERVED_PEER_HANDSHAKES)),
             service,
             certificates,
             metrics,
-            anonymous_permits: Semaphore::new(compute_max_connections(limits)),
-            reserved_permits: Semaphore::new(RESERVED_PEER_HANDSHAKES),
         }
     }
 
@@ -78,7 +88,7 @@ impl Server {
     pub async fn accept_connections(self: Arc<Self>, listener: TcpListener, transport: Transport) {
         loop {
             match listener.accept().await {
-                Ok((socket, _)) => drop(self.connection_tasks.spawn(self.clone().track_connection(socket, transport))),
+                Ok((stream, _)) => self.start_connection(stream, transport).await,
                 Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -88,44 +98,82 @@ impl Server {
         }
     }
 
-    async fn track_connection(self: Arc<Self>, socket: TcpStream, transport: Transport) {
+    async fn start_connection(self: &Arc<Self>, stream: TcpStream, transport: Transport) {
         self.metrics.accepted.inc();
-        self.metrics.open.inc();
-        if let Err(error) = self.run_connection(socket, transport).await {
-            self.metrics.handshake_failures.inc();
-            tracing::debug!(%error, "TLS handshake failed");
-        }
-        self.metrics.open.dec();
+        let Some(admission) = self.admit_connection(transport) else {
+            self.metrics.rejected.inc();
+            return;
+        };
+        // After an admission, this waits only for tasks that are already closing their sockets.
+        let mut socket_permit = self.socket_permits.clone().acquire_owned().await.ok();
+        let server = self.clone();
+        self.connection_tasks.spawn(async move {
+            server.metrics.open.inc();
+            match server.run_connection(stream, transport, admission, &mut socket_permit).await {
+                Ok(CloseReason::Finished) => {}
+                Ok(CloseReason::Rejected) => _ = server.metrics.rejected.inc(),
+                Ok(CloseReason::WriteTimeout) => _ = server.metrics.write_timeouts.inc(),
+                Err(error) => {
+                    server.metrics.handshake_failures.inc();
+                    tracing::debug!(%error, "TLS handshake failed");
+                }
+            }
+            server.metrics.open.dec();
+        });
     }
 
-    async fn run_connection(&self, stream: TcpStream, transport: Transport) -> Result<()> {
+    fn admit_connection(&self, transport: Transport) -> Option<Admission> {
+        match (self.anonymous_connections.admit_connection(Instant::now()), transport) {
+            (Some(slot), _) => Some(Admission::AnyClient(slot)),
+            (None, Transport::Tls) => {
+                Some(Admission::PeerOnly { _permit: self.reserved_permits.clone().try_acquire_owned().ok()? })
+            }
+            (None, Transport::Plaintext) => None,
+        }
+    }
+
+    /// Releases `admission` and `socket_permit` as soon as the client has authenticated as a node.
+    async fn run_connection(
+        &self,
+        stream: TcpStream,
+        transport: Transport,
+        admission: Admission,
+        socket_permit: &mut Option<OwnedSemaphorePermit>,
+    ) -> Result<CloseReason> {
         let (socket, driver) = BufferedSocket::new(stream)?;
         // The first bytes have usually arrived. Yielding polls for them now instead of after a scan server's poll delay.
         tokio::task::yield_now().await;
-        driver.run_connection(pin!(self.handle_connection(socket, transport))).await
+        driver.run_connection(pin!(self.handle_connection(socket, transport, admission, socket_permit))).await
     }
 
-    async fn handle_connection(&self, socket: BufferedSocket, transport: Transport) -> Result<()> {
-        let anonymous_permit = self.anonymous_permits.try_acquire();
-        let is_full = anonymous_permit.is_err();
-        match (anonymous_permit.or_else(|_| self.reserved_permits.try_acquire()), transport) {
-            (Ok(_permit), Transport::Plaintext) if !is_full => {
-                self.service.serve_connection(socket, ClientKind::Browser).await?;
-                return Ok(());
-            }
-            (Ok(permit), Transport::Tls) => {
-                let handshake = self.certificates.accept_tls(socket, is_full);
-                if let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? {
-                    let _permit = (!matches!(kind, ClientKind::Peer(_))).then_some(permit);
-                    // Each of hyper's states would otherwise have room for the 1 KiB stream.
-                    if self.service.serve_connection(Box::new(stream), kind).await.is_ok() {
-                        return Ok(());
-                    }
-                }
-            }
-            _ => {}
+    async fn handle_connection(
+        &self,
+        socket: BufferedSocket,
+        transport: Transport,
+        admission: Admission,
+        socket_permit: &mut Option<OwnedSemaphorePermit>,
+    ) -> Result<CloseReason> {
+        if let Transport::Plaintext = transport {
+            return Ok(self.service.serve_connection(socket, ClientKind::Browser, admission.into_slot()).await);
         }
-        self.metrics.rejected.inc();
-        Ok(())
+        let handshake = self.certificates.accept_tls(socket, matches!(admission, Admission::PeerOnly { .. }));
+        let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? else {
+            return Ok(CloseReason::Rejected);
+        };
+        let mut slot = admission.into_slot();
+        if let ClientKind::Peer(_) = kind {
+            (slot, *socket_permit) = (None, None);
+        }
+        // Each of hyper's states would otherwise have room for the 1 KiB stream.
+        Ok(self.service.serve_connection(Box::new(stream), kind, slot).await)
+    }
+}
+
+impl Admission {
+    fn into_slot(self) -> Option<ConnectionSlot> {
+        match self {
+            Self::AnyClient(slot) => Some(slot),
+            Self::PeerOnly { .. } => None,
+        }
     }
 }

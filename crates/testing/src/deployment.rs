@@ -3,8 +3,9 @@
 use std::fs;
 
 use tempfile::TempDir;
+use tpir_authority::CertificateAuthority;
 use tpir_net::{HttpClient, Identity, IdentityFiles, TlsClientConfig};
-use tpir_node::{CertificateAuthority, NodeConfig};
+use tpir_node::NodeConfig;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 

@@ -96,6 +96,25 @@ fn mistakes_are_rejected_and_keys_are_never_overwritten() {
 }
 
 #[test]
+fn operators_cannot_share_a_browser_host() {
+    let fixture = Fixture::new();
+    let owner_command = create_operators(&fixture);
+    let set_browser_url = |id: u8, url: &str| {
+        let path = format!("operator-{id}/descriptor.toml");
+        let mut descriptor: toml::Table = tpir_net::load_toml(&fixture.get_path(&path)).unwrap();
+        descriptor["browser_urls"] = vec![url].into();
+        fixture.write_file(&path, descriptor.to_string());
+    };
+    set_browser_url(2, "https://pir.example:7702");
+    set_browser_url(5, "https://PIR.example:7705");
+    fixture.assert_usage_error(&append_descriptors(&owner_command, 1..=7), "operators 2 and 5");
+    set_browser_url(5, "https://other.example");
+    fixture.run_command(&append_descriptors(&owner_command, 1..=7));
+    set_browser_url(6, "https://pir.example/6");
+    fixture.assert_usage_error(&append_descriptors("owner update --keys owner", [6]), "operators 2 and 6");
+}
+
+#[test]
 fn sample_configurations_parse_and_every_setting_is_documented() {
     fn assert_documented(table: &toml::Table, manual: &str) {
         for (name, value) in table {

@@ -7,7 +7,6 @@
 //! decision about the network is made from reply kinds, statuses, time, and whether some quorum verified.
 
 mod attempt;
-mod browser_url;
 mod directory_cache;
 mod directory_fetch;
 mod endpoints;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_protocol::browser_url::{BrowserUrlError, validate_browser_urls};
 use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::lookup::{
     DirectoryContent, DirectoryReply, DirectoryUpdate, HeadReply, QueryOutcome, QueryReply, ServerStatus,
@@ -14,7 +15,6 @@ use tpir_protocol::lookup::{
 use tpir_protocol::{decode, encode};
 use tpir_table::Directory;
 
-use super::browser_url::is_valid_browser_url;
 use super::directory_cache::{DirectoryCache, Snapshot};
 use super::directory_fetch::PendingDownload;
 use super::endpoints::{EndpointPolicy, EndpointPool, Health};
@@ -38,8 +38,8 @@ pub enum InvalidConfig {
     OperatorSet,
     #[error("operator {operator} has an empty `{field}` list")]
     NoEndpoint { operator: OperatorId, field: &'static str },
-    #[error("browser URL {0:?} must be https://HOST[:PORT][/PATH] without a trailing slash, or http:// on loopback")]
-    InvalidBrowserUrl(String),
+    #[error(transparent)]
+    InvalidBrowserUrl(#[from] BrowserUrlError),
 }
 
 pub(super) struct SessionState {
@@ -59,16 +59,14 @@ impl Session {
         if !config.operators.iter().map(|descriptor| descriptor.id).eq(OperatorId::all()) {
             return Err(InvalidConfig::OperatorSet);
         }
+        if policy == EndpointPolicy::Browser {
+            validate_browser_urls(&config.operators)?;
+        }
         let create_pool = |descriptor: &OperatorDescriptor| {
             let (field, addresses) = match policy {
                 EndpointPolicy::Browser => ("browser_urls", &descriptor.browser_urls),
                 EndpointPolicy::Sticky | EndpointPolicy::Spread => ("endpoints", &descriptor.endpoints),
             };
-            if policy == EndpointPolicy::Browser
-                && let Some(url) = addresses.iter().find(|url| !is_valid_browser_url(url))
-            {
-                return Err(InvalidConfig::InvalidBrowserUrl(url.clone()));
-            }
             EndpointPool::new(addresses, policy).ok_or(InvalidConfig::NoEndpoint { operator: descriptor.id, field })
         };
         Ok(Self(Arc::new(Mutex::new(SessionState {

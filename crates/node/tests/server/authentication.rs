@@ -1,6 +1,12 @@
+use std::sync::Arc;
+
 use rustix::process::{Signal, getpid, kill_process};
+use rustls::{HandshakeKind, NamedGroup, ServerConfig};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use tpir_net::tls::get_crypto_provider;
 use tpir_net::{Identity, NetError, TlsError};
-use tpir_node::{CertificateAuthority, Node, PeerVerifier};
+use tpir_node::{Node, PeerVerifier};
 use tpir_testing::wait_until;
 
 use crate::fixture::{Fixture, OUTSIDER, OWNER, SERVER_OPERATOR, fetch_peer_name};
@@ -38,11 +44,20 @@ fn two_organisations_cannot_share_a_ca_key() {
     assert!(PeerVerifier::new(&deployment).err().unwrap().to_string().contains("same CA key"));
 }
 
-#[test]
-fn authority_rejects_the_key_of_another_certificate() {
-    let [first, second] = ["first", "second"].map(|name| CertificateAuthority::generate(name).unwrap());
-    assert!(CertificateAuthority::from_pem(first.certificate_pem(), &first.serialize_key_pem()).is_ok());
-    assert!(CertificateAuthority::from_pem(first.certificate_pem(), &second.serialize_key_pem()).is_err());
+#[tokio::test]
+async fn readers_and_nodes_negotiate_the_post_quantum_key_exchange() {
+    let fixture = Fixture::new();
+    let config = ServerConfig::builder_with_provider(get_crypto_provider()).with_safe_default_protocol_versions();
+    let identity = Arc::new(Identity::load(&fixture.config.identity).unwrap());
+    let acceptor = TlsAcceptor::from(Arc::new(config.unwrap().with_no_client_auth().with_cert_resolver(identity)));
+    let listener = TcpListener::bind(fixture.config.listen).await.unwrap();
+    for issuer_index in [None, Some(OWNER)] {
+        let client = fixture.create_client(SERVER_OPERATOR, issuer_index);
+        let accept_tls = async { acceptor.accept(listener.accept().await.unwrap().0).await.unwrap() };
+        let (_, stream) = tokio::join!(client.connect(), accept_tls);
+        assert_eq!(stream.get_ref().1.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519MLKEM768);
+        assert_eq!(stream.get_ref().1.handshake_kind(), Some(HandshakeKind::Full));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

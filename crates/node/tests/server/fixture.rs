@@ -10,8 +10,12 @@ use axum::{Extension, Router};
 use bytes::Bytes;
 use tokio::sync::Barrier;
 use tokio::task::JoinHandle;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tpir_net::tls::{ANONYMOUS_SERVER_NAME, get_crypto_provider, parse_authority};
 use tpir_net::{HttpClient, NetError, create_frame_body};
 use tpir_node::{Node, NodeConfig, PeerIdentity};
+use tpir_protocol::lookup::{HEAD_PATH, QUERY_PATH};
 use tpir_testing::deployment::TestDeployment;
 pub use tpir_testing::deployment::{OUTSIDER, OWNER};
 use tpir_testing::wait_until;
@@ -59,6 +63,8 @@ impl Fixture {
         let router = Router::new()
             .route("/peer", get(async |Extension(peer): Extension<PeerIdentity>| peer.to_string()))
             .route("/echo", post(async |body: Bytes| body))
+            .route(HEAD_PATH, post(async || "head"))
+            .route(QUERY_PATH, post(async || "answer"))
             .route("/frames", post(send_lines_as_frames))
             .route("/large", get(async || vec![0u8; LARGE_REPLY_BYTES]))
             .route("/endless", get(send_endless_reply))
@@ -76,6 +82,25 @@ impl Fixture {
 
     pub fn create_anonymous_client(&self) -> HttpClient {
         self.create_client(SERVER_OPERATOR, None)
+    }
+
+    /// Completes an anonymous TLS handshake and sends nothing else.
+    pub async fn connect_tls(&self) -> TlsStream<tokio::net::TcpStream> {
+        let authority = parse_authority(self.authorities[SERVER_OPERATOR].certificate_pem()).unwrap();
+        let builder = rustls::ClientConfig::builder_with_provider(get_crypto_provider());
+        let builder = builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(authority);
+        let connector = TlsConnector::from(Arc::new(builder.with_no_client_auth()));
+        let socket = tokio::net::TcpStream::connect(self.config.listen).await.unwrap();
+        connector.connect(ANONYMOUS_SERVER_NAME.try_into().unwrap(), socket).await.unwrap()
+    }
+
+    /// Opens an HTTP/2 connection that, unlike an [`HttpClient`], is not reopened after it closes.
+    pub async fn connect_http2(&self, stream_window_bytes: u32) -> h2::client::SendRequest<Bytes> {
+        let stream = self.connect_tls().await;
+        let handshake = h2::client::Builder::new().initial_window_size(stream_window_bytes).handshake(stream);
+        let (sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        sender
     }
 
     pub fn fetch_metric(&self, name: &str) -> f64 {

@@ -7,10 +7,8 @@ use axum::body::{Body, BodyDataStream};
 use axum::http::Request;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
-use tokio_rustls::TlsConnector;
-use tpir_net::tls::{ANONYMOUS_SERVER_NAME, get_crypto_provider, parse_authority};
+use tpir_net::tls::ANONYMOUS_SERVER_NAME;
 use tpir_net::{HttpClient, NetError};
-use tpir_protocol::deployment::Deployment;
 use tpir_testing::wait_until;
 
 use crate::fixture::{Fixture, LARGE_REPLY_BYTES, OWNER, SERVER_OPERATOR, fetch_peer_name};
@@ -23,7 +21,7 @@ async fn start_large_download(client: &HttpClient) -> Option<BodyDataStream> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn full_server_rejects_anonymous_clients_and_accepts_nodes() {
+async fn server_full_of_open_requests_rejects_anonymous_clients_and_accepts_nodes() {
     let mut fixture = Fixture::new();
     fixture.config.limits.max_connections = NonZeroU32::MIN;
     fixture.start_node().await;
@@ -31,12 +29,14 @@ async fn full_server_rejects_anonymous_clients_and_accepts_nodes() {
         fixture.fetch_metric("tpir_tls_handshake_failures_total") == 1.0
     });
     let first_client = fixture.create_anonymous_client();
-    fetch_peer_name(&first_client).await.unwrap();
+    let request = tokio::spawn(async move { first_client.get("/blocked", 100).await });
+    fixture.barrier.wait().await;
 
     assert!(matches!(fetch_peer_name(&fixture.create_anonymous_client()).await, Err(NetError::Connect { .. })));
     fetch_peer_name(&fixture.create_client(SERVER_OPERATOR, Some(OWNER))).await.unwrap();
 
-    drop(first_client);
+    fixture.barrier.wait().await;
+    assert_eq!(request.await.unwrap().unwrap(), "unblocked");
     wait_until("dropped clients have disconnected", || fixture.fetch_metric("tpir_connections_open") == 0.0);
     assert_eq!(fixture.fetch_metric("tpir_connections_rejected_total"), 1.0);
     fetch_peer_name(&fixture.create_anonymous_client()).await.unwrap();
@@ -49,15 +49,7 @@ async fn stalled_handshake_and_stalled_body_time_out() {
     fixture.start_node().await;
     let mut silent_socket = TcpStream::connect(fixture.config.listen).unwrap();
 
-    let deployment: Deployment = tpir_net::load_toml(&fixture.config.deployment_file).unwrap();
-    let authority = parse_authority(&deployment.operators[SERVER_OPERATOR - 1].ca_certificate_pem).unwrap();
-    let builder = rustls::ClientConfig::builder_with_provider(get_crypto_provider());
-    let tls =
-        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(authority).with_no_client_auth();
-    let socket = tokio::net::TcpStream::connect(fixture.config.listen).await.unwrap();
-    let handshake = TlsConnector::from(Arc::new(tls)).connect(ANONYMOUS_SERVER_NAME.try_into().unwrap(), socket);
-    let (mut sender, connection) = h2::client::handshake(handshake.await.unwrap()).await.unwrap();
-    tokio::spawn(connection);
+    let mut sender = fixture.connect_http2(1 << 20).await;
     let request = Request::post(format!("https://{ANONYMOUS_SERVER_NAME}/echo")).body(()).unwrap();
     let (response, _unfinished_body) = sender.send_request(request, false).unwrap();
     assert_eq!(response.await.unwrap().status(), 400);

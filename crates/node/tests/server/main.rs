@@ -1,7 +1,9 @@
 //! A node and `tpir_net`'s client, over real sockets.
 
 mod authentication;
+mod eviction;
 mod fixture;
 mod lifecycle;
 mod limits;
 mod transfer;
+mod write_timeout;

@@ -3,9 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-    PKCS_ED25519,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
 };
 use tpir_net::tls::{ANONYMOUS_SERVER_NAME, PEER_SERVER_NAME, parse_authority};
 
@@ -24,7 +25,7 @@ pub struct IssuedIdentity {
 
 impl CertificateAuthority {
     pub fn generate(name: &str) -> Result<Self> {
-        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        let key = generate_key()?;
         let mut parameters = CertificateParams::default();
         parameters.distinguished_name = create_distinguished_name(name);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -55,16 +56,27 @@ impl CertificateAuthority {
     /// Issues a client and server certificate for a new key. tpir ignores `host_names`; they let tools that verify
     /// host names, such as curl, connect.
     pub fn issue_identity(&self, host_names: &[String], validity_days: u16) -> Result<IssuedIdentity> {
-        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        let key = generate_key()?;
         let names = [&[ANONYMOUS_SERVER_NAME.into(), PEER_SERVER_NAME.into()], host_names].concat();
         let mut parameters = CertificateParams::new(names).context("invalid host name")?;
         parameters.distinguished_name = create_distinguished_name("tpir node");
+        // Strict verifiers, such as Python's, require the key identifiers. `ExplicitNoCa` adds the subject's.
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.is_ca = IsCa::ExplicitNoCa;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         // Backdated for readers whose clocks are slow.
         parameters.not_before = (SystemTime::now() - 7 * DAY).into();
         parameters.not_after = (SystemTime::now() + u32::from(validity_days) * DAY).into();
         let certificate_pem = parameters.signed_by(&key, &self.issuer)?.pem();
         Ok(IssuedIdentity { certificate_pem, key_pem: key.serialize_pem() })
     }
+}
+
+/// Encodes the key as PKCS #8 v1. rcgen generates v2, which OpenSSL 3.0 cannot read.
+fn generate_key() -> Result<KeyPair> {
+    let document = Ed25519KeyPair::generate().and_then(|key| key.to_pkcs8v1()).context("cannot generate a key")?;
+    Ok(KeyPair::try_from(document.as_ref())?)
 }
 
 fn create_distinguished_name(common_name: &str) -> DistinguishedName {
