@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue, Method, Request};
+use http::{HeaderMap, HeaderValue, Method, Request, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tpir_net::{HttpClient, Identity, NetError, ReplyBody, TlsClientConfig, TlsError, read_body};
@@ -31,7 +31,7 @@ pub enum ApiError {
     /// A definite rejection: the request changed nothing.
     #[error("the publisher rejected the request: {0}")]
     Rejected(ErrorReply),
-    /// No complete reply arrived within the timeout. An edit may have been applied.
+    /// The outcome is unknown, usually because no complete reply arrived within the timeout. An edit may have been applied.
     #[error("the publisher is unavailable: {0}")]
     Unavailable(String),
     /// The client's configuration or arguments are invalid. Nothing was sent.
@@ -148,6 +148,8 @@ impl ApiClient {
         let mut last_failure = None;
         let attempts = async {
             let mut retry_delay = MIN_RETRY_DELAY;
+            let is_edit = method == Method::POST && path != edit::READ_PATH;
+            let mut may_be_applied = false;
             loop {
                 let leader = self.leader_tracker.wait_for_leader(None).await;
                 let builder = Request::builder().method(&method).uri(path);
@@ -155,14 +157,35 @@ impl ApiClient {
                 request.headers_mut().clone_from(headers);
                 let replica = &self.replicas[leader.replica_index];
                 last_failure.get_or_insert_with(|| format!("the leader at {} has not replied", replica.address()));
+                let mut was_sent = true;
+                let attempt = async {
+                    let response = replica.send(request).await;
+                    was_sent = !matches!(response, Err(NetError::Connect { .. }));
+                    read_reply(check_status(response?).await?).await
+                };
                 let result = tokio::select! {
                     biased;
-                    result = async { read_reply(send_once(replica, request).await?).await } => result,
-                    () = self.leader_tracker.wait_until_replaced(leader) => continue,
+                    result = attempt => result,
+                    () = self.leader_tracker.wait_until_replaced(leader) => {
+                        may_be_applied = is_edit;
+                        continue;
+                    }
                 };
                 last_failure = Some(match result {
-                    Err(ApiError::Rejected(reply)) if reply.code.is_retryable() => reply.message,
-                    Err(ApiError::Unavailable(reason)) => reason,
+                    Err(ApiError::Rejected(reply)) if reply.code.is_retryable() => {
+                        may_be_applied |= is_edit && reply.code == ErrorCode::OutcomeUnknown;
+                        reply.message
+                    }
+                    // The publisher checks the credential before it looks up the idempotency key.
+                    Err(ApiError::Rejected(reply)) if may_be_applied && reply.code == ErrorCode::Unauthorized => {
+                        return Err(ApiError::Unavailable(format!(
+                            "an earlier attempt may have been applied: {reply}"
+                        )));
+                    }
+                    Err(ApiError::Unavailable(reason)) => {
+                        may_be_applied |= is_edit && was_sent;
+                        reason
+                    }
                     outcome => return outcome,
                 });
                 self.leader_tracker.forget_leader(leader);
@@ -177,8 +200,7 @@ impl ApiClient {
     }
 }
 
-async fn send_once(replica: &HttpClient, request: Request<Bytes>) -> Result<ReplyBody, ApiError> {
-    let response = replica.send(request).await?;
+async fn check_status(response: Response<ReplyBody>) -> Result<ReplyBody, ApiError> {
     if response.status().is_success() {
         return Ok(response.into_body());
     }

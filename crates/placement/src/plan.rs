@@ -142,6 +142,26 @@ impl<'a> Plan<'a> {
         Ok(is_reached)
     }
 
+    /// [`Self::reserve`] in rows that are wide enough for `max_value_bytes`. The value limit rises only with the step
+    /// that reaches the capacity. On error, the plan is unchanged.
+    pub fn reserve_with_value_limit(
+        &mut self,
+        record_count: u64,
+        content_bytes: u64,
+        max_value_bytes: u32,
+    ) -> Result<bool, PlacementError> {
+        let (old_size, old_row_block_count) = (self.size, self.layout.row_block_count);
+        // The limit comes first, since fewer rows are needed once they are wider.
+        self.raise_value_limit(max_value_bytes)?;
+        let result = self.reserve(record_count, content_bytes);
+        match result {
+            Ok(true) => {}
+            Ok(false) => self.size = old_size,
+            Err(_) => (self.size, self.layout.row_block_count) = (old_size, old_row_block_count),
+        }
+        result
+    }
+
     /// Raises the table's value limit, widening rows if necessary. A lower `max_value_bytes` has no effect.
     pub fn raise_value_limit(&mut self, max_value_bytes: u32) -> Result<(), PlacementError> {
         if max_value_bytes > self.size.max_value_bytes {

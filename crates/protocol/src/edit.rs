@@ -4,6 +4,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
 
+use crate::strict_json::{Object, deserialize_non_null};
+
 /// `GET`, no credential: [`ReplicaStatus`]. The only route that followers serve.
 pub const STATUS_PATH: &str = "/v1/status";
 /// `POST` [`EditRequest`]: [`EditReply`].
@@ -56,7 +58,7 @@ pub struct EditRequest {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "WireOperation", into = "WireOperation")]
+#[serde(try_from = "Object<WireOperation>", into = "WireOperation")]
 pub struct Operation {
     pub key: String,
     pub action: Action,
@@ -111,26 +113,26 @@ enum OperationKind {
 struct WireOperation {
     op: OperationKind,
     key: String,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     title: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     keep_title: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     value: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     if_absent: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     if_present: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     if_content_hash: Option<HexHash>,
 }
 
-impl TryFrom<WireOperation> for Operation {
+impl TryFrom<Object<WireOperation>> for Operation {
     type Error = String;
 
-    fn try_from(wire: WireOperation) -> Result<Self, String> {
+    fn try_from(Object(wire): Object<WireOperation>) -> Result<Self, String> {
         let keep_title = wire.keep_title;
         if keep_title && !matches!((&wire.op, &wire.title), (OperationKind::Put, None)) {
             return Err("keep_title requires a put without a title".into());
@@ -191,7 +193,7 @@ pub struct ReserveRequest {
     /// The sum of the lengths of their keys, titles and values.
     pub total_bytes: u64,
     /// Raises the table's limit on a value. A lower number has no effect.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     pub max_value_bytes: Option<u32>,
 }
 

@@ -8,5 +8,6 @@ pub mod feed;
 pub mod lookup;
 pub mod peer;
 pub mod replication;
+pub mod strict_json;
 
 pub use codec::{DecodeError, WIRE_FORMAT_VERSION, decode, encode};

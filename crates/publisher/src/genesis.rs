@@ -99,7 +99,11 @@ pub fn create_table(
 pub fn initialize_data_directory(config: &Config) -> Result<()> {
     let directory = &config.data_directory;
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    ensure!(directory.read_dir()?.next().is_none(), "data directory {} is not empty", directory.display());
+    for entry in directory.read_dir()? {
+        // mkfs creates `lost+found` at the root of an ext4 volume.
+        let name = entry?.file_name();
+        ensure!(name == "lost+found", "data directory {} is not empty: it holds {name:?}", directory.display());
+    }
     Ok(())
 }
 

@@ -9,6 +9,7 @@ mod leader;
 mod local_table;
 mod metrics;
 mod raft;
+mod rejection;
 mod replica;
 
 pub use config::{Config, EditSettings, RaftSettings};

@@ -3,21 +3,21 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use futures::StreamExt;
 use openraft::ReadPolicy;
 use tpir_node::PeerIdentity;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
 use tpir_store::View;
 
-use super::error::{ApiResult, create_unauthorized_error, create_unavailable_error};
-use super::state::{ApiState, SMALL_BODY_BYTES, run_blocking};
+use super::error::ApiResult;
+use super::state::{ApiState, run_blocking};
+use super::validation::discard_small_body;
 use crate::credentials::Credential;
 use crate::leader::Session;
 use crate::local_table::read_record;
+use crate::rejection::{create_unauthorized_error, create_unavailable_error};
 
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -42,16 +42,6 @@ pub async fn authenticate_request(State(state): State<ApiState>, request: Reques
             discard_small_body(body).await;
             Err(error)
         }
-    }
-}
-
-/// hyper resets an HTTP/2 stream whose body is unread, and curl then drops the error reply.
-async fn discard_small_body(body: Body) {
-    let (mut chunks, mut byte_count) = (body.into_data_stream(), 0);
-    while byte_count <= SMALL_BODY_BYTES
-        && let Some(Ok(chunk)) = chunks.next().await
-    {
-        byte_count += chunk.len();
     }
 }
 

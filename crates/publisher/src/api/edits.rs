@@ -16,10 +16,12 @@ use tpir_protocol::edit::{
 use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
 use super::authentication::Caller;
-use super::error::{ApiResult, convert_table_error, create_invalid_error};
-use super::state::{SMALL_BODY_BYTES, parse_json, run_blocking};
+use super::error::ApiResult;
+use super::state::{SMALL_BODY_BYTES, run_blocking};
+use super::validation::parse_json;
 use crate::credentials::{Credential, create_credential_key, validate_name};
 use crate::leader::{Change, ConditionalEdit, Request};
+use crate::rejection::{convert_table_error, create_invalid_error};
 
 pub async fn apply_edits(Extension(caller): Extension<Caller>, request: HttpRequest) -> ApiResult<Json<EditReply>> {
     submit_change(caller, request, convert_edits).await
@@ -87,7 +89,12 @@ async fn submit_change<T: DeserializeOwned + 'static>(
     let is_small = body.len() <= SMALL_BODY_BYTES;
     let parse_request = move || {
         let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });
-        parse_json(&body).and_then(convert).map(|change| Request { change, record, credential })
+        parse_json(&body).and_then(convert).map(|change| Request {
+            change,
+            record,
+            credential,
+            is_partly_applied: false,
+        })
     };
     let request = if is_small { parse_request() } else { run_blocking(|| Ok(parse_request())).await? }?;
 

@@ -7,6 +7,6 @@ mod reads;
 mod router;
 mod scans;
 mod state;
+mod validation;
 
-pub use error::{convert_table_error, create_unauthorized_error};
 pub use router::build_router;

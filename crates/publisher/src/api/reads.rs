@@ -6,9 +6,11 @@ use tpir_protocol::edit::{ReadReply, ReadRequest, TableInfo, UserRecord, compute
 use tpir_table::validate_key;
 
 use super::authentication::Caller;
-use super::error::{ApiResult, convert_table_error};
-use super::state::{parse_json, run_blocking};
+use super::error::ApiResult;
+use super::state::run_blocking;
+use super::validation::parse_json;
 use crate::local_table::read_record;
+use crate::rejection::convert_table_error;
 
 pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ReadReply>> {
     let (body, _permit) = caller.state.read_body(body).await?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::middleware::{map_request_with_state, map_response_with_state};
+use axum::middleware::{map_request, map_request_with_state, map_response_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -11,11 +11,13 @@ use tpir_protocol::edit;
 
 use super::authentication::authenticate_request;
 use super::state::ApiState;
+use super::validation::validate_request;
 use super::{edits, reads, scans};
 use crate::replica::Replica;
 
 pub fn build_router(replica: &Arc<Replica>) -> Router {
     let state = ApiState::new(replica.clone());
+    let status_route = get(async |state: State<ApiState>| Json(state.replica.get_status()));
     Router::new()
         .route(edit::EDITS_PATH, post(edits::apply_edits))
         .route(edit::RESERVE_PATH, post(edits::reserve_capacity))
@@ -25,8 +27,9 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         .route(edit::KEYS_PATH, get(scans::list_keys))
         .route(edit::EXPORT_PATH, get(scans::export_records))
         .route_layer(map_request_with_state(state.clone(), authenticate_request))
+        .route_layer(map_request(validate_request))
         .route_layer(map_response_with_state(state.clone(), count_response))
-        .route(edit::STATUS_PATH, get(async |state: State<ApiState>| Json(state.replica.get_status())))
+        .route(edit::STATUS_PATH, status_route.route_layer(map_request(validate_request)))
         .with_state(state)
 }
 

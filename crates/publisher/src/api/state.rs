@@ -7,11 +7,10 @@ use std::time::Instant;
 use axum::body::{Body, HttpBody};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tpir_protocol::edit::{self, ErrorCode, ErrorReply, HexHash};
 
-use super::error::{create_invalid_error, create_unavailable_error};
+use crate::rejection::create_unavailable_error;
 use crate::replica::Replica;
 
 /// Requests of up to this size have their own limit, so that a bulk release cannot crowd them out.
@@ -76,13 +75,6 @@ fn check_body_bytes(byte_count: usize) -> Result<(), ErrorReply> {
 fn acquire_permits(semaphore: &Arc<Semaphore>, count: u32, subject: &str) -> Result<OwnedSemaphorePermit, ErrorReply> {
     let permit = semaphore.clone().try_acquire_many_owned(count);
     permit.map_err(|_| ErrorReply::new(ErrorCode::Overloaded, format!("too many {subject} are open")))
-}
-
-pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ErrorReply> {
-    /// serde quotes the offending input, which may be the whole body.
-    const MAX_REASON_CHARS: usize = 300;
-    serde_json::from_slice(body)
-        .map_err(|error| create_invalid_error(format!("invalid JSON body: {:.MAX_REASON_CHARS$}", error.to_string())))
 }
 
 /// Runs `read`, which changes nothing, on the blocking thread pool.

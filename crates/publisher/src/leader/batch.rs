@@ -15,10 +15,10 @@ use tpir_table::{Hash, Manifest, Record, RequestRecord};
 
 use super::queue::{Outcome, RequestQueue};
 use super::request::{Change, ConditionalEdit, Request, RequestClass};
-use crate::EditSettings;
-use crate::api::{convert_table_error, create_unauthorized_error};
+use crate::config::EditSettings;
 use crate::local_table::{LocalTable, RowCache};
 use crate::raft::Proposal;
+use crate::rejection::{convert_table_error, create_unauthorized_error};
 
 /// The limit on the rows that hold the keys of one request, times the row width. Every node holds a version's rows in
 /// memory.
@@ -100,10 +100,18 @@ pub fn build_batch(
                 Ok(Decision::Applied) => Outcome { version, rejection: None },
                 Ok(Decision::Duplicate { version }) => Outcome { version, rejection: None },
                 Ok(Decision::Incomplete) => {
+                    queued.request.is_partly_applied = true;
                     queue.push_front(queued);
                     break;
                 }
-                Err(RequestError::Rejected(error)) => Outcome { version: newest_version, rejection: Some(error) },
+                Err(RequestError::Rejected(mut error)) => {
+                    if queued.request.is_partly_applied {
+                        // Every other code promises that the request changed nothing.
+                        let message = format!("the reservation stopped after it had grown the table: {error}");
+                        error = ErrorReply::new(ErrorCode::OutcomeUnknown, message);
+                    }
+                    Outcome { version: newest_version, rejection: Some(error) }
+                }
                 Err(RequestError::Internal(error)) => return Err(error),
             };
             replies.push((queued.reply, outcome));
@@ -149,7 +157,12 @@ impl BatchBuilder<'_> {
         }
         let decision = match &mut request.change {
             Change::Edits(edits) => self.add_edits(std::mem::take(edits))?,
-            Change::Reserve(reservation) => self.add_reservation(*reservation)?,
+            Change::Reserve(reservation) => {
+                if !request.is_partly_applied {
+                    self.check_reservation(*reservation)?;
+                }
+                self.add_reservation(*reservation)?
+            }
         };
         if let (Decision::Applied, Some(record)) = (&decision, request.record) {
             self.body_hashes.insert(record.id, record.body_hash);
@@ -210,15 +223,17 @@ impl BatchBuilder<'_> {
         Ok(edits.map(|edit| ConditionalEdit::new(edit, None)).collect())
     }
 
-    fn add_reservation(&mut self, reservation: ReserveRequest) -> Result<Decision, RequestError> {
+    /// Runs before the first step only, since the steps themselves raise the row count.
+    fn check_reservation(&self, reservation: ReserveRequest) -> Result<(), ErrorReply> {
         let max_value_bytes = reservation.max_value_bytes.unwrap_or(0);
         let header_bytes = reservation.record_count.saturating_mul(tpir_table::RECORD_HEADER_BYTES as u64);
         self.check_table_bytes(self.record_bytes.saturating_add(reservation.total_bytes).saturating_add(header_bytes))?;
-        self.check_table_bytes(self.get_manifest().geometry.row_count() as u64 * u64::from(max_value_bytes))?;
-        // The limit comes first, since fewer rows are needed once they are wider.
-        self.plan.raise_value_limit(max_value_bytes)?;
-        let is_reached =
-            reservation.record_count == 0 || self.plan.reserve(reservation.record_count, reservation.total_bytes)?;
+        self.check_table_bytes(self.get_manifest().geometry.row_count() as u64 * u64::from(max_value_bytes))
+    }
+
+    fn add_reservation(&mut self, reservation: ReserveRequest) -> Result<Decision, RequestError> {
+        let ReserveRequest { record_count, total_bytes, max_value_bytes } = reservation;
+        let is_reached = self.plan.reserve_with_value_limit(record_count, total_bytes, max_value_bytes.unwrap_or(0))?;
         Ok(if is_reached { Decision::Applied } else { Decision::Incomplete })
     }
 

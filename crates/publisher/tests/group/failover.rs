@@ -84,6 +84,26 @@ fn a_replica_rejoins_and_votes_after_its_disk_is_outdated_erased_or_corrupted() 
     assert_eq!(fixture.read_value("first").unwrap(), "1");
 }
 
+#[test]
+fn nodes_start_on_new_volumes_that_hold_only_lost_and_found() {
+    let mut fixture = Fixture::start();
+    let version = fixture.wait_until_all_joined();
+    fixture.erase_publisher(1);
+    fixture.kill_mirror(0);
+    let (publisher_config, mirror_config) = (fixture.publisher_configs[1].clone(), fixture.mirror_configs[0].clone());
+    for directory in [&publisher_config.data_directory, &mirror_config.data_directory] {
+        fs::remove_dir_all(directory).unwrap();
+        fs::create_dir_all(directory.join("lost+found")).unwrap();
+    }
+    tpir_publisher::initialize_data_directory(&publisher_config).unwrap();
+    tpir_mirror::initialize_data_directory(&mirror_config).unwrap();
+    fixture.start_publisher(1);
+    fixture.start_mirror(0);
+    fixture.wait_for_version(1, version);
+    fixture.wait_for_mirror(0, fixture.wait_until_all_joined());
+    tpir_publisher::initialize_data_directory(&publisher_config).unwrap_err();
+}
+
 /// The scenario in which openraft documents that an erased follower loses a committed entry.
 #[test]
 fn an_erased_replica_does_not_elect_an_outdated_one() {

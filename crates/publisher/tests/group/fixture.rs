@@ -27,7 +27,7 @@ pub const VALUE_BYTES: usize = 100;
 const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Fixture {
-    publishers: [Option<Runtime>; 3],
+    publishers: Vec<Option<Runtime>>,
     mirrors: [Option<Runtime>; 7],
     pub runtime: Runtime,
     pub client: ApiClient,
@@ -41,17 +41,26 @@ pub struct Fixture {
 impl Fixture {
     /// Creates a synthetic table and starts every node.
     pub fn start() -> Self {
-        let mut fixture = Self::create();
+        Self::create().start_nodes()
+    }
+
+    /// Like [`Self::start`], with the configurations that this fixture has.
+    pub fn start_nodes(self) -> Self {
+        let mut fixture = self;
         let options = TableOptions { editor_tokens: vec![fixture.token.clone()], ..TableOptions::default() };
         let generate_record = |index| Ok(synthetic::generate_record(index as u64, VALUE_BYTES));
         tpir_publisher::create_table(&fixture.publisher_configs[0], &options, RECORD_COUNT, generate_record).unwrap();
         (0..7).for_each(|index| fixture.start_mirror(index));
-        (0..3).for_each(|index| fixture.start_publisher(index));
+        (0..fixture.publishers.len()).for_each(|index| fixture.start_publisher(index));
         fixture
     }
 
     /// Writes the configurations and empty data directories.
     pub fn create() -> Self {
+        Self::create_with_replica_count(3)
+    }
+
+    pub fn create_with_replica_count(replica_count: usize) -> Self {
         let mut nodes = TestDeployment::generate();
         let path = nodes.directory.path();
         fs::write(path.join("signing.key"), hex::encode(get_signing_key().to_bytes())).unwrap();
@@ -60,7 +69,7 @@ impl Fixture {
             path.join(name)
         };
         let owner_node = nodes.create_node_config(OWNER);
-        let publisher_configs = Vec::from_iter((0..3).map(|index| {
+        let publisher_configs = Vec::from_iter((0..replica_count).map(|index| {
             let listen = nodes.ports.get_address(20 + index as u16);
             let node = NodeConfig {
                 listen,
@@ -81,7 +90,8 @@ impl Fixture {
         fs::write(path.join("deployment.toml"), toml::to_string(&deployment).unwrap()).unwrap();
         let token = tpir_publisher::generate_editor_token("first").unwrap();
         let client = create_client(&deployment, &token);
-        let (publishers, mirrors, runtime) = (Default::default(), Default::default(), create_runtime());
+        let publishers = Vec::from_iter((0..replica_count).map(|_| None));
+        let (mirrors, runtime) = (Default::default(), create_runtime());
         Self {
             publishers,
             mirrors,
@@ -150,7 +160,7 @@ impl Fixture {
 
     pub fn wait_for_leader(&self) -> usize {
         wait_for_value("there is a leader", || {
-            (0..3).find(|&index| self.get_status(index).is_some_and(|status| status.is_leader))
+            (0..self.publishers.len()).find(|&index| self.get_status(index).is_some_and(|status| status.is_leader))
         })
     }
 

@@ -7,3 +7,4 @@ mod fixture;
 mod genesis;
 mod openapi;
 mod recovery;
+mod validation;
