@@ -1,6 +1,7 @@
 //! Messages from a mirror to its own operator's scan servers, which authenticate with mutual TLS.
 //!
-//! Row data in the feed is already combined for the operator: `a + x_j b` for each pair.
+//! Row data in the feed is already combined for the operator: `a + x_j b` for each pair. The checksums
+//! beside it come from the rows whose hashes the same message carries. `tpir-feed` computes both.
 
 use serde::{Deserialize, Serialize};
 use tpir_table::{BLOCK_BYTES, Directory, DirectoryDiff, Hash, SignedManifest};
@@ -13,6 +14,8 @@ pub const POLL_PATH: &str = "/v1/feed/poll";
 
 /// Pairs in each [`LoadChunk`].
 pub const CHUNK_PAIR_COUNT: usize = 64;
+/// Size of the checksum of one block.
+pub const CHECKSUM_BYTES: usize = 12;
 
 /// The columns of one shard: the row blocks whose index is congruent to `index` modulo `count`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,17 +38,17 @@ impl Shard {
         (self.index as usize..row_block_count).step_by(self.count as usize)
     }
 
-    /// Given the `blocks` of a row that follow its first `skipped_block_count`, returns the same two values for this
-    /// shard's part of the row, without leading and trailing zero blocks. Returns `None` if that part is zero.
-    pub fn select_blocks(self, skipped_block_count: usize, blocks: &[u8]) -> Option<(usize, Vec<u8>)> {
-        let blocks = blocks.as_chunks::<BLOCK_BYTES>().0;
-        let get_block = |index: usize| &blocks[self.index as usize + index * self.count as usize - skipped_block_count];
-        let [start, end] = [0, blocks.len()].map(|count| self.get_block_indices(skipped_block_count + count).len());
-        let is_nonzero = |&index: &usize| *get_block(index) != [0; BLOCK_BYTES];
-        let (first, last) = ((start..end).find(is_nonzero)?, (start..end).rfind(is_nonzero)?);
-        let mut selected = Vec::with_capacity((last + 1 - first) * BLOCK_BYTES);
-        (first..=last).for_each(|index| selected.extend_from_slice(get_block(index)));
-        Some((first, selected))
+    /// Given `items`, one for each block of a row after the first `skipped_block_count`, returns the same two values
+    /// for this shard's part of the row, without leading and trailing zero items.
+    pub fn select_items<const ITEM_BYTES: usize>(self, skipped_block_count: usize, items: &[u8]) -> (usize, Vec<u8>) {
+        let items = items.as_chunks::<ITEM_BYTES>().0;
+        let get_item = |index: usize| &items[self.index as usize + index * self.count as usize - skipped_block_count];
+        let [start, end] = [0, items.len()].map(|count| self.get_block_indices(skipped_block_count + count).len());
+        let is_nonzero = |&index: &usize| *get_item(index) != [0; ITEM_BYTES];
+        let Some((first, last)) = (start..end).find(is_nonzero).zip((start..end).rfind(is_nonzero)) else {
+            return (0, Vec::new());
+        };
+        (first, Vec::from_iter((first..last + 1).map(|index| *get_item(index))).into_flattened())
     }
 }
 
@@ -68,6 +71,9 @@ pub struct LoadChunk<'a> {
     /// For each pair in order, the shard's blocks.
     #[serde(with = "serde_bytes")]
     pub blocks: &'a [u8],
+    /// The checksum of each of `blocks`.
+    #[serde(with = "serde_bytes")]
+    pub checksums: &'a [u8],
 }
 
 /// Asks for the mirror's head and the versions after the scan server's newest. The mirror replies when it
@@ -102,20 +108,30 @@ pub enum PollOutcome {
 pub struct VersionDelta {
     pub manifest: SignedManifest,
     pub directory_diff: DirectoryDiff,
-    /// Row index and new leaf hash of each changed row.
-    pub leaf_hashes: Vec<(u32, Hash)>,
-    /// In pair order.
-    pub pairs: Vec<PairDelta>,
+    pub leaves: Vec<LeafChange>,
+    /// One for each changed pair, in pair order.
+    pub pairs: Vec<PairDelta<BLOCK_BYTES>>,
+    /// One for each of `pairs`. It repeats the position, so that a corrupt position is detected too.
+    pub checksums: Vec<PairDelta<CHECKSUM_BYTES>>,
 }
 
-/// The XOR of a pair's old and new combined row, in the shard's columns, without leading and trailing zero blocks.
+/// The hashes of a changed row, computed from the bytes that yielded its checksums.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LeafChange {
+    pub row_index: u32,
+    pub old_hash: Hash,
+    pub new_hash: Hash,
+}
+
+/// The XOR of a pair's old and new combined row, in the shard's columns, without leading and trailing zero items.
+/// An item is a block or its checksum.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PairDelta {
+pub struct PairDelta<const ITEM_BYTES: usize> {
     pub pair_index: u32,
-    /// Number of the shard's blocks that precede `blocks`.
+    /// Number of the shard's blocks that precede `items`.
     pub skipped_block_count: u32,
     #[serde(with = "serde_bytes")]
-    pub blocks: Vec<u8>,
+    pub items: Vec<u8>,
 }
 
 #[cfg(test)]
@@ -127,9 +143,9 @@ mod tests {
         let create_blocks = |values: &[u8]| Vec::from_iter(values.iter().flat_map(|&value| [value; BLOCK_BYTES]));
         // Blocks 4 to 14 of a row.
         let blocks = create_blocks(&[0, 5, 0, 7, 0, 0, 10, 11, 0, 0, 14]);
-        let select_blocks = |index| Shard { index, count: 3 }.select_blocks(4, &blocks);
-        assert_eq!(select_blocks(0), None);
-        assert_eq!(select_blocks(1), Some((2, create_blocks(&[7, 10]))));
-        assert_eq!(select_blocks(2), Some((1, create_blocks(&[5, 0, 11, 14]))));
+        let select_blocks = |index| Shard { index, count: 3 }.select_items::<BLOCK_BYTES>(4, &blocks);
+        assert_eq!(select_blocks(0), (0, Vec::new()));
+        assert_eq!(select_blocks(1), (2, create_blocks(&[7, 10])));
+        assert_eq!(select_blocks(2), (1, create_blocks(&[5, 0, 11, 14])));
     }
 }

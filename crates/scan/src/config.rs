@@ -66,3 +66,15 @@ impl ResolvePaths for Config {
         self.node.resolve_paths(base_directory);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sample_uses_every_core_and_the_fastest_kernel() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/samples/scan.toml");
+        let Config { scan, .. } = tpir_net::load_config(&path).unwrap();
+        assert_eq!((scan.kernel, scan.thread_count, scan.core_share), (None, None, None));
+    }
+}

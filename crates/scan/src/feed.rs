@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use tpir_net::HttpClient;
 use tpir_pir::OperatorId;
 use tpir_protocol::feed::{
-    LOAD_PATH, LoadChunk, LoadHeader, LoadRequest, POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta,
+    LOAD_PATH, LoadHeader, LoadRequest, POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta,
 };
 use tpir_protocol::{decode, encode};
 use tpir_table::{PublisherKey, TableId};
@@ -89,9 +89,7 @@ impl Feed {
         let engine = Arc::new(Engine::start(self.settings).context("cannot start the scan threads")?);
         let mut loader = EngineLoader::new(engine.clone(), manifest.clone()).await?;
         while !loader.is_complete() {
-            let frame = read_frame().await?;
-            let chunk: LoadChunk = decode(&frame)?;
-            loader.load_chunk(&chunk.leaf_hashes, frame.slice_ref(chunk.blocks)).await?;
+            loader.load_chunk(read_frame().await?).await?;
         }
         let writer = loader.finish(self.operator).await?;
         self.metrics.matrix_loads.inc();
@@ -144,9 +142,9 @@ impl Feed {
     }
 
     async fn apply_delta(&self, writer: &mut EngineWriter, delta: VersionDelta) -> Result<()> {
-        let VersionDelta { manifest, directory_diff, leaf_hashes, pairs } = delta;
+        let VersionDelta { manifest, directory_diff, leaves, pairs, checksums } = delta;
         let version = self.get_newest_version()?.verify_successor(manifest, &directory_diff, &self.publisher_key)?;
-        writer.apply_version(version.manifest(), &leaf_hashes, pairs).await?;
+        writer.apply_version(version.manifest(), &leaves, pairs, checksums).await?;
         self.modify_table(|table| table.window.push_version(version, directory_diff));
         Ok(())
     }

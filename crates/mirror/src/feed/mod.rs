@@ -1,6 +1,5 @@
 //! The routes of [`tpir_protocol::feed`], for the operator's own scan servers.
 
-mod columns;
 mod deltas;
 mod load;
 mod poll;

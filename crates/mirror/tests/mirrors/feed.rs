@@ -47,7 +47,7 @@ fn load_matrix(cluster: &Cluster, shard: Shard) -> Matrix {
     let frames: Vec<_> = cluster.runtime.block_on(async { request.await?.try_collect().await }).unwrap();
     let position = decode::<LoadHeader>(&frames[0]).unwrap().manifest.get_unverified().into();
     let mut matrix = Matrix { position, leaves: Vec::new(), pairs: Vec::new() };
-    for LoadChunk { leaf_hashes, blocks } in frames[1..].iter().map(|frame| decode(frame).unwrap()) {
+    for LoadChunk { leaf_hashes, blocks, .. } in frames[1..].iter().map(|frame| decode(frame).unwrap()) {
         let pair_count = leaf_hashes.len() / 2;
         let pair_bytes = blocks.len() / pair_count;
         matrix.pairs.extend((0..pair_count).map(|index| blocks[index * pair_bytes..][..pair_bytes].to_vec()));
@@ -66,10 +66,10 @@ fn apply_deltas(cluster: &Cluster, shard: Shard, matrix: &mut Matrix) {
         matrix.leaves.resize(manifest.geometry.row_count(), [0; 32]);
         matrix.pairs.resize(manifest.geometry.pair_count as usize, Vec::new());
         matrix.pairs.iter_mut().for_each(|pair| pair.resize(pair_bytes, 0));
-        delta.leaf_hashes.into_iter().for_each(|(row_index, leaf)| matrix.leaves[row_index as usize] = leaf);
+        delta.leaves.into_iter().for_each(|leaf| matrix.leaves[leaf.row_index as usize] = leaf.new_hash);
         for pair in delta.pairs {
             let target = &mut matrix.pairs[pair.pair_index as usize][pair.skipped_block_count as usize * BLOCK_BYTES..];
-            std::iter::zip(&mut target[..pair.blocks.len()], pair.blocks).for_each(|(target, byte)| *target ^= byte);
+            std::iter::zip(&mut target[..pair.items.len()], pair.items).for_each(|(target, byte)| *target ^= byte);
         }
     }
 }

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use tpir_kernel::{Kernel, Scratch};
 use tpir_pir::{GROUP_BYTES, GROUP_PAIR_COUNT, fold_groups};
 
-use super::checked::{CheckFailure, CheckedMatrix, KnownAnswer, get_share_bytes};
-use super::update::{RowDelta, RowSet};
+use super::checked::CheckedMatrix;
+use super::known_answer::{CheckFailure, KnownAnswers, get_share_bytes};
+use super::update::{BlockDelta, ChecksumDelta, RowSet};
 
 /// A chunk with fewer rows than this also takes the next version's rows, which amortises the cost of a kernel call.
 const MIN_CHUNK_ROW_COUNT: usize = 32;
@@ -27,14 +28,25 @@ pub(super) struct Query<'a> {
 #[derive(Default)]
 struct Chunk {
     /// Never empty.
-    deltas: Vec<RowDelta>,
+    deltas: Vec<BlockDelta>,
     /// For each delta, the version that introduced it and the rows that it changed.
     entries: Vec<(u64, RowSet)>,
-    known_answer: KnownAnswer,
+    /// The known answers cover only `deltas`, so `entries` needs a check of its own.
+    entry_parity: u64,
+    known_answers: KnownAnswers,
     byte_count: usize,
 }
 
+/// Returns `parity` with one more entry. An error in any one field of any entry changes the result.
+fn extend_parity(parity: u64, &(version, rows): &(u64, RowSet)) -> u64 {
+    parity.rotate_left(1) ^ version ^ rows.group_index as u64 ^ rows.mask
+}
+
 impl Chunk {
+    fn verify_entries(&self) -> Result<(), CheckFailure> {
+        if self.entries.iter().fold(0, extend_parity) == self.entry_parity { Ok(()) } else { Err(CheckFailure) }
+    }
+
     fn get_newest_version(&self) -> u64 {
         self.entries.last().map_or(0, |&(version, _)| version)
     }
@@ -68,25 +80,34 @@ impl DeltaLog {
     }
 
     /// Appends the deltas of `version`, at which a row has `block_count` blocks.
-    pub fn append_deltas(&mut self, version: u64, block_count: usize, deltas: Vec<RowDelta>) {
+    pub fn append_deltas(
+        &mut self,
+        version: u64,
+        block_count: usize,
+        deltas: impl Iterator<Item = (BlockDelta, ChecksumDelta)>,
+    ) {
         let has_capacity = |chunk: &mut Chunk| {
             chunk.deltas.len()
                 < if chunk.get_newest_version() == version { MAX_CHUNK_ROW_COUNT } else { MIN_CHUNK_ROW_COUNT }
         };
-        for delta in deltas {
+        for (delta, checksums) in deltas.filter(|(delta, checksums)| delta.items.len() + checksums.items.len() > 0) {
             let mut chunk = self.chunks.pop_back_if(has_capacity).unwrap_or_default();
-            chunk.known_answer.grow(block_count);
-            chunk.known_answer.xor_blocks(chunk.deltas.len(), delta.get_block_indices(), &delta.blocks);
+            chunk.known_answers.grow(block_count);
+            chunk.known_answers.add_checksums(chunk.deltas.len(), checksums.skipped_block_count, &checksums.items);
+            chunk.entry_parity = extend_parity(chunk.entry_parity, &(version, checksums.rows));
             chunk.entries.push((version, delta.rows));
-            chunk.byte_count += delta.blocks.len();
+            chunk.byte_count += delta.items.len();
             chunk.deltas.push(delta);
             self.chunks.push_back(chunk);
         }
     }
 
     /// Drops the deltas that no query at `oldest_version` or later needs.
-    pub fn prune_deltas(&mut self, oldest_version: u64) {
-        while self.chunks.pop_front_if(|chunk| chunk.get_newest_version() <= oldest_version).is_some() {}
+    pub fn prune_deltas(&mut self, oldest_version: u64) -> Result<(), CheckFailure> {
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.get_newest_version() <= oldest_version) {
+            chunk.verify_entries()?;
+        }
+        Ok(())
     }
 
     /// Corrects each answer to its query's version. A query has scanned the groups from `first_group_index` on at
@@ -105,12 +126,13 @@ impl DeltaLog {
             for query in queries.iter().filter(|query| is_affected(query)) {
                 chunk.append_coefficients(query, previous_version, &mut coefficients);
             }
+            chunk.verify_entries()?;
             if coefficients.is_empty() {
                 break;
             }
             let shares = coefficients.chunks_exact(get_share_bytes(chunk.entries.len()));
             let answers = queries.iter_mut().filter(|query| is_affected(query)).map(|query| &mut *query.answer);
-            CheckedMatrix::from_deltas(self.kernel, &chunk.deltas, chunk.known_answer.clone())
+            CheckedMatrix::from_deltas(self.kernel, &chunk.deltas, chunk.known_answers.clone())
                 .accumulate(shares.zip(answers), scratch)?;
         }
         Ok(())
@@ -122,16 +144,18 @@ mod tests {
     use tpir_pir::BLOCK_BYTES;
 
     use super::*;
+    use crate::engine::update::tests::create_checksum_delta;
 
     /// Version 1 changes the last of three blocks in more rows than one chunk holds.
     fn create_log() -> DeltaLog {
-        let create_delta = |row_index: usize| RowDelta {
+        let create_delta = |row_index: usize| BlockDelta {
             rows: RowSet::from_range(row_index, 1),
             skipped_block_count: 2,
-            blocks: vec![(row_index / 2) as u8; BLOCK_BYTES],
+            items: vec![(row_index / 2) as u8 | 1; BLOCK_BYTES],
         };
         let mut log = DeltaLog::new(Kernel::detect());
-        log.append_deltas(1, 3, (0..512).map(create_delta).collect());
+        let deltas = (0..512).map(|index| (create_delta(index), create_checksum_delta(&create_delta(index))));
+        log.append_deltas(1, 3, deltas);
         log
     }
 
@@ -147,14 +171,33 @@ mod tests {
     fn the_log_holds_only_changed_blocks_and_corrects_across_chunks() {
         let log = create_log();
         assert_eq!(log.byte_count(), 512 * BLOCK_BYTES);
-        let expected = [[0; BLOCK_BYTES], [0; BLOCK_BYTES], [3 ^ 224; BLOCK_BYTES]].concat();
+        let expected = [[0; BLOCK_BYTES], [0; BLOCK_BYTES], [3 ^ 225; BLOCK_BYTES]].concat();
         assert_eq!(compute_correction(&log).unwrap(), expected);
     }
 
     #[test]
-    fn a_flipped_bit_in_a_logged_delta_fails_the_check() {
+    fn a_corrupt_byte_in_any_logged_delta_or_entry_fails_the_check() {
+        let corruptions: [fn(&mut Chunk, usize); 5] = [
+            |chunk, index| chunk.deltas[index].items[index % BLOCK_BYTES] ^= index as u8 | 1,
+            |chunk, index| chunk.deltas[index].skipped_block_count ^= 2,
+            |chunk, index| chunk.entries[index].0 ^= 1 << (index % 64),
+            |chunk, index| chunk.entries[index].1.group_index ^= 1 << (index % 32),
+            |chunk, index| chunk.entries[index].1.mask ^= 1 << (index * 7 % 64),
+        ];
         let mut log = create_log();
-        log.chunks[0].deltas[40].blocks[7] ^= 1;
+        for (index, corrupt_chunk) in (0..MAX_CHUNK_ROW_COUNT).flat_map(|index| corruptions.map(|item| (index, item))) {
+            corrupt_chunk(&mut log.chunks[0], index);
+            assert!(compute_correction(&log).is_err(), "index {index}");
+            corrupt_chunk(&mut log.chunks[0], index);
+        }
+        assert!(compute_correction(&log).is_ok());
+    }
+
+    #[test]
+    fn a_chunk_that_a_corrupt_version_would_skip_or_prune_fails_the_check() {
+        let mut log = create_log();
+        log.chunks.iter_mut().for_each(|chunk| chunk.entries.last_mut().unwrap().0 = 0);
         assert!(compute_correction(&log).is_err());
+        assert!(log.prune_deltas(0).is_err());
     }
 }

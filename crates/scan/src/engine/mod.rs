@@ -3,6 +3,7 @@
 mod checked;
 mod delta_log;
 mod job;
+mod known_answer;
 mod pacer;
 mod pool;
 mod proof;
@@ -179,31 +180,4 @@ impl Drop for Engine {
 }
 
 #[cfg(test)]
-mod tests {
-    use tpir_testing::table::TestTable;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_paced_engine_answers_every_burst_without_further_commands() {
-        let settings = EngineSettings {
-            kernel: Kernel::detect(),
-            shard: Shard::WHOLE,
-            thread_count: 4,
-            core_share: Some(0.5),
-            scan_bytes_per_second: 1e9,
-            max_backlog: Duration::from_micros(1),
-        };
-        let engine = Arc::new(Engine::start(settings).unwrap());
-        let mut manifest = TestTable::new(10).apply_random_edits(1).manifest.get_unverified().clone();
-        // With one block, one stripe's steps are much longer than the others'.
-        manifest.geometry = Geometry { pair_count: 4096, row_block_count: 1 };
-        EngineLoader::new(engine.clone(), manifest.clone()).await.unwrap();
-        let share = Bytes::from(vec![1; manifest.geometry.share_bytes()]);
-        for _ in 0..500 {
-            let replies = (0..32).map(|_| engine.submit_query(&manifest, share.clone(), usize::MAX).unwrap());
-            let answers = tokio::time::timeout(Duration::from_secs(30), futures::future::try_join_all(replies)).await;
-            assert!(answers.unwrap().unwrap().iter().all(|answer| *answer == [0; PROOF_BYTES + BLOCK_BYTES]));
-        }
-    }
-}
+mod tests;

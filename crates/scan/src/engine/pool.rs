@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::time::ClockId;
 use tpir_kernel::Scratch;
 
-use super::checked::CheckFailure;
+use super::known_answer::CheckFailure;
 use super::pacer::{Pacer, Schedule, StepUsage};
 use super::stripe::{Command, Stripe};
 use crate::lease::read_clock;

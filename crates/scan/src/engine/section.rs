@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use tpir_kernel::{BAND_ROW_COUNT, Kernel, Scratch};
 use tpir_pir::BLOCK_BYTES;
-use tpir_protocol::feed::Shard;
+use tpir_protocol::feed::{CHECKSUM_BYTES, Shard};
 
-use super::checked::{CheckFailure, CheckedMatrix, get_share_bytes};
+use super::checked::CheckedMatrix;
 use super::delta_log::{DeltaLog, Query};
-use super::update::MatrixUpdate;
+use super::known_answer::{CheckFailure, get_share_bytes};
+use super::update::{InitialRows, MatrixUpdate};
 
 pub(super) struct Section {
     kernel: Kernel,
@@ -46,17 +47,16 @@ impl Section {
         self.bands.iter().map(CheckedMatrix::byte_count).sum()
     }
 
-    /// Writes this section's columns of whole matrix `rows`, which lie in one band, without logging a delta.
-    pub fn load_rows(&mut self, first_row_index: usize, rows: &[u8]) {
-        let block_indices = self.columns.get_block_indices(self.matrix_block_count);
-        if self.columns == Shard::WHOLE {
-            self.xor_blocks(first_row_index, 0..block_indices.len(), rows);
-        } else if self.row_bytes() > 0 {
-            let mut blocks = Vec::new();
-            for row in rows.as_chunks::<BLOCK_BYTES>().0.chunks_exact(self.matrix_block_count) {
-                blocks.extend(block_indices.clone().map(|index| row[index]));
-            }
-            self.xor_blocks(first_row_index, 0..block_indices.len(), blocks.as_flattened());
+    /// Writes this section's columns of `rows`, without logging a delta.
+    pub fn load_rows(&mut self, rows: &InitialRows) {
+        let block_count = self.row_bytes() / BLOCK_BYTES;
+        if block_count == 0 {
+            return;
+        }
+        self.xor_blocks(rows.blocks.0, 0..block_count, &self.gather_columns::<BLOCK_BYTES>(&rows.blocks.1));
+        let checksums = self.gather_columns::<CHECKSUM_BYTES>(&rows.checksums.1);
+        for (row_index, checksums) in (rows.checksums.0..).zip(checksums.chunks_exact(block_count * CHECKSUM_BYTES)) {
+            self.add_checksums(row_index, 0, checksums);
         }
     }
 
@@ -74,15 +74,22 @@ impl Section {
                 None => self.bands.push(CheckedMatrix::new(self.kernel, row_count, row_bytes / BLOCK_BYTES)),
             }
         }
-        let deltas: Vec<_> = update.deltas.iter().filter_map(|delta| delta.select_columns(self.columns)).collect();
-        for delta in &deltas {
-            let rows = match delta.rows.mask.count_ones() {
-                1 => Cow::from(&delta.blocks),
-                row_count => delta.blocks.repeat(row_count as usize).into(),
+        let blocks = Vec::from_iter(update.blocks.iter().map(|delta| delta.select_columns(self.columns)));
+        for delta in &blocks {
+            let row_indices = delta.rows.get_row_indices();
+            let rows = match row_indices.len() {
+                1 => Cow::from(&delta.items),
+                row_count => delta.items.repeat(row_count).into(),
             };
-            self.xor_blocks(delta.rows.get_first_row_index(), delta.get_block_indices(), &rows);
+            self.xor_blocks(row_indices.start, delta.get_block_indices(), &rows);
         }
-        self.delta_log.append_deltas(version, row_bytes / BLOCK_BYTES, deltas);
+        let checksums = Vec::from_iter(update.checksums.iter().map(|delta| delta.select_columns(self.columns)));
+        for delta in checksums.iter().filter(|delta| !delta.items.is_empty()) {
+            for row_index in delta.rows.get_row_indices() {
+                self.add_checksums(row_index, delta.skipped_block_count, &delta.items);
+            }
+        }
+        self.delta_log.append_deltas(version, row_bytes / BLOCK_BYTES, blocks.into_iter().zip(checksums));
     }
 
     pub fn scan_band(
@@ -95,6 +102,23 @@ impl Section {
         let (start, length) = (get_share_bytes(band_index * BAND_ROW_COUNT), get_share_bytes(band.row_count()));
         let shares: Vec<_> = queries.iter().map(|query| slice_zero_extended(query.share, start, length)).collect();
         band.accumulate(shares.iter().zip(queries).map(|(share, query)| (&**share, &mut *query.answer)), scratch)
+    }
+
+    /// Returns this section's columns of whole matrix `rows`, which have one item for each block.
+    fn gather_columns<'a, const ITEM_BYTES: usize>(&self, rows: &'a [u8]) -> Cow<'a, [u8]> {
+        if self.columns == Shard::WHOLE {
+            return rows.into();
+        }
+        let mut items = Vec::new();
+        for row in rows.as_chunks::<ITEM_BYTES>().0.chunks_exact(self.matrix_block_count) {
+            items.extend(self.columns.get_block_indices(self.matrix_block_count).map(|index| row[index]));
+        }
+        items.into_flattened().into()
+    }
+
+    fn add_checksums(&mut self, row_index: usize, skipped_block_count: usize, checksums: &[u8]) {
+        let known_answers = &mut self.bands[row_index / BAND_ROW_COUNT].known_answers;
+        known_answers.add_checksums(row_index % BAND_ROW_COUNT, skipped_block_count, checksums);
     }
 
     fn xor_blocks(&mut self, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {

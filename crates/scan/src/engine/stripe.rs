@@ -15,11 +15,11 @@ use tpir_protocol::feed::Shard;
 use tpir_table::TIER_COUNT;
 
 use super::EngineSettings;
-use super::checked::CheckFailure;
 use super::delta_log::Query;
 use super::job::Job;
+use super::known_answer::CheckFailure;
 use super::section::Section;
-use super::update::MatrixUpdate;
+use super::update::{InitialRows, MatrixUpdate};
 
 /// Allocations of one size start at equal offsets in their pages, so the kernel would update the same block of every
 /// answer in the same few cache sets. Answers therefore start after a varying number of blocks, below this count.
@@ -39,8 +39,7 @@ pub(super) enum Command {
     /// Initial contents of a proof tier's matrix, or of the row matrix if `tier` is `None`.
     Load {
         tier: Option<usize>,
-        first_row_index: usize,
-        rows: Arc<(Bytes, OwnedSemaphorePermit)>,
+        rows: Arc<(InitialRows, OwnedSemaphorePermit)>,
     },
     /// No later query names a version below this one.
     Prune(u64),
@@ -134,7 +133,7 @@ impl Stripe {
         let row_fraction = if self.is_idle() { 0.0 } else { self.run_step(scratch)? };
         if self.is_idle() {
             self.apply_updates();
-            self.prune_deltas();
+            self.prune_deltas()?;
             self.statistics.pass_overhead_ns.store(0, Relaxed);
         }
         Ok(row_fraction)
@@ -143,11 +142,11 @@ impl Stripe {
     fn execute_command(&mut self, command: Command) {
         match command {
             Command::Update(update) => self.pending_updates.push(update),
-            Command::Load { tier, first_row_index, rows } => {
+            Command::Load { tier, rows } => {
                 // Loading precedes every query, and the first update sets the dimensions.
                 self.apply_updates();
                 if let Some(section) = tier.map_or(Some(&mut self.rows), |tier| self.tiers.get_mut(tier)) {
-                    section.load_rows(first_row_index, &rows.0);
+                    section.load_rows(&rows.0);
                 }
             }
             Command::Prune(oldest_version) => self.oldest_version = oldest_version,
@@ -190,8 +189,7 @@ impl Stripe {
         let mut queries = collect_row_queries(&mut self.queries, &self.rows);
         self.rows.delta_log.correct_answers(&mut queries, previous_version, scratch)?;
         self.scan_tiers(scratch)?;
-        self.prune_deltas();
-        Ok(())
+        self.prune_deltas()
     }
 
     /// Computes the whole proof of every query, so the tiers are scanned at one version.
@@ -231,13 +229,14 @@ impl Stripe {
     }
 
     /// Every active query must already be corrected to its version.
-    fn prune_deltas(&mut self) {
+    fn prune_deltas(&mut self) -> Result<(), CheckFailure> {
         let mut delta_bytes = 0;
         for section in self.tiers.iter_mut().chain([&mut self.rows]) {
-            section.delta_log.prune_deltas(self.oldest_version);
+            section.delta_log.prune_deltas(self.oldest_version)?;
             delta_bytes += section.delta_log.byte_count() as u64;
         }
         self.statistics.delta_bytes.store(delta_bytes, Relaxed);
+        Ok(())
     }
 
     fn start_pass(&mut self) {

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT};
-use tpir_protocol::feed::Shard;
+use tpir_protocol::feed::{CHECKSUM_BYTES, Shard};
 
 /// Some rows of one share group: bit `i` of `mask` is row `64 * group_index + i`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,27 +20,31 @@ impl RowSet {
         Self { group_index: first_row_index / GROUP_PAIR_COUNT, mask }
     }
 
-    pub fn get_first_row_index(self) -> usize {
-        self.group_index * GROUP_PAIR_COUNT + self.mask.trailing_zeros() as usize
+    pub fn get_row_indices(self) -> Range<usize> {
+        let first_row_index = self.group_index * GROUP_PAIR_COUNT + self.mask.trailing_zeros() as usize;
+        first_row_index..first_row_index + self.mask.count_ones() as usize
     }
 }
 
-/// Blocks to XOR into each of `rows`, after the first `skipped_block_count` blocks.
-pub(super) struct RowDelta {
+/// Items to XOR into each of `rows`, one for each block after the first `skipped_block_count`.
+pub(super) struct RowDelta<const ITEM_BYTES: usize> {
     pub rows: RowSet,
     pub skipped_block_count: usize,
-    pub blocks: Vec<u8>,
+    pub items: Vec<u8>,
 }
 
-impl RowDelta {
+pub(super) type BlockDelta = RowDelta<BLOCK_BYTES>;
+pub(super) type ChecksumDelta = RowDelta<CHECKSUM_BYTES>;
+
+impl<const ITEM_BYTES: usize> RowDelta<ITEM_BYTES> {
     pub fn get_block_indices(&self) -> Range<usize> {
-        self.skipped_block_count..self.skipped_block_count + self.blocks.len() / BLOCK_BYTES
+        self.skipped_block_count..self.skipped_block_count + self.items.len() / ITEM_BYTES
     }
 
-    /// Returns the delta of the matrix that consists of `columns`, unless it is zero.
-    pub fn select_columns(&self, columns: Shard) -> Option<Self> {
-        let (skipped_block_count, blocks) = columns.select_blocks(self.skipped_block_count, &self.blocks)?;
-        Some(Self { rows: self.rows, skipped_block_count, blocks })
+    /// Returns the delta of the matrix that consists of `columns`.
+    pub fn select_columns(&self, columns: Shard) -> Self {
+        let (skipped_block_count, items) = columns.select_items::<ITEM_BYTES>(self.skipped_block_count, &self.items);
+        Self { rows: self.rows, skipped_block_count, items }
     }
 }
 
@@ -47,5 +52,42 @@ impl RowDelta {
 pub(super) struct MatrixUpdate {
     pub row_count: usize,
     pub block_count: usize,
-    pub deltas: Vec<RowDelta>,
+    pub blocks: Vec<BlockDelta>,
+    /// One for each of `blocks`.
+    pub checksums: Vec<ChecksumDelta>,
+}
+
+impl MatrixUpdate {
+    pub fn create_empty(row_count: usize, block_count: usize) -> Self {
+        Self { row_count, block_count, blocks: Vec::new(), checksums: Vec::new() }
+    }
+}
+
+/// The initial content of consecutive whole rows of one band. As in an update, each part has its own position.
+pub(super) struct InitialRows {
+    /// The index of the first row, and the rows' blocks.
+    pub blocks: (usize, Bytes),
+    /// The index of the first row, and the checksums of the rows' blocks.
+    pub checksums: (usize, Bytes),
+}
+
+impl InitialRows {
+    pub fn new(first_row_index: usize, blocks: Bytes, checksums: Bytes) -> Self {
+        Self { blocks: (first_row_index, blocks), checksums: (first_row_index, checksums) }
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use tpir_feed::Checksum;
+
+    use super::*;
+
+    pub fn compute_checksums(blocks: &[u8]) -> Vec<u8> {
+        blocks.as_chunks().0.iter().flat_map(|block| Checksum::compute(block).0).flat_map(u32::to_le_bytes).collect()
+    }
+
+    pub fn create_checksum_delta(&RowDelta { rows, skipped_block_count, ref items }: &BlockDelta) -> ChecksumDelta {
+        RowDelta { rows, skipped_block_count, items: compute_checksums(items) }
+    }
 }

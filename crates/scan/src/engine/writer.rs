@@ -6,12 +6,13 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT, OperatorId};
-use tpir_protocol::feed::{CHUNK_PAIR_COUNT, PairDelta};
-use tpir_table::{Hash, Manifest};
+use tpir_protocol::decode;
+use tpir_protocol::feed::{CHECKSUM_BYTES, CHUNK_PAIR_COUNT, LeafChange, LoadChunk, PairDelta};
+use tpir_table::{Geometry, Hash, Manifest};
 
 use super::proof::{ProofTrees, create_empty_updates};
 use super::stripe::{Command, VersionUpdate};
-use super::update::{MatrixUpdate, RowDelta, RowSet};
+use super::update::{InitialRows, MatrixUpdate, RowDelta, RowSet};
 use super::{Engine, get_proof_bytes, get_row_bytes};
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 16;
@@ -26,23 +27,19 @@ impl CommandQueue {
         Ok(Arc::new((value, self.permits.clone().acquire_owned().await?)))
     }
 
-    async fn send_update(&self, manifest: &Manifest, pairs: Vec<PairDelta>, tiers: Vec<MatrixUpdate>) -> Result<()> {
-        let row_count = manifest.geometry.pair_count as usize;
-        let block_count = get_row_bytes(self.engine.settings.shard, manifest.geometry) / BLOCK_BYTES;
-        let mut deltas = Vec::with_capacity(pairs.len());
-        for PairDelta { pair_index, skipped_block_count, blocks } in pairs {
-            let (pair_index, skipped_block_count) = (pair_index as usize, skipped_block_count as usize);
-            ensure!(
-                pair_index < row_count
-                    && blocks.len().is_multiple_of(BLOCK_BYTES)
-                    && skipped_block_count + blocks.len() / BLOCK_BYTES <= block_count,
-                "the delta of pair_index {pair_index} does not fit the geometry"
-            );
-            deltas.push(RowDelta { rows: RowSet::from_range(pair_index, 1), skipped_block_count, blocks });
-        }
-        let rows = MatrixUpdate { row_count, block_count, deltas };
-        let update = self.attach_permit(VersionUpdate { version: manifest.version, rows, tiers }).await?;
-        self.engine.pool.broadcast_command(&Command::Update(update));
+    /// Returns the dimensions of this shard's row matrix.
+    fn create_empty_update(&self, geometry: Geometry) -> MatrixUpdate {
+        let block_count = get_row_bytes(self.engine.settings.shard, geometry) / BLOCK_BYTES;
+        MatrixUpdate::create_empty(geometry.pair_count as usize, block_count)
+    }
+
+    async fn send_update(&self, update: VersionUpdate) -> Result<()> {
+        self.engine.pool.broadcast_command(&Command::Update(self.attach_permit(update).await?));
+        Ok(())
+    }
+
+    async fn send_rows(&self, tier: Option<usize>, rows: InitialRows) -> Result<()> {
+        self.engine.pool.broadcast_command(&Command::Load { tier, rows: self.attach_permit(rows).await? });
         Ok(())
     }
 }
@@ -57,7 +54,8 @@ pub(crate) struct EngineLoader {
 impl EngineLoader {
     pub async fn new(engine: Arc<Engine>, manifest: Manifest) -> Result<Self> {
         let queue = CommandQueue { engine, permits: Arc::new(Semaphore::new(MAX_QUEUED_COMMAND_COUNT)) };
-        queue.send_update(&manifest, Vec::new(), create_empty_updates(manifest.geometry)).await?;
+        let (rows, tiers) = (queue.create_empty_update(manifest.geometry), create_empty_updates(manifest.geometry));
+        queue.send_update(VersionUpdate { version: manifest.version, rows, tiers }).await?;
         Ok(Self { queue, manifest, leaf_hashes: Vec::new() })
     }
 
@@ -65,42 +63,44 @@ impl EngineLoader {
         self.leaf_hashes.len() == self.manifest.geometry.row_count()
     }
 
-    /// Loads the next [`CHUNK_PAIR_COUNT`] pairs.
-    pub async fn load_chunk(&mut self, leaf_hashes: &[Hash], blocks: Bytes) -> Result<()> {
+    /// Loads the next [`LoadChunk`], which `frame` encodes.
+    pub async fn load_chunk(&mut self, frame: Bytes) -> Result<()> {
+        let LoadChunk { leaf_hashes, blocks, checksums } = decode(&frame)?;
         let first_row_index = self.leaf_hashes.len() / 2;
-        let expected_bytes = CHUNK_PAIR_COUNT * get_row_bytes(self.queue.engine.settings.shard, self.manifest.geometry);
+        let block_count = CHUNK_PAIR_COUNT * self.queue.create_empty_update(self.manifest.geometry).block_count;
         ensure!(
-            !self.is_complete() && leaf_hashes.len() == 2 * CHUNK_PAIR_COUNT && blocks.len() == expected_bytes,
+            !self.is_complete()
+                && leaf_hashes.len() == 2 * CHUNK_PAIR_COUNT
+                && blocks.len() == block_count * BLOCK_BYTES
+                && checksums.len() == block_count * CHECKSUM_BYTES,
             "the chunk at pair_index {first_row_index} does not fit the geometry"
         );
-        self.leaf_hashes.extend_from_slice(leaf_hashes);
-        let rows = self.queue.attach_permit(blocks).await?;
-        self.queue.engine.pool.broadcast_command(&Command::Load { tier: None, first_row_index, rows });
-        Ok(())
+        self.leaf_hashes.extend(leaf_hashes);
+        let (blocks, checksums) = (frame.slice_ref(blocks), frame.slice_ref(checksums));
+        self.queue.send_rows(None, InitialRows::new(first_row_index, blocks, checksums)).await
     }
 
     pub async fn finish(self, operator: OperatorId) -> Result<EngineWriter> {
         let Self { queue, manifest, leaf_hashes } = self;
-        if get_proof_bytes(queue.engine.settings.shard) == 0 {
-            return Ok(EngineWriter { queue, trees: None });
-        }
-        let trees = ProofTrees::new(operator, &leaf_hashes);
-        verify_roots(&trees, &manifest)?;
-        for (tier, dimensions) in create_empty_updates(manifest.geometry).iter().enumerate() {
-            for first_row_index in (0..dimensions.row_count).step_by(GROUP_PAIR_COUNT) {
-                let rows = queue.attach_permit(trees.compute_group(tier, first_row_index).into()).await?;
-                queue.engine.pool.broadcast_command(&Command::Load { tier: Some(tier), first_row_index, rows });
+        let trees = ProofTrees::new(operator, &manifest, &leaf_hashes)?;
+        if get_proof_bytes(queue.engine.settings.shard) > 0 {
+            let checksum_trees = ProofTrees::new(operator, &manifest, &leaf_hashes)?;
+            for (tier, dimensions) in create_empty_updates(manifest.geometry).iter().enumerate() {
+                for row_index in (0..dimensions.row_count).step_by(GROUP_PAIR_COUNT) {
+                    let blocks = trees.compute_blocks(tier, row_index).into();
+                    let checksums = checksum_trees.compute_checksums(tier, row_index).into();
+                    queue.send_rows(Some(tier), InitialRows::new(row_index, blocks, checksums)).await?;
+                }
             }
         }
-        Ok(EngineWriter { queue, trees: Some(trees) })
+        Ok(EngineWriter { queue, trees })
     }
 }
 
 /// Advances a loaded engine. After an error, the engine must be rebuilt.
 pub(crate) struct EngineWriter {
     queue: CommandQueue,
-    /// `None` in the shards that hold no proof.
-    trees: Option<ProofTrees>,
+    pub(super) trees: ProofTrees,
 }
 
 impl EngineWriter {
@@ -108,22 +108,31 @@ impl EngineWriter {
     pub async fn apply_version(
         &mut self,
         manifest: &Manifest,
-        leaf_hashes: &[(u32, Hash)],
-        pairs: Vec<PairDelta>,
+        leaves: &[LeafChange],
+        pairs: Vec<PairDelta<BLOCK_BYTES>>,
+        checksums: Vec<PairDelta<CHECKSUM_BYTES>>,
     ) -> Result<()> {
-        let mut tiers = Vec::new();
-        if let Some(trees) = &mut self.trees {
-            let row_count = manifest.geometry.row_count();
-            let is_in_range = leaf_hashes.iter().all(|&(row_index, _)| (row_index as usize) < row_count);
-            ensure!(is_in_range, "a changed leaf is past row_count {row_count}");
-            tiers = trees.update_leaves(manifest.geometry, leaf_hashes);
-            verify_roots(trees, manifest)?;
-        }
-        self.queue.send_update(manifest, pairs, tiers).await
+        ensure!(pairs.len() == checksums.len(), "got {} pairs but {} checksum deltas", pairs.len(), checksums.len());
+        let tiers = self.trees.update_leaves(manifest, leaves)?;
+        let mut rows = self.queue.create_empty_update(manifest.geometry);
+        (rows.blocks, rows.checksums) = (convert_deltas(pairs, &rows)?, convert_deltas(checksums, &rows)?);
+        self.queue.send_update(VersionUpdate { version: manifest.version, rows, tiers }).await
     }
 }
 
-fn verify_roots(trees: &ProofTrees, manifest: &Manifest) -> Result<()> {
-    ensure!(trees.get_roots() == manifest.roots, "leaf hashes do not match the roots of version {}", manifest.version);
-    Ok(())
+fn convert_deltas<const ITEM_BYTES: usize>(
+    deltas: Vec<PairDelta<ITEM_BYTES>>,
+    dimensions: &MatrixUpdate,
+) -> Result<Vec<RowDelta<ITEM_BYTES>>> {
+    let convert_delta = |PairDelta { pair_index, skipped_block_count, items }| {
+        let (pair_index, skipped_block_count) = (pair_index as usize, skipped_block_count as usize);
+        ensure!(
+            pair_index < dimensions.row_count
+                && items.len().is_multiple_of(ITEM_BYTES)
+                && skipped_block_count + items.len() / ITEM_BYTES <= dimensions.block_count,
+            "the delta of pair_index {pair_index} does not fit the geometry"
+        );
+        Ok(RowDelta { rows: RowSet::from_range(pair_index, 1), skipped_block_count, items })
+    };
+    deltas.into_iter().map(convert_delta).collect()
 }

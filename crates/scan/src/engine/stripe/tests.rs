@@ -10,8 +10,9 @@ use tpir_kernel::Kernel;
 use tpir_pir::compute_reference_answer;
 
 use super::*;
-use crate::engine::checked::get_share_bytes;
 use crate::engine::job::{CountGuard, Progress};
+use crate::engine::known_answer::get_share_bytes;
+use crate::engine::update::tests::create_checksum_delta;
 use crate::engine::update::{RowDelta, RowSet};
 
 fn generate_bytes(rng: &mut StdRng, length: usize) -> Vec<u8> {
@@ -33,9 +34,11 @@ fn generate_update(rng: &mut StdRng, version: u64, rows: &mut Vec<Vec<u8>>) -> C
         let blocks = generate_bytes(rng, length);
         let target = &mut rows[row_index][skipped_block_count * BLOCK_BYTES..];
         target.iter_mut().zip(&blocks).for_each(|(byte, delta)| *byte ^= delta);
-        deltas.push(RowDelta { rows: RowSet::from_range(row_index, 1), skipped_block_count, blocks });
+        deltas.push(RowDelta { rows: RowSet::from_range(row_index, 1), skipped_block_count, items: blocks });
     }
-    let update = VersionUpdate { version, rows: MatrixUpdate { row_count, block_count, deltas }, tiers: Vec::new() };
+    let checksums = deltas.iter().map(create_checksum_delta).collect();
+    let rows = MatrixUpdate { row_count, block_count, blocks: deltas, checksums };
+    let update = VersionUpdate { version, rows, tiers: Vec::new() };
     Command::Update(Arc::new((update, Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap())))
 }
 
