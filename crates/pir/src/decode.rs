@@ -5,7 +5,7 @@ use std::array;
 use subtle::{Choice, ConditionallySelectable};
 
 use crate::field::{Block, Element};
-use crate::{BLOCK_BYTES, OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use crate::{BLOCK_BYTES, OPERATOR_COUNT, OperatorId, PLANE_COUNT, QUORUM_SIZE};
 
 /// Five distinct operators, in increasing order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +26,7 @@ impl Quorum {
     }
 }
 
-/// Recovers the blocks that `row_index` selected from `answers`, given in the order of
+/// Recovers the blocks of the half that contains `row_index` from `answers`, given in the order of
 /// [`Quorum::members`]. The result is unverified.
 ///
 /// Both halves use the `x^4` coefficient of the interpolating polynomial and differ only by a non-zero
@@ -42,7 +42,7 @@ pub fn decode_answers(quorum: Quorum, answers: [&[u8]; QUORUM_SIZE], row_index: 
         "answers must have the same whole block count"
     );
     let points_product = multiply_all(quorum.0.iter().map(|member| member.to_point()));
-    let half = Choice::from(row_index as u8 & 1);
+    let half = Choice::from((row_index / PLANE_COUNT as u32) as u8 & 1);
     let scale = Element(u8::conditional_select(&points_product.0, &Element::ONE.0, half));
     let weights = quorum.0.map(|member| {
         let others = quorum.0.iter().filter(|&&other| other != member);

@@ -31,7 +31,7 @@ impl Mul for Element {
     type Output = Self;
 
     fn mul(self, other: Self) -> Self {
-        let Vector([[low], [middle], [high]]) = Group::from_mask(1) * self * other;
+        let Vector([[low], [middle], [high]]) = Span::from_mask(1) * self * other;
         Self((low | middle << 1 | high << 2) as u8)
     }
 }
@@ -40,12 +40,12 @@ impl Mul for Element {
 #[derive(Clone, Copy)]
 pub(crate) struct Vector<const WORD_COUNT: usize>(pub(crate) [[u64; WORD_COUNT]; 3]);
 
-/// The 64 symbols of one group of a share.
-pub(crate) type Group = Vector<1>;
-/// The 512 symbols of one block of a row or an answer.
+/// The 64 symbols of one span of a share.
+pub(crate) type Span = Vector<1>;
+/// The 512 symbols of one block of a group or an answer.
 pub(crate) type Block = Vector<{ crate::PLANE_BYTES / 8 }>;
 
-impl Group {
+impl Span {
     /// Returns the vector that is one at the set bits of `mask` and zero elsewhere.
     #[inline]
     pub(crate) fn from_mask(mask: u64) -> Self {

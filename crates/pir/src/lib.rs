@@ -1,13 +1,14 @@
-//! Private information retrieval with degree-3 Shamir shares over GF(8), on row pairs.
+//! Private information retrieval with degree-3 Shamir shares over GF(8), on groups of six rows.
 //!
-//! The table is a matrix of equal-width rows, taken in pairs `(a_i, b_i)`, where
-//! `row_index = 2 * pair_index + half`. Operator `j` owns the non-zero field element `x_j` and
-//! answers a share `s` with the sum over `i` of `s_i * (a_i + x_j * b_i)`. Any three shares are
-//! uniform and independent of the selected row, and any five answers determine it.
+//! A matrix has rows of equal width, and `row_index = 6 * group_index + position`. The rows at positions 0 to 2 of
+//! group `i` are the bit planes of a vector `a_i` over `GF(2)[z] / (z^3 + z + 1)`, and the other three those of `b_i`;
+//! plane `p` holds the coefficients of `z^p`. Operator `j` owns the non-zero field element `x_j` and stores
+//! `a_i + x_j * b_i` as a sequence of blocks. Block `k` holds bytes `64 k` to `64 k + 63` of each of the three planes.
 //!
-//! Rows and answers are sequences of blocks. A block holds 512 symbols as three bit planes, where
-//! plane `p` holds the coefficients of `z^p` in `GF(2)[z] / (z^3 + z + 1)`. A share is a sequence of
-//! groups. A group holds the symbols of 64 pairs as three little-endian `u64` planes.
+//! The operator answers a share `s` with the sum over `i` of `s_i * (a_i + x_j * b_i)`. Any three shares are uniform
+//! and independent of the selected row, and any five answers determine the half of the group that contains it.
+//!
+//! A share is a sequence of spans. A span holds the symbols of 64 groups as three little-endian `u64` planes.
 //!
 //! This crate performs no I/O. No branch or memory address depends on the selected row.
 
@@ -15,14 +16,14 @@
 
 mod decode;
 mod field;
+mod group;
 mod operator;
-mod pairing;
 mod share;
 
 pub use decode::{Quorum, decode_answers};
+pub use group::{add_row, compute_reference_answer, split_planes};
 pub use operator::{InvalidOperatorId, OperatorId};
-pub use pairing::{add_half, compute_reference_answer};
-pub use share::{Share, fold_groups, fold_share, generate_shares};
+pub use share::{Share, fold_share, fold_spans, generate_shares};
 
 /// Number of operators, which is the number of non-zero elements of GF(8).
 pub const OPERATOR_COUNT: usize = 7;
@@ -30,11 +31,15 @@ pub const OPERATOR_COUNT: usize = 7;
 pub const QUORUM_SIZE: usize = 5;
 /// Largest number of operators that may fail or lie without preventing a lookup.
 pub const MAX_FAULT_COUNT: usize = OPERATOR_COUNT - QUORUM_SIZE;
+/// Number of bit planes of a field element, which is the number of rows in half a group.
+pub const PLANE_COUNT: usize = 3;
+/// Number of rows in one group.
+pub const GROUP_ROW_COUNT: usize = 2 * PLANE_COUNT;
 /// Size of one bit plane of a block.
 pub const PLANE_BYTES: usize = 64;
-/// Size of one block: three bit planes.
-pub const BLOCK_BYTES: usize = 3 * PLANE_BYTES;
-/// Number of row pairs in one group of a share.
-pub const GROUP_PAIR_COUNT: usize = 64;
-/// Size of one group of a share: three `u64` planes.
-pub const GROUP_BYTES: usize = 24;
+/// Size of one block.
+pub const BLOCK_BYTES: usize = PLANE_COUNT * PLANE_BYTES;
+/// Number of groups in one span of a share.
+pub const SPAN_GROUP_COUNT: usize = 64;
+/// Size of one span of a share: three `u64` planes.
+pub const SPAN_BYTES: usize = 24;

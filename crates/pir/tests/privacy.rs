@@ -3,13 +3,13 @@
 use std::convert::Infallible;
 
 use rand_core::{TryCryptoRng, TryRng};
-use tpir_pir::{BLOCK_BYTES, GROUP_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, Share, decode_answers, generate_shares};
+use tpir_pir::{BLOCK_BYTES, SPAN_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, Share, decode_answers, generate_shares};
 
-const PAIR_COUNT: usize = 128;
+const GROUP_COUNT: usize = 128;
 /// Three coefficients of three bits.
-const RANDOM_BITS_PER_PAIR: usize = 9;
-const POLYNOMIAL_COUNT: usize = 1 << RANDOM_BITS_PER_PAIR;
-const RANDOM_BYTES: usize = PAIR_COUNT * RANDOM_BITS_PER_PAIR / 8;
+const RANDOM_BITS_PER_GROUP: usize = 9;
+const POLYNOMIAL_COUNT: usize = 1 << RANDOM_BITS_PER_GROUP;
+const RANDOM_BYTES: usize = GROUP_COUNT * RANDOM_BITS_PER_GROUP / 8;
 
 /// Yields exactly the given bytes.
 struct ScriptedRng<'a>(&'a [u8]);
@@ -34,19 +34,19 @@ impl TryRng for ScriptedRng<'_> {
 impl TryCryptoRng for ScriptedRng<'_> {}
 
 fn generate_scripted_shares(row_index: u32, randomness: &[u8]) -> [Share; OPERATOR_COUNT] {
-    generate_shares(PAIR_COUNT as u32, row_index, &mut ScriptedRng(randomness))
+    generate_shares(GROUP_COUNT as u32, row_index, &mut ScriptedRng(randomness))
 }
 
-/// Returns the randomness that gives every pair the polynomial with index `polynomial`.
+/// Returns the randomness that gives every group the polynomial with index `polynomial`.
 fn encode_polynomial(polynomial: usize) -> Vec<u8> {
-    (0..RANDOM_BYTES).map(|index| 0xFF * (polynomial >> (index / 8 % RANDOM_BITS_PER_PAIR) & 1) as u8).collect()
+    (0..RANDOM_BYTES).map(|index| 0xFF * (polynomial >> (index / 8 % RANDOM_BITS_PER_GROUP) & 1) as u8).collect()
 }
 
-/// Returns the seven symbols of one pair, three bits each.
-fn get_symbols(shares: &[Share; OPERATOR_COUNT], pair_index: usize) -> u32 {
+/// Returns the seven symbols of one group, three bits each.
+fn get_symbols(shares: &[Share; OPERATOR_COUNT], group_index: usize) -> u32 {
     let get_bit = |bit: usize| {
-        let byte_index = pair_index / 64 * GROUP_BYTES + bit % 3 * 8 + pair_index % 64 / 8;
-        u32::from(shares[bit / 3].as_bytes()[byte_index] >> (pair_index % 8) & 1) << bit
+        let byte_index = group_index / 64 * SPAN_BYTES + bit % 3 * 8 + group_index % 64 / 8;
+        u32::from(shares[bit / 3].as_bytes()[byte_index] >> (group_index % 8) & 1) << bit
     };
     (0..3 * OPERATOR_COUNT).map(get_bit).sum()
 }
@@ -66,44 +66,44 @@ fn list_distinct_views(symbols: &[u32], coalition_mask: u32) -> Vec<u32> {
     views
 }
 
-/// Returns each pair's symbols under each of the 512 polynomials.
+/// Returns each group's symbols under each of the 512 polynomials.
 fn enumerate_symbols(row_index: u32, encode: impl Fn(usize) -> Vec<u8>) -> Vec<Vec<u32>> {
     let sharings: Vec<_> =
         (0..POLYNOMIAL_COUNT).map(|index| generate_scripted_shares(row_index, &encode(index))).collect();
-    (0..PAIR_COUNT).map(|pair_index| sharings.iter().map(|shares| get_symbols(shares, pair_index)).collect()).collect()
+    (0..GROUP_COUNT).map(|group_index| sharings.iter().map(|shares| get_symbols(shares, group_index)).collect()).collect()
 }
 
-fn count_uniform_coalitions(mut symbols_by_pair: Vec<Vec<u32>>) -> usize {
-    symbols_by_pair.dedup();
+fn count_uniform_coalitions(mut symbols_by_group: Vec<Vec<u32>>) -> usize {
+    symbols_by_group.dedup();
     let is_uniform = |&mask: &u32| {
-        symbols_by_pair.iter().all(|symbols| list_distinct_views(symbols, mask).len() == POLYNOMIAL_COUNT)
+        symbols_by_group.iter().all(|symbols| list_distinct_views(symbols, mask).len() == POLYNOMIAL_COUNT)
     };
     list_coalition_masks(3).into_iter().filter(is_uniform).count()
 }
 
 #[test]
-fn all_35_coalitions_see_uniform_symbols_for_every_row_and_pair() {
-    for row_index in 0..2 * PAIR_COUNT as u32 {
+fn all_35_coalitions_see_uniform_symbols_for_every_row_and_group() {
+    for row_index in (0..6 * GROUP_COUNT as u32).step_by(3) {
         let symbols = enumerate_symbols(row_index, encode_polynomial);
         assert_eq!(count_uniform_coalitions(symbols), 35, "row_index {row_index}");
     }
 }
 
-/// With the test above, this makes a coalition's whole view uniform, not only each pair's.
+/// With the test above, this makes a coalition's whole view uniform, not only each group's.
 #[test]
-fn each_random_bit_affects_exactly_one_pair() {
+fn each_random_bit_affects_exactly_one_group() {
     let baseline = generate_scripted_shares(5, &[0; RANDOM_BYTES]);
-    let mut bit_counts = [0; PAIR_COUNT];
+    let mut bit_counts = [0; GROUP_COUNT];
     for bit_index in 0..8 * RANDOM_BYTES {
         let mut randomness = [0; RANDOM_BYTES];
         randomness[bit_index / 8] = 1 << (bit_index % 8);
         let shares = generate_scripted_shares(5, &randomness);
-        let changed_pairs: Vec<_> =
-            (0..PAIR_COUNT).filter(|&index| get_symbols(&shares, index) != get_symbols(&baseline, index)).collect();
-        assert_eq!(changed_pairs.len(), 1, "bit_index {bit_index}");
-        bit_counts[changed_pairs[0]] += 1;
+        let changed_groups: Vec<_> =
+            (0..GROUP_COUNT).filter(|&index| get_symbols(&shares, index) != get_symbols(&baseline, index)).collect();
+        assert_eq!(changed_groups.len(), 1, "bit_index {bit_index}");
+        bit_counts[changed_groups[0]] += 1;
     }
-    assert_eq!(bit_counts, [RANDOM_BITS_PER_PAIR; PAIR_COUNT]);
+    assert_eq!(bit_counts, [RANDOM_BITS_PER_GROUP; GROUP_COUNT]);
 }
 
 #[test]
@@ -113,8 +113,8 @@ fn uniformity_check_detects_a_reused_coefficient() {
 }
 
 #[test]
-fn any_four_operators_distinguish_the_selected_pair() {
-    for row_index in [0, 1] {
+fn any_four_operators_distinguish_the_selected_group() {
+    for row_index in [0, 3] {
         let symbols = enumerate_symbols(row_index, encode_polynomial);
         for mask in list_coalition_masks(4) {
             assert_ne!(list_distinct_views(&symbols[0], mask), list_distinct_views(&symbols[1], mask));
@@ -134,7 +134,7 @@ fn errors_cancel_for_both_halves_or_for_neither() {
         }
     }
     for quorum in Quorum::all() {
-        let [even_patterns, odd_patterns] = [0, 1].map(|row_index| {
+        let [even_patterns, odd_patterns] = [0, 3].map(|row_index| {
             let decoded = decode_answers(quorum, errors.each_ref().map(|error| &error[..]), row_index);
             let is_zero = |&pattern: &usize| {
                 (0..3).all(|plane| decoded[get_byte_index(pattern, plane)] >> (pattern % 8) & 1 == 0)

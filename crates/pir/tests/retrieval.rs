@@ -3,27 +3,29 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tpir_pir::{
-    BLOCK_BYTES, OperatorId, Quorum, add_half, compute_reference_answer, decode_answers, fold_share, generate_shares,
+    PLANE_BYTES, OperatorId, Quorum, add_row, split_planes, compute_reference_answer, decode_answers, fold_share, generate_shares,
 };
 
-const ROW_BYTES: usize = 2 * BLOCK_BYTES;
+const ROW_BYTES: usize = 2 * PLANE_BYTES;
+const GROUP_BYTES: usize = 3 * ROW_BYTES;
 
 /// Asserts that every quorum decodes `row_index` of a random table from the answers to `shares`.
-fn assert_retrieves(shares: &[Vec<u8>], pair_count: usize, row_index: u32, rng: &mut StdRng) {
-    let mut rows = vec![0; 2 * pair_count * ROW_BYTES];
+fn assert_retrieves(shares: &[Vec<u8>], group_count: usize, row_index: u32, rng: &mut StdRng) {
+    let mut rows = vec![0; 6 * group_count * ROW_BYTES];
     rng.fill_bytes(&mut rows);
     let answers: Vec<Vec<u8>> = OperatorId::all()
         .map(|operator| {
-            let mut paired_rows = vec![0; pair_count * ROW_BYTES];
+            let mut groups = vec![0; group_count * GROUP_BYTES];
             for (index, row) in rows.chunks(ROW_BYTES).enumerate() {
-                add_half(operator, index % 2, row, &mut paired_rows[index / 2 * ROW_BYTES..][..ROW_BYTES]);
+                add_row(operator, index % 6, row, &mut groups[index / 6 * GROUP_BYTES..][..GROUP_BYTES]);
             }
-            compute_reference_answer(&shares[operator.index()], &paired_rows, ROW_BYTES)
+            compute_reference_answer(&shares[operator.index()], &groups, GROUP_BYTES)
         })
         .collect();
     for quorum in Quorum::all() {
         let decoded = decode_answers(quorum, quorum.members().map(|member| &answers[member.index()][..]), row_index);
-        assert!(decoded == rows[row_index as usize * ROW_BYTES..][..ROW_BYTES], "{quorum:?}, row_index {row_index}");
+        let expected = &rows[row_index as usize / 3 * GROUP_BYTES..][..GROUP_BYTES];
+        assert!(split_planes(&decoded).concat() == expected, "{quorum:?}, row_index {row_index}");
     }
 }
 
@@ -31,7 +33,7 @@ fn assert_retrieves(shares: &[Vec<u8>], pair_count: usize, row_index: u32, rng: 
 fn every_quorum_decodes_every_row() {
     assert_eq!(Quorum::all().count(), 21);
     let mut rng = StdRng::seed_from_u64(1);
-    for row_index in 0..256 {
+    for row_index in 0..768 {
         let shares = generate_shares(128, row_index, &mut rng).map(|share| share.into_bytes());
         assert_retrieves(&shares, 128, row_index, &mut rng);
     }
@@ -40,11 +42,11 @@ fn every_quorum_decodes_every_row() {
 #[test]
 fn folded_shares_select_the_ancestors() {
     let mut rng = StdRng::seed_from_u64(2);
-    let pair_count = 64 * 70;
-    for row_index in [0, 1, 127, 128, 8191, 8192, 8193, 2 * pair_count - 1] {
-        let shares = generate_shares(pair_count, row_index, &mut rng).map(|share| fold_share(share.as_bytes()));
-        assert_retrieves(&shares, 70, row_index / 128 * 2 + row_index % 2, &mut rng);
-        assert_retrieves(&shares.map(|share| fold_share(&share)), 2, row_index / 8192 * 2 + row_index % 2, &mut rng);
+    let group_count = 64 * 70;
+    for row_index in [0, 4, 383, 384, 24_575, 24_576, 24_580, 6 * group_count - 1] {
+        let shares = generate_shares(group_count, row_index, &mut rng).map(|share| fold_share(share.as_bytes()));
+        assert_retrieves(&shares, 70, row_index / 384 * 6 + row_index % 6, &mut rng);
+        assert_retrieves(&shares.map(|share| fold_share(&share)), 2, row_index / 24_576 * 6 + row_index % 6, &mut rng);
     }
 }
 

@@ -1,6 +1,6 @@
-//! The layout of a new table.
+//! The layout of a new matrix, at genesis or in a relayout.
 
-use tpir_table::{Directory, Geometry, Hash, TableError, TableSize};
+use tpir_table::{Directory, Geometry, Hash, MatrixId, MatrixSize};
 
 use crate::PlacementError;
 use crate::growth::{Dimensions, GENESIS_SATURATION};
@@ -10,37 +10,31 @@ use crate::row::Item;
 
 /// Each record belongs to row [`Directory::locate_variable_time`] of its key, and no row overflows.
 #[derive(Clone, Debug)]
-pub struct GenesisLayout {
+pub struct MatrixLayout {
     pub geometry: Geometry,
-    pub size: TableSize,
+    pub size: MatrixSize,
     pub directory: Directory,
 }
 
 /// Lays out `items`, which were created with `seed` from valid records with distinct keys.
 ///
 /// `seed` should be random. `row_bytes` overrides the automatic row width.
-pub fn plan_genesis(
+pub fn plan_matrix(
+    matrix: MatrixId,
     seed: Hash,
     items: &[Item],
-    max_value_bytes: u32,
     row_bytes: Option<u32>,
-) -> Result<GenesisLayout, PlacementError> {
+) -> Result<MatrixLayout, PlacementError> {
     let record_bytes = items.iter().map(|item| u64::from(item.byte_count)).sum();
-    let size = TableSize { record_count: items.len() as u64, record_bytes, max_value_bytes };
+    let largest_record_bytes = items.iter().map(|item| item.byte_count).max().unwrap_or(0);
+    let size = MatrixSize { matrix, record_count: items.len() as u64, record_bytes, largest_record_bytes };
     let mut geometry = Geometry::choose(size, row_bytes)?;
-    if let Some(item) = items.iter().find(|item| item.byte_count as usize > geometry.row_bytes()) {
-        return Err(TableError::RowOverflow {
-            required_bytes: item.byte_count as usize,
-            row_bytes: geometry.row_bytes(),
-        }
-        .into());
-    }
     let mut attempt_count = 0;
     loop {
         let Geometry { row_block_count, .. } = geometry;
         let row_count = geometry.row_count() as u32;
         geometry = match place_items(items, Layout::new(row_count, row_block_count)) {
-            Ok(layout) => return Ok(GenesisLayout { geometry, size, directory: layout.build_directory(seed) }),
+            Ok(layout) => return Ok(MatrixLayout { geometry, size, directory: layout.build_directory(seed) }),
             Err(Overflow::ProbesExhausted(_)) if row_bytes.is_none() => {
                 let wider_block_count = Dimensions { row_count, row_block_count }.widen_rows()?.row_block_count;
                 Geometry::from_min_row_count(size.estimate_row_count(wider_block_count), wider_block_count)

@@ -1,6 +1,6 @@
 //! When the table grows, and in which dimension. journal/placement.md has the measurements behind the constants.
 
-use tpir_table::{Geometry, MAX_ROW_COUNT, TableSize};
+use tpir_table::{Geometry, MAX_ROW_COUNT, MatrixSize};
 
 use crate::PlacementError;
 use crate::layout::Layout;
@@ -37,8 +37,9 @@ impl Dimensions {
     }
 
     /// Returns the dimensions that `layout` needs before a request adds `added_bytes` and brings it to `size`.
-    pub fn choose_for_request(layout: &Layout, size: TableSize, added_bytes: u64) -> Result<Self, PlacementError> {
-        let current = Self::from_layout(layout);
+    pub fn choose_for_request(layout: &Layout, size: MatrixSize, added_bytes: u64) -> Result<Self, PlacementError> {
+        let mut current = Self::from_layout(layout);
+        current.row_block_count = current.row_block_count.max(size.compute_min_block_count());
         if added_bytes == 0 {
             return Ok(current);
         }
@@ -53,7 +54,7 @@ impl Dimensions {
     }
 
     /// Returns the dimensions at which a later addition of `added_bytes`, which brings the table to `size`, is cheap.
-    pub fn choose_for_reservation(self, size: TableSize, added_bytes: u64) -> Result<Self, PlacementError> {
+    pub fn choose_for_reservation(self, size: MatrixSize, added_bytes: u64) -> Result<Self, PlacementError> {
         if !is_bulk_addition(size, added_bytes) {
             return Ok(self);
         }
@@ -67,7 +68,7 @@ impl Dimensions {
     }
 
     /// Returns dimensions that suit `size`, with at least the capacity of `equivalent_row_count` current rows.
-    pub fn grow_capacity(self, size: TableSize, equivalent_row_count: u32) -> Result<Self, PlacementError> {
+    pub fn grow_capacity(self, size: MatrixSize, equivalent_row_count: u32) -> Result<Self, PlacementError> {
         if equivalent_row_count <= self.row_count {
             return Ok(self);
         }
@@ -99,24 +100,24 @@ impl Dimensions {
     }
 }
 
-fn choose_ideal_block_count(size: TableSize) -> Result<u32, PlacementError> {
+fn choose_ideal_block_count(size: MatrixSize) -> Result<u32, PlacementError> {
     Ok(Geometry::choose(size, None).map_err(|_| PlacementError::TableFull)?.row_block_count)
 }
 
-/// Only such additions consult [`TableSize::estimate_row_count`], which jumps by several percent when the mean record
+/// Only such additions consult [`MatrixSize::estimate_row_count`], which jumps by several percent when the mean record
 /// size crosses a divisor of the row width.
-fn is_bulk_addition(size: TableSize, added_bytes: u64) -> bool {
+fn is_bulk_addition(size: MatrixSize, added_bytes: u64) -> bool {
     added_bytes > size.record_bytes / 200
 }
 
 /// Returns the number of rows that one growth step adds for a request of `added_bytes`.
-pub(crate) fn count_step_rows(layout: &Layout, size: TableSize, added_bytes: u64) -> u32 {
+pub(crate) fn count_step_rows(layout: &Layout, size: MatrixSize, added_bytes: u64) -> u32 {
     let request_row_count = (STEP_HEADROOM * added_bytes as f64 / layout.row_bytes() as f64).ceil() as u32;
     count_addable_rows(layout, size, MIN_STEP_BYTES).min(layout.row_count().div_ceil(50)).max(request_row_count)
 }
 
 /// Returns how many rows can be added while the moved records' source rows total about `max_changed_bytes`.
-pub(crate) fn count_addable_rows(layout: &Layout, size: TableSize, max_changed_bytes: usize) -> u32 {
+pub(crate) fn count_addable_rows(layout: &Layout, size: MatrixSize, max_changed_bytes: usize) -> u32 {
     let max_move_count = (max_changed_bytes / layout.row_bytes()) as u64;
     if size.record_count <= max_move_count {
         return MAX_ROW_COUNT;

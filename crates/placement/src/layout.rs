@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tpir_table::{BLOCK_BYTES, Directory, Geometry, Hash, PROBE_COUNT};
+use tpir_table::{PLANE_BYTES, Directory, Geometry, Hash, PROBE_COUNT};
 
 use crate::row::{Candidate, Item, Row};
 
@@ -35,7 +35,7 @@ impl Layout {
     }
 
     pub fn row_bytes(&self) -> usize {
-        self.row_block_count as usize * BLOCK_BYTES
+        self.row_block_count as usize * PLANE_BYTES
     }
 
     pub fn get_geometry(&self) -> Geometry {

@@ -1,6 +1,6 @@
 //! Decides which row holds each record. Only the publisher runs it; other nodes apply the resulting row patches.
 //!
-//! [`plan_genesis`] lays out a new table. A [`Planner`] turns edits into row patches and grows the table as it fills.
+//! [`plan_matrix`] lays out a new matrix. A [`Planner`] turns edits into row patches and grows its matrix as it fills.
 
 mod error;
 mod genesis;
@@ -12,7 +12,7 @@ mod rebalance;
 mod row;
 
 pub use error::PlacementError;
-pub use genesis::{GenesisLayout, plan_genesis};
-pub use plan::{Edit, Plan, RowReader};
+pub use genesis::{MatrixLayout, plan_matrix};
+pub use plan::{Edit, Plan, PreparedRequest, RowReader};
 pub use planner::Planner;
 pub use row::Item;

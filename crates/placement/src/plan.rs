@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::anyhow;
 use tpir_table::{
-    Directory, Geometry, RECORD_HEADER_BYTES, Record, RowPatch, TableChange, TableSize, decode_row, find_record,
-    validate_key,
+    Blob, Directory, Geometry, MatrixChange, MatrixSize, MetadataDiff, RECORD_HEADER_BYTES, RowPatch, StoredRecord,
+    decode_row, find_record, validate_key,
 };
 
 use crate::growth::{Dimensions, MAX_SATURATION, count_addable_rows, count_step_rows};
@@ -26,28 +26,45 @@ pub type RowReader<'a> = dyn Fn(u32) -> anyhow::Result<Vec<u8>> + Sync + 'a;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Edit {
-    Put(Record),
+    Put(StoredRecord),
     /// Removes the record with this key, if there is one.
     Delete(Vec<u8>),
 }
 
-/// Collects requests into one [`TableChange`]. It never changes its [`Planner`]; see [`Planner::apply`].
+/// Collects requests into one [`MatrixChange`]. It never changes its [`Planner`]; see [`Planner::apply`].
+#[derive(Clone)]
 pub struct Plan<'a> {
     planner: &'a Planner,
     read_row: &'a RowReader<'a>,
     layout: Layout,
-    size: TableSize,
+    size: MatrixSize,
     writes: BTreeMap<Vec<u8>, Write>,
     /// The rows that may have lost a record other than by a write.
     source_rows: BTreeSet<u32>,
     changed_rows: BTreeSet<u32>,
+    public_page: Option<Blob>,
+}
+
+/// A request that is placed, but not yet part of its plan.
+pub struct PreparedRequest {
+    rebalancer: Rebalancer,
+    size: MatrixSize,
+    writes: Vec<(Vec<u8>, Write)>,
+}
+
+impl PreparedRequest {
+    /// The geometry that the request would lead to.
+    pub fn get_geometry(&self) -> Geometry {
+        self.rebalancer.layout.get_geometry()
+    }
 }
 
 /// The pending state of a key.
+#[derive(Clone)]
 struct Write {
     /// Whether the planner's version has the key.
     is_stored: bool,
-    record: Option<Record>,
+    record: Option<StoredRecord>,
 }
 
 impl<'a> Plan<'a> {
@@ -56,20 +73,37 @@ impl<'a> Plan<'a> {
             planner,
             read_row,
             layout: planner.layout.clone(),
-            size: planner.manifest.get_size(),
+            size: MatrixSize {
+                matrix: planner.matrix,
+                record_count: planner.manifest.record_count,
+                record_bytes: planner.manifest.record_bytes,
+                // The rows are wide enough for the stored records already.
+                largest_record_bytes: 0,
+            },
             writes: BTreeMap::new(),
             source_rows: BTreeSet::new(),
             changed_rows: BTreeSet::new(),
+            public_page: None,
         }
     }
 
     /// Returns the record with `key` as of the requests added so far.
-    pub fn get_record(&self, key: &[u8]) -> Result<Option<Record>, PlacementError> {
+    pub fn get_record(&self, key: &[u8]) -> Result<Option<StoredRecord>, PlacementError> {
         if let Some(write) = self.writes.get(key) {
             return Ok(write.record.clone());
         }
         let row_index = self.planner.directory.locate_variable_time(key);
         self.inspect_row(row_index, |row| Ok(find_record(row, key)?.map(|record| record.to_record())))
+    }
+
+    /// The geometry as of the requests added so far.
+    pub fn get_geometry(&self) -> Geometry {
+        self.layout.get_geometry()
+    }
+
+    /// The size of the stored records as of the requests added so far.
+    pub fn get_record_bytes(&self) -> u64 {
+        self.size.record_bytes
     }
 
     /// An upper bound on the number of rows that the version rewrites.
@@ -84,10 +118,17 @@ impl<'a> Plan<'a> {
 
     /// Applies `edits` in order, growing the table if necessary. On error, the plan is unchanged.
     pub fn add_request(&mut self, edits: impl IntoIterator<Item = Edit>) -> Result<(), PlacementError> {
+        let request = self.prepare_request(edits)?;
+        self.commit_request(request);
+        Ok(())
+    }
+
+    /// The first half of [`Self::add_request`], for a request that changes several matrices or needs approval.
+    pub fn prepare_request(&self, edits: impl IntoIterator<Item = Edit>) -> Result<PreparedRequest, PlacementError> {
         let directory = &self.planner.directory;
         let mut rebalancer = Rebalancer::new(self.layout.clone(), MAX_SATURATION);
         let (mut size, mut new_items, mut writes) = (self.size, Vec::new(), Vec::new());
-        for (key, record) in self.validate_edits(edits)? {
+        for (key, record) in validate_edits(edits)? {
             let old_record = self.get_record(&key)?;
             if old_record == record {
                 continue;
@@ -108,20 +149,30 @@ impl<'a> Plan<'a> {
                 [old_item, new_item].map(|item| item.map_or(0, |item| u64::from(item.byte_count)));
             size.record_count = size.record_count + u64::from(new_item.is_some()) - u64::from(old_item.is_some());
             size.record_bytes = size.record_bytes + new_bytes - old_bytes;
+            size.largest_record_bytes = size.largest_record_bytes.max(new_bytes as u32);
             let is_stored = self.writes.get(&key).map_or(old_record.is_some(), |write| write.is_stored);
             writes.push((key, Write { is_stored, record }));
         }
-        self.adopt_layout(self.place_with_growth(&rebalancer, &new_items, size)?);
-        self.size = size;
-        self.writes.extend(writes);
-        Ok(())
+        Ok(PreparedRequest { rebalancer: self.place_with_growth(&rebalancer, &new_items, size)?, size, writes })
     }
 
-    /// Takes one bounded step towards capacity for `record_count` more records, whose keys, titles and values total
+    /// Adds `request`, which must have been prepared since this plan last changed.
+    pub fn commit_request(&mut self, request: PreparedRequest) {
+        self.adopt_layout(request.rebalancer);
+        self.size = request.size;
+        self.writes.extend(request.writes);
+    }
+
+    /// Replaces the matrix's public page.
+    pub fn set_public_page(&mut self, public_page: Blob) {
+        self.public_page = Some(public_page);
+    }
+
+    /// Takes one bounded step towards capacity for `record_count` more records, whose keys and payloads total
     /// `content_bytes`. Returns whether the capacity is reached; if not, call it again in the next version.
     pub fn reserve(&mut self, record_count: u64, content_bytes: u64) -> Result<bool, PlacementError> {
         let added_bytes = record_count.saturating_mul(RECORD_HEADER_BYTES as u64).saturating_add(content_bytes);
-        let size = TableSize {
+        let size = MatrixSize {
             record_count: self.size.record_count.saturating_add(record_count),
             record_bytes: self.size.record_bytes.saturating_add(added_bytes),
             ..self.size
@@ -142,38 +193,8 @@ impl<'a> Plan<'a> {
         Ok(is_reached)
     }
 
-    /// [`Self::reserve`] in rows that are wide enough for `max_value_bytes`. The value limit rises only with the step
-    /// that reaches the capacity. On error, the plan is unchanged.
-    pub fn reserve_with_value_limit(
-        &mut self,
-        record_count: u64,
-        content_bytes: u64,
-        max_value_bytes: u32,
-    ) -> Result<bool, PlacementError> {
-        let (old_size, old_row_block_count) = (self.size, self.layout.row_block_count);
-        // The limit comes first, since fewer rows are needed once they are wider.
-        self.raise_value_limit(max_value_bytes)?;
-        let result = self.reserve(record_count, content_bytes);
-        match result {
-            Ok(true) => {}
-            Ok(false) => self.size = old_size,
-            Err(_) => (self.size, self.layout.row_block_count) = (old_size, old_row_block_count),
-        }
-        result
-    }
-
-    /// Raises the table's value limit, widening rows if necessary. A lower `max_value_bytes` has no effect.
-    pub fn raise_value_limit(&mut self, max_value_bytes: u32) -> Result<(), PlacementError> {
-        if max_value_bytes > self.size.max_value_bytes {
-            let narrowest = Geometry::choose(TableSize { record_count: 0, record_bytes: 0, max_value_bytes }, None)?;
-            self.layout.row_block_count = self.layout.row_block_count.max(narrowest.row_block_count);
-            self.size.max_value_bytes = max_value_bytes;
-        }
-        Ok(())
-    }
-
     /// Returns the version's content, for [`tpir_table::TableState::prepare_version`].
-    pub fn finish(self) -> Result<TableChange, PlacementError> {
+    pub fn finish(self) -> Result<MatrixChange, PlacementError> {
         let old_directory = &self.planner.directory;
         let directory = self.layout.build_directory(*old_directory.seed());
         let mut writes = self.list_moved_records(&directory)?;
@@ -190,40 +211,18 @@ impl<'a> Plan<'a> {
                 patches.entry(new_row_index).or_default().inserted_records.push(record);
             }
         }
-        Ok(TableChange {
+        Ok(MatrixChange {
             geometry: self.layout.get_geometry(),
-            max_value_bytes: self.size.max_value_bytes,
-            directory_diff: old_directory.diff(&directory),
+            metadata_diff: MetadataDiff { directory_diff: old_directory.diff(&directory), public_page: self.public_page },
             row_patches: patches.into_iter().map(|(row_index, patch)| RowPatch { row_index, ..patch }).collect(),
         })
-    }
-
-    /// Returns the final record of each edited key.
-    fn validate_edits(
-        &self,
-        edits: impl IntoIterator<Item = Edit>,
-    ) -> Result<BTreeMap<Vec<u8>, Option<Record>>, PlacementError> {
-        let mut records = BTreeMap::new();
-        for edit in edits {
-            match edit {
-                Edit::Put(record) => {
-                    record.validate(self.size.max_value_bytes)?;
-                    records.insert(record.key.clone(), Some(record));
-                }
-                Edit::Delete(key) => {
-                    validate_key(&key)?;
-                    records.insert(key, None);
-                }
-            }
-        }
-        Ok(records)
     }
 
     fn place_with_growth(
         &self,
         checkpoint: &Rebalancer,
         items: &[Item],
-        size: TableSize,
+        size: MatrixSize,
     ) -> Result<Rebalancer, PlacementError> {
         let added_bytes = size.record_bytes.saturating_sub(self.size.record_bytes);
         self.place_from_dimensions(
@@ -239,7 +238,7 @@ impl<'a> Plan<'a> {
         &self,
         checkpoint: &Rebalancer,
         items: &[Item],
-        size: TableSize,
+        size: MatrixSize,
         mut dimensions: Dimensions,
     ) -> Result<Rebalancer, PlacementError> {
         let mut step_row_count =
@@ -292,6 +291,26 @@ impl<'a> Plan<'a> {
             .and_then(|row| inspect(&row))
             .map_err(|cause| PlacementError::Storage { row_index, cause })
     }
+}
+
+/// Returns the final record of each edited key.
+fn validate_edits(
+    edits: impl IntoIterator<Item = Edit>,
+) -> Result<BTreeMap<Vec<u8>, Option<StoredRecord>>, PlacementError> {
+    let mut records = BTreeMap::new();
+    for edit in edits {
+        match edit {
+            Edit::Put(record) => {
+                record.to_ref().validate()?;
+                records.insert(record.key.clone(), Some(record));
+            }
+            Edit::Delete(key) => {
+                validate_key(&key)?;
+                records.insert(key, None);
+            }
+        }
+    }
+    Ok(records)
 }
 
 /// `rejected_items` exhausted their probes in earlier attempts.

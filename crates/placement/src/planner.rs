@@ -3,34 +3,37 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tpir_table::{Directory, Manifest, RecordRef, TableError, Transition, decode_row};
+use tpir_table::{Directory, MatrixId, MatrixManifest, MatrixTransition, StoredRecordRef, TableError, decode_row};
 
 use crate::layout::Layout;
 use crate::plan::{Plan, RowReader};
 use crate::row::Item;
 
-/// The key hashes and sizes of one version's records, in about 30 bytes a record. A clone shares that memory.
+const PLANNER_MISMATCH: TableError = TableError::MatrixMismatch("planner's state");
+
+/// The key hashes and sizes of the records of one version of a matrix, in about 30 bytes a record. A clone shares that memory.
 #[derive(Clone)]
 pub struct Planner {
-    pub(crate) manifest: Manifest,
+    pub(crate) matrix: MatrixId,
+    pub(crate) manifest: MatrixManifest,
     pub(crate) directory: Arc<Directory>,
     pub(crate) layout: Layout,
 }
 
 impl Planner {
     /// Creates a planner without records. Pass it every row of `manifest`'s version with [`Self::add_row`].
-    pub fn new(manifest: &Manifest, directory: &Directory) -> Self {
+    pub fn new(matrix: MatrixId, manifest: &MatrixManifest, directory: &Directory) -> Self {
         let mut layout = Layout::new(directory.row_count(), manifest.geometry.row_block_count);
         for (row_index, &separator) in (0..).zip(directory.separators()) {
             layout.set_separator(row_index, separator);
         }
-        Self { manifest: manifest.clone(), directory: Arc::new(directory.clone()), layout }
+        Self { matrix, manifest: manifest.clone(), directory: Arc::new(directory.clone()), layout }
     }
 
     pub fn add_row(&mut self, row: &[u8]) -> Result<(), TableError> {
         for record in decode_row(row)? {
             let item = Item::from_record(self.directory.seed(), record);
-            self.layout.add_item(item).ok_or(TableError::ManifestMismatch { version: self.manifest.version })?;
+            self.layout.add_item(item).ok_or(PLANNER_MISMATCH)?;
         }
         Ok(())
     }
@@ -44,9 +47,12 @@ impl Planner {
     ///
     /// Fails if the new directory maps a record that stays in its row to another row. [`tpir_table::TableState`] checks
     /// that only for changed rows, since it has no index of the keys.
-    pub fn apply(&mut self, transition: &Transition) -> Result<(), TableError> {
-        if transition.manifest.previous_hash != self.manifest.compute_hash() {
-            return Err(TableError::ManifestMismatch { version: transition.manifest.version });
+    pub fn apply(&mut self, transition: &MatrixTransition) -> Result<(), TableError> {
+        if transition.old_manifest != self.manifest {
+            return Err(PLANNER_MISMATCH);
+        }
+        if transition.manifest == self.manifest {
+            return Ok(());
         }
         let (mut old_items, mut new_items) = (Vec::new(), Vec::new());
         for row in &transition.rows {
@@ -56,35 +62,34 @@ impl Planner {
         }
         self.layout = self.build_next_layout(transition, old_items, new_items)?;
         self.manifest = transition.manifest.clone();
-        self.directory = Arc::new(transition.directory.clone());
+        self.directory = Arc::new(transition.metadata.directory.clone());
         Ok(())
     }
 
     fn build_next_layout(
         &self,
-        transition: &Transition,
+        transition: &MatrixTransition,
         old_items: Vec<Item>,
         new_items: Vec<Item>,
     ) -> Result<Layout, TableError> {
-        let create_mismatch = || TableError::ManifestMismatch { version: transition.manifest.version };
         let mut layout = self.layout.clone();
         for item in old_items {
-            layout.remove_item(item).ok_or_else(create_mismatch)?;
+            layout.remove_item(item).ok_or(PLANNER_MISMATCH)?;
         }
 
         // An item that stays in its row may still reach that row through different probes.
         let old_separators = self.directory.separators();
-        let mut changed_separators: Vec<_> = (0..).zip(transition.directory.separators().iter().copied()).collect();
+        let mut changed_separators: Vec<_> = (0..).zip(transition.metadata.directory.separators().iter().copied()).collect();
         changed_separators.retain(|(row_index, separator)| old_separators.get(*row_index as usize) != Some(separator));
-        let mut rerouted_items = BTreeSet::from_iter(layout.list_remapped_items(transition.directory.row_count()));
+        let mut rerouted_items = BTreeSet::from_iter(layout.list_remapped_items(transition.metadata.directory.row_count()));
         for &(row_index, separator) in changed_separators.iter().filter(|(index, _)| *index < layout.row_count()) {
             rerouted_items.extend(layout.get_row(row_index).list_affected_items(separator));
         }
         let row_indices: Option<Vec<u32>> = rerouted_items.iter().map(|&item| layout.remove_item(item)).collect();
-        let row_indices = row_indices.ok_or_else(create_mismatch)?;
+        let row_indices = row_indices.ok_or(PLANNER_MISMATCH)?;
 
         layout.row_block_count = transition.manifest.geometry.row_block_count;
-        layout.set_row_count(transition.directory.row_count());
+        layout.set_row_count(transition.metadata.directory.row_count());
         for (row_index, separator) in changed_separators {
             layout.set_separator(row_index, separator);
         }
@@ -94,14 +99,14 @@ impl Planner {
             }
         }
         for item in new_items {
-            layout.add_item(item).ok_or_else(create_mismatch)?;
+            layout.add_item(item).ok_or(PLANNER_MISMATCH)?;
         }
         Ok(layout)
     }
 
     /// Returns the items of `records` for which `others`, sorted by key, has no record of the same key and size.
-    fn subtract_records(&self, records: &[RecordRef], others: &[RecordRef]) -> impl Iterator<Item = Item> {
-        let is_absent = |record: &&RecordRef| {
+    fn subtract_records(&self, records: &[StoredRecordRef], others: &[StoredRecordRef]) -> impl Iterator<Item = Item> {
+        let is_absent = |record: &&StoredRecordRef| {
             others
                 .binary_search_by_key(&(record.key, record.encoded_bytes()), |other| (other.key, other.encoded_bytes()))
                 .is_err()

@@ -1,6 +1,6 @@
 //! The planner's view of one row: the records it holds and the records it rejected.
 
-use tpir_table::{Hash, KeyHash, OPEN_SEPARATOR, RecordRef};
+use tpir_table::{Hash, KeyHash, OPEN_SEPARATOR, StoredRecordRef};
 
 /// All that placement needs to know about a record.
 ///
@@ -12,12 +12,12 @@ pub struct Item {
 }
 
 impl Item {
-    /// `seed` is the directory's, and `encoded_bytes` is [`tpir_table::Record::encoded_bytes`].
+    /// `seed` is the directory's, and `encoded_bytes` is [`tpir_table::StoredRecord::encoded_bytes`].
     pub fn new(seed: &Hash, key: &[u8], encoded_bytes: usize) -> Self {
         Self { key_hash: KeyHash::new(seed, key), byte_count: encoded_bytes.try_into().unwrap_or(u32::MAX) }
     }
 
-    pub fn from_record(seed: &Hash, record: RecordRef) -> Self {
+    pub fn from_record(seed: &Hash, record: StoredRecordRef) -> Self {
         Self::new(seed, record.key, record.encoded_bytes())
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// First byte of every binary message.
-pub const WIRE_FORMAT_VERSION: u8 = 1;
+pub const WIRE_FORMAT_VERSION: u8 = 2;
 
 /// Why a byte string is not a valid message.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -4,17 +4,17 @@
 //! request gets status 200, refusals included; a malformed one gets a 4xx status and a plain-text reason.
 
 use serde::{Deserialize, Serialize};
-use tpir_table::{Directory, DirectoryDiff, Hash, SignedManifest};
+use tpir_table::{Blob, Dictionary, DirectoryDiff, Hash, MatrixId, PackedDirectory, SignedManifest};
 
 /// Empty body, answered with [`HeadReply`].
 pub const HEAD_PATH: &str = "/v1/head";
-/// [`DirectoryRequest`], answered with [`DirectoryReply`].
-pub const DIRECTORY_PATH: &str = "/v1/directory";
+/// [`MetadataRequest`], answered with [`MetadataReply`].
+pub const METADATA_PATH: &str = "/v1/metadata";
 /// [`QueryRequest`], answered with [`QueryReply`].
 pub const QUERY_PATH: &str = "/v1/query";
 
-/// Upper bound on the bytes of a request or reply other than its share, answer or directory.
-pub const MAX_ENVELOPE_BYTES: usize = 1024;
+/// Upper bound on the bytes of a request or reply other than its share, answer or metadata.
+pub const MAX_ENVELOPE_BYTES: usize = SignedManifest::MAX_BYTES + 256;
 /// Upper bound on the length of [`HeadReply::endpoints`].
 pub const MAX_ENDPOINT_COUNT: usize = 64;
 /// Upper bound on the length of [`Endpoint::address`]: a DNS name, a colon and a port.
@@ -26,7 +26,8 @@ pub const MAX_HEAD_REPLY_BYTES: usize = MAX_ENVELOPE_BYTES + MAX_ENDPOINT_COUNT 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ServedRange {
     pub oldest_version: u64,
-    pub newest: SignedManifest,
+    /// `None` only in a [`QueryReply`], where it stands for the manifest that the query named.
+    pub newest: Option<SignedManifest>,
 }
 
 /// State that accompanies every head and query reply.
@@ -36,6 +37,8 @@ pub struct ServerStatus {
     pub range: Option<ServedRange>,
     /// The server still answers but is about to stop; the client should use another endpoint.
     pub is_draining: bool,
+    /// Many recent lookups fell back to the full query.
+    pub reports_fallbacks: bool,
 }
 
 /// A scan server of the replying operator that accepts queries.
@@ -54,38 +57,62 @@ pub struct HeadReply {
     pub endpoints: Vec<Endpoint>,
 }
 
+/// Asks for the public part of one matrix. The other hashes name what the client holds already.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DirectoryRequest {
-    /// The version whose directory is requested; `None` for the server's newest.
+pub struct MetadataRequest {
+    pub matrix: MatrixId,
+    /// The version whose metadata is requested; `None` for the server's newest.
     pub manifest_hash: Option<Hash>,
-    /// Hash of a directory that the client holds, so that the server may send diffs.
-    pub base_directory_hash: Option<Hash>,
+    pub directory_hash: Option<Hash>,
+    pub dictionary_hash: Option<Hash>,
+    pub public_page_hash: Option<Hash>,
 }
 
-pub type DirectoryReply = Result<DirectoryUpdate, Refusal>;
+pub type MetadataReply = Result<MetadataUpdate, Refusal>;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct DirectoryUpdate {
+pub struct MetadataUpdate {
     pub manifest: SignedManifest,
-    pub content: DirectoryContent,
+    pub directory: DirectoryContent,
+    /// `None` if the manifest's hash equals the request's.
+    pub dictionary: Option<Dictionary>,
+    /// Likewise.
+    pub public_page: Option<Blob>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum DirectoryContent {
-    Whole(Directory),
-    /// To be applied in order to the base directory. Never larger than the whole directory when encoded.
+    Whole(PackedDirectory),
+    /// To be applied in order to the client's directory. Never larger than the whole directory when encoded.
     Diffs(Vec<DirectoryDiff>),
+}
+
+/// What a share asks for, and why it is sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum QueryKind {
+    /// The share is a mask. The answer is the XOR of the planes that it names: one row with its Merkle path.
+    Quorum {
+        /// The same mask has been sent to this operator before.
+        is_resend: bool,
+    },
+    /// The share is a vector over GF(8). The answer is its product with the matrix, in blocks.
+    Full {
+        /// A quorum query of the same lookup did not verify.
+        is_fallback: bool,
+    },
 }
 
 /// One operator's share of one attempt. It has no `Debug`, so that a share cannot reach a log.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct QueryRequest<'a> {
-    /// Uniformly random, new for each attempt and equal for all seven operators. Overloaded servers refuse
-    /// the lowest priorities first, so they refuse the same attempts.
+    /// Uniformly random, and equal in all requests of a lookup. Overloaded servers refuse
+    /// the lowest priorities first, so they refuse the same lookups.
     pub priority: u8,
     /// Number of the version that `manifest_hash` names. It only decides whether to wait for an unknown hash.
     pub version: u64,
     pub manifest_hash: Hash,
+    pub matrix: MatrixId,
+    pub kind: QueryKind,
     #[serde(with = "serde_bytes")]
     pub share: &'a [u8],
 }
@@ -99,7 +126,7 @@ pub struct QueryReply<'a> {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum QueryOutcome<'a> {
-    /// The three proof blocks, then the row's blocks.
+    /// The Merkle path, then the row; see [`QueryKind`].
     Answer(#[serde(with = "serde_bytes")] &'a [u8]),
     Refused(Refusal),
 }

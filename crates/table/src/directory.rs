@@ -3,14 +3,13 @@
 use std::fmt;
 use std::hint::black_box;
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use subtle::{Choice, ConditionallySelectable};
 
+use crate::compression::{pack_bytes, unpack_bytes};
 use crate::probe::is_less;
-use crate::{Hash, KeyHash, MAX_ROW_COUNT, PROBE_COUNT, Probe, TableError};
-
-/// The separator of a row that accepts every signature.
-pub const OPEN_SEPARATOR: u8 = u8::MAX;
+use crate::{Hash, KeyHash, MAX_ROW_COUNT, OPEN_SEPARATOR, PROBE_COUNT, Probe, TableError};
 
 const HASH_DOMAIN: &[u8; 32] = b"tpir 1 directory                ";
 /// The constant-time probe first selects a chunk of this size, then a byte of that chunk.
@@ -26,12 +25,28 @@ pub struct Directory {
     separators: Vec<u8>,
 }
 
-/// The changes that turn one directory into another of the same table, older or newer.
+/// The changes that turn one directory into another of the same layout, older or newer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirectoryDiff {
     row_count: u32,
     /// Pairs of (unchanged rows to skip, new separator). Added rows start at [`OPEN_SEPARATOR`].
     changes: Vec<(u32, u8)>,
+}
+
+/// A directory as clients download it. Clones are cheap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedDirectory(Bytes);
+
+impl PackedDirectory {
+    /// The result is not verified.
+    pub fn unpack(&self) -> Result<Directory, TableError> {
+        let bytes = unpack_bytes(&self.0, size_of::<Hash>() + MAX_ROW_COUNT as usize);
+        Directory::from_bytes(&bytes.ok_or(TableError::MalformedDirectory("cannot be decompressed"))?)
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.0.len()
+    }
 }
 
 impl Directory {
@@ -47,6 +62,10 @@ impl Directory {
 
     pub fn to_bytes(&self) -> Vec<u8> {
         [&self.seed[..], &self.separators].concat()
+    }
+
+    pub fn pack(&self) -> PackedDirectory {
+        PackedDirectory(pack_bytes(&self.to_bytes(), crate::compression::Effort::EntropyOnly).into())
     }
 
     pub fn compute_hash(&self) -> Hash {

@@ -1,4 +1,4 @@
-use crate::{FORMAT_VERSION, Geometry, MAX_KEY_BYTES, MAX_TITLE_BYTES, MAX_VALUE_BYTES};
+use crate::{FORMAT_VERSION, Geometry, MAX_KEY_BYTES, MAX_KEYWORD_BYTES, MAX_TITLE_BYTES, MAX_VALUE_BYTES, TableId};
 
 /// A violation of the table's formats or limits. Messages never contain a key or a value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -9,18 +9,26 @@ pub enum TableError {
     InvalidKeyEncoding,
     #[error("title has {0} bytes; the limit is {MAX_TITLE_BYTES}")]
     TitleTooLarge(usize),
+    #[error("keywords have {0} bytes, counting one more for each; the limit is {MAX_KEYWORD_BYTES}")]
+    KeywordsTooLarge(usize),
     #[error("value has {value_bytes} bytes; the table's limit is {max_value_bytes}")]
     ValueTooLarge { value_bytes: usize, max_value_bytes: u32 },
     #[error("max_value_bytes is {0}; the limit is {MAX_VALUE_BYTES}")]
     ValueLimitTooLarge(u32),
     #[error("a row of {row_bytes} bytes cannot hold {required_bytes} bytes")]
     RowOverflow { required_bytes: usize, row_bytes: usize },
-    #[error("unsupported geometry: pair_count {}, row_block_count {}", .0.pair_count, .0.row_block_count)]
+    #[error("unsupported geometry: group_count {}, row_block_count {}", .0.group_count, .0.row_block_count)]
     InvalidGeometry(Geometry),
     #[error("table format version is {0}; this release supports {FORMAT_VERSION}")]
     UnsupportedFormat(u16),
     #[error("malformed row: {0}")]
     MalformedRow(&'static str),
+    #[error("malformed record: {0}")]
+    MalformedRecord(&'static str),
+    #[error("malformed or oversized dictionary or public page")]
+    MalformedBlob,
+    #[error("malformed manifest")]
+    MalformedManifest,
     #[error("malformed directory: {0}")]
     MalformedDirectory(&'static str),
     #[error("the changes of version {version} are malformed")]
@@ -33,8 +41,18 @@ pub enum TableError {
     InvalidPatch { row_index: u32, reason: &'static str },
     #[error("version {version} cannot follow version {previous_version}: {reason}")]
     InvalidSuccessor { version: u64, previous_version: u64, reason: &'static str },
+    #[error("version {version} starts a layout whose draft this node does not have")]
+    LayoutRequired { version: u64 },
     #[error("table content does not match the manifest of version {version}")]
     ManifestMismatch { version: u64 },
+    #[error("the {0} does not match the manifest")]
+    MatrixMismatch(&'static str),
+    #[error("the data belongs to table {actual}; expected table {expected}")]
+    WrongTable { expected: TableId, actual: TableId },
+    #[error("the manifest has is_draft {is_draft}; expected the opposite")]
+    WrongManifestKind { is_draft: bool },
+    #[error("the manifest names a signing key that is not trusted")]
+    UnknownSigningKey,
     #[error("publisher key is not a valid Ed25519 public key")]
     InvalidPublisherKey,
     #[error("manifest signature does not match the publisher key")]

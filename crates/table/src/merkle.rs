@@ -1,22 +1,23 @@
-//! The sparse, fixed-depth Merkle tree over one half's rows.
+//! The sparse, fixed-depth Merkle trees over the rows of a matrix.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use subtle::{Choice, ConditionallySelectable};
 
 use crate::row::is_zero;
-use crate::{BLOCK_BYTES, Hash, ZERO_HASH};
+use crate::{GROUP_ROW_COUNT, Hash, ZERO_HASH};
 
-/// A tier is the part of a Merkle path that fills one block.
+/// A tier is the part of a Merkle path that one fold of a share selects.
 pub const LEVELS_PER_TIER: usize = 6;
 pub const TIER_COUNT: usize = 3;
 pub const TREE_DEPTH: usize = TIER_COUNT * LEVELS_PER_TIER;
+pub const TIER_BYTES: usize = LEVELS_PER_TIER * size_of::<Hash>();
 /// The size of a Merkle path.
-pub const PROOF_BYTES: usize = TIER_COUNT * BLOCK_BYTES;
+pub const PROOF_BYTES: usize = TIER_COUNT * TIER_BYTES;
 
 const PARENT_DOMAIN: &[u8; 32] = b"tpir 1 merkle parent            ";
 
-/// Leaves are at level 0, indexed by pair. Absent nodes are zero, so the tree needs no resizing when the table grows.
+/// Leaves are at level 0, indexed by group. Absent nodes are zero, so the tree needs no resizing when the table grows.
 #[derive(Clone, Debug, Default)]
 pub struct MerkleTree {
     levels: [Vec<Hash>; TREE_DEPTH + 1],
@@ -29,6 +30,45 @@ pub struct NodeChange {
     pub index: u32,
     /// The old hash XOR the new hash.
     pub delta: Hash,
+}
+
+/// One tree for each position of a group.
+#[derive(Clone, Debug, Default)]
+pub struct MerkleForest {
+    pub trees: [MerkleTree; GROUP_ROW_COUNT],
+}
+
+impl MerkleForest {
+    /// Builds the trees from `leaves` in row order.
+    pub fn from_leaves(leaves: &[Hash]) -> Self {
+        let select_leaves = |position| leaves.iter().skip(position).step_by(GROUP_ROW_COUNT).copied().collect();
+        Self { trees: std::array::from_fn(|position| MerkleTree::from_leaves(select_leaves(position))) }
+    }
+
+    pub fn get_roots(&self) -> [Hash; GROUP_ROW_COUNT] {
+        self.trees.each_ref().map(MerkleTree::root)
+    }
+
+    pub fn get_leaf(&self, row_index: u32) -> Hash {
+        self.trees[row_index as usize % GROUP_ROW_COUNT].get_node(0, row_index / GROUP_ROW_COUNT as u32)
+    }
+
+    /// Returns the roots and each tree's changes after setting `leaves`, given as (row index, hash).
+    pub fn prepare_update(
+        &self,
+        leaves: impl Iterator<Item = (u32, Hash)> + Clone,
+    ) -> ([Hash; GROUP_ROW_COUNT], [Vec<NodeChange>; GROUP_ROW_COUNT]) {
+        let updates = std::array::from_fn(|position| {
+            let leaves = leaves.clone().filter(|(row_index, _)| *row_index as usize % GROUP_ROW_COUNT == position);
+            self.trees[position].prepare_update(leaves.map(|(index, leaf)| (index / GROUP_ROW_COUNT as u32, leaf)))
+        });
+        (updates.each_ref().map(|(root, _)| *root), updates.map(|(_, changes)| changes))
+    }
+
+    /// Applies, or reverts, the changes from [`Self::prepare_update`].
+    pub fn apply_changes(&mut self, changes: &[Vec<NodeChange>; GROUP_ROW_COUNT]) {
+        self.trees.iter_mut().zip(changes).for_each(|(tree, changes)| tree.apply_changes(changes));
+    }
 }
 
 impl MerkleTree {
@@ -44,11 +84,6 @@ impl MerkleTree {
         tree
     }
 
-    /// Builds the trees of both halves from leaves in row order.
-    pub fn from_row_leaves(leaves: &[Hash]) -> [Self; 2] {
-        [0, 1].map(|half| Self::from_leaves(leaves.iter().skip(half).step_by(2).copied().collect()))
-    }
-
     pub fn root(&self) -> Hash {
         self.get_node(TREE_DEPTH, 0)
     }
@@ -58,15 +93,15 @@ impl MerkleTree {
     }
 
     /// Returns the siblings of node `node_index` of level `6 * tier` and of its next five ancestors.
-    pub fn get_tier_block(&self, tier: usize, node_index: u32) -> [u8; BLOCK_BYTES] {
-        let mut block = [0; BLOCK_BYTES];
-        for (offset, sibling) in block.as_chunks_mut().0.iter_mut().enumerate() {
+    pub fn get_tier_row(&self, tier: usize, node_index: u32) -> [u8; TIER_BYTES] {
+        let mut row = [0; TIER_BYTES];
+        for (offset, sibling) in row.as_chunks_mut().0.iter_mut().enumerate() {
             *sibling = self.get_node(tier * LEVELS_PER_TIER + offset, (node_index >> offset) ^ 1);
         }
-        block
+        row
     }
 
-    /// Sets `leaves`, given as (pair index, hash), and returns the changed nodes by level and index, root included.
+    /// Sets `leaves`, given as (group index, hash), and returns the changed nodes by level and index, root included.
     pub fn update(&mut self, leaves: impl IntoIterator<Item = (u32, Hash)>) -> Vec<NodeChange> {
         let (_, changes) = self.prepare_update(leaves);
         self.apply_changes(&changes);

@@ -2,7 +2,10 @@
 
 use subtle::{Choice, ConditionallySelectable};
 
-use crate::{Hash, OPEN_SEPARATOR};
+use crate::Hash;
+
+/// The separator of a row that accepts every signature.
+pub const OPEN_SEPARATOR: u8 = u8::MAX;
 
 /// The length of every probe sequence.
 pub const PROBE_COUNT: usize = 32;

@@ -1,34 +1,76 @@
 //! Verification of a decoded answer against a manifest.
 
-use subtle::{Choice, ConstantTimeEq};
+use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
+use tpir_pir::{PLANE_COUNT, split_planes};
 
 use crate::merkle::{hash_parent, select_hash};
-use crate::{Manifest, PROOF_BYTES, RecordRef, TableError, find_record, hash_row};
+use crate::{
+    Dictionary, GROUP_ROW_COUNT, MatrixId, MatrixManifest, PROOF_BYTES, Record, TableError, VerifiedManifest,
+    ZERO_HASH, find_record, hash_row,
+};
 
-/// A row that matches a manifest. Only [`verify_answer`] constructs one.
-pub struct VerifiedRow<'a>(&'a [u8]);
+/// A row that matches a signed manifest. Only [`verify_row`] and [`verify_half`] construct one.
+pub struct VerifiedRow {
+    /// The Merkle path, then the row.
+    answer: Vec<u8>,
+}
 
-impl<'a> VerifiedRow<'a> {
+impl VerifiedRow {
     /// Returns the record with `key`. `None` proves absence if the directory maps `key` to this row.
-    pub fn find_record(&self, key: &[u8]) -> Result<Option<RecordRef<'a>>, TableError> {
-        find_record(self.0, key)
+    ///
+    /// `dictionary` is the one that the manifest commits to. The running time depends on the row and on `key`.
+    pub fn find_record(&self, key: &[u8], dictionary: &Dictionary) -> Result<Option<Record>, TableError> {
+        find_record(&self.answer[PROOF_BYTES..], key)?.map(|record| dictionary.decode_record(record)).transpose()
     }
 }
 
-/// Checks that `answer` is exactly the Merkle path and the padded content of row `row_index` under `manifest`.
+/// Checks that `answer` is exactly the Merkle path and the padded content of row `row_index` of `matrix`.
 ///
 /// Every bit of `answer` is covered. The running time depends on neither `row_index` nor the content of `answer`.
-pub fn verify_answer<'a>(manifest: &Manifest, row_index: u32, answer: &'a [u8]) -> Option<VerifiedRow<'a>> {
-    if answer.len() != manifest.geometry.answer_bytes() {
+pub fn verify_row(
+    manifest: &VerifiedManifest,
+    matrix: MatrixId,
+    row_index: u32,
+    answer: Vec<u8>,
+) -> Option<VerifiedRow> {
+    let is_valid = check_answer(&manifest.matrices[matrix], row_index, &answer);
+    bool::from(is_valid).then_some(VerifiedRow { answer })
+}
+
+/// Like [`verify_row`], for the `blocks` whose planes are the three rows of the half that contains `row_index`.
+///
+/// All three are checked, since a result that depended on one would show a liar which row was selected.
+pub fn verify_half(
+    manifest: &VerifiedManifest,
+    matrix: MatrixId,
+    row_index: u32,
+    blocks: &[u8],
+) -> Option<VerifiedRow> {
+    let manifest = &manifest.matrices[matrix];
+    if blocks.len() != manifest.geometry.full_answer_bytes() {
         return None;
     }
-    let get_index_bit = |bit: usize| Choice::from((row_index >> bit & 1) as u8);
+    let first_row_index = row_index - row_index % PLANE_COUNT as u32;
+    let (mut selected, mut is_valid) = (vec![0; manifest.geometry.answer_bytes()], Choice::from(1));
+    for (plane_row_index, answer) in (first_row_index..).zip(split_planes(blocks)) {
+        is_valid &= check_answer(manifest, plane_row_index, &answer);
+        let is_selected = plane_row_index.ct_eq(&row_index);
+        selected.iter_mut().zip(answer).for_each(|(target, byte)| target.conditional_assign(&byte, is_selected));
+    }
+    bool::from(is_valid).then_some(VerifiedRow { answer: selected })
+}
+
+fn check_answer(manifest: &MatrixManifest, row_index: u32, answer: &[u8]) -> Choice {
+    if answer.len() != manifest.geometry.answer_bytes() {
+        return Choice::from(0);
+    }
+    let (group_index, position) = (row_index / GROUP_ROW_COUNT as u32, row_index % GROUP_ROW_COUNT as u32);
     let (path, row) = answer.split_at(PROOF_BYTES);
     let mut node = hash_row(row);
     for (level, sibling) in path.as_chunks().0.iter().enumerate() {
-        let is_right_child = get_index_bit(level + 1);
+        let is_right_child = Choice::from((group_index >> level & 1) as u8);
         node = hash_parent(&select_hash(&node, sibling, is_right_child), &select_hash(sibling, &node, is_right_child));
     }
-    let root = select_hash(&manifest.roots[0], &manifest.roots[1], get_index_bit(0));
-    bool::from(node.ct_eq(&root)).then_some(VerifiedRow(row))
+    let roots = (0_u32..).zip(&manifest.roots);
+    node.ct_eq(&roots.fold(ZERO_HASH, |selected, (index, root)| select_hash(&selected, root, index.ct_eq(&position))))
 }

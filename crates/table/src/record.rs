@@ -1,11 +1,15 @@
-//! Records and their limits.
+//! Records as editors write them and readers receive them, and their limits.
+
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::TableError;
+use crate::{TableError, serialize};
 
 pub const MAX_KEY_BYTES: usize = 256;
 pub const MAX_TITLE_BYTES: usize = 512;
+/// The limit on the total length of a record's keywords, plus one for each.
+pub const MAX_KEYWORD_BYTES: usize = 1024;
 /// The upper bound on a table's `max_value_bytes`.
 pub const MAX_VALUE_BYTES: u32 = 1 << 20;
 pub const DEFAULT_MAX_VALUE_BYTES: u32 = 4096;
@@ -13,62 +17,67 @@ pub const DEFAULT_MAX_VALUE_BYTES: u32 = 4096;
 pub const INDEX_KEY_PREFIX: u8 = 0xFF;
 /// The first byte of the keys of editor credential records. It never occurs in UTF-8 either.
 pub const CREDENTIAL_KEY_PREFIX: u8 = 0xFE;
-/// The size of the three length fields that precede a record in a row.
-pub const RECORD_HEADER_BYTES: usize = 8;
+/// The limit on [`Record::encode_content`], with room for its length fields.
+pub(crate) const MAX_CONTENT_BYTES: usize = MAX_VALUE_BYTES as usize + MAX_TITLE_BYTES + MAX_KEYWORD_BYTES + 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Its `Debug` output omits the content, which shows what a reader fetched.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     #[serde(with = "serde_bytes")]
     pub key: Vec<u8>,
     pub title: Option<String>,
     #[serde(with = "serde_bytes")]
     pub value: Vec<u8>,
+    pub hints: SearchHints,
 }
 
-/// A record borrowed from an encoded row or from a [`Record`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RecordRef<'a> {
-    pub key: &'a [u8],
-    pub title: Option<&'a str>,
-    pub value: &'a [u8],
+/// What an editor adds so that searches find a record. Results do not show it, but it is as public as the table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchHints {
+    pub keywords: Vec<String>,
+    /// Higher ranks come first among similar matches.
+    pub rank: i16,
 }
 
 impl Record {
-    pub fn to_ref(&self) -> RecordRef<'_> {
-        RecordRef { key: &self.key, title: self.title.as_deref(), value: &self.value }
+    /// Creates a record without a title or hints.
+    pub fn new(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Self {
+        Self { key: key.into(), value: value.into(), ..Self::default() }
     }
 
-    /// See [`RecordRef::encoded_bytes`].
-    pub fn encoded_bytes(&self) -> usize {
-        self.to_ref().encoded_bytes()
-    }
-
-    /// See [`RecordRef::validate`].
+    /// Checks every field against its limit.
     pub fn validate(&self, max_value_bytes: u32) -> Result<(), TableError> {
-        self.to_ref().validate(max_value_bytes)
-    }
-}
-
-impl RecordRef<'_> {
-    pub fn to_record(&self) -> Record {
-        Record { key: self.key.to_vec(), title: self.title.map(str::to_owned), value: self.value.to_vec() }
-    }
-
-    /// The number of bytes that the record occupies in a row.
-    pub fn encoded_bytes(&self) -> usize {
-        RECORD_HEADER_BYTES + self.key.len() + self.title.map_or(0, str::len) + self.value.len()
-    }
-
-    /// Checks the key, the title and the value against their limits.
-    pub fn validate(&self, max_value_bytes: u32) -> Result<(), TableError> {
-        validate_key(self.key)?;
-        if let Some(title) = self.title.filter(|title| title.len() > MAX_TITLE_BYTES) {
+        validate_key(&self.key)?;
+        if let Some(title) = self.title.as_ref().filter(|title| title.len() > MAX_TITLE_BYTES) {
             return Err(TableError::TitleTooLarge(title.len()));
+        }
+        let keyword_bytes = self.hints.keywords.iter().map(|keyword| keyword.len() + 1).sum();
+        if keyword_bytes > MAX_KEYWORD_BYTES {
+            return Err(TableError::KeywordsTooLarge(keyword_bytes));
         }
         if self.value.len() > max_value_bytes as usize {
             return Err(TableError::ValueTooLarge { value_bytes: self.value.len(), max_value_bytes });
         }
         Ok(())
+    }
+
+    /// Encodes everything except the key.
+    pub(crate) fn encode_content(&self) -> Vec<u8> {
+        [&serialize(&(&self.title, &self.hints))[..], &self.value].concat()
+    }
+
+    pub(crate) fn decode_content(key: &[u8], content: &[u8]) -> Result<Self, TableError> {
+        let ((title, hints), value) = postcard::take_from_bytes(content)
+            .map_err(|_| TableError::MalformedRecord("the title or the hints cannot be decoded"))?;
+        let record = Self { key: key.to_vec(), title, value: value.to_vec(), hints };
+        record.validate(MAX_VALUE_BYTES)?;
+        Ok(record)
+    }
+}
+
+impl fmt::Debug for Record {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Record").finish_non_exhaustive()
     }
 }
 
@@ -86,9 +95,4 @@ pub fn validate_key(key: &[u8]) -> Result<(), TableError> {
         return Err(TableError::InvalidKeyEncoding);
     }
     Ok(())
-}
-
-/// Returns the encoded size of the largest record that `max_value_bytes` admits.
-pub fn compute_max_record_bytes(max_value_bytes: u32) -> usize {
-    (RECORD_HEADER_BYTES + MAX_KEY_BYTES + MAX_TITLE_BYTES).saturating_add(max_value_bytes as usize)
 }

@@ -26,5 +26,5 @@ pub fn generate_value(index: u64, value_bytes: usize) -> Vec<u8> {
 }
 
 pub fn generate_record(index: u64, value_bytes: usize) -> Record {
-    Record { key: generate_key(index).into_bytes(), title: None, value: generate_value(index, value_bytes) }
+    Record::new(generate_key(index), generate_value(index, value_bytes))
 }

@@ -5,29 +5,33 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DirectoryDiff, Geometry, Hash, MAX_VALUE_BYTES, PublisherKey, Record, RecordRef, SignedManifest, TableError,
-    decode_row, encode_row,
+    Geometry, Hash, MetadataDiff, PerMatrix, StoredRecord, StoredRecordRef, TableError, VerifiedManifest, decode_row,
+    encode_row, serialize,
 };
 
-const CHANGES_DOMAIN: &[u8; 32] = b"tpir 1 changes                  ";
+const CHANGES_DOMAIN: &[u8; 32] = b"tpir 2 changes                  ";
 const REQUESTS_DOMAIN: &[u8; 32] = b"tpir 1 requests                 ";
 
 /// One entry of the version log. [`crate::TableState::verify_version`] checks all of it against the manifest.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VersionRecord {
-    pub manifest: SignedManifest,
-    pub directory_diff: DirectoryDiff,
-    /// In strictly ascending row order.
-    pub row_patches: Vec<RowPatch>,
+    pub manifest: VerifiedManifest,
+    pub change: TableChange,
+}
+
+/// The content of a version. The first version of a layout changes that layout's draft, and any other its predecessor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableChange {
+    pub max_value_bytes: u32,
+    pub matrices: PerMatrix<MatrixChange>,
     pub requests: Vec<RequestRecord>,
 }
 
-/// The output of placement: the content of a version that has no manifest yet.
+/// The output of placement.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableChange {
+pub struct MatrixChange {
     pub geometry: Geometry,
-    pub max_value_bytes: u32,
-    pub directory_diff: DirectoryDiff,
+    pub metadata_diff: MetadataDiff,
     /// In strictly ascending row order.
     pub row_patches: Vec<RowPatch>,
 }
@@ -44,28 +48,26 @@ pub struct RequestRecord {
 pub struct RowPatch {
     pub row_index: u32,
     pub removed_keys: Vec<Vec<u8>>,
-    pub inserted_records: Vec<Record>,
+    pub inserted_records: Vec<StoredRecord>,
 }
 
 impl VersionRecord {
-    /// Encodes everything except the manifest.
-    pub fn encode_changes(&self) -> Vec<u8> {
-        encode_changes(&self.directory_diff, &self.row_patches, &self.requests)
-    }
-
-    /// Decodes the output of [`Self::encode_changes`] from an untrusted source: it is authenticated before parsing.
-    pub fn decode(manifest: SignedManifest, changes: &[u8], publisher_key: &PublisherKey) -> Result<Self, TableError> {
-        let verified_manifest = manifest.verify(publisher_key)?;
-        let version = verified_manifest.version;
-        if hash_changes(changes) != verified_manifest.changes_hash {
+    /// Decodes the output of [`TableChange::encode`] from an untrusted source: it is authenticated before parsing.
+    pub fn decode(manifest: VerifiedManifest, change: &[u8]) -> Result<Self, TableError> {
+        let version = manifest.version;
+        if hash_change(change) != manifest.changes_hash {
             return Err(TableError::ManifestMismatch { version });
         }
-        match postcard::take_from_bytes(changes) {
-            Ok(((directory_diff, row_patches, requests), [])) => {
-                Ok(Self { manifest, directory_diff, row_patches, requests })
-            }
+        match postcard::take_from_bytes(change) {
+            Ok((change, [])) => Ok(Self { manifest, change }),
             _ => Err(TableError::MalformedChanges { version }),
         }
+    }
+}
+
+impl TableChange {
+    pub fn encode(&self) -> Vec<u8> {
+        serialize(self)
     }
 }
 
@@ -78,7 +80,7 @@ impl RowPatch {
         Ok(Self {
             row_index,
             removed_keys: old_records.into_keys().map(<[u8]>::to_vec).collect(),
-            inserted_records: new_records.iter().map(RecordRef::to_record).collect(),
+            inserted_records: new_records.iter().map(StoredRecordRef::to_record).collect(),
         })
     }
 
@@ -100,7 +102,7 @@ impl RowPatch {
                 }
             }
             for record in &patch.inserted_records {
-                record.validate(MAX_VALUE_BYTES)?;
+                record.to_ref().validate()?;
                 records.insert(&record.key, record.to_ref());
             }
         }
@@ -121,15 +123,10 @@ pub fn chain_requests(previous_requests_hash: Hash, version: u64, requests: &[Re
     hasher.finalize().into()
 }
 
-/// Encodes the content of a version that is not signed yet, for [`VersionRecord::decode`].
-pub fn encode_changes(directory_diff: &DirectoryDiff, row_patches: &[RowPatch], requests: &[RequestRecord]) -> Vec<u8> {
-    postcard::to_stdvec(&(directory_diff, row_patches, requests)).expect("sequences of known length always serialise")
+pub(crate) fn hash_change(change: &[u8]) -> Hash {
+    blake3::keyed_hash(CHANGES_DOMAIN, change).into()
 }
 
-pub(crate) fn hash_changes(changes: &[u8]) -> Hash {
-    blake3::keyed_hash(CHANGES_DOMAIN, changes).into()
-}
-
-fn index_records(row: &[u8]) -> Result<BTreeMap<&[u8], RecordRef<'_>>, TableError> {
+fn index_records(row: &[u8]) -> Result<BTreeMap<&[u8], StoredRecordRef<'_>>, TableError> {
     Ok(decode_row(row)?.into_iter().map(|record| (record.key, record)).collect())
 }
