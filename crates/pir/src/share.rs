@@ -6,7 +6,7 @@ use rand_core::CryptoRng;
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 
 use crate::field::{Element, Span};
-use crate::{SPAN_BYTES, SPAN_GROUP_COUNT, GROUP_ROW_COUNT, OPERATOR_COUNT, OperatorId, PLANE_COUNT};
+use crate::{GROUP_ROW_COUNT, OPERATOR_COUNT, OperatorId, PLANE_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
 
 /// One operator's share of a query. Four shares of one query reveal the selected row, so `Debug`
 /// prints none of the contents.

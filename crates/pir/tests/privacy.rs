@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use rand_core::{TryCryptoRng, TryRng};
-use tpir_pir::{BLOCK_BYTES, SPAN_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, Share, decode_answers, generate_shares};
+use tpir_pir::{BLOCK_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, SPAN_BYTES, Share, decode_answers, generate_shares};
 
 const GROUP_COUNT: usize = 128;
 /// Three coefficients of three bits.
@@ -70,7 +70,9 @@ fn list_distinct_views(symbols: &[u32], coalition_mask: u32) -> Vec<u32> {
 fn enumerate_symbols(row_index: u32, encode: impl Fn(usize) -> Vec<u8>) -> Vec<Vec<u32>> {
     let sharings: Vec<_> =
         (0..POLYNOMIAL_COUNT).map(|index| generate_scripted_shares(row_index, &encode(index))).collect();
-    (0..GROUP_COUNT).map(|group_index| sharings.iter().map(|shares| get_symbols(shares, group_index)).collect()).collect()
+    (0..GROUP_COUNT)
+        .map(|group_index| sharings.iter().map(|shares| get_symbols(shares, group_index)).collect())
+        .collect()
 }
 
 fn count_uniform_coalitions(mut symbols_by_group: Vec<Vec<u32>>) -> usize {

@@ -3,7 +3,8 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tpir_pir::{
-    PLANE_BYTES, OperatorId, Quorum, add_row, split_planes, compute_reference_answer, decode_answers, fold_share, generate_shares,
+    OperatorId, PLANE_BYTES, Quorum, add_row, compute_reference_answer, decode_answers, fold_share, generate_shares,
+    split_planes,
 };
 
 const ROW_BYTES: usize = 2 * PLANE_BYTES;

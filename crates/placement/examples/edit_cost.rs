@@ -27,7 +27,7 @@ fn main() -> anyhow::Result<()> {
         let records = sizes.generate_records(0..record_count, &mut rng);
         let start = Instant::now();
         let (initial_records, added_records) = records.split_at(if is_growing { 0 } else { records.len() });
-        let mut table = MemoryTable::create(initial_records, sizes.get_value_limit(), None);
+        let mut table = MemoryTable::create(initial_records, None);
         let requests = added_records.chunks(RECORDS_PER_REQUEST);
         let row_count: usize = requests.map(|chunk| table.commit_edits(chunk.iter().cloned().map(Edit::Put))).sum();
         println!("{sizes:?}: built in {:.1?} with {row_count} row rewrites", start.elapsed());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tpir_table::{PLANE_BYTES, Directory, Geometry, Hash, PROBE_COUNT};
+use tpir_table::{Directory, Geometry, Hash, PLANE_BYTES, PROBE_COUNT};
 
 use crate::row::{Candidate, Item, Row};
 

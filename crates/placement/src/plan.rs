@@ -213,7 +213,10 @@ impl<'a> Plan<'a> {
         }
         Ok(MatrixChange {
             geometry: self.layout.get_geometry(),
-            metadata_diff: MetadataDiff { directory_diff: old_directory.diff(&directory), public_page: self.public_page },
+            metadata_diff: MetadataDiff {
+                directory_diff: old_directory.diff(&directory),
+                public_page: self.public_page,
+            },
             row_patches: patches.into_iter().map(|(row_index, patch)| RowPatch { row_index, ..patch }).collect(),
         })
     }

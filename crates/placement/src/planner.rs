@@ -79,9 +79,11 @@ impl Planner {
 
         // An item that stays in its row may still reach that row through different probes.
         let old_separators = self.directory.separators();
-        let mut changed_separators: Vec<_> = (0..).zip(transition.metadata.directory.separators().iter().copied()).collect();
+        let mut changed_separators: Vec<_> =
+            (0..).zip(transition.metadata.directory.separators().iter().copied()).collect();
         changed_separators.retain(|(row_index, separator)| old_separators.get(*row_index as usize) != Some(separator));
-        let mut rerouted_items = BTreeSet::from_iter(layout.list_remapped_items(transition.metadata.directory.row_count()));
+        let mut rerouted_items =
+            BTreeSet::from_iter(layout.list_remapped_items(transition.metadata.directory.row_count()));
         for &(row_index, separator) in changed_separators.iter().filter(|(index, _)| *index < layout.row_count()) {
             rerouted_items.extend(layout.get_row(row_index).list_affected_items(separator));
         }

@@ -2,11 +2,13 @@ mod common;
 
 use std::collections::BTreeMap;
 
-use common::{MemoryTable, Sizes, build_planner};
+use common::{MemoryTable, Sizes, build_planner, create_record};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_placement::{Edit, PlacementError, Planner};
-use tpir_table::{Directory, Record, TableChange, TableError, TableState, find_record, summarize_row, synthetic};
+use tpir_table::{
+    Directory, MAX_VALUE_BYTES, MatrixChange, MetadataDiff, StoredRecord, TableError, find_record, synthetic,
+};
 
 const ALL_SIZES: [Sizes; 7] = [
     Sizes::Equal(0),
@@ -18,10 +20,12 @@ const ALL_SIZES: [Sizes; 7] = [
     Sizes::Bimodal,
 ];
 
-fn assert_content<'a>(table: &MemoryTable, expected: impl ExactSizeIterator<Item = &'a Record>) {
-    let (manifest, directory) = (table.state.manifest(), table.state.directory());
-    let counts =
-        (0..).zip(&table.rows).map(|(index, row)| summarize_row(manifest, directory, index, row).unwrap().record_count);
+fn assert_content<'a>(table: &MemoryTable, expected: impl ExactSizeIterator<Item = &'a StoredRecord>) {
+    let (manifest, directory) = (table.state.manifest(), &table.state.metadata().directory);
+    let counts = (0..).zip(&table.rows).map(|(row_index, row)| {
+        table.state.verify_received_row(row_index, row, MAX_VALUE_BYTES).unwrap();
+        tpir_table::decode_row(row).unwrap().len() as u64
+    });
     assert_eq!([counts.sum(), manifest.record_count], [expected.len() as u64; 2]);
     for record in expected {
         let row = &table.rows[directory.locate_variable_time(&record.key) as usize];
@@ -39,7 +43,7 @@ fn genesis_places_every_size_distribution() {
     for sizes in ALL_SIZES {
         for record_count in [0, 1, 100, 2000] {
             let records = sizes.generate_records(0..record_count, &mut rng);
-            assert_content(&MemoryTable::create(&records, sizes.get_value_limit(), None), records.iter());
+            assert_content(&MemoryTable::create(&records, None), records.iter());
         }
     }
 }
@@ -47,7 +51,7 @@ fn genesis_places_every_size_distribution() {
 #[test]
 fn genesis_keeps_an_explicit_width_that_barely_holds_one_record() {
     let records = Sizes::Uniform(4096).generate_records(0..3000, &mut StdRng::seed_from_u64(2));
-    let table = MemoryTable::create(&records, 4096, Some(4992));
+    let table = MemoryTable::create(&records, Some(4992));
     assert_eq!(table.state.manifest().geometry.row_bytes(), 4992);
     assert_content(&table, records.iter());
 }
@@ -56,7 +60,7 @@ fn genesis_keeps_an_explicit_width_that_barely_holds_one_record() {
 fn random_edits_match_a_map_and_a_rebuilt_planner() {
     let mut rng = StdRng::seed_from_u64(3);
     for sizes in ALL_SIZES {
-        let mut table = MemoryTable::create(&[], sizes.get_value_limit(), None);
+        let mut table = MemoryTable::create(&[], None);
         let mut expected = BTreeMap::new();
         for _ in 0..30 {
             let edits = Vec::from_iter((0..rng.random_range(1..300)).map(|_| {
@@ -92,15 +96,14 @@ fn random_edits_match_a_map_and_a_rebuilt_planner() {
 
 #[test]
 fn a_rejected_request_leaves_the_plan_unchanged() {
-    let mut table = MemoryTable::create(&[], 4096, None);
+    let mut table = MemoryTable::create(&[], None);
     let [first, second, oversized] =
-        [(1, 10), (2, 10), (3, 4097)].map(|(index, size)| synthetic::generate_record(index, size));
+        [(1, 10), (2, 10), (3, 2 << 20)].map(|(index, size)| create_record(index, vec![1; size]));
     table.commit_plan(|plan| {
         plan.add_request([Edit::Put(first.clone())]).unwrap();
         let result = plan.add_request([delete_index(1), Edit::Put(second), Edit::Put(oversized)]);
         assert!(matches!(result, Err(PlacementError::Invalid(_))));
         assert!(matches!(plan.reserve(u64::MAX, u64::MAX), Err(PlacementError::TableFull)));
-        assert!(plan.raise_value_limit(u32::MAX).is_err());
         assert_eq!(plan.get_record(&first.key).unwrap().as_ref(), Some(&first));
     });
     assert_content(&table, [first].iter());
@@ -108,7 +111,7 @@ fn a_rejected_request_leaves_the_plan_unchanged() {
 
 #[test]
 fn a_storage_failure_is_not_blamed_on_the_request() {
-    let table = MemoryTable::create(&[], 4096, None);
+    let table = MemoryTable::create(&[], None);
     let result = table.planner.start_plan(&|_| anyhow::bail!("I/O error")).add_request([delete_index(1)]);
     assert!(matches!(result, Err(PlacementError::Storage { .. })));
 }
@@ -117,8 +120,8 @@ fn a_storage_failure_is_not_blamed_on_the_request() {
 fn churn_neither_lowers_separators_nor_inflates_the_table() {
     let mut rng = StdRng::seed_from_u64(4);
     let (sizes, record_count) = (Sizes::Uniform(1000), 8000);
-    let mut table = MemoryTable::create(&sizes.generate_records(0..record_count, &mut rng), 4096, None);
-    let initial_row_count = table.state.directory().row_count();
+    let mut table = MemoryTable::create(&sizes.generate_records(0..record_count, &mut rng), None);
+    let initial_row_count = table.state.metadata().directory.row_count();
     for start in (0..8 * record_count).step_by(200) {
         table.commit_edits((start..start + 200).map(delete_index));
         table.commit_edits(
@@ -128,15 +131,15 @@ fn churn_neither_lowers_separators_nor_inflates_the_table() {
                 .map(Edit::Put),
         );
     }
-    assert!(table.compute_mean_separator() > 190.0);
-    assert!(table.state.directory().row_count() <= initial_row_count * 105 / 100);
+    assert!(table.compute_mean_separator() > 0.745 * f64::from(tpir_table::OPEN_SEPARATOR));
+    assert!(table.state.metadata().directory.row_count() <= initial_row_count * 105 / 100);
 }
 
 #[test]
 fn growth_keeps_the_fill_high_and_versions_bounded() {
     let records = Sizes::Equal(1024).generate_records(0..30_000, &mut StdRng::seed_from_u64(5));
-    assert!(MemoryTable::create(&records, 4096, None).compute_fill() > 0.87);
-    let mut table = MemoryTable::create(&[], 4096, None);
+    assert!(MemoryTable::create(&records, None).compute_fill() > 0.87);
+    let mut table = MemoryTable::create(&[], None);
     for request in records.chunks(100) {
         let row_count = table.commit_edits(request.iter().cloned().map(Edit::Put));
         assert!(row_count * table.state.manifest().geometry.row_bytes() < 16 << 20);
@@ -149,7 +152,7 @@ fn growth_keeps_the_fill_high_and_versions_bounded() {
 fn reserve_grows_in_bounded_steps_and_the_reserved_records_fit() {
     let records = Sizes::Equal(1024).generate_records(0..30_000, &mut StdRng::seed_from_u64(6));
     let (existing, added) = records.split_at(20_000);
-    let mut table = MemoryTable::create(existing, 4096, None);
+    let mut table = MemoryTable::create(existing, None);
     let (mut is_reached, mut step_count) = (false, 0);
     while !is_reached {
         let row_count = table.commit_plan(|plan| is_reached = plan.reserve(10_000, 10_000 * 1033).unwrap());
@@ -165,23 +168,21 @@ fn reserve_grows_in_bounded_steps_and_the_reserved_records_fit() {
 }
 
 #[test]
-fn raising_the_value_limit_admits_a_large_record_into_a_full_table() {
+fn a_large_record_widens_the_rows_of_a_full_table() {
     let mut records = Sizes::Equal(1024).generate_records(0..3000, &mut StdRng::seed_from_u64(7));
-    let mut table = MemoryTable::create(&records, 4096, None);
-    assert_eq!(table.commit_plan(|plan| plan.raise_value_limit(32 << 10).unwrap()), 0);
-    records[0].value = vec![1; 32 << 10];
+    let mut table = MemoryTable::create(&records, None);
+    assert!(table.state.manifest().geometry.row_bytes() < 16 << 10);
+    records[0] = create_record(0, vec![1; 32 << 10]);
     table.commit_edits([Edit::Put(records[0].clone())]);
     assert_content(&table, records.iter());
 }
 
 #[test]
 fn a_record_is_placed_although_all_separators_reject_it() {
-    let mut table = MemoryTable::create(&[], 4096, None);
-    let (manifest, directory) = (table.state.manifest(), Directory::new([0; 32], vec![0; 128]).unwrap());
-    table.state =
-        TableState::create_genesis(manifest.table_id, manifest.geometry, manifest.get_size(), directory, &[]).unwrap();
-    table.planner = build_planner(&table.state, &table.rows);
-    let record = synthetic::generate_record(1, 100);
+    let (geometry, directory) =
+        (tpir_table::Geometry::from_min_row_count(128, 8), Directory::new([0; 32], vec![0; 128]).unwrap());
+    let mut table = MemoryTable::from_rows(geometry, directory, 0, Vec::new());
+    let record = create_record(1, vec![1; 100]);
     table.commit_edits([Edit::Put(record.clone())]);
     assert_content(&table, [record].iter());
 }
@@ -189,18 +190,18 @@ fn a_record_is_placed_although_all_separators_reject_it() {
 #[test]
 fn a_slightly_larger_mean_size_causes_no_growth() {
     // Exactly eight records of 1,200 encoded bytes fill a row.
-    let records = Sizes::Equal(1183).generate_records(10_000..30_000, &mut StdRng::seed_from_u64(8));
-    let mut table = MemoryTable::create(&records, 4096, Some(9600));
+    let records = Sizes::Equal(1184).generate_records(10_000..30_000, &mut StdRng::seed_from_u64(8));
+    let mut table = MemoryTable::create(&records, Some(9600));
     let geometry = table.state.manifest().geometry;
     table.commit_plan(|plan| assert!(plan.reserve(1, 2000).unwrap()));
-    table.commit_edits([Edit::Put(synthetic::generate_record(0, 2000))]);
+    table.commit_edits([Edit::Put(create_record(0, vec![1; 2000]))]);
     assert_eq!(table.state.manifest().geometry, geometry);
 }
 
 #[test]
 fn a_small_reservation_moves_no_record() {
     let records = Sizes::Equal(200).generate_records(0..100_000, &mut StdRng::seed_from_u64(9));
-    let mut table = MemoryTable::create(&records, 4096, None);
+    let mut table = MemoryTable::create(&records, None);
     let matrix_bytes = table.state.manifest().geometry.matrix_bytes();
     assert_eq!(table.commit_plan(|plan| assert!(plan.reserve(6000, 6000 * 210).unwrap())), 0);
     assert!(table.state.manifest().geometry.matrix_bytes() > matrix_bytes);
@@ -209,8 +210,8 @@ fn a_small_reservation_moves_no_record() {
 #[test]
 fn a_directory_that_misplaces_records_of_unchanged_rows_is_rejected() {
     let records = Sizes::Equal(1024).generate_records(0..2000, &mut StdRng::seed_from_u64(1));
-    let table = MemoryTable::create(&records, 4096, None);
-    let (manifest, directory) = (table.state.manifest(), table.state.directory());
+    let table = MemoryTable::create(&records, None);
+    let (manifest, directory) = (table.state.manifest(), &table.state.metadata().directory);
     let mutations: [fn(&mut Vec<u8>); 3] = [
         |separators| separators[0] = 0,
         |separators| separators.fill(tpir_table::OPEN_SEPARATOR),
@@ -219,16 +220,19 @@ fn a_directory_that_misplaces_records_of_unchanged_rows_is_rejected() {
     for mutate in mutations {
         let mut separators = directory.separators().to_vec();
         mutate(&mut separators);
-        let change = TableChange {
+        let change = MatrixChange {
             geometry: tpir_table::Geometry::from_min_row_count(
                 separators.len() as u32,
                 manifest.geometry.row_block_count,
             ),
-            max_value_bytes: manifest.max_value_bytes,
-            directory_diff: directory.diff(&Directory::new(*directory.seed(), separators).unwrap()),
+            metadata_diff: MetadataDiff {
+                directory_diff: directory.diff(&Directory::new(*directory.seed(), separators).unwrap()),
+                public_page: None,
+            },
             row_patches: Vec::new(),
         };
-        let transition = table.state.prepare_version(2, &change, &[], |row_index| table.read_row(row_index)).unwrap();
+        let transition =
+            table.state.prepare_change(&change, MAX_VALUE_BYTES, |row_index| table.read_row(row_index)).unwrap();
         assert!(matches!(table.planner.clone().apply(&transition), Err(TableError::MisplacedRecord { .. })));
     }
 }

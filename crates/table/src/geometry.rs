@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tpir_pir::{PLANE_COUNT, QUORUM_SIZE, SPAN_BYTES, SPAN_GROUP_COUNT};
 
-use crate::{GROUP_ROW_COUNT, MatrixId, PLANE_BYTES, PROOF_BYTES, PerMatrix, RECORD_HEADER_BYTES, TREE_DEPTH, TableError};
+use crate::{
+    GROUP_ROW_COUNT, MatrixId, PLANE_BYTES, PROOF_BYTES, PerMatrix, RECORD_HEADER_BYTES, TREE_DEPTH, TableError,
+};
 
 pub const MAX_GROUP_COUNT: u32 = 1 << TREE_DEPTH;
 pub const MAX_ROW_COUNT: u32 = GROUP_ROW_COUNT as u32 * MAX_GROUP_COUNT;

@@ -28,8 +28,8 @@ impl TableState {
         leaves: &PerMatrix<Vec<Hash>>,
     ) -> Result<Self, TableError> {
         manifest.validate()?;
-        let matrices =
-            metadata.try_map(|matrix, metadata| MatrixState::new(&manifest.matrices[matrix], metadata, &leaves[matrix]))?;
+        let matrices = metadata
+            .try_map(|matrix, metadata| MatrixState::new(&manifest.matrices[matrix], metadata, &leaves[matrix]))?;
         Ok(Self { manifest: manifest.clone(), matrices })
     }
 
@@ -114,7 +114,11 @@ impl TableState {
     }
 
     fn validate_successor(&self, predecessor: &Manifest, version: u64, change: &TableChange) -> Result<(), TableError> {
-        let is_base = if self.manifest.is_draft { predecessor.version >= self.manifest.version } else { *predecessor == self.manifest };
+        let is_base = if self.manifest.is_draft {
+            predecessor.version >= self.manifest.version
+        } else {
+            *predecessor == self.manifest
+        };
         let has_shrunk = |matrix| !change.matrices[matrix].geometry.contains(self.manifest.matrices[matrix].geometry);
         let reason = if !is_base || predecessor.is_draft {
             "the predecessor is neither the current version nor a successor of the draft's source"

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::record::MAX_CONTENT_BYTES;
-use crate::{TableError, validate_key};
+use crate::{Record, TableError, validate_key};
 
 /// The typical size of the length fields of a stored record, for estimates.
 pub const RECORD_HEADER_BYTES: usize = 8;
@@ -33,6 +33,11 @@ pub struct StoredRecordRef<'a> {
 }
 
 impl StoredRecord {
+    /// Stores `record` as it is, which is valid with any dictionary.
+    pub fn from_uncompressed(record: &Record) -> Self {
+        Self { key: record.key.clone(), saved_bytes: 0, payload: record.encode_content() }
+    }
+
     pub fn to_ref(&self) -> StoredRecordRef<'_> {
         StoredRecordRef { key: &self.key, saved_bytes: self.saved_bytes, payload: &self.payload }
     }

@@ -2,30 +2,41 @@
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tpir_placement::{Edit, Item, Plan, Planner, plan_genesis};
-use tpir_table::{Record, TableId, TableState, encode_row, hash_row, synthetic};
+use tpir_placement::{Edit, Item, Plan, Planner, plan_matrix};
+use tpir_table::{
+    Directory, Geometry, MAX_VALUE_BYTES, MatrixId, MatrixMetadata, MatrixState, Record, StoredRecord, encode_row,
+    hash_row, synthetic,
+};
 
 const SEED: [u8; 32] = [7; 32];
 
 pub struct MemoryTable {
-    pub state: TableState,
+    pub state: MatrixState,
     pub rows: Vec<Vec<u8>>,
     pub planner: Planner,
 }
 
 impl MemoryTable {
-    pub fn create(records: &[Record], max_value_bytes: u32, row_bytes: Option<u32>) -> Self {
+    pub fn create(records: &[StoredRecord], row_bytes: Option<u32>) -> Self {
         let items: Vec<_> = records.iter().map(|record| Item::from_record(&SEED, record.to_ref())).collect();
-        let layout = plan_genesis(SEED, &items, max_value_bytes, row_bytes).unwrap();
+        let layout = plan_matrix(MatrixId::Records, SEED, &items, row_bytes).unwrap();
         let mut row_records = vec![Vec::new(); layout.geometry.row_count()];
         for record in records {
             row_records[layout.directory.locate_variable_time(&record.key) as usize].push(record.to_ref());
         }
-        let rows: Vec<_> = row_records.into_iter().map(encode_row).collect();
+        Self::from_rows(
+            layout.geometry,
+            layout.directory,
+            records.len(),
+            row_records.into_iter().map(encode_row).collect(),
+        )
+    }
+
+    pub fn from_rows(geometry: Geometry, directory: Directory, record_count: usize, rows: Vec<Vec<u8>>) -> Self {
         let leaves: Vec<_> = rows.iter().map(|row| hash_row(row)).collect();
-        let state =
-            TableState::create_genesis(TableId([1; 16]), layout.geometry, layout.size, layout.directory, &leaves)
-                .unwrap();
+        let record_bytes = rows.iter().map(|row| row.len() as u64).sum();
+        let metadata = MatrixMetadata { directory, dictionary: Default::default(), public_page: Default::default() };
+        let state = MatrixState::create(geometry, record_count as u64, record_bytes, metadata, &leaves).unwrap();
         Self { planner: build_planner(&state, &rows), state, rows }
     }
 
@@ -41,7 +52,7 @@ impl MemoryTable {
         let max_row_count = plan.changed_row_count();
         let change = plan.finish().unwrap();
         assert!(change.row_patches.len() <= max_row_count);
-        let transition = self.state.prepare_version(self.state.manifest().version + 1, &change, &[], read_row).unwrap();
+        let transition = self.state.prepare_change(&change, MAX_VALUE_BYTES, read_row).unwrap();
         self.planner.apply(&transition).unwrap();
         self.state.commit(&transition);
         self.rows.resize(change.geometry.row_count(), Vec::new());
@@ -55,23 +66,27 @@ impl MemoryTable {
         self.commit_plan(|plan| plan.add_request(edits).unwrap())
     }
 
-    /// Returns the fraction of the matrix that keys, titles and values occupy.
+    /// Returns the fraction of the matrix that the stored records occupy.
     pub fn compute_fill(&self) -> f64 {
         let manifest = self.state.manifest();
-        let content_bytes = manifest.record_bytes - manifest.record_count * tpir_table::RECORD_HEADER_BYTES as u64;
-        content_bytes as f64 / manifest.geometry.matrix_bytes() as f64
+        manifest.record_bytes as f64 / manifest.geometry.matrix_bytes() as f64
     }
 
     pub fn compute_mean_separator(&self) -> f64 {
-        let separators = self.state.directory().separators();
+        let separators = self.state.metadata().directory.separators();
         separators.iter().copied().map(f64::from).sum::<f64>() / separators.len() as f64
     }
 }
 
-pub fn build_planner(state: &TableState, rows: &[Vec<u8>]) -> Planner {
-    let mut planner = Planner::new(state.manifest(), state.directory());
+pub fn build_planner(state: &MatrixState, rows: &[Vec<u8>]) -> Planner {
+    let mut planner = Planner::new(MatrixId::Records, state.manifest(), &state.metadata().directory);
     rows.iter().for_each(|row| planner.add_row(row).unwrap());
     planner
+}
+
+/// Returns a record without a title that stores `value` uncompressed.
+pub fn create_record(index: u64, value: Vec<u8>) -> StoredRecord {
+    StoredRecord::from_uncompressed(&Record::new(synthetic::generate_key(index), value))
 }
 
 /// A distribution of value sizes.
@@ -87,33 +102,21 @@ pub enum Sizes {
 }
 
 impl Sizes {
-    pub fn get_value_limit(self) -> u32 {
-        match self {
-            Self::Equal(value_bytes) | Self::Uniform(value_bytes) => value_bytes.max(4096),
-            Self::LogNormal => 16 << 10,
-            Self::Bimodal => 32 << 10,
-        }
-    }
-
-    pub fn generate_record(self, index: u64, rng: &mut StdRng) -> Record {
+    pub fn generate_record(self, index: u64, rng: &mut StdRng) -> StoredRecord {
         let value_bytes = match self {
             Self::Equal(value_bytes) => value_bytes,
             Self::Uniform(max_bytes) => rng.random_range(0..=max_bytes),
             Self::LogNormal => {
                 let normal_sample = (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;
-                ((940.0 * (0.76 * normal_sample).exp()) as u32).min(self.get_value_limit())
+                ((940.0 * (0.76 * normal_sample).exp()) as u32).min(16 << 10)
             }
-            Self::Bimodal if rng.random_ratio(1, 1000) => self.get_value_limit(),
+            Self::Bimodal if rng.random_ratio(1, 1000) => 32 << 10,
             Self::Bimodal => 500,
         };
-        Record {
-            key: synthetic::generate_key(index).into_bytes(),
-            title: None,
-            value: vec![rng.random(); value_bytes as usize],
-        }
+        create_record(index, vec![rng.random(); value_bytes as usize])
     }
 
-    pub fn generate_records(self, indices: std::ops::Range<u64>, rng: &mut StdRng) -> Vec<Record> {
+    pub fn generate_records(self, indices: std::ops::Range<u64>, rng: &mut StdRng) -> Vec<StoredRecord> {
         indices.map(|index| self.generate_record(index, rng)).collect()
     }
 }

@@ -15,7 +15,7 @@ fn constant_time_and_variable_time_probes_agree() {
     let mut rng = StdRng::seed_from_u64(1);
     for row_count in [1, 2, 3, 128, 511, 512, 513, 5000] {
         // Low separators exercise the last probes, and keys that no row accepts.
-        for max_separator in [0, 20, 255] {
+        for max_separator in [0, 5, OPEN_SEPARATOR] {
             let directory = generate_directory(row_count, max_separator, &mut rng);
             for key in (0..100).map(synthetic::generate_key) {
                 assert_eq!(directory.locate(key.as_bytes()), directory.locate_variable_time(key.as_bytes()));
@@ -57,10 +57,11 @@ fn probes_are_uniform_over_rows_and_below_the_open_separator() {
 #[test]
 fn diffs_apply_in_both_directions_across_growth() {
     let mut rng = StdRng::seed_from_u64(2);
-    let directories = [1, 300, 300, 1000].map(|row_count| generate_directory(row_count, 255, &mut rng));
+    let directories = [1, 300, 300, 1000].map(|row_count| generate_directory(row_count, OPEN_SEPARATOR, &mut rng));
     for source in &directories {
         assert_eq!(source.diff(source).change_count(), 0);
         assert_eq!(Directory::from_bytes(&source.to_bytes()).as_ref(), Ok(source));
+        assert_eq!(source.pack().unpack().as_ref(), Ok(source));
         for target in &directories {
             let mut directory = source.clone();
             directory.apply(&source.diff(target)).unwrap();

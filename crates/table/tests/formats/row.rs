@@ -2,11 +2,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_table::*;
 
-const RECORDS: [RecordRef; 4] = [
-    RecordRef { key: b"a", title: None, value: b"" },
-    RecordRef { key: b"b", title: Some(""), value: b"\xff\x00" },
-    RecordRef { key: "é".as_bytes(), title: Some("Título"), value: b"text" },
-    RecordRef { key: b"\xff\x00", title: None, value: &[0; 12] },
+const RECORDS: [StoredRecordRef; 4] = [
+    StoredRecordRef { key: b"a", saved_bytes: 0, payload: b"" },
+    StoredRecordRef { key: b"b", saved_bytes: 1, payload: b"\xff\x00" },
+    StoredRecordRef { key: "é".as_bytes(), saved_bytes: 300, payload: b"compressed text" },
+    StoredRecordRef { key: b"\xff\x00", saved_bytes: 0, payload: &[0; 12] },
 ];
 
 #[test]
@@ -23,11 +23,12 @@ fn rows_round_trip_with_any_padding() {
 #[test]
 fn decoder_accepts_only_canonical_rows() {
     assert!(decode_row(&encode_row([RECORDS[0]]).repeat(2)).is_err());
+    assert!(decode_row(&[0x81, 0, b'a', 0, 0]).is_err());
     let mut rng = StdRng::seed_from_u64(3);
     let mut accepted_count = 0;
     for _ in 0..20_000 {
         let mut row = encode_row(RECORDS);
-        row.resize(rng.random_range(1..120), 0);
+        row.resize(rng.random_range(1..80), 0);
         let index = rng.random_range(0..row.len());
         row[index] = rng.random();
         if let Ok(records) = decode_row(&row) {
@@ -58,10 +59,15 @@ fn row_hash_ignores_only_trailing_zeros() {
 
 #[test]
 fn records_past_a_limit_are_refused() {
-    let largest =
-        Record { key: vec![b'k'; MAX_KEY_BYTES], title: Some("t".repeat(MAX_TITLE_BYTES)), value: vec![0; 9] };
+    let largest = Record {
+        key: vec![b'k'; MAX_KEY_BYTES],
+        title: Some("t".repeat(MAX_TITLE_BYTES)),
+        value: vec![0; 9],
+        hints: SearchHints { keywords: vec!["k".repeat(MAX_KEYWORD_BYTES - 1)], rank: i16::MIN },
+    };
     assert_eq!(largest.validate(9), Ok(()));
-    assert_eq!(largest.encoded_bytes(), compute_max_record_bytes(9));
+    let hints = SearchHints { keywords: vec![String::new(); 1025], rank: 0 };
+    assert_eq!(Record { hints, ..largest.clone() }.validate(9), Err(TableError::KeywordsTooLarge(1025)));
     assert_eq!(largest.validate(8), Err(TableError::ValueTooLarge { value_bytes: 9, max_value_bytes: 8 }));
     assert_eq!(Record { title: Some("t".repeat(513)), ..largest }.validate(9), Err(TableError::TitleTooLarge(513)));
     assert_eq!(validate_key(b""), Err(TableError::InvalidKeyLength(0)));
