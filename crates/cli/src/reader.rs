@@ -24,8 +24,8 @@ pub struct ReaderArguments {
 
 /// Runs `request` on a new client, passes its output to `report_output`, and lets outstanding requests finish.
 ///
-/// Printing takes a time that depends on the record, and blocks on a full pipe. It therefore runs on another thread,
-/// and the connections close without waiting for it.
+/// `request` only fetches rows. Parsing, ranking and printing take a time that depends on the key, and printing blocks
+/// on a full pipe. `report_output` therefore does them on another thread, and the connections close without waiting.
 pub fn run_reader<T: Send>(
     arguments: &ReaderArguments,
     request: impl AsyncFnOnce(&Client) -> T,

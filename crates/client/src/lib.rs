@@ -11,12 +11,13 @@ mod outcome;
 pub mod sans_io;
 
 #[cfg(feature = "native")]
-pub use native::{Client, ClientError, ClientFactory, ClientOptions, HttpTransport, SearchError, Transport};
+pub use native::{
+    Client, ClientError, ClientFactory, ClientOptions, FetchedSearch, HttpTransport, PinnedReader, Transport,
+};
 pub use outcome::{Outcome, Refusal, RefusalReason};
-pub use sans_io::EndpointPolicy;
+pub use sans_io::{EndpointPolicy, FetchedRow, SearchError};
 #[cfg(feature = "native")]
 pub use tpir_net::{NetError, Traffic};
 pub use tpir_protocol::deployment::ClientConfig;
-#[cfg(feature = "native")]
 pub use tpir_search::{SearchHit, SearchResults};
 pub use tpir_table::Record;

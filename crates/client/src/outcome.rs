@@ -66,6 +66,9 @@ pub enum RefusalReason {
     NoCommonVersion { min_version: u64 },
     #[error("five correct answers did not arrive before the timeout")]
     TimedOut,
+    /// Only a lookup with a [`crate::sans_io::VersionPin`] ends this way.
+    #[error("the pinned version is no longer served")]
+    VersionExpired,
     #[error("cannot persist the version floor: {0}")]
     FloorStorage(String),
 }
@@ -80,6 +83,7 @@ impl RefusalReason {
             Self::Unverifiable => "unverifiable",
             Self::NoCommonVersion { .. } => "no_common_version",
             Self::TimedOut => "timed_out",
+            Self::VersionExpired => "version_expired",
             Self::FloorStorage(_) => "floor_storage",
         }
     }

@@ -44,11 +44,12 @@ fn check_input(input: &[u8]) {
                     QUERY_PATH => lies.query_reply.to_vec(),
                     _ => lies.directory_reply.to_vec(),
                 };
-                lookup.handle_event(session.handle_reply(request.ticket, Some(body.into()), now));
+                lookup.handle_event(session.handle_reply(request.context, Some(body.into()), now));
             }
             Step::WaitUntil(time) => now = time,
             Step::PersistFloor(_) => {}
-            Step::Done(Ok(outcome)) => {
+            Step::Done(Ok(row)) => {
+                let outcome = row.find_record().unwrap();
                 return assert_eq!((outcome.version(), outcome.record()), (1, Some(&FIXTURE.record)));
             }
             Step::Done(Err(refusal)) => {

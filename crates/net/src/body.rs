@@ -1,7 +1,6 @@
 //! HTTP bodies.
 
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
@@ -10,6 +9,7 @@ use http_body_util::BodyExt;
 use http_body_util::combinators::UnsyncBoxBody;
 
 use crate::NetError;
+use crate::connection::StreamSlot;
 
 /// An outgoing body. In a server, wrap it with `axum::body::Body::new`.
 pub type Body = UnsyncBoxBody<Bytes, NetError>;
@@ -17,7 +17,7 @@ pub type Body = UnsyncBoxBody<Bytes, NetError>;
 /// The body of a reply. Dropping it resets the stream.
 pub struct ReplyBody {
     pub(crate) stream: h2::RecvStream,
-    pub(crate) _request_token: Arc<()>,
+    pub(crate) _slot: StreamSlot,
 }
 
 impl http_body::Body for ReplyBody {

@@ -1,6 +1,7 @@
 //! An HTTP/2 client for one server.
 
 use std::fmt;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -9,28 +10,27 @@ use http::{Request, Response, Uri, header};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::connection::{Connection, MAX_HTTP2_FRAME_BYTES, RequestData, run_connection};
+use crate::connection::{Connection, Link, MAX_HTTP2_FRAME_BYTES, RequestData, run_connection};
 use crate::error::format_error_chain;
 use crate::tls::ANONYMOUS_SERVER_NAME;
 use crate::{FrameStream, NetError, ReplyBody, TlsClientConfig, Traffic, read_body, read_frames};
 
 /// Requests fail at once for this long after a failed connection attempt, so a dead server costs little CPU.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
-/// h2's queue is unbounded, and keeps a cancelled request until the server allows another stream.
+/// h2's queue is unbounded, and keeps the headers of a cancelled request until the socket accepts them.
 const MAX_UNSENT_REQUESTS: usize = 256;
 const MAX_ERROR_BODY_BYTES: usize = 16 << 10;
 
 /// One connection, opened on first use and reopened after a failure. Clones share it.
 ///
 /// A dead server is detected within 8 s. A live server that withholds its reply is not: the caller sets the timeout.
-/// Dropping a request's future resets its stream. A request that may have reached the server is never repeated.
+/// Dropping a request's future resets its stream; if the stream had not opened, the body is not sent.
+/// A request that may have reached the server is never repeated.
 #[derive(Clone)]
 pub struct HttpClient(Arc<Shared>);
 
 struct Shared {
-    address: String,
-    tls: TlsClientConfig,
-    traffic: Arc<Traffic>,
+    link: Arc<Link>,
     unsent_request_permits: Arc<Semaphore>,
     state: Mutex<ConnectionState>,
     attempt_finished: Notify,
@@ -51,10 +51,18 @@ impl HttpClient {
 
     /// Like [`HttpClient::new`], adding the bytes of every connection to `traffic`.
     pub fn with_traffic(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
+        Self::from_parts(address.into(), tls, traffic, false)
+    }
+
+    /// Like [`HttpClient::with_traffic`], for a link on which an upload can delay a ping for longer than its timeout.
+    /// After a missed ping, new requests use a new connection, and open ones continue until their callers time out.
+    pub fn for_slow_link(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
+        Self::from_parts(address.into(), tls, traffic, true)
+    }
+
+    fn from_parts(address: String, tls: &TlsClientConfig, shared_traffic: Arc<Traffic>, is_slow: bool) -> Self {
         Self(Arc::new(Shared {
-            address: address.into(),
-            tls: tls.clone(),
-            traffic,
+            link: Arc::new(Link { address, tls: tls.clone(), shared_traffic, traffic: Arc::default(), is_slow }),
             unsent_request_permits: Arc::new(Semaphore::new(MAX_UNSENT_REQUESTS)),
             state: Mutex::new(ConnectionState::Unused),
             attempt_finished: Notify::new(),
@@ -62,12 +70,17 @@ impl HttpClient {
     }
 
     pub fn address(&self) -> &str {
-        &self.0.address
+        &self.0.link.address
+    }
+
+    /// Returns the TCP payload bytes that this client's connections have received, unfinished replies included.
+    pub fn count_received_bytes(&self) -> u64 {
+        self.0.link.traffic.received.load(Ordering::Relaxed)
     }
 
     /// Opens the connection now, unless it is open.
     pub async fn connect(&self) -> Result<(), NetError> {
-        self.use_connection(|_| Ok(())).await
+        self.use_connection(|_| ()).await
     }
 
     /// Returns the body of a 2xx reply; any other status is [`NetError::Status`].
@@ -106,7 +119,7 @@ impl HttpClient {
         }
         let permit = self.0.unsent_request_permits.clone().acquire_owned().await;
         let body = RequestData { bytes, _permit: permit.expect("the semaphore is never closed") };
-        self.use_connection(|connection| connection.start_request(Request::from_parts(head, ()), body)).await?.await
+        self.use_connection(|connection| connection.send_request(Request::from_parts(head, ()), body)).await?.await
     }
 
     /// Like [`HttpClient::send`], but a status other than 2xx is [`NetError::Status`].
@@ -121,7 +134,7 @@ impl HttpClient {
     }
 
     /// Calls `action` with the open connection. A failed connection attempt is not repeated.
-    async fn use_connection<T>(&self, action: impl FnOnce(&Connection) -> Result<T, NetError>) -> Result<T, NetError> {
+    async fn use_connection<T>(&self, action: impl FnOnce(&Connection) -> T) -> Result<T, NetError> {
         let mut has_waited = false;
         loop {
             let (attempt_finished, previous_state) = {
@@ -129,7 +142,7 @@ impl HttpClient {
                 if let ConnectionState::Open(connection) = &mut *state
                     && (has_waited || connection.accepts_requests())
                 {
-                    return action(connection);
+                    return Ok(action(connection));
                 }
                 if let ConnectionState::Failed { error, failed_at } = &*state
                     && (has_waited || failed_at.elapsed() < RECONNECT_DELAY)
@@ -148,12 +161,10 @@ impl HttpClient {
 
     /// The attempt runs in its own task: concurrent requests share it, and cancelling one does not abort it.
     fn start_connection(&self) {
-        let (address, tls, traffic) = (self.0.address.clone(), self.0.tls.clone(), self.0.traffic.clone());
+        let link = self.0.link.clone();
         let mut attempt = ConnectionAttempt(Arc::downgrade(&self.0));
         tokio::spawn(async move {
-            if let Err(error) =
-                run_connection(&address, tls, traffic, |connection| attempt.set_result(Ok(connection))).await
-            {
+            if let Err(error) = run_connection(&link, |connection| attempt.set_result(Ok(connection))).await {
                 attempt.set_result(Err(&format_error_chain(&*error)));
             }
         });
@@ -169,7 +180,7 @@ impl ConnectionAttempt {
         *client.state.lock() = match result {
             Ok(connection) => ConnectionState::Open(connection),
             Err(reason) => ConnectionState::Failed {
-                error: NetError::Connect { address: client.address.clone(), reason: reason.into() },
+                error: NetError::Connect { address: client.link.address.clone(), reason: reason.into() },
                 failed_at: Instant::now(),
             },
         };
@@ -185,6 +196,6 @@ impl Drop for ConnectionAttempt {
 
 impl fmt::Debug for HttpClient {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("HttpClient").field(&self.0.address).finish()
+        formatter.debug_tuple("HttpClient").field(&self.0.link.address).finish()
     }
 }

@@ -1,14 +1,15 @@
 //! One HTTP/2 connection. It uses h2 directly, because hyper's client adds two tasks and three channels to a request.
 
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use h2::client::{Builder, SendRequest};
-use h2::{Ping, PingPong, Reason};
+use h2::client::{Builder, ResponseFuture, SendRequest};
+use h2::{Ping, PingPong, Reason, SendStream};
 use http::{Request, Response};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -31,6 +32,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is pinged if it receives nothing for this long after a request has started or was seen open.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(6);
+const STREAM_LIMIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request's body. h2 drops it, and so releases the permit, when it has been sent or discarded.
 pub(crate) struct RequestData {
@@ -52,6 +54,17 @@ impl Buf for RequestData {
     }
 }
 
+/// The settings and counters that a client's successive connections share.
+pub(crate) struct Link {
+    pub address: String,
+    pub tls: TlsClientConfig,
+    /// Given by the client's creator, and possibly shared with other clients.
+    pub shared_traffic: Arc<Traffic>,
+    pub traffic: Arc<Traffic>,
+    /// See [`crate::HttpClient::for_slow_link`].
+    pub is_slow: bool,
+}
+
 /// The connection closes when this handle has been dropped and no request is open.
 pub(crate) struct Connection {
     sender: SendRequest<RequestData>,
@@ -63,34 +76,110 @@ struct Activity {
     /// Notified when a request starts or the [`Connection`] is dropped.
     changed: Notify,
     is_handle_dropped: AtomicBool,
-    /// Every open request holds a clone.
-    request_token: Arc<()>,
+    /// Whether a ping is overdue.
+    is_unresponsive: AtomicBool,
+    /// The number of [`StreamSlot`]s.
+    stream_count: AtomicUsize,
+    slot_released: Notify,
+}
+
+/// Counts one request against the server's limit on streams.
+pub(crate) struct StreamSlot(Arc<Activity>);
+
+impl Drop for StreamSlot {
+    fn drop(&mut self) {
+        self.0.stream_count.fetch_sub(1, Ordering::AcqRel);
+        self.0.slot_released.notify_one();
+    }
+}
+
+/// A request whose reply has not started. Dropping it resets the stream.
+struct OpenRequest {
+    stream: SendStream<RequestData>,
+    unsent_body: Option<RequestData>,
+    is_answered: bool,
+}
+
+impl OpenRequest {
+    /// h2 sends everything that is queued on an unopened stream, even after a reset. It assigns capacity only to an
+    /// open stream, so the body is queued only then.
+    fn poll_response(
+        &mut self,
+        response: &mut ResponseFuture,
+        context: &mut Context,
+    ) -> Poll<Result<Response<h2::RecvStream>, h2::Error>> {
+        if let Some(body) = self.unsent_body.take_if(|body| {
+            body.bytes.is_empty() || self.stream.capacity() > 0 || self.stream.poll_capacity(context).is_ready()
+        }) {
+            // If this fails, so does `response`.
+            let _ = self.stream.send_data(body, true);
+        }
+        Pin::new(response).poll(context).map_ok(|response| {
+            self.is_answered = true;
+            // The server may reply before it has granted any capacity.
+            if let Some(body) = self.unsent_body.take() {
+                let _ = self.stream.send_data(body, true);
+            }
+            response
+        })
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        // The headers may still be in h2's queue, so the permit goes there too.
+        if let Some(body) = self.unsent_body.take() {
+            let _ = self.stream.send_data(RequestData { bytes: Bytes::new(), ..body }, false);
+        }
+        if !self.is_answered {
+            self.stream.send_reset(Reason::CANCEL);
+        }
+    }
 }
 
 impl Connection {
     pub fn accepts_requests(&mut self) -> bool {
-        !matches!(self.sender.poll_ready(&mut Context::from_waker(Waker::noop())), Poll::Ready(Err(_)))
+        !self.activity.is_unresponsive.load(Ordering::Acquire)
+            && !matches!(self.sender.poll_ready(&mut Context::from_waker(Waker::noop())), Poll::Ready(Err(_)))
     }
 
-    /// Queues a request and returns the future of its reply. After an error, none of the request has been sent.
-    pub fn start_request(
+    /// Returns a future that sends the request once the server allows another stream, and awaits the reply.
+    pub fn send_request(
         &self,
         request: Request<()>,
         body: RequestData,
-    ) -> Result<impl Future<Output = Result<Response<ReplyBody>, NetError>> + use<>, NetError> {
-        // One handle may queue only one request beyond the server's limit on streams.
-        let (response, mut stream) = self.sender.clone().send_request(request, false)?;
-        // If this fails, so does `response`.
-        let _ = stream.send_data(body, true);
-        let request_token = self.activity.request_token.clone();
-        self.activity.changed.notify_one();
-        // An explicit reset discards the unsent data of a cancelled request, provided that its stream has opened.
-        let stream = scopeguard::guard(stream, |mut stream| stream.send_reset(Reason::CANCEL));
-        Ok(async move {
-            let response = response.await?;
-            drop(scopeguard::ScopeGuard::into_inner(stream));
-            Ok(response.map(|stream| ReplyBody { stream, _request_token: request_token }))
-        })
+    ) -> impl Future<Output = Result<Response<ReplyBody>, NetError>> + use<> {
+        let (mut sender, activity) = (self.sender.clone(), self.activity.clone());
+        async move {
+            let slot = acquire_stream_slot(&mut sender, activity).await?;
+            let (mut response, mut stream) = { sender }.send_request(request, false)?;
+            stream.reserve_capacity(body.bytes.len().min(1));
+            let mut request = OpenRequest { stream, unsent_body: Some(body), is_answered: false };
+            let response = poll_fn(|context| request.poll_response(&mut response, context)).await?;
+            Ok(response.map(|stream| ReplyBody { stream, _slot: slot }))
+        }
+    }
+}
+
+/// Waits here and not in h2's queue, from which a cancelled request cannot be removed.
+async fn acquire_stream_slot(
+    sender: &mut SendRequest<RequestData>,
+    activity: Arc<Activity>,
+) -> Result<StreamSlot, NetError> {
+    loop {
+        let max_count = sender.current_max_send_streams();
+        let increment = |count: usize| (count < max_count).then_some(count + 1);
+        if let Ok(count) = activity.stream_count.fetch_update(Ordering::AcqRel, Ordering::Acquire, increment) {
+            activity.changed.notify_one();
+            // Several slots may have become free on one notification.
+            if count + 1 < max_count {
+                activity.slot_released.notify_one();
+            }
+            return Ok(StreamSlot(activity));
+        }
+        // h2 gives no notification when the limit rises or the connection fails.
+        let _ = timeout(STREAM_LIMIT_CHECK_INTERVAL, activity.slot_released.notified()).await;
+        poll_fn(|context| sender.poll_ready(context)).await?;
     }
 }
 
@@ -103,18 +192,14 @@ impl Drop for Connection {
 
 /// Connects, passes the handle to `on_open` and runs the connection until it closes. Returns an error only if
 /// `on_open` has not been called; a later one fails every open request instead.
-pub(crate) async fn run_connection(
-    address: &str,
-    tls: TlsClientConfig,
-    traffic: Arc<Traffic>,
-    on_open: impl FnOnce(Connection),
-) -> Result<(), BoxError> {
+pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)) -> Result<(), BoxError> {
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     let describe_timeout = |_| format!("timed out after {CONNECT_TIMEOUT:?}");
-    let stream = timeout_at(deadline, connect_socket(address)).await.map_err(describe_timeout)??;
+    let stream = timeout_at(deadline, connect_socket(&link.address)).await.map_err(describe_timeout)??;
     let (socket, driver) = BufferedSocket::new(stream)?;
     let run_protocols = pin!(async {
-        let handshake = TlsConnector::from(tls.config).connect(tls.server_name, count_traffic(socket, traffic));
+        let socket = count_traffic(count_traffic(socket, link.traffic.clone()), link.shared_traffic.clone());
+        let handshake = TlsConnector::from(link.tls.config.clone()).connect(link.tls.server_name.clone(), socket);
         let stream = timeout_at(deadline, handshake).await.map_err(describe_timeout)??;
         // This does not wait for the server.
         let (sender, mut connection) = Builder::new()
@@ -132,7 +217,7 @@ pub(crate) async fn run_connection(
         tokio::select! {
             biased;
             _ = &mut connection => {}
-            () = wait_until_unusable(ping_pong, &activity, &driver) => {}
+            () = wait_until_unusable(ping_pong, &activity, &driver, link.is_slow) => {}
         }
         Ok(())
     });
@@ -140,8 +225,8 @@ pub(crate) async fn run_connection(
 }
 
 /// Returns when the server misses a ping, or when it keeps an abandoned connection open by withholding its window.
-async fn wait_until_unusable(mut ping_pong: PingPong, activity: &Activity, driver: &SocketDriver) {
-    let has_open_request = || Arc::strong_count(&activity.request_token) > 1;
+async fn wait_until_unusable(mut ping_pong: PingPong, activity: &Activity, driver: &SocketDriver, is_slow_link: bool) {
+    let has_open_request = || activity.stream_count.load(Ordering::Acquire) > 0;
     let has_handle = || !activity.is_handle_dropped.load(Ordering::Acquire);
     while has_handle() || has_open_request() {
         if has_handle() && !has_open_request() {
@@ -149,10 +234,21 @@ async fn wait_until_unusable(mut ping_pong: PingPong, activity: &Activity, drive
         }
         let received_bytes = driver.get_received_bytes();
         sleep(KEEP_ALIVE_INTERVAL).await;
-        if driver.get_received_bytes() == received_bytes
-            && !matches!(timeout(KEEP_ALIVE_TIMEOUT, ping_pong.ping(Ping::opaque())).await, Ok(Ok(_)))
-        {
-            return;
+        if driver.get_received_bytes() != received_bytes {
+            continue;
         }
+        let mut pong = pin!(ping_pong.ping(Ping::opaque()));
+        loop {
+            let received_bytes = driver.get_received_bytes();
+            match timeout(KEEP_ALIVE_TIMEOUT, &mut pong).await {
+                Ok(Ok(_)) => break,
+                // The acknowledgment is behind a reply that is still arriving.
+                Err(_) if has_open_request() && driver.get_received_bytes() != received_bytes => {}
+                // The ping may be behind a request that is still leaving.
+                Err(_) if has_open_request() && is_slow_link => activity.is_unresponsive.store(true, Ordering::Release),
+                Ok(Err(_)) | Err(_) => return,
+            }
+        }
+        activity.is_unresponsive.store(false, Ordering::Release);
     }
 }

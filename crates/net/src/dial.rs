@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use rand::SeedableRng;
+use rand::rngs::{StdRng, SysRng};
 use rand::seq::SliceRandom;
 use tokio::net::TcpStream;
 
@@ -14,7 +16,8 @@ const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// Connects to a random address of the host, so that one DNS name spreads new clients over several servers.
 pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
     let mut candidates: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-    candidates.shuffle(&mut rand::rng());
+    // The thread-local generator would give every child of a forking server the same order.
+    candidates.shuffle(&mut StdRng::try_from_rng(&mut SysRng).map_err(io::Error::other)?);
     race_connections(candidates, TcpStream::connect).await
 }
 

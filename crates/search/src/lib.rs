@@ -13,7 +13,8 @@ mod round_delay;
 mod text;
 mod writer;
 
-pub use reader::{LOOKUPS_PER_LEVEL, MAX_HIT_COUNT, Search, SearchHit, SearchResults, SearchStep};
+pub use page::ROOT_KEY;
+pub use reader::{LOOKUPS_PER_LEVEL, MAX_HIT_COUNT, Search, SearchHit, SearchResults, SearchStep, is_only_page};
 pub use round_delay::measure_round_delay;
 pub use text::{select_indexed_words, split_words};
 pub use writer::{IndexEdit, IndexRecord, TitleChange, build_index, update_index};

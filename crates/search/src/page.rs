@@ -24,7 +24,8 @@ const MAX_LEVEL: u8 = 15;
 /// Size that a split aims for. The parts of a page compress less well than the whole.
 const TARGET_VALUE_BYTES: usize = MAX_INDEX_VALUE_BYTES * 13 / 16;
 
-pub(crate) const ROOT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, b's'];
+/// The record key of the root page, which every search reads first.
+pub const ROOT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, b's'];
 
 pub(crate) type Separator = Vec<u8>;
 

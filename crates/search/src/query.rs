@@ -8,6 +8,9 @@ use crate::text::{select_indexed_words, split_words};
 /// Words of a term after this many are ignored, which bounds the work between rounds.
 const MAX_WORD_COUNT: usize = 64;
 
+/// Bytes of a term after this many are ignored, for the same reason. No title is as long.
+const MAX_TERM_BYTES: usize = 4096;
+
 /// Orders other than the typed one are tried for this many leading words.
 const MAX_PERMUTED_WORD_COUNT: usize = 4;
 
@@ -37,7 +40,7 @@ pub(crate) struct Query {
 
 impl Query {
     pub fn new(term: &str) -> Self {
-        let mut words = split_words(term);
+        let mut words = split_words(&term[..term.floor_char_boundary(MAX_TERM_BYTES)]);
         words.truncate(MAX_WORD_COUNT);
         Self { words }
     }

@@ -1,6 +1,7 @@
 //! The reader's side of a search.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::iter::once;
 
 use crate::IndexError;
@@ -31,13 +32,32 @@ pub struct SearchResults {
     pub is_approximate: bool,
 }
 
+/// Omits the key and the title.
+impl fmt::Debug for SearchHit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("SearchHit").finish_non_exhaustive()
+    }
+}
+
+/// Omits every field, since each depends on the term.
+impl fmt::Debug for SearchResults {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("SearchResults").finish_non_exhaustive()
+    }
+}
+
+/// Returns whether a search ends after it has read the root, whose value is `root`.
+pub fn is_only_page(root: Option<&[u8]>) -> bool {
+    !matches!(decode_level(root), Ok(1..))
+}
+
 /// What follows a round of lookups.
 pub enum SearchStep {
     Continue(Search),
     Done(SearchResults),
 }
 
-/// A search in progress: look up every key of [`Search::list_keys`] concurrently, then call [`Search::advance`].
+/// A search in progress: look up every key of [`Search::list_keys`] at one version, then call [`Search::advance`].
 ///
 /// The number of rounds and of keys in each depends only on the root record, which is the same for every term.
 pub struct Search {
@@ -59,6 +79,11 @@ impl Search {
         let Some(level) = self.level else { return vec![ROOT_KEY.to_vec()] };
         let get_lower_bound = |index: usize| self.ranges.get(index).map_or(&[][..], |range| &range.lower_bound);
         (0..LOOKUPS_PER_LEVEL).map(|index| derive_page_key(level, get_lower_bound(index))).collect()
+    }
+
+    /// Returns whether this round reads the leaves below the root, and so is the last.
+    pub fn is_at_leaf_level(&self) -> bool {
+        self.level == Some(0)
     }
 
     /// Consumes the value of each key of [`Search::list_keys`], in order; `None` for a key that was not found.

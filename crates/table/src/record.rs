@@ -1,5 +1,7 @@
 //! Records and their limits.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::TableError;
@@ -16,7 +18,7 @@ pub const CREDENTIAL_KEY_PREFIX: u8 = 0xFE;
 /// The size of the three length fields that precede a record in a row.
 pub const RECORD_HEADER_BYTES: usize = 8;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     #[serde(with = "serde_bytes")]
     pub key: Vec<u8>,
@@ -26,11 +28,25 @@ pub struct Record {
 }
 
 /// A record borrowed from an encoded row or from a [`Record`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RecordRef<'a> {
     pub key: &'a [u8],
     pub title: Option<&'a str>,
     pub value: &'a [u8],
+}
+
+/// Omits every field, since each identifies what a reader requested.
+impl fmt::Debug for Record {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Record").finish_non_exhaustive()
+    }
+}
+
+/// Omits every field, as for [`Record`].
+impl fmt::Debug for RecordRef<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("RecordRef").finish_non_exhaustive()
+    }
 }
 
 impl Record {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde_bytes::Bytes;
-use tpir_client::sans_io::{self, Floor, LookupOptions, Step, Ticket};
+use tpir_client::sans_io::{self, Floor, LookupOptions, RequestContext, Step};
 use tpir_client::{ClientConfig, EndpointPolicy};
 use wasm_bindgen::prelude::*;
 
@@ -98,7 +98,7 @@ pub struct Lookup {
     inner: sans_io::Lookup,
     session: sans_io::Session,
     /// By request index; `None` once the request has ended.
-    tickets: Vec<Option<Ticket>>,
+    tickets: Vec<Option<RequestContext>>,
 }
 
 #[wasm_bindgen]
@@ -108,7 +108,7 @@ impl Lookup {
         match self.inner.poll(parse_milliseconds(now_ms)?) {
             Step::Send(request) => {
                 let request_index = self.tickets.len() as u32;
-                self.tickets.push(Some(request.ticket));
+                self.tickets.push(Some(request.context));
                 convert_to_js(&LookupStep::Send {
                     request_index,
                     operator: request.operator.get(),
@@ -116,22 +116,23 @@ impl Lookup {
                     path: request.path,
                     body: Bytes::new(&request.body),
                     max_reply_bytes: request.max_reply_bytes as u32,
-                    timeout_ms: request.timeout.as_secs_f64() * 1000.0,
+                    timeout_ms: request.idle_timeout.as_secs_f64() * 1000.0,
                 })
             }
             Step::WaitUntil(time) => convert_to_js(&LookupStep::Wait { until_ms: time.as_secs_f64() * 1000.0 }),
             Step::PersistFloor(version) => convert_to_js(&LookupStep::PersistFloor { version }),
-            Step::Done(Ok(outcome)) => {
-                let version = outcome.version();
-                convert_to_js(&outcome.record().map_or(LookupStep::NotFound { version }, |record| LookupStep::Found {
-                    version,
-                    title: record.title.as_deref(),
-                    value: Bytes::new(&record.value),
-                }))
-            }
-            Step::Done(Err(refusal)) => {
-                convert_to_js(&LookupStep::Refused { code: refusal.reason.get_code(), message: refusal.to_string() })
-            }
+            Step::Done(row) => match row.and_then(sans_io::FetchedRow::find_record) {
+                Ok(outcome) => {
+                    let version = outcome.version();
+                    convert_to_js(&outcome.record().map_or(LookupStep::NotFound { version }, |record| {
+                        LookupStep::Found { version, title: record.title.as_deref(), value: Bytes::new(&record.value) }
+                    }))
+                }
+                Err(refusal) => convert_to_js(&LookupStep::Refused {
+                    code: refusal.reason.get_code(),
+                    message: refusal.to_string(),
+                }),
+            },
         }
     }
 

@@ -42,6 +42,10 @@ impl Transport for FaultyTransport {
             Ok(if is_corrupted { modify_answer(reply, flip_random_bit) } else { reply })
         })
     }
+
+    fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
+        self.inner.count_received_bytes(operator, endpoint)
+    }
 }
 
 /// Applies `modify` to the answer in an encoded [`QueryReply`]. Returns any other reply unchanged.

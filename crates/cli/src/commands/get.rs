@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
-use tpir_client::{Outcome, Refusal, RefusalReason};
+use tpir_client::{FetchedRow, Outcome, Refusal, RefusalReason};
 
 use crate::exit_code;
 use crate::reader::{ReaderArguments, run_reader};
@@ -29,8 +29,9 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     run_reader(
         &arguments.reader,
-        async |client| client.get_with_min_version(&arguments.key, arguments.min_version).await,
-        |result| {
+        async |client| client.fetch_row(&arguments.key, arguments.min_version).await,
+        |row| {
+            let result = row.and_then(FetchedRow::find_record);
             let code = match &result {
                 Ok(outcome) if outcome.record().is_some() => ExitCode::SUCCESS,
                 Ok(_) => exit_code::NOT_FOUND.into(),

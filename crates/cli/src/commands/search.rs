@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use serde_json::json;
-use tpir_client::{Refusal, SearchError, SearchResults};
+use tpir_client::{FetchedSearch, Refusal, SearchError, SearchResults};
 
 use crate::exit_code;
 use crate::reader::{ReaderArguments, run_reader};
@@ -23,8 +23,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let report_output = |output: Result<SearchResults, SearchError>| {
-        let (code, print_result) = match output {
+    let report_output = |fetched: Result<FetchedSearch, Refusal>| {
+        let (code, print_result) = match fetched.map_err(SearchError::from).and_then(FetchedSearch::rank_titles) {
             Ok(results) => {
                 let code = if results.hits.is_empty() { exit_code::NOT_FOUND.into() } else { ExitCode::SUCCESS };
                 (code, if arguments.json { print_json(&results) } else { print_lines(&results) })
@@ -35,7 +35,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         print_result.context("cannot write to standard output")?;
         Ok(code)
     };
-    run_reader(&arguments.reader, async |client| client.search(&arguments.words.join(" ")).await, report_output)
+    let term = arguments.words.join(" ");
+    run_reader(&arguments.reader, async |client| client.fetch_search(&term).await, report_output)
 }
 
 fn print_lines(results: &SearchResults) -> io::Result<()> {

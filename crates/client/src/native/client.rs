@@ -4,14 +4,22 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use bytes::Bytes;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use super::floor_file::FloorFile;
+use super::worker::run_off_thread;
 use super::{ClientError, ClientFactory, ClientOptions, Transport};
 use crate::sans_io::{Event, Floor, Lookup, LookupOptions, Request, Session, Step};
-use crate::{ClientConfig, NetError, Outcome, Refusal, RefusalReason};
+use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason};
+
+/// [`Client::get`] returns this long after the row has verified. Finding a key in a row takes microseconds.
+const FIND_RECORD_DELAY: Duration = Duration::from_millis(1);
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Fewer bytes are no progress: a server that withholds its reply still acknowledges a ping each second.
+const MIN_PROGRESS_BYTES: u64 = 1024;
 
 /// A reader of one table. Clones share the connections and the floor. Lookups run inside a tokio runtime.
 #[derive(Clone)]
@@ -25,6 +33,7 @@ struct Shared {
     session: Session,
     transport: Arc<dyn Transport>,
     lookup_timeout: Duration,
+    lookup_permits: Semaphore,
     clock_origin: Instant,
     request_tasks: TaskTracker,
 }
@@ -47,12 +56,15 @@ impl Client {
         transport: Arc<dyn Transport>,
         floor: u64,
         floor_file: Option<FloorFile>,
-        lookup_timeout: Duration,
+        options: &ClientOptions,
     ) -> Self {
         // A closed tracker still accepts tasks; closing only lets `wait` return when there are none.
         let request_tasks = TaskTracker::new();
         request_tasks.close();
-        let shared = Shared { session, transport, lookup_timeout, clock_origin: Instant::now(), request_tasks };
+        let lookup_timeout = options.lookup_timeout;
+        let lookup_permits = Semaphore::new(options.max_concurrent_lookups.get().min(Semaphore::MAX_PERMITS));
+        let shared =
+            Shared { session, transport, lookup_timeout, lookup_permits, clock_origin: Instant::now(), request_tasks };
         Self { shared: Arc::new(shared), floor: Floor::new(floor), floor_file }
     }
 
@@ -68,16 +80,46 @@ impl Client {
     }
 
     /// Privately fetches the record with `key`. Requests already sent complete even if the future is dropped.
+    ///
+    /// It parses the row on another thread and returns after a fixed delay, so the time of the caller's next request
+    /// or close does not show how long that took.
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Outcome, Refusal> {
         self.get_with_min_version(key, 0).await
     }
 
     /// Like [`Self::get`], but waits until five operators serve `min_version` or a later version.
     pub async fn get_with_min_version(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<Outcome, Refusal> {
+        let mut lookup = self.create_lookup(key.as_ref(), min_version);
+        loop {
+            let row = self.run_lookup(&mut lookup).await?;
+            let version = row.version();
+            // Concurrent lookups at higher versions hold their results meanwhile, so a repetition is rare.
+            let _registration = self.floor.register_lookup(version);
+            let result = run_off_thread(FIND_RECORD_DELAY, move || row.find_record()).await;
+            if self.floor.get() <= version {
+                return result;
+            }
+            lookup.repeat_above_floor();
+        }
+    }
+
+    /// Performs the network phase of [`Self::get_with_min_version`], and leaves the parsing of the row to the caller.
+    pub async fn fetch_row(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<FetchedRow, Refusal> {
+        self.run_lookup(&mut self.create_lookup(key.as_ref(), min_version)).await
+    }
+
+    pub(super) fn create_lookup(&self, key: &[u8], min_version: u64) -> Lookup {
         let Shared { session, clock_origin, lookup_timeout, .. } = &*self.shared;
+        let mut seed = [0; 32];
+        getrandom::fill(&mut seed).expect("the operating system's random generator is available");
         let options = LookupOptions { min_version, timeout: *lookup_timeout };
-        let (seed, now) = (rand::random(), clock_origin.elapsed());
-        let mut lookup = Lookup::new(session.clone(), self.floor.clone(), key.as_ref(), options, seed, now);
+        Lookup::new(session.clone(), self.floor.clone(), key, options, seed, clock_origin.elapsed())
+    }
+
+    pub(super) async fn run_lookup(&self, lookup: &mut Lookup) -> Result<FetchedRow, Refusal> {
+        let Shared { clock_origin, lookup_permits, .. } = &*self.shared;
+        // Without a permit the deadline has passed, so the first poll refuses the lookup.
+        let _permit = timeout(lookup.deadline().saturating_sub(clock_origin.elapsed()), lookup_permits.acquire()).await;
         let (event_sender, mut events) = mpsc::unbounded_channel();
         loop {
             match lookup.poll(clock_origin.elapsed()) {
@@ -111,12 +153,33 @@ impl Client {
 
 impl Shared {
     async fn run_request(self: Arc<Self>, request: Request, event_sender: mpsc::UnboundedSender<Event>) {
-        let Request { operator, endpoint, path, body, max_reply_bytes, timeout: duration, ticket } = request;
-        let result = timeout(duration, self.transport.post(operator, &endpoint, path, body, max_reply_bytes))
-            .await
-            .unwrap_or_else(|_| Err(NetError::Transport(format!("no reply within {duration:?}"))))
+        let Request { operator, endpoint, path, .. } = &request;
+        let result = (self.await_reply(&request).await)
             .inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
         // The receiver is gone once the lookup has ended; the session still uses the reply's status.
-        _ = event_sender.send(self.session.handle_reply(ticket, result.ok(), self.clock_origin.elapsed()));
+        _ = event_sender.send(self.session.handle_reply(request.context, result.ok(), self.clock_origin.elapsed()));
+    }
+
+    async fn await_reply(&self, request: &Request) -> Result<Bytes, NetError> {
+        let &Request { operator, ref endpoint, path, max_reply_bytes, idle_timeout, .. } = request;
+        let sent_at = Instant::now();
+        let (mut progress_at, mut progress_bytes) = (sent_at, self.transport.count_received_bytes(operator, endpoint));
+        let mut reply = self.transport.post(operator, endpoint, path, request.body.clone(), max_reply_bytes);
+        loop {
+            if let Ok(result) = timeout(PROGRESS_CHECK_INTERVAL, &mut reply).await {
+                return result;
+            }
+            let received_bytes = self.transport.count_received_bytes(operator, endpoint);
+            if received_bytes.abs_diff(progress_bytes) >= MIN_PROGRESS_BYTES {
+                (progress_at, progress_bytes) = (Instant::now(), received_bytes);
+                self.session.handle_progress(&request.context, self.clock_origin.elapsed());
+            }
+            if progress_at.elapsed() >= idle_timeout {
+                return Err(NetError::Transport(format!("no progress for {idle_timeout:?}")));
+            }
+            if sent_at.elapsed() >= request.timeout {
+                return Err(NetError::Transport(format!("no complete reply within {:?}", request.timeout)));
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Construction of clients from a configuration.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,8 @@ use super::floor_file::FloorFile;
 use super::{Client, HttpTransport, Transport};
 use crate::sans_io::{InvalidConfig, LookupOptions, Session};
 use crate::{ClientConfig, EndpointPolicy};
+
+const DEFAULT_MAX_CONCURRENT_LOOKUPS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -31,12 +34,20 @@ pub struct ClientOptions {
     pub lookup_timeout: Duration,
     /// Where the floor is persisted. With `None`, the floor lasts as long as the client.
     pub floor_file: Option<PathBuf>,
+    /// Bounds the lookups that a client, with its clones and forks, runs at once. The default is 1,024. Further ones
+    /// wait in order of arrival, without shares or requests, and the wait counts towards `lookup_timeout`.
+    pub max_concurrent_lookups: NonZeroUsize,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
         let lookup_timeout = LookupOptions::default().timeout;
-        Self { endpoint_policy: EndpointPolicy::default(), lookup_timeout, floor_file: None }
+        Self {
+            endpoint_policy: EndpointPolicy::default(),
+            lookup_timeout,
+            floor_file: None,
+            max_concurrent_lookups: DEFAULT_MAX_CONCURRENT_LOOKUPS,
+        }
     }
 }
 
@@ -64,8 +75,8 @@ impl ClientFactory {
     /// Creates a client that knows no version. It uses `options.floor_file`, not the configuration's.
     pub fn create_client(&self, transport: Arc<dyn Transport>, options: ClientOptions) -> Result<Client, ClientError> {
         let session = Session::new(&self.config, options.endpoint_policy)?;
-        let floor_file = options.floor_file.map(|path| FloorFile::new(path, self.config.table_id));
+        let floor_file = options.floor_file.clone().map(|path| FloorFile::new(path, self.config.table_id));
         let floor = floor_file.as_ref().map_or(Ok(0), FloorFile::read_version).map_err(ClientError::FloorStorage)?;
-        Ok(Client::from_parts(session, transport, floor, floor_file, options.lookup_timeout))
+        Ok(Client::from_parts(session, transport, floor, floor_file, &options))
     }
 }

@@ -23,10 +23,20 @@ pub(super) struct FloorFile {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Content {
+    /// Comes first, so that truncation cannot remove it and leave the rest. Release 0.1.0 omits and ignores it.
+    checksum: Option<u32>,
     format_version: u32,
     table_id: TableId,
     version: u64,
+}
+
+impl Content {
+    fn new(table_id: TableId, version: u64) -> Self {
+        let checksum = crc32fast::hash(&[&table_id.0[..], &version.to_le_bytes()].concat());
+        Self { checksum: Some(checksum), format_version: FORMAT_VERSION, table_id, version }
+    }
 }
 
 impl FloorFile {
@@ -46,6 +56,13 @@ impl FloorFile {
         }
         if content.table_id != self.table_id {
             return Err(self.format_error(format!("table_id is {}, expected {}", content.table_id, self.table_id)));
+        }
+        // `version` is the last field, so a file that ends inside it would parse as a lower floor.
+        if !text.ends_with('\n') {
+            return Err(self.format_error("the file is truncated: it does not end with a newline"));
+        }
+        if content.checksum.is_some() && content.checksum != Content::new(self.table_id, content.version).checksum {
+            return Err(self.format_error(format!("checksum does not match version {}", content.version)));
         }
         Ok(content.version)
     }
@@ -82,7 +99,7 @@ impl FloorFile {
     }
 
     fn replace_content(&self, version: u64) -> io::Result<()> {
-        let content = Content { format_version: FORMAT_VERSION, table_id: self.table_id, version };
+        let content = Content::new(self.table_id, version);
         let temporary_path = self.path.with_added_extension("tmp");
         let mut file = File::create(&temporary_path)?;
         file.write_all(toml::to_string(&content).map_err(io::Error::other)?.as_bytes())?;
@@ -123,6 +140,38 @@ mod tests {
             }
         });
         assert_eq!(open_file().read_version(), Ok(39));
+    }
+
+    const RELEASED_TEXT: &str = "format_version = 1\ntable_id = \"01010101010101010101010101010101\"\nversion = 13\n";
+
+    #[test]
+    fn file_without_a_checksum_is_read_and_raised() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16]));
+        fs::write(&file.path, RELEASED_TEXT).unwrap();
+        assert_eq!(file.raise_version_blocking(12), Ok(13));
+        assert_eq!(file.raise_version_blocking(14), Ok(14));
+        assert!(fs::read_to_string(&file.path).unwrap().ends_with(&RELEASED_TEXT.replace("13", "14")));
+    }
+
+    #[test]
+    fn no_truncation_or_bit_flip_changes_the_floor() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16]));
+        file.raise_version_blocking(13).unwrap();
+        let bytes = fs::read(&file.path).unwrap();
+        for bytes in [&bytes, RELEASED_TEXT.as_bytes()] {
+            for length in 0..bytes.len() {
+                fs::write(&file.path, &bytes[..length]).unwrap();
+                assert_eq!(file.read_version().ok(), None, "length {length}");
+            }
+        }
+        for bit_index in 0..8 * bytes.len() {
+            let mut bytes = bytes.clone();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            fs::write(&file.path, bytes).unwrap();
+            assert!(matches!(file.read_version(), Ok(13) | Err(_)), "bit_index {bit_index}");
+        }
     }
 
     #[test]

@@ -3,10 +3,13 @@
 mod client;
 mod factory;
 mod floor_file;
+mod pinned_reader;
 mod search;
 mod transport;
+mod worker;
 
 pub use client::Client;
 pub use factory::{ClientError, ClientFactory, ClientOptions};
-pub use search::SearchError;
+pub use pinned_reader::PinnedReader;
+pub use search::FetchedSearch;
 pub use transport::{HttpTransport, Transport};

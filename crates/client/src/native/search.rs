@@ -1,38 +1,70 @@
-//! The tokio driver of [`tpir_search::Search`].
+//! The tokio driver of [`TitleSearch`].
 
-use std::time::Instant;
+use std::fmt;
+use std::time::{Duration, Instant};
 
-use futures::future::join_all;
-use tpir_search::{IndexError, Search, SearchResults, SearchStep, measure_round_delay};
+use futures::FutureExt;
+use tpir_search::{SearchResults, measure_round_delay};
 
-use crate::{Client, Refusal};
+use super::PinnedReader;
+use super::worker::run_off_thread;
+use crate::sans_io::TitleSearch;
+use crate::{Client, FetchedRow, Refusal, SearchError};
 
-/// A search that ended without results.
-#[derive(Debug, thiserror::Error)]
-pub enum SearchError {
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    #[error(transparent)]
-    Index(#[from] IndexError),
+/// The verified rows of a search's last round. Nothing has parsed them yet.
+pub struct FetchedSearch {
+    search: TitleSearch,
+    rows: Vec<FetchedRow>,
+    round_delay: Duration,
+}
+
+impl FetchedSearch {
+    /// Ranks the titles. The running time depends on the term, so do not call this on a thread that serves
+    /// connections, and let no request or close wait for it.
+    pub fn rank_titles(self) -> Result<SearchResults, SearchError> {
+        self.search.finish(self.rows)
+    }
+}
+
+/// Omits the term and the rows.
+impl fmt::Debug for FetchedSearch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("FetchedSearch").finish_non_exhaustive()
+    }
 }
 
 impl Client {
-    /// Privately searches the titles. The number and timing of its lookups do not depend on `term`.
+    /// Privately searches the titles of one version. The number and timing of its lookups do not depend on `term`.
+    ///
+    /// It ranks on another thread and returns one round delay after the last lookup, so the time of the caller's next
+    /// request or close does not show how long the ranking took.
     pub async fn search(&self, term: &str) -> Result<SearchResults, SearchError> {
-        let started_at = Instant::now();
-        let round_delay = measure_round_delay(|| started_at.elapsed());
-        let mut search = Search::new(term);
-        let mut keys = search.list_keys();
-        loop {
-            let outcomes = join_all(keys.iter().map(|key| self.get(key))).await;
-            let delay = tokio::time::sleep(round_delay);
-            let values = outcomes.into_iter().map(|outcome| Ok(outcome?.into_record().map(|record| record.value)));
-            match search.advance(&values.collect::<Result<Vec<_>, Refusal>>()?)? {
-                SearchStep::Continue(next) => search = next,
-                SearchStep::Done(results) => return Ok(results),
-            }
-            keys = search.list_keys();
-            delay.await;
+        let fetched = self.fetch_search(term).await?;
+        run_off_thread(fetched.round_delay, move || fetched.rank_titles()).await
+    }
+
+    /// Performs the lookups of [`Self::search`], and leaves the ranking to the caller.
+    pub async fn fetch_search(&self, term: &str) -> Result<FetchedSearch, Refusal> {
+        let measure_delay = || {
+            let started_at = Instant::now();
+            measure_round_delay(|| started_at.elapsed())
+        };
+        let round_delay = run_off_thread(Duration::ZERO, measure_delay).shared();
+        self.read_at_one_version(|reader| fetch_rounds(reader, TitleSearch::new(term), round_delay.clone())).await
+    }
+}
+
+async fn fetch_rounds(
+    reader: PinnedReader,
+    mut search: TitleSearch,
+    round_delay: impl Future<Output = Duration> + Clone,
+) -> Result<FetchedSearch, Refusal> {
+    loop {
+        let rows = reader.fetch_rows(search.keys()).await?;
+        let round_delay = round_delay.clone().await;
+        if search.is_last_round(&rows) {
+            return Ok(FetchedSearch { search, rows, round_delay });
         }
+        search = run_off_thread(round_delay, move || search.advance(rows)).await;
     }
 }

@@ -25,6 +25,12 @@ pub trait Transport: Send + Sync {
         body: Bytes,
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<Bytes, NetError>>;
+
+    /// Returns the number of bytes received from `endpoint` so far, unfinished replies included. While it grows, the
+    /// client does not time out requests as idle. A wrapper should forward it, since the default never grows.
+    fn count_received_bytes(&self, _operator: OperatorId, _endpoint: &str) -> u64 {
+        0
+    }
 }
 
 /// HTTP/2 over TLS, with one lazily opened connection per endpoint in use.
@@ -51,7 +57,7 @@ impl HttpTransport {
         let mut connections = self.connections[operator.index()].lock();
         let client = match connections.iter().position(|connection| connection.client.address() == endpoint) {
             Some(index) => connections.remove(index).client,
-            None => HttpClient::with_traffic(endpoint, &self.tls_configs[operator.index()], self.traffic.clone()),
+            None => HttpClient::for_slow_link(endpoint, &self.tls_configs[operator.index()], self.traffic.clone()),
         };
         connections.retain(|connection| now.duration_since(connection.used_at) < IDLE_TIMEOUT);
         if connections.len() == MAX_ENDPOINT_COUNT {
@@ -72,5 +78,11 @@ impl Transport for HttpTransport {
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<Bytes, NetError>> {
         Box::pin(async move { self.get_http_client(operator, endpoint).post(path, body, max_reply_bytes).await })
+    }
+
+    fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
+        let connections = self.connections[operator.index()].lock();
+        let connection = connections.iter().find(|connection| connection.client.address() == endpoint);
+        connection.map_or(0, |connection| connection.client.count_received_bytes())
     }
 }

@@ -19,6 +19,9 @@ const LIVE_SOURCE_HEDGE_FACTOR: u32 = 6;
 const SILENT_SOURCE_HEDGE_FACTOR: u32 = 2;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(30);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// A source that is sending may be a liar that never finishes, or honest on a slow link. It gets at most this fraction
+/// of the lookup's timeout, so two liars leave half of it.
+const SENDING_SOURCE_TIMEOUT_DIVISOR: u32 = 4;
 
 /// The latest directory request of a session, while it is outstanding.
 #[derive(Clone, Copy)]
@@ -38,16 +41,25 @@ pub(super) struct DirectoryFetch {
 
 impl DirectoryFetch {
     /// Requests the directory of `target`, or the source's newest. Returns `None` while the session's download is
-    /// within its hedge delay, and after every operator has been asked.
+    /// within its hedge delay, while three sources are sending, and after every operator has been asked.
     pub(super) fn create_request(
         &mut self,
         session: &mut SessionState,
         target: Option<&VerifiedManifest>,
+        lookup_timeout: Duration,
         rng: &mut StdRng,
         now: Duration,
     ) -> Option<Request> {
         let pending = session.pending_download;
-        if pending.is_some_and(|pending| now < pending.sent_at + pending.compute_hedge_delay(session, now)) {
+        if pending
+            .is_some_and(|pending| now < pending.sent_at + pending.compute_hedge_delay(session, lookup_timeout, now))
+        {
+            return None;
+        }
+        // One of three sources is honest, and another download would only take bandwidth from it.
+        let sending_sources =
+            self.requests.iter().filter(|&&(_, source)| session.statuses.is_transferring(source, now));
+        if sending_sources.count() > MAX_FAULT_COUNT + self.failure_count {
             return None;
         }
         let base = session.directories.get_latest().cloned();
@@ -71,7 +83,7 @@ impl DirectoryFetch {
         let base_directory_hash = base_manifest.map(|manifest| manifest.get().directory_hash);
         let body = encode(&DirectoryRequest { manifest_hash, base_directory_hash });
         let kind = RequestKind::Directory { manifest_hash, base: base.map(|base| base.directory) };
-        Some(Request::new(session.create_ticket(source, round_id, kind, rng, now), body.into()))
+        Some(Request::new(session.create_context(source, round_id, kind, rng, now), body.into()))
     }
 
     pub(super) fn handle_event(&mut self, event: &Event) {
@@ -90,12 +102,18 @@ impl DirectoryFetch {
 }
 
 impl PendingDownload {
-    fn compute_hedge_delay(&self, session: &SessionState, now: Duration) -> Duration {
+    fn compute_hedge_delay(&self, session: &SessionState, lookup_timeout: Duration, now: Duration) -> Duration {
         let Some(head_latency) = session.statuses.estimate_head_latency() else { return MAX_HEDGE_DELAY };
-        let is_live = session.statuses.get_range(self.source, now).is_some();
+        let is_sending = session.statuses.is_transferring(self.source, now);
+        let max_delay = if is_sending {
+            MAX_HEDGE_DELAY.max(lookup_timeout / SENDING_SOURCE_TIMEOUT_DIVISOR)
+        } else {
+            MAX_HEDGE_DELAY
+        };
+        let is_live = is_sending || session.statuses.get_range(self.source, now).is_some();
         let factor = if is_live { LIVE_SOURCE_HEDGE_FACTOR } else { SILENT_SOURCE_HEDGE_FACTOR };
         // Concurrent downloads share the link, so each hedge waits longer.
         let download_count = self.hedge_count.saturating_add(1);
-        (head_latency * factor).max(MIN_HEDGE_DELAY).saturating_mul(download_count).min(MAX_HEDGE_DELAY)
+        (head_latency * factor).max(MIN_HEDGE_DELAY).saturating_mul(download_count).min(max_delay)
     }
 }

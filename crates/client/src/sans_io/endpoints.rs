@@ -80,7 +80,7 @@ impl EndpointPool {
             let index = self
                 .draw_index(rng, |entry| if is_usable(entry) { entry.weight.into() } else { 0 })
                 .or_else(|| self.draw_index(rng, |entry| is_usable(entry).into()))
-                .unwrap_or_else(|| self.find_last_resort_index());
+                .unwrap_or_else(|| self.find_fallback_index());
             self.sticky_endpoint = Some((self.entries[index].address.clone(), now + STICKY_DURATION));
             index
         });
@@ -136,7 +136,7 @@ impl EndpointPool {
     }
 
     /// Prefers the oldest failure, so that successive requests try every endpoint.
-    fn find_last_resort_index(&self) -> usize {
+    fn find_fallback_index(&self) -> usize {
         let get_rank = |&index: &usize| (self.entries[index].health, self.entries[index].health_updated_at);
         (0..self.entries.len()).min_by_key(get_rank).expect("configured endpoints are never removed")
     }

@@ -18,7 +18,7 @@ struct FloorState {
 }
 
 /// Marks one lookup as in progress at a version until it is dropped.
-pub(super) struct Registration {
+pub(crate) struct Registration {
     floor: Floor,
     version: u64,
 }
@@ -39,7 +39,7 @@ impl Floor {
         state.version
     }
 
-    pub(super) fn register_lookup(&self, version: u64) -> Registration {
+    pub(crate) fn register_lookup(&self, version: u64) -> Registration {
         *self.0.lock().lookup_counts.entry(version).or_default() += 1;
         Registration { floor: self.clone(), version }
     }

@@ -14,6 +14,7 @@ use tpir_table::validate_key;
 use super::attempt::Attempt;
 use super::directory_cache::Snapshot;
 use super::directory_fetch::DirectoryFetch;
+use super::fetched_row::FetchedRow;
 use super::floor::{Floor, Registration};
 use super::manifests::VerifiedManifest;
 use super::request::{Event, Request, RequestKind};
@@ -21,7 +22,8 @@ use super::retry::RetryPolicy;
 use super::round::Round;
 use super::session::Session;
 use super::version_choice::Candidates;
-use crate::{Outcome, Refusal, RefusalReason};
+use super::version_pin::VersionPin;
+use crate::{Refusal, RefusalReason};
 
 /// The polling interval while a lookup waits for another lookup, from which it receives no event.
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(3);
@@ -60,8 +62,9 @@ pub enum Step {
     /// If the floor is persistent, atomically store the maximum of this version and the stored one, and pass that
     /// maximum to [`Floor::raise`].
     PersistFloor(u64),
-    /// Return the result without yielding to another lookup, and do not poll again.
-    Done(Result<Outcome, Refusal>),
+    /// Do not poll again. Call [`FetchedRow::find_record`] off the I/O thread, and return results in the order of
+    /// these steps.
+    Done(Result<FetchedRow, Refusal>),
 }
 
 /// One lookup in progress. It has no `Debug`, because it holds the key.
@@ -70,6 +73,9 @@ pub struct Lookup {
     floor: Floor,
     key: Vec<u8>,
     min_version: u64,
+    pin: Option<VersionPin>,
+    /// Whether the driver must read the stored floor before the lookup starts.
+    needs_stored_floor: bool,
     started_at: Duration,
     deadline: Duration,
     rng: StdRng,
@@ -99,10 +105,10 @@ enum Phase {
     },
     /// A verified result waits for concurrent lookups that raising the floor would force to repeat.
     Holding {
-        outcome: Outcome,
+        row: FetchedRow,
         until: Duration,
     },
-    Persisting(Outcome),
+    Persisting(FetchedRow),
     Refused(RefusalReason),
 }
 
@@ -110,8 +116,8 @@ enum Phase {
 type Transition = (Phase, Option<Step>);
 
 impl Lookup {
-    /// `seed` must be new output of a cryptographic random generator. Operators that see two lookups with the
-    /// same seed learn both rows.
+    /// `seed` must come from the operating system's generator. One in the process's memory repeats its output after
+    /// a `fork`, and an operator that sees two lookups with the same seed learns both rows.
     pub fn new(
         session: Session,
         floor: Floor,
@@ -125,6 +131,8 @@ impl Lookup {
             floor,
             key: key.to_vec(),
             min_version: options.min_version,
+            pin: None,
+            needs_stored_floor: false,
             started_at: now,
             deadline: now.saturating_add(options.timeout),
             rng: StdRng::from_seed(seed),
@@ -138,6 +146,23 @@ impl Lookup {
             registration: None,
             lacks_common_version: false,
         }
+    }
+
+    /// Makes this lookup read the version of `pin`. Call it before the first poll.
+    #[must_use]
+    pub fn with_pin(self, pin: VersionPin) -> Self {
+        let (candidates, needs_stored_floor) = (pin.add_lookup(self.started_at), !pin.has_floor());
+        Self { candidates, needs_stored_floor, pin: Some(pin), ..self }
+    }
+
+    /// The time at which the lookup is refused if no row has verified.
+    pub fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    /// Resumes a lookup that is done, because the floor passed its version before its result was returned.
+    pub fn repeat_above_floor(&mut self) {
+        self.phase = self.restart_above_floor().0;
     }
 
     /// The number of attempts so far.
@@ -157,8 +182,12 @@ impl Lookup {
 
     /// Advances the lookup and returns the driver's next step.
     pub fn poll(&mut self, now: Duration) -> Step {
+        if mem::take(&mut self.needs_stored_floor) {
+            return Step::PersistFloor(0);
+        }
         loop {
-            if let Some(request) = self.outbox.pop_front() {
+            if let Some(mut request) = self.outbox.pop_front() {
+                request.timeout = request.timeout.max(self.deadline.saturating_sub(now));
                 return Step::Send(request);
             }
             let phase = mem::replace(&mut self.phase, Phase::ChoosingVersion);
@@ -175,8 +204,8 @@ impl Lookup {
 
     fn advance_phase(&mut self, phase: Phase, now: Duration) -> Result<Transition, RefusalReason> {
         if !matches!(phase, Phase::Holding { .. } | Phase::Persisting(_) | Phase::Refused(_)) {
-            if let Some(holding) = self.verify_attempts(now)? {
-                return Ok((holding, None));
+            if let Some(next_phase) = self.verify_attempts(now)? {
+                return Ok((next_phase, None));
             }
             self.check_deadline(now)?;
         }
@@ -184,24 +213,22 @@ impl Lookup {
             Phase::BackingOff { until, .. } if now < until => (phase, Some(Step::WaitUntil(until))),
             Phase::BackingOff { needs_heads: true, .. } => (self.start_head_round(now), None),
             Phase::ChoosingVersion | Phase::BackingOff { .. } => {
-                (self.choose_version(now).unwrap_or_else(|| self.start_head_round(now)), None)
+                (self.choose_version(now)?.unwrap_or_else(|| self.start_head_round(now)), None)
             }
             Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
             Phase::AwaitingDirectory(manifest) => self.await_directory(manifest, now),
             Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
-            Phase::Holding { ref outcome, until }
-                if now < until && self.floor.would_overtake_lookup(outcome.version) =>
-            {
+            Phase::Holding { ref row, until } if now < until && self.floor.would_overtake_lookup(row.version) => {
                 (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
             }
-            Phase::Holding { outcome, .. } => {
-                let step = Step::PersistFloor(outcome.version);
-                (Phase::Persisting(outcome), Some(step))
+            Phase::Holding { row, .. } => {
+                let step = Step::PersistFloor(row.version);
+                (Phase::Persisting(row), Some(step))
             }
-            Phase::Persisting(outcome) if self.floor.raise(outcome.version) > outcome.version => {
-                self.restart_above_floor()
+            Phase::Persisting(row) => {
+                let is_overtaken = self.floor.raise(row.version) > row.version && self.pin.is_none();
+                if is_overtaken { self.restart_above_floor() } else { self.finish(Ok(row)) }
             }
-            Phase::Persisting(outcome) => self.finish(Ok(outcome)),
             Phase::Refused(reason) => self.finish(Err(Refusal { reason, attempt_count: self.attempt_count })),
         })
     }
@@ -215,7 +242,17 @@ impl Lookup {
     }
 
     fn get_min_version(&self) -> u64 {
-        self.min_version.max(self.floor.get())
+        let floor = self.floor.get();
+        self.min_version.max(self.pin.as_ref().map_or(floor, |pin| pin.get_or_insert_floor(floor)))
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.deadline - self.started_at
+    }
+
+    /// The floor cannot overtake a pinned lookup, so no other lookup needs to wait for it.
+    fn register_version(&mut self, version: u64) {
+        self.registration = self.pin.is_none().then(|| self.floor.register_lookup(version));
     }
 
     fn check_deadline(&self, now: Duration) -> Result<(), RefusalReason> {
@@ -228,44 +265,59 @@ impl Lookup {
         }
     }
 
-    /// Returns the holding phase if some attempt has a quorum that verifies.
+    /// Returns the next phase if some attempt has a quorum that verifies.
     fn verify_attempts(&mut self, now: Duration) -> Result<Option<Phase>, RefusalReason> {
         let min_version = self.get_min_version();
-        self.attempts.retain(|attempt| attempt.manifest.version() >= min_version);
+        self.attempts.retain(|attempt| attempt.version() >= min_version);
         for attempt in &mut self.attempts {
-            let Some(record) = attempt.find_verified_record(&self.key) else { continue };
-            // A signed but malformed row fails only for its own keys, so it must not cause a retry.
-            let record = record.map_err(|_| RefusalReason::Unverifiable)?;
-            let outcome = Outcome { version: attempt.manifest.version(), record, attempt_count: self.attempt_count };
-            let latency = now.saturating_sub(attempt.round.started_at());
-            let until = self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR));
-            self.registration = Some(self.floor.register_lookup(outcome.version));
+            let Some(answer) = attempt.find_verified_answer() else { continue };
+            let (version, latency) = (attempt.version(), now.saturating_sub(attempt.round.started_at()));
+            let is_accepted =
+                self.pin.as_ref().is_none_or(|pin| pin.try_pin(&attempt.snapshot, latency, &self.candidates));
             self.attempts.clear();
-            return Ok(Some(Phase::Holding { outcome, until }));
+            if !is_accepted {
+                return Ok(Some(Phase::ChoosingVersion));
+            }
+            self.register_version(version);
+            let row = FetchedRow { version, attempt_count: self.attempt_count, key: self.key.clone(), answer };
+            let until = self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR));
+            return Ok(Some(Phase::Holding { row, until }));
         }
         self.attempts.iter().try_for_each(|attempt| RetryPolicy::check_final_refusal(&attempt.round))?;
         Ok(None)
     }
 
-    fn choose_version(&mut self, now: Duration) -> Option<Phase> {
+    /// Returns `None` if the statuses offer no version.
+    fn choose_version(&mut self, now: Duration) -> Result<Option<Phase>, RefusalReason> {
         let min_version = self.get_min_version();
-        let session = &mut *self.session.lock();
-        let manifest = self.candidates.choose_version(&session.statuses, &mut session.verifier, min_version, now)?;
-        self.lacks_common_version = false;
-        Some(Phase::AwaitingDirectory(manifest))
+        let phase = match self.pin.as_ref().and_then(VersionPin::get_snapshot) {
+            Some(snapshot) if snapshot.manifest.version() < min_version => {
+                return Err(RefusalReason::NoCommonVersion { min_version });
+            }
+            Some(snapshot) => Some(self.start_attempt(snapshot, now)),
+            None => {
+                let session = &mut *self.session.lock();
+                let manifest =
+                    self.candidates.choose_version(&session.statuses, &mut session.verifier, min_version, now);
+                manifest.map(Phase::AwaitingDirectory)
+            }
+        };
+        self.lacks_common_version &= phase.is_none();
+        Ok(phase)
     }
 
     fn start_head_round(&mut self, now: Duration) -> Phase {
+        let timeout = self.get_timeout();
         let mut session = self.session.lock();
-        let tickets = session.create_round_tickets(RequestKind::Head, &mut self.rng, now);
-        let mut round = Box::new(Round::new(&tickets));
+        let contexts = session.create_round_contexts(RequestKind::Head, &mut self.rng, now);
+        let mut round = Box::new(Round::new(&contexts));
         // Later rounds wait as long as the lookup has run, so that a slow link does not restart them forever.
-        round.max_stall_timeout = self.get_age(now).clamp(MIN_HEAD_TIMEOUT, round.max_stall_timeout);
-        self.outbox.extend(tickets.into_iter().map(|ticket| Request::new(ticket, Bytes::new())));
+        round.idle_timeout = self.get_age(now).clamp(MIN_HEAD_TIMEOUT, round.idle_timeout);
+        self.outbox.extend(contexts.into_iter().map(|context| Request::new(context, Bytes::new())));
         // Saves a cold client one round trip: this directory is the chosen version's, or a small diff from it.
         if session.directories.get_latest().is_none() {
             self.directory_fetch = DirectoryFetch::default();
-            self.outbox.extend(self.directory_fetch.create_request(&mut session, None, &mut self.rng, now));
+            self.outbox.extend(self.directory_fetch.create_request(&mut session, None, timeout, &mut self.rng, now));
         }
         Phase::AwaitingHeads(round)
     }
@@ -273,14 +325,14 @@ impl Lookup {
     fn await_heads(&mut self, round: Box<Round>, now: Duration) -> Result<Transition, RefusalReason> {
         let deadline = match round.get_quorum_latency() {
             Some(latency) => round.started_at() + latency + latency.clamp(MIN_HEAD_GRACE, MAX_HEAD_GRACE),
-            None => round.compute_stall_deadline(),
+            None => round.compute_stall_deadline(&self.session.lock().statuses),
         };
         if round.can_progress() && now < deadline {
             return Ok((Phase::AwaitingHeads(round), Some(Step::WaitUntil(deadline))));
         }
         self.lacks_common_version = round.count_successes() >= QUORUM_SIZE;
         if self.lacks_common_version
-            && let Some(phase) = self.choose_version(now)
+            && let Some(phase) = self.choose_version(now)?
         {
             return Ok((phase, None));
         }
@@ -288,7 +340,7 @@ impl Lookup {
     }
 
     fn await_directory(&mut self, manifest: Arc<VerifiedManifest>, now: Duration) -> Transition {
-        let min_version = self.get_min_version();
+        let (min_version, timeout) = (self.get_min_version(), self.get_timeout());
         if manifest.version() < min_version {
             return self.restart_above_floor();
         }
@@ -300,8 +352,11 @@ impl Lookup {
                 self.candidates.reject_version(&manifest);
                 return (Phase::BackingOff { until: now + self.retry_policy.take_backoff(), needs_heads: true }, None);
             }
-            self.outbox.extend(self.directory_fetch.create_request(&mut session, Some(&manifest), &mut self.rng, now));
-            if self.attempt_count == 0 {
+            let request =
+                self.directory_fetch.create_request(&mut session, Some(&manifest), timeout, &mut self.rng, now);
+            self.outbox.extend(request);
+            // The previous choice may be the version that a pinned group has just given up.
+            if self.attempt_count == 0 && self.pin.is_none() {
                 snapshot = session.find_fallback(manifest.version(), min_version, now);
             }
         }
@@ -313,14 +368,14 @@ impl Lookup {
     }
 
     fn start_attempt(&mut self, snapshot: Snapshot, now: Duration) -> Phase {
-        self.registration = Some(self.floor.register_lookup(snapshot.manifest.version()));
+        self.register_version(snapshot.manifest.version());
         let kind = RequestKind::Query { answer_bytes: snapshot.manifest.get().geometry.answer_bytes() };
         let mut session = self.session.lock();
         self.outbox.extend(session.create_refresh_requests(&mut self.rng, now));
-        let tickets = session.create_round_tickets(kind, &mut self.rng, now);
+        let contexts = session.create_round_contexts(kind, &mut self.rng, now);
         drop(session);
 
-        let (attempt, requests) = Attempt::start(snapshot, &self.key, tickets, &mut self.rng);
+        let (attempt, requests) = Attempt::start(snapshot, &self.key, contexts, &mut self.rng);
         let round_id = attempt.round.id();
         self.outbox.extend(requests);
         self.attempts.retain(|attempt| attempt.round.can_progress());
@@ -334,12 +389,18 @@ impl Lookup {
         let Some(attempt) = self.attempts.iter().find(|attempt| attempt.round.id() == round_id) else {
             return Ok(self.restart_above_floor());
         };
-        let deadline = attempt.round.compute_stall_deadline();
+        let stall_deadline = attempt.round.compute_stall_deadline(&self.session.lock().statuses);
+        let expiry = (self.pin.as_ref().filter(|_| attempt.round.has_version_refusal()))
+            .and_then(|pin| Some((pin, attempt.round.started_at() + pin.compute_expiry_timeout(attempt.version())?)));
+        let deadline = expiry.map_or(stall_deadline, |(_, expires_at)| stall_deadline.max(expires_at));
         if attempt.round.can_progress() && now < deadline {
             return Ok((Phase::AwaitingAnswers { round_id }, Some(Step::WaitUntil(deadline))));
         }
+        if let Some((pin, _)) = expiry {
+            return Err(pin.select_expiry_refusal(self.get_timeout(), now));
+        }
         self.registration = None;
-        self.candidates.reject_version(&attempt.manifest);
+        self.candidates.reject_version(&attempt.snapshot.manifest);
         Ok((handle_failed_round(&attempt.round, &self.session, &mut self.retry_policy, now)?, None))
     }
 
@@ -350,7 +411,7 @@ impl Lookup {
         (Phase::ChoosingVersion, None)
     }
 
-    fn finish(&mut self, result: Result<Outcome, Refusal>) -> Transition {
+    fn finish(&mut self, result: Result<FetchedRow, Refusal>) -> Transition {
         self.registration = None;
         (Phase::Refused(RefusalReason::TimedOut), Some(Step::Done(result)))
     }
@@ -363,7 +424,7 @@ fn handle_failed_round(
     now: Duration,
 ) -> Result<Phase, RefusalReason> {
     let mut session = session.lock();
-    if now >= round.compute_stall_deadline() {
+    if now >= round.compute_stall_deadline(&session.statuses) {
         session.mark_pending_endpoints_failed(round, now);
     }
     retry_policy.record_failure(round, &session)?;

@@ -5,11 +5,13 @@
 //!
 //! The key is read only to locate its row, and the row index only to generate shares and to verify. Every
 //! decision about the network is made from reply kinds, statuses, time, and whether some quorum verified.
+//! A lookup ends with a [`FetchedRow`], in which the driver finds the key off its I/O thread.
 
 mod attempt;
 mod directory_cache;
 mod directory_fetch;
 mod endpoints;
+mod fetched_row;
 mod floor;
 mod lookup;
 mod manifests;
@@ -18,10 +20,15 @@ mod retry;
 mod round;
 mod session;
 mod statuses;
+mod title_search;
 mod version_choice;
+mod version_pin;
 
 pub use endpoints::EndpointPolicy;
+pub use fetched_row::FetchedRow;
 pub use floor::Floor;
 pub use lookup::{Lookup, LookupOptions, Step};
-pub use request::{Event, Request, Ticket};
+pub use request::{Event, Request, RequestContext};
 pub use session::{InvalidConfig, Session};
+pub use title_search::{SearchError, TitleSearch};
+pub use version_pin::VersionPin;

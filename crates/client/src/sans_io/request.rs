@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tpir_pir::OperatorId;
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH, MAX_ENVELOPE_BYTES, MAX_HEAD_REPLY_BYTES, QUERY_PATH, Refusal};
 use tpir_table::{Directory, Hash, MAX_ROW_COUNT};
 
-/// Long enough for a production-size attempt on a link of 1 Mbit/s.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request fails after this long without a byte of its reply, unless its upload may take longer.
+pub(super) const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A driver cannot observe the progress of an upload, so a round gets the time that it needs at 100 kbit/s.
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 12_500.0;
 
-/// One HTTP `POST`. The driver runs it to completion or to its timeout, even after the lookup has ended, and then
-/// passes `ticket` to [`super::Session::handle_reply`]. It has no `Debug`, because `body` may hold a share.
+/// One HTTP `POST`. The driver runs it to completion or to a timeout, even after the lookup has ended, and then
+/// passes `context` to [`super::Session::handle_reply`]. It has no `Debug`, because `body` may hold a share.
 pub struct Request {
     pub operator: OperatorId,
     /// `host:port`, or a base URL under [`super::EndpointPolicy::Browser`]. The driver must authenticate the
@@ -22,12 +24,16 @@ pub struct Request {
     pub body: Bytes,
     /// The driver abandons a longer reply and reports a failure.
     pub max_reply_bytes: usize,
+    /// The request fails after this long without progress. When bytes of the reply arrive, the driver restarts this
+    /// timer and calls [`super::Session::handle_progress`].
+    pub idle_timeout: Duration,
+    /// The request fails after this long whatever its progress, which bounds a reply that a liar sends byte by byte.
     pub timeout: Duration,
-    pub ticket: Ticket,
+    pub context: RequestContext,
 }
 
 /// Identifies a request when its reply arrives.
-pub struct Ticket {
+pub struct RequestContext {
     pub(super) operator: OperatorId,
     pub(super) endpoint: Arc<str>,
     pub(super) sent_at: Duration,
@@ -60,14 +66,16 @@ pub(super) enum Reply {
 }
 
 impl Request {
-    pub(super) fn new(ticket: Ticket, body: Bytes) -> Self {
-        let (path, max_reply_bytes) = match ticket.kind {
+    pub(super) fn new(context: RequestContext, body: Bytes) -> Self {
+        let (path, max_reply_bytes) = match context.kind {
             RequestKind::Head => (HEAD_PATH, MAX_HEAD_REPLY_BYTES),
             RequestKind::Directory { .. } => (DIRECTORY_PATH, MAX_ENVELOPE_BYTES + MAX_ROW_COUNT as usize),
             RequestKind::Query { answer_bytes } => (QUERY_PATH, MAX_ENVELOPE_BYTES + answer_bytes),
         };
-        let (operator, endpoint) = (ticket.operator, ticket.endpoint.clone());
-        Self { operator, endpoint, path, body, max_reply_bytes, timeout: REQUEST_TIMEOUT, ticket }
+        let (operator, endpoint) = (context.operator, context.endpoint.clone());
+        let upload_seconds = (OPERATOR_COUNT * body.len()) as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
+        let idle_timeout = MIN_IDLE_TIMEOUT.max(Duration::from_secs_f64(upload_seconds));
+        Self { operator, endpoint, path, body, max_reply_bytes, idle_timeout, timeout: idle_timeout, context }
     }
 }
 

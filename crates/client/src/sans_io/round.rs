@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 
-use super::request::{Event, REQUEST_TIMEOUT, Reply, Ticket};
+use super::request::{Event, MIN_IDLE_TIMEOUT, Reply, RequestContext};
+use super::statuses::Statuses;
 
 /// A round is stalled after this multiple of the latency of its third success, which is an honest operator's or
 /// slower than one. The deadline thereby adapts to slow links and loaded servers.
@@ -17,8 +18,8 @@ const MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL: Duration = Duration::from_millis(
 pub(super) struct Round {
     id: u64,
     started_at: Duration,
-    /// Bounds the stall timeout, and is its value until three operators have replied successfully.
-    pub(super) max_stall_timeout: Duration,
+    /// The round stalls at the latest when fewer than three operators have made progress for this long.
+    pub(super) idle_timeout: Duration,
     endpoints: Vec<Arc<str>>,
     replies: [Option<Reply>; OPERATOR_COUNT],
     /// In order of arrival.
@@ -26,13 +27,13 @@ pub(super) struct Round {
 }
 
 impl Round {
-    /// `tickets` holds one ticket per operator, in operator order.
-    pub(super) fn new(tickets: &[Ticket]) -> Self {
+    /// `contexts` holds one context per operator, in operator order.
+    pub(super) fn new(contexts: &[RequestContext]) -> Self {
         Self {
-            id: tickets[0].round_id,
-            started_at: tickets[0].sent_at,
-            max_stall_timeout: REQUEST_TIMEOUT,
-            endpoints: tickets.iter().map(|ticket| ticket.endpoint.clone()).collect(),
+            id: contexts[0].round_id,
+            started_at: contexts[0].sent_at,
+            idle_timeout: MIN_IDLE_TIMEOUT,
+            endpoints: contexts.iter().map(|context| context.endpoint.clone()).collect(),
             replies: Default::default(),
             success_latencies: Vec::with_capacity(OPERATOR_COUNT),
         }
@@ -73,6 +74,10 @@ impl Round {
         self.replies.iter().filter(|reply| matches!(reply, Some(Reply::Overloaded))).count()
     }
 
+    pub(super) fn has_version_refusal(&self) -> bool {
+        self.replies.iter().any(|reply| matches!(reply, Some(Reply::VersionRefused)))
+    }
+
     pub(super) fn list_failed(&self) -> Vec<OperatorId> {
         OperatorId::all().filter(|operator| matches!(self.replies[operator.index()], Some(Reply::Failed))).collect()
     }
@@ -90,13 +95,11 @@ impl Round {
     }
 
     /// Returns the time after which the outstanding requests count as unanswered.
-    pub(super) fn compute_stall_deadline(&self) -> Duration {
-        let has_refusal = self.replies.iter().any(|reply| matches!(reply, Some(Reply::VersionRefused)));
-        let min_timeout = if has_refusal { MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL } else { MIN_STALL_TIMEOUT };
-        let timeout = match self.success_latencies.get(MAX_FAULT_COUNT) {
-            Some(&latency) => (latency * STALL_LATENCY_FACTOR).clamp(min_timeout, self.max_stall_timeout),
-            None => self.max_stall_timeout,
-        };
-        self.started_at + timeout
+    pub(super) fn compute_stall_deadline(&self, statuses: &Statuses) -> Duration {
+        let idle_deadline = self.started_at.max(statuses.get_transfer_time()) + self.idle_timeout;
+        let Some(&latency) = self.success_latencies.get(MAX_FAULT_COUNT) else { return idle_deadline };
+        let min_timeout =
+            if self.has_version_refusal() { MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL } else { MIN_STALL_TIMEOUT };
+        idle_deadline.min(self.started_at + min_timeout.max(latency * STALL_LATENCY_FACTOR))
     }
 }

@@ -19,7 +19,7 @@ use super::directory_cache::{DirectoryCache, Snapshot};
 use super::directory_fetch::PendingDownload;
 use super::endpoints::{EndpointPolicy, EndpointPool, Health};
 use super::manifests::{ManifestVerifier, VerifiedManifest};
-use super::request::{Event, Reply, Request, RequestKind, Ticket};
+use super::request::{Event, Reply, Request, RequestContext, RequestKind};
 use super::round::Round;
 use super::statuses::Statuses;
 
@@ -83,9 +83,9 @@ impl Session {
 
     /// Processes the result of a request. `body` is `None` after a timeout, a transport error, an oversized reply
     /// or a status other than 200. The event may be dropped if the lookup has ended.
-    pub fn handle_reply(&self, ticket: Ticket, body: Option<Bytes>, now: Duration) -> Event {
+    pub fn handle_reply(&self, context: RequestContext, body: Option<Bytes>, now: Duration) -> Event {
         let mut state = self.lock();
-        let parsed = body.and_then(|body| state.process_body(&ticket, &body, now));
+        let parsed = body.and_then(|body| state.process_body(&context, &body, now));
         let (reply, status) = parsed.unwrap_or((Reply::Failed, None));
         let health = match (&reply, &status) {
             (Reply::Failed, _) => Some(Health::Failed),
@@ -93,15 +93,20 @@ impl Session {
             (_, Some(_)) => Some(Health::Serving),
             (_, None) => None,
         };
-        state.endpoint_pools[ticket.operator.index()].record_reply(&ticket.endpoint, health, ticket.sent_at, now);
+        state.endpoint_pools[context.operator.index()].record_reply(&context.endpoint, health, context.sent_at, now);
         if let Some(range) = status.and_then(|status| status.range) {
-            state.statuses.record_range(ticket.operator, range, ticket.sent_at, now);
+            state.statuses.record_range(context.operator, range, context.sent_at, now);
         }
-        if matches!(ticket.kind, RequestKind::Directory { .. }) {
+        if matches!(context.kind, RequestKind::Directory { .. }) {
             let is_success = matches!(reply, Reply::Success(_));
-            state.pending_download.take_if(|pending| is_success || pending.round_id == ticket.round_id);
+            state.pending_download.take_if(|pending| is_success || pending.round_id == context.round_id);
         }
-        Event { operator: ticket.operator, round_id: ticket.round_id, received_at: now, reply }
+        Event { operator: context.operator, round_id: context.round_id, received_at: now, reply }
+    }
+
+    /// Records that part of the reply to a request has arrived. A lookup then waits longer before it repeats requests.
+    pub fn handle_progress(&self, context: &RequestContext, now: Duration) {
+        self.lock().statuses.record_transfer(context.operator, now);
     }
 
     /// Serialises the latest directory with its manifest. Both are public and independent of any key.
@@ -127,26 +132,31 @@ impl SessionState {
         self.last_round_id
     }
 
-    pub(super) fn create_ticket(
+    pub(super) fn create_context(
         &mut self,
         operator: OperatorId,
         round_id: u64,
         kind: RequestKind,
         rng: &mut StdRng,
         now: Duration,
-    ) -> Ticket {
+    ) -> RequestContext {
         let progress_time = self.statuses.get_progress_time();
         let endpoint = self.endpoint_pools[operator.index()].choose_endpoint(now, progress_time, rng);
-        Ticket { operator, endpoint, sent_at: now, round_id, kind }
+        RequestContext { operator, endpoint, sent_at: now, round_id, kind }
     }
 
-    /// Returns one ticket per operator, in operator order, with a new round id.
-    pub(super) fn create_round_tickets(&mut self, kind: RequestKind, rng: &mut StdRng, now: Duration) -> Vec<Ticket> {
+    /// Returns one context per operator, in operator order, with a new round id.
+    pub(super) fn create_round_contexts(
+        &mut self,
+        kind: RequestKind,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> Vec<RequestContext> {
         if matches!(kind, RequestKind::Head) {
             self.next_refresh_at = now + HEAD_REFRESH_INTERVAL;
         }
         let round_id = self.allocate_round_id();
-        OperatorId::all().map(|operator| self.create_ticket(operator, round_id, kind.clone(), rng, now)).collect()
+        OperatorId::all().map(|operator| self.create_context(operator, round_id, kind.clone(), rng, now)).collect()
     }
 
     /// Returns the periodic head requests if they are due. No lookup waits for them.
@@ -154,14 +164,14 @@ impl SessionState {
         if now < self.next_refresh_at {
             return Vec::new();
         }
-        let mut tickets = self.create_round_tickets(RequestKind::Head, rng, now);
+        let mut contexts = self.create_round_contexts(RequestKind::Head, rng, now);
         for (operator, pool) in OperatorId::all().zip(&self.endpoint_pools) {
             for endpoint in pool.choose_probe_targets(self.statuses.get_progress_time()) {
                 let round_id = self.last_round_id;
-                tickets.push(Ticket { operator, endpoint, sent_at: now, round_id, kind: RequestKind::Head });
+                contexts.push(RequestContext { operator, endpoint, sent_at: now, round_id, kind: RequestKind::Head });
             }
         }
-        tickets.into_iter().map(|ticket| Request::new(ticket, Bytes::new())).collect()
+        contexts.into_iter().map(|context| Request::new(context, Bytes::new())).collect()
     }
 
     pub(super) fn has_live_endpoint(&self, operator: OperatorId) -> bool {
@@ -192,12 +202,17 @@ impl SessionState {
     }
 
     /// Returns `None` if `body` is malformed or does not match the request.
-    fn process_body(&mut self, ticket: &Ticket, body: &Bytes, now: Duration) -> Option<(Reply, Option<ServerStatus>)> {
-        match &ticket.kind {
+    fn process_body(
+        &mut self,
+        context: &RequestContext,
+        body: &Bytes,
+        now: Duration,
+    ) -> Option<(Reply, Option<ServerStatus>)> {
+        match &context.kind {
             RequestKind::Head => {
                 let HeadReply { status, endpoints } = decode(body).ok()?;
-                self.endpoint_pools[ticket.operator.index()].set_advertised(&endpoints);
-                self.statuses.record_head_latency(ticket.operator, now.saturating_sub(ticket.sent_at));
+                self.endpoint_pools[context.operator.index()].set_advertised(&endpoints);
+                self.statuses.record_head_latency(context.operator, now.saturating_sub(context.sent_at));
                 status.range.is_some().then_some((Reply::Success(Bytes::new()), Some(status)))
             }
             RequestKind::Directory { manifest_hash, base } => match decode::<DirectoryReply>(body).ok()? {

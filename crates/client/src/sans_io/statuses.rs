@@ -1,4 +1,4 @@
-//! What each operator last claimed to serve. The claims are unverified.
+//! What each operator last claimed to serve, which is unverified, and when it last sent something.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +13,8 @@ const MAX_STATUS_AGE: Duration = Duration::from_secs(3);
 pub(super) struct Statuses {
     latest: [Option<Status>; OPERATOR_COUNT],
     head_latencies: [Option<Duration>; OPERATOR_COUNT],
+    /// When bytes of an unfinished reply last arrived.
+    transfer_times: [Option<Duration>; OPERATOR_COUNT],
 }
 
 struct Status {
@@ -34,6 +36,20 @@ impl Statuses {
         self.head_latencies[operator.index()] = Some(latency);
     }
 
+    pub(super) fn record_transfer(&mut self, operator: OperatorId, now: Duration) {
+        self.transfer_times[operator.index()] = Some(now);
+    }
+
+    /// Returns whether bytes of an unfinished reply from `operator` have arrived recently.
+    pub(super) fn is_transferring(&self, operator: OperatorId, now: Duration) -> bool {
+        self.transfer_times[operator.index()].is_some_and(|time| now < time + MAX_STATUS_AGE)
+    }
+
+    /// Returns the latest time since which three operators, so one honest one, have sent part of a reply.
+    pub(super) fn get_transfer_time(&self) -> Duration {
+        select_third_latest(self.transfer_times)
+    }
+
     pub(super) fn get_range(&self, operator: OperatorId, now: Duration) -> Option<&Arc<ServedRange>> {
         let status = self.latest[operator.index()].as_ref()?;
         (now < status.received_at + MAX_STATUS_AGE).then_some(&status.range)
@@ -51,9 +67,7 @@ impl Statuses {
 
     /// Returns the latest time such that three operators, so one honest one, have answered a request sent since.
     pub(super) fn get_progress_time(&self) -> Duration {
-        let mut times = self.latest.each_ref().map(|status| status.as_ref().map(|status| status.sent_at));
-        times.sort_unstable();
-        times[OPERATOR_COUNT - 1 - MAX_FAULT_COUNT].unwrap_or_default()
+        select_third_latest(self.latest.each_ref().map(|status| status.as_ref().map(|status| status.sent_at)))
     }
 
     /// Returns the third-lowest head latency, which two liars cannot move outside the honest operators' range.
@@ -62,4 +76,9 @@ impl Statuses {
         latencies.sort_unstable();
         latencies.into_iter().flatten().nth(MAX_FAULT_COUNT)
     }
+}
+
+fn select_third_latest(mut times: [Option<Duration>; OPERATOR_COUNT]) -> Duration {
+    times.sort_unstable();
+    times[OPERATOR_COUNT - 1 - MAX_FAULT_COUNT].unwrap_or_default()
 }

@@ -14,10 +14,10 @@ use super::manifests::{ManifestVerifier, VerifiedManifest};
 use super::statuses::Statuses;
 
 /// The candidate versions of one lookup.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Candidates([Candidate; OPERATOR_COUNT]);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 enum Candidate {
     #[default]
     Unknown,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, Session, Step, Ticket};
-use tpir_client::{EndpointPolicy, Outcome, Refusal};
+use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, RequestContext, Session, Step};
+use tpir_client::{EndpointPolicy, FetchedRow, Outcome, Refusal};
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::lookup::{QUERY_PATH, QueryRequest};
 use tpir_table::synthetic::generate_key;
@@ -68,7 +68,7 @@ impl Completion {
 enum Action {
     Start(String),
     Wake,
-    Deliver(Ticket, Option<Bytes>),
+    Deliver(RequestContext, Option<Bytes>),
 }
 
 struct RunningLookup {
@@ -162,8 +162,8 @@ impl<'a> Simulation<'a> {
                     let lookup = Lookup::new(session, floor, key.as_bytes(), self.options, self.rng.random(), now);
                     self.lookups.insert(lookup_id, RunningLookup { lookup, key, started_at: now, wake_at: None });
                 }
-                Action::Deliver(ticket, body) => {
-                    let event = self.session.handle_reply(ticket, body, now);
+                Action::Deliver(context, body) => {
+                    let event = self.session.handle_reply(context, body, now);
                     self.lookups.entry(lookup_id).and_modify(|running| running.lookup.handle_event(event));
                 }
                 Action::Wake if self.lookups.get(&lookup_id).is_some_and(|running| running.wake_at == Some(now)) => {}
@@ -189,7 +189,8 @@ impl<'a> Simulation<'a> {
                     self.schedule_action(time, lookup_id, Action::Wake);
                     return None;
                 }
-                Step::Done(result) => {
+                Step::Done(row) => {
+                    let result = row.and_then(FetchedRow::find_record);
                     if let Ok(outcome) = &result {
                         assert_eq!(outcome.record(), get_expected_record(&running.key, outcome.version()).as_ref());
                         assert!(outcome.version() >= self.last_returned_version, "the version went backwards");
@@ -204,11 +205,11 @@ impl<'a> Simulation<'a> {
     }
 
     fn send_request(&mut self, lookup_id: usize, request: Request) {
-        let Request { operator, endpoint, path, body, max_reply_bytes, timeout, ticket } = request;
+        let Request { operator, endpoint, path, body, max_reply_bytes, idle_timeout: timeout, context, .. } = request;
         let sent = SentRequest { time: self.now, operator, endpoint: endpoint.to_string(), path: path.into(), body };
         let Response { delay, body } = (self.respond)(&sent);
         let body = body.filter(|body| delay <= timeout && body.len() <= max_reply_bytes).map(Bytes::from);
-        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(ticket, body));
+        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(context, body));
         self.requests.push(sent);
     }
 }

@@ -1,8 +1,11 @@
-//! The real client against simulated operators, on a virtual clock. Every run is a function of its seed.
+//! The real client against simulated operators, on a virtual clock. Every run of `driver` is a function of its
+//! seed. The tests of the tokio driver draw from the operating system.
 
 mod driver;
 mod operator;
 mod table;
+#[cfg(feature = "native")]
+mod transport;
 
 mod availability;
 mod endpoints;
@@ -10,4 +13,10 @@ mod liars;
 #[cfg(feature = "native")]
 mod native;
 mod ordering;
+#[cfg(feature = "native")]
+mod pinning;
 mod privacy;
+#[cfg(feature = "native")]
+mod progress;
+#[cfg(feature = "native")]
+mod search;

@@ -1,66 +1,55 @@
 //! The tokio driver over a simulated transport, with tokio's clock paused.
 
-use std::collections::HashSet;
 use std::fs::{self, File};
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
-use tpir_client::{Client, ClientFactory, ClientOptions, NetError, RefusalReason, Transport};
-use tpir_pir::OperatorId;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tpir_client::{Client, ClientOptions, RefusalReason};
+use tpir_protocol::lookup::QUERY_PATH;
 
-use crate::driver::{Response, START_TIME, SentRequest};
-use crate::operator::{QUERY_LATENCY, Server, respond_honestly};
-use crate::table::create_config;
-
-struct SimulatedTransport {
-    created_at: Instant,
-    respond: fn(&SentRequest) -> Response,
-    /// The requests that were not cancelled before their reply.
-    completed_requests: Mutex<Vec<SentRequest>>,
-}
-
-impl SimulatedTransport {
-    fn new(respond: fn(&SentRequest) -> Response) -> Arc<Self> {
-        Arc::new(Self { created_at: Instant::now(), respond, completed_requests: Mutex::default() })
-    }
-
-    fn count_distinct_shares(&self) -> usize {
-        let requests = self.completed_requests.lock();
-        requests.iter().filter_map(|request| Some(request.decode_query()?.share)).collect::<HashSet<_>>().len()
-    }
-}
-
-impl Transport for SimulatedTransport {
-    fn post<'a>(
-        &'a self,
-        operator: OperatorId,
-        endpoint: &'a str,
-        path: &'a str,
-        body: Bytes,
-        _max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
-        Box::pin(async move {
-            let time = START_TIME + self.created_at.elapsed();
-            let request = SentRequest { time, operator, endpoint: endpoint.into(), path: path.into(), body };
-            let response = (self.respond)(&request);
-            sleep(response.delay).await;
-            self.completed_requests.lock().push(request);
-            response.body.map(Bytes::from).ok_or(NetError::Transport("connection refused".into()))
-        })
-    }
-}
+use crate::driver::{Response, SentRequest};
+use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
+use crate::transport::SimulatedTransport;
 
 fn create_client(transport: Arc<SimulatedTransport>, floor_file: Option<&Path>) -> Client {
-    let mut config = create_config();
-    let certificate_pem = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
-    config.operators.iter_mut().for_each(|operator| operator.ca_certificate_pem = certificate_pem.clone());
-    let options = ClientOptions { floor_file: floor_file.map(Path::to_owned), ..ClientOptions::default() };
-    ClientFactory::new(&config).unwrap().create_client(transport, options).unwrap()
+    transport.create_client(ClientOptions { floor_file: floor_file.map(Path::to_owned), ..ClientOptions::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_beyond_the_bound_wait_without_traffic_until_their_timeout() {
+    let transport = SimulatedTransport::new(respond_honestly);
+    let client = transport.create_client(ClientOptions {
+        max_concurrent_lookups: NonZeroUsize::new(2).unwrap(),
+        lookup_timeout: ROUND_TRIP + 2 * QUERY_LATENCY + QUERY_LATENCY / 2,
+        ..ClientOptions::default()
+    });
+    let results = join_all((0..20).map(async |_| client.fork().get("key-1").await)).await;
+    assert!(results[..4].iter().all(Result::is_ok));
+    assert!(
+        results[4..]
+            .iter()
+            .all(|result| result.as_ref().is_err_and(|refusal| refusal.reason == RefusalReason::TimedOut))
+    );
+    assert_eq!(transport.count_requests(QUERY_PATH), 6 * 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookup_that_is_overtaken_while_its_row_is_parsed_is_repeated() {
+    let client = create_client(SimulatedTransport::new(respond_honestly), None);
+    let mut suspended_lookup = Box::pin(client.get("key-1"));
+    while client.get_floor() == 0 {
+        sleep(Duration::from_millis(1)).await;
+        assert!(futures::poll!(&mut suspended_lookup).is_pending());
+    }
+    sleep(Duration::from_secs(4)).await;
+    let later_version = client.get("key-1").await.unwrap().version();
+    let outcome = suspended_lookup.await.unwrap();
+    assert!(outcome.version() >= later_version);
+    assert_eq!(outcome.attempt_count(), 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use tpir_protocol::lookup::{
 use tpir_protocol::{decode, encode};
 
 use crate::driver::{Response, SentRequest};
-use crate::table::{Version, get_version, get_version_at};
+use crate::table::{Table, Version, get_version, get_version_at};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(10);
 pub const QUERY_LATENCY: Duration = Duration::from_millis(60);
@@ -18,6 +18,7 @@ const LEASE_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Default)]
 pub struct Server {
+    pub table: Table,
     pub lag: Duration,
     pub is_draining: bool,
     pub endpoints: Vec<Endpoint>,
@@ -42,14 +43,19 @@ impl Server {
 
     pub fn handle_request(&self, request: &SentRequest) -> Response {
         let versions = self.get_served_versions(request.time);
-        let range = self.claimed_range.clone().unwrap_or_else(|| create_range(versions.clone()));
+        let range = self.claimed_range.clone().unwrap_or_else(|| ServedRange {
+            oldest_version: *versions.start(),
+            newest: self.table.get_version(*versions.end()).manifest.clone(),
+        });
         let status = ServerStatus { range: Some(range), is_draining: self.is_draining };
         let (delay, body) = match request.path.as_str() {
             HEAD_PATH => (ROUND_TRIP, encode(&HeadReply { status, endpoints: self.endpoints.clone() })),
-            DIRECTORY_PATH => (ROUND_TRIP, encode(&create_directory_reply(decode(&request.body).unwrap(), versions))),
+            DIRECTORY_PATH => {
+                (ROUND_TRIP, encode(&create_directory_reply(self.table, decode(&request.body).unwrap(), versions)))
+            }
             QUERY_PATH => {
                 let query = request.decode_query().unwrap();
-                let version = get_version(query.version);
+                let version = self.table.get_version(query.version);
                 assert_eq!(query.manifest_hash, version.manifest.compute_hash(), "query names a forged manifest");
                 let version_refusal = (!versions.contains(&query.version)).then_some(Refusal::VersionUnknown);
                 if let Some(refusal) = self.refusal.or(version_refusal) {
@@ -82,9 +88,10 @@ pub fn alter_answer(request: &SentRequest, response: Response, alter: impl FnOnc
     Response { body: Some(encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) })), ..response }
 }
 
-fn create_directory_reply(request: DirectoryRequest, versions: RangeInclusive<u64>) -> DirectoryReply {
-    let find_version =
-        |is_match: &dyn Fn(&Version) -> bool| versions.clone().rev().map(get_version).find(|v| is_match(v));
+fn create_directory_reply(table: Table, request: DirectoryRequest, versions: RangeInclusive<u64>) -> DirectoryReply {
+    let find_version = |is_match: &dyn Fn(&Version) -> bool| {
+        versions.clone().rev().map(|version| table.get_version(version)).find(|v| is_match(v))
+    };
     let target =
         find_version(&|version| request.manifest_hash.is_none_or(|hash| hash == version.manifest.compute_hash()));
     let target = target.ok_or(Refusal::VersionUnknown)?;

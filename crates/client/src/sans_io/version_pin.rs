@@ -1,0 +1,99 @@
+//! One version for a group of lookups.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tpir_pir::OPERATOR_COUNT;
+
+use super::directory_cache::Snapshot;
+use super::version_choice::Candidates;
+use crate::RefusalReason;
+
+/// A group may restart this often even after its timeout, so that it can try every operator's candidate version.
+const MIN_RENEWAL_COUNT: u32 = OPERATOR_COUNT as u32;
+
+/// Makes the lookups that share it read one version: the version of the first of them to verify. Clones share it.
+///
+/// When operators stop serving that version, a lookup is refused with [`RefusalReason::VersionExpired`], whatever its
+/// key. The driver then waits for the group's other lookups, discards all their rows and repeats the group with
+/// [`Self::renew`]. A group that keeps expiring is eventually refused with [`RefusalReason::TimedOut`].
+///
+/// The group is ordered as one read at its start. Its version is at or above the floor of that moment, and lookups
+/// outside the group that return a higher version meanwhile do not restart it.
+#[derive(Clone, Default)]
+pub struct VersionPin(Arc<Mutex<PinState>>);
+
+#[derive(Clone, Default)]
+struct PinState {
+    started_at: Option<Duration>,
+    /// Later values of the floor do not apply. Liars could otherwise raise it, through the group's own first lookup,
+    /// to one version after another that too few honest operators serve.
+    initial_floor: Option<u64>,
+    /// The pinned version, and the latency of the attempt that verified at it.
+    pinned: Option<(Snapshot, Duration)>,
+    candidates: Candidates,
+    renewal_count: u32,
+}
+
+impl VersionPin {
+    /// Returns the pin for the repetition of this group. It prefers versions that the group has not tried.
+    #[must_use]
+    pub fn renew(&self) -> Self {
+        let mut state = self.0.lock().clone();
+        if let Some((snapshot, _)) = state.pinned.take() {
+            state.candidates.reject_version(&snapshot.manifest);
+        }
+        state.renewal_count += 1;
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Adds a lookup that starts at `now`, and returns its candidate versions.
+    pub(super) fn add_lookup(&self, now: Duration) -> Candidates {
+        let mut state = self.0.lock();
+        state.started_at.get_or_insert(now);
+        state.candidates.clone()
+    }
+
+    pub(super) fn has_floor(&self) -> bool {
+        self.0.lock().initial_floor.is_some()
+    }
+
+    /// Returns the `floor` of the first call.
+    pub(super) fn get_or_insert_floor(&self, floor: u64) -> u64 {
+        *self.0.lock().initial_floor.get_or_insert(floor)
+    }
+
+    pub(super) fn get_snapshot(&self) -> Option<Snapshot> {
+        self.0.lock().pinned.as_ref().map(|(snapshot, _)| snapshot.clone())
+    }
+
+    /// Pins `snapshot`, at which an attempt verified after `latency`. Returns `false` if another version is pinned.
+    pub(super) fn try_pin(&self, snapshot: &Snapshot, latency: Duration, candidates: &Candidates) -> bool {
+        let mut state = self.0.lock();
+        if let Some((pinned, _)) = &state.pinned {
+            return pinned.manifest.hash() == snapshot.manifest.hash();
+        }
+        state.pinned = Some((snapshot.clone(), latency));
+        state.candidates = candidates.clone();
+        true
+    }
+
+    /// If `version` is pinned, returns how long an attempt awaits outstanding replies once an operator has refused it.
+    ///
+    /// Either the refusal is honest and liars withhold those replies, or it is false and honest operators are slow.
+    /// The timeout doubles with each renewal, so the group completes in both cases.
+    pub(super) fn compute_expiry_timeout(&self, version: u64) -> Option<Duration> {
+        let state = self.0.lock();
+        let (_, latency) = state.pinned.as_ref().filter(|(snapshot, _)| snapshot.manifest.version() == version)?;
+        Some(latency.saturating_mul(2 << state.renewal_count.min(MIN_RENEWAL_COUNT)))
+    }
+
+    /// Returns the refusal of a lookup with `timeout` that has found the pinned version expired.
+    pub(super) fn select_expiry_refusal(&self, timeout: Duration, now: Duration) -> RefusalReason {
+        let state = self.0.lock();
+        let age = now.saturating_sub(state.started_at.unwrap_or(now));
+        let may_renew = state.renewal_count < MIN_RENEWAL_COUNT || age < timeout;
+        if may_renew { RefusalReason::VersionExpired } else { RefusalReason::TimedOut }
+    }
+}

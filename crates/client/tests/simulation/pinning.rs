@@ -1,0 +1,125 @@
+//! Groups of lookups at one version, against liars and beside other lookups.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tpir_client::{Client, ClientOptions, FetchedRow, Refusal, RefusalReason};
+use tpir_protocol::lookup::{self, QUERY_PATH};
+
+use crate::driver::{Response, START_TIME, SentRequest};
+use crate::liars::create_share_independent_liars;
+use crate::operator::{Server, create_range, respond_honestly};
+use crate::table::{get_expected_record, get_version_at};
+use crate::transport::SimulatedTransport;
+
+/// Reads `first_key_count` keys and, after longer than the interval between versions, the rest of four.
+/// Checks the records and returns their one version.
+async fn read_two_rounds(client: &Client, first_key_count: usize) -> Result<u64, Refusal> {
+    let keys = ["key-1", "key-2", "absent", "key-4"];
+    let read = client.read_at_one_version(|reader| async move {
+        let first_rows = reader.fetch_rows(&keys[..first_key_count]).await?;
+        sleep(Duration::from_millis(250)).await;
+        Ok([first_rows, reader.fetch_rows(&keys[first_key_count..]).await?].concat())
+    });
+    let rows = read.await?;
+    let version = rows[0].version();
+    for (key, row) in keys.into_iter().zip(rows) {
+        let outcome = FetchedRow::from_bytes(&row.to_bytes()).unwrap().find_record()?;
+        assert_eq!((outcome.version(), outcome.into_record()), (version, get_expected_record(key, version)));
+    }
+    Ok(version)
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_with_mixed_strategies_fail_no_group() {
+    for seed in 0..100 {
+        let client = SimulatedTransport::new(create_share_independent_liars(seed, 2)).create_client(Default::default());
+        for first_key_count in [1, 3] {
+            let floor = client.get_floor();
+            let version = read_two_rounds(&client, first_key_count).await;
+            assert!(version.as_ref().is_ok_and(|&version| version >= floor), "seed {seed}: {version:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn liars_cannot_keep_pinning_versions_that_only_three_honest_operators_serve() {
+    for is_silent in [false, true] {
+        let mut query_counts = HashMap::new();
+        let transport = SimulatedTransport::new(move |request| match request.operator.get() {
+            1 | 2 => {
+                let version = get_version_at(request.time);
+                let query_count = request.decode_query().map_or(0, |query| {
+                    *query_counts.entry((request.operator, query.version)).and_modify(|count| *count += 1).or_insert(1)
+                });
+                // Each liar answers one query at a version, which pins it.
+                if query_count > 1 && is_silent {
+                    return Response::SILENCE;
+                }
+                let refusal = (query_count > 1).then_some(lookup::Refusal::VersionExpired);
+                let claimed_range = Some(create_range(version - 20..=version - 2));
+                Server { claimed_range, refusal, ..Server::default() }.handle_request(request)
+            }
+            3 | 4 => Server::with_lag(Duration::from_secs(20)).handle_request(request),
+            _ => respond_honestly(request),
+        });
+        read_two_rounds(&transport.create_client(Default::default()), 1).await.unwrap();
+        assert!(transport.count_requests(QUERY_PATH) > 4 * 7, "the liars must cause a restart");
+        assert!(transport.get_age() < Duration::from_secs(3), "{:?}", transport.get_age());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_version_refusals_do_not_starve_a_group_that_needs_a_slow_operator() {
+    let transport = SimulatedTransport::new(|request| match request.operator.get() {
+        1 | 2 if request.time > START_TIME + Duration::from_millis(50) => {
+            Server::with_refusal(lookup::Refusal::VersionExpired).handle_request(request)
+        }
+        3 if request.is_query() => respond_honestly(request).with_delay(Duration::from_secs(2)),
+        _ => respond_honestly(request),
+    });
+    read_two_rounds(&transport.create_client(Default::default()), 1).await.unwrap();
+    assert!(transport.get_age() < Duration::from_secs(6), "{:?}", transport.get_age());
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_whose_versions_always_expire_is_refused() {
+    let transport = SimulatedTransport::new(|request| match request.decode_query() {
+        Some(query) if query.version < get_version_at(request.time) => {
+            Server::with_refusal(lookup::Refusal::VersionExpired).handle_request(request)
+        }
+        _ => respond_honestly(request),
+    });
+    let client =
+        transport.create_client(ClientOptions { lookup_timeout: Duration::from_secs(5), ..Default::default() });
+    assert_eq!(read_two_rounds(&client, 1).await.unwrap_err().reason, RefusalReason::TimedOut);
+    assert!((5..7).contains(&transport.get_age().as_secs()), "{:?}", transport.get_age());
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_lookups_that_raise_the_floor_do_not_restart_a_group() {
+    let transport = SimulatedTransport::new(respond_honestly);
+    let client = transport.create_client(Default::default());
+    let run_lookups = async {
+        for _ in 0..10 {
+            client.get("key-1").await.unwrap();
+        }
+    };
+    let (version, ()) = tokio::join!(read_two_rounds(&client, 1), run_lookups);
+    assert!(version.unwrap() < client.get_floor());
+    assert_eq!(transport.count_requests(QUERY_PATH), (4 + 10) * 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_respects_and_raises_a_floor_file_that_another_client_shares() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = ClientOptions { floor_file: Some(directory.path().join("floor.toml")), ..Default::default() };
+    let respond_with_lag = |request: &SentRequest| Server::with_lag(Duration::from_secs(5)).handle_request(request);
+    let lagging_client = SimulatedTransport::new(respond_with_lag).create_client(options.clone());
+    let create_current_client = || SimulatedTransport::new(respond_honestly).create_client(options.clone());
+    let first_version = create_current_client().get("absent").await.unwrap().version();
+    let version = read_two_rounds(&lagging_client, 1).await.unwrap();
+    assert!(version >= first_version);
+    assert_eq!(create_current_client().get_floor(), version);
+}

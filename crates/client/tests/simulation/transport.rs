@@ -1,0 +1,98 @@
+//! A transport to simulated operators, for the tokio driver with its clock paused.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tpir_client::{Client, ClientFactory, ClientOptions, NetError, Transport};
+use tpir_pir::OperatorId;
+
+use crate::driver::{Response, START_TIME, SentRequest};
+use crate::table::create_config;
+
+type Responder = Box<dyn FnMut(&SentRequest) -> Response + Send>;
+
+pub struct SimulatedTransport {
+    created_at: Instant,
+    respond: Mutex<Responder>,
+    /// Returns the bytes per second that arrive from an operator, whether or not a reply ever completes.
+    get_byte_rate: fn(OperatorId) -> u64,
+    pub sent_requests: Mutex<Vec<SentRequest>>,
+    /// The requests that were not cancelled before their reply.
+    pub completed_requests: Mutex<Vec<SentRequest>>,
+}
+
+impl SimulatedTransport {
+    pub fn new(respond: impl FnMut(&SentRequest) -> Response + Send + 'static) -> Arc<Self> {
+        Self::with_byte_rates(|_| 0, respond)
+    }
+
+    pub fn with_byte_rates(
+        get_byte_rate: fn(OperatorId) -> u64,
+        respond: impl FnMut(&SentRequest) -> Response + Send + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            created_at: Instant::now(),
+            respond: Mutex::new(Box::new(respond)),
+            get_byte_rate,
+            sent_requests: Mutex::default(),
+            completed_requests: Mutex::default(),
+        })
+    }
+
+    pub fn create_client(self: &Arc<Self>, options: ClientOptions) -> Client {
+        let mut config = create_config();
+        let certificate_pem = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
+        config.operators.iter_mut().for_each(|operator| operator.ca_certificate_pem = certificate_pem.clone());
+        ClientFactory::new(&config).unwrap().create_client(self.clone(), options).unwrap()
+    }
+
+    pub fn get_age(&self) -> Duration {
+        self.created_at.elapsed()
+    }
+
+    pub fn count_requests(&self, path: &str) -> usize {
+        self.sent_requests.lock().iter().filter(|request| request.path == path).count()
+    }
+
+    /// Returns the version of each attempt, in order.
+    pub fn list_query_versions(&self) -> Vec<u64> {
+        let requests = self.sent_requests.lock();
+        let requests = requests.iter().filter(|request| request.operator.index() == 0);
+        requests.filter_map(|request| Some(request.decode_query()?.version)).collect()
+    }
+
+    pub fn count_distinct_shares(&self) -> usize {
+        let requests = self.completed_requests.lock();
+        requests.iter().filter_map(|request| Some(request.decode_query()?.share)).collect::<HashSet<_>>().len()
+    }
+}
+
+impl Transport for SimulatedTransport {
+    fn post<'a>(
+        &'a self,
+        operator: OperatorId,
+        endpoint: &'a str,
+        path: &'a str,
+        body: Bytes,
+        _max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+        Box::pin(async move {
+            let time = START_TIME + self.get_age();
+            let request = SentRequest { time, operator, endpoint: endpoint.into(), path: path.into(), body };
+            let response = (self.respond.lock())(&request);
+            self.sent_requests.lock().push(request.clone());
+            sleep(response.delay).await;
+            self.completed_requests.lock().push(request);
+            response.body.map(Bytes::from).ok_or(NetError::Transport("connection refused".into()))
+        })
+    }
+
+    fn count_received_bytes(&self, operator: OperatorId, _endpoint: &str) -> u64 {
+        (self.get_byte_rate)(operator) * self.get_age().as_millis() as u64 / 1000
+    }
+}
