@@ -78,6 +78,15 @@ impl HttpClient {
         self.0.link.traffic.received.load(Ordering::Relaxed)
     }
 
+    /// Returns whether a connection is opening, or is open and accepts requests. Performs no I/O.
+    pub fn is_connected(&self) -> bool {
+        match &mut *self.0.state.lock() {
+            ConnectionState::Connecting => true,
+            ConnectionState::Open(connection) => connection.accepts_requests(),
+            ConnectionState::Unused | ConnectionState::Failed { .. } => false,
+        }
+    }
+
     /// Opens the connection now, unless it is open.
     pub async fn connect(&self) -> Result<(), NetError> {
         self.use_connection(|_| ()).await

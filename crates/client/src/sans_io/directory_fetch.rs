@@ -72,9 +72,20 @@ impl DirectoryFetch {
             .filter(|&operator| self.requests.iter().all(|&(_, source)| source != operator))
             .max_by_key(|&operator| {
                 let is_idle = pending.is_none_or(|pending| pending.source != operator);
-                (is_idle, is_served_by(operator, target), is_served_by(operator, base_manifest), rng.random::<u32>())
+                let is_timely = !session.slow_sources.contains(&Some(operator));
+                (
+                    is_idle,
+                    is_served_by(operator, target),
+                    is_timely,
+                    is_served_by(operator, base_manifest),
+                    rng.random::<u32>(),
+                )
             })?;
 
+        if let Some(pending) = pending.filter(|pending| !session.slow_sources.contains(&Some(pending.source))) {
+            session.slow_sources.rotate_right(1);
+            session.slow_sources[0] = Some(pending.source);
+        }
         let round_id = session.allocate_round_id();
         let hedge_count = pending.map_or(0, |pending| pending.hedge_count.saturating_add(1));
         session.pending_download = Some(PendingDownload { round_id, source, sent_at: now, hedge_count });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
-use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId};
 use tpir_protocol::browser_url::{BrowserUrlError, validate_browser_urls};
 use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::lookup::{
@@ -47,6 +47,8 @@ pub(super) struct SessionState {
     pub(super) verifier: ManifestVerifier,
     pub(super) directories: DirectoryCache,
     pub(super) pending_download: Option<PendingDownload>,
+    /// The latest directory sources that were too slow, newest first. Others are preferred.
+    pub(super) slow_sources: [Option<OperatorId>; MAX_FAULT_COUNT],
     endpoint_pools: Vec<EndpointPool>,
     /// The latest chosen version whose directory was cached, and the time of that choice.
     previous_choice: Option<(Snapshot, Duration)>,
@@ -74,6 +76,7 @@ impl Session {
             verifier: ManifestVerifier::new(config.table_id, config.publisher_key),
             directories: DirectoryCache::default(),
             pending_download: None,
+            slow_sources: Default::default(),
             endpoint_pools: config.operators.iter().map(create_pool).collect::<Result<_, _>>()?,
             previous_choice: None,
             next_refresh_at: Duration::ZERO,

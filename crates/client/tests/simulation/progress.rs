@@ -68,7 +68,8 @@ async fn ping_acknowledgments_are_no_progress() {
 #[tokio::test(start_paused = true)]
 async fn two_liars_that_never_stop_sending_fail_no_lookup_and_hold_no_request_past_the_timeout() {
     for head_latency_ms in [10, 2000] {
-        for _ in 0..20 {
+        // Both liars are the first directory sources in one run of 21.
+        for _ in 0..200 {
             let mut lost_query_count = 0;
             let transport = SimulatedTransport::with_byte_rates(
                 |operator| if operator.get() <= 2 { 1 << 20 } else { 0 },
