@@ -8,11 +8,11 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 
 use crate::{
-    BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT, SHARE_GROUP_BYTES, Scratch,
+    BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT, SHARE_GROUP_BYTES,
+    algorithm::{Algorithm, Scratch},
     band::Band,
     instruction_set::InstructionSet,
     karatsuba::{FORM_COUNT, FORMS, combine_products},
-    kernel::Algorithm,
     prefetch::{BandPrefetcher, prefetch_later_answer, prefetch_offset},
 };
 

@@ -1,28 +1,13 @@
 //! Run-time selection of the algorithm and the instruction set.
 
-use std::{fmt, ops::Range, str::FromStr, sync::LazyLock};
+use std::{fmt, str::FromStr, sync::LazyLock};
 
-use crate::{Scratch, band::Band, four_russians::FourRussians, instruction_set::Portable};
+use crate::{algorithm::Algorithm, four_russians::FourRussians, instruction_set::Portable};
 #[cfg(target_arch = "x86_64")]
 use crate::{
     gfni::Gfni,
     instruction_set::x86::{Avx2, Avx2Gfni, Avx512, Avx512Gfni},
 };
-
-/// A layout of a [`Band`] and the operations on it. [`Matrix`](crate::Matrix) has checked all arguments.
-pub(crate) trait Algorithm: Send + Sync {
-    /// Returns the number of bytes of each row that one strip holds.
-    fn get_strip_width(&self) -> usize;
-
-    /// Returns the size above which a batch is split evenly and the band is scanned once for each part.
-    fn get_max_batch_size(&self) -> usize;
-
-    /// `rows` holds the blocks `block_indices` of each row.
-    fn xor_blocks(&self, band: &mut Band, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]);
-
-    /// `shares` is not empty and covers only the rows of `band`.
-    fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch);
-}
 
 type NamedAlgorithm = (&'static str, Box<dyn Algorithm>);
 

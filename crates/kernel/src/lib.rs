@@ -18,6 +18,7 @@
 
 #![warn(missing_docs, clippy::undocumented_unsafe_blocks)]
 
+mod algorithm;
 mod band;
 mod buffer;
 mod four_russians;
@@ -30,8 +31,9 @@ mod kernel;
 mod matrix;
 mod prefetch;
 
+pub use algorithm::Scratch;
 pub use kernel::{Kernel, ParseKernelError};
-pub use matrix::{Matrix, Scratch};
+pub use matrix::Matrix;
 
 /// The `row_count` at which [`Matrix::accumulate`] is most efficient. A taller matrix is stored as several bands.
 pub const BAND_ROW_COUNT: usize = 2048;

@@ -3,22 +3,12 @@
 use std::ops::Range;
 
 use crate::{
-    BAND_ROW_COUNT, BLOCK_BYTES, Kernel, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT, band::Band, buffer::Buffer,
+    BAND_ROW_COUNT, BLOCK_BYTES, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT, algorithm::Scratch, band::Band,
+    kernel::Kernel,
 };
 
 /// Batches are split at multiples of this size, so that only the last part can need padding.
 const BATCH_ALIGNMENT: usize = 8;
-
-/// Reusable working memory for [`Matrix::accumulate`]. Keep one per thread.
-#[derive(Default)]
-pub struct Scratch {
-    /// The shares, in the format that the kernel's inner loop reads.
-    pub(crate) operands: Buffer,
-    /// Values derived from the part of the matrix that is being scanned.
-    pub(crate) tile: Buffer,
-    /// The Karatsuba products of one block.
-    pub(crate) sums: Buffer,
-}
 
 /// A matrix over GF(8) with `row_count` rows of `block_count` 192-byte blocks, in its kernel's layout.
 pub struct Matrix {

@@ -8,24 +8,23 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use tpir_engine::{CountGuard, PartLayout};
 use tpir_protocol::feed::Shard;
 use tpir_protocol::lookup::Refusal;
 use tpir_protocol::peer::Backlog;
-use tpir_table::PROOF_BYTES;
 
-use crate::engine::{CountGuard, get_proof_bytes, get_row_bytes, scatter_blocks};
 use crate::local::LocalShard;
 use crate::membership::{Membership, Peer, PeerHealth};
 use crate::metrics::Metrics;
 use crate::window::Version;
 
 /// Forwarding costs CPU and bandwidth, so a query leaves this replica only if the local queries need this much scan
-/// time and a peer is faster by `SPILL_RATIO`.
-const MIN_SPILL_SCAN_TIME: Duration = Duration::from_millis(50);
-const SPILL_RATIO: f64 = 1.3;
+/// time and a peer is faster by `FORWARD_LATENCY_RATIO`.
+const MIN_FORWARD_SCAN_TIME: Duration = Duration::from_millis(50);
+const FORWARD_LATENCY_RATIO: f64 = 1.3;
 /// Paced replicas on one host have equal latency until it is saturated, so only a pass that is late by this factor
 /// counts as a difference between them.
-const PACED_SPILL_FACTOR: f64 = 1.6;
+const PACED_FORWARD_FACTOR: f64 = 1.6;
 /// Random scaling of the peers' latencies, so that servers with the same heartbeats do not all select one peer.
 const SELECTION_JITTER: std::ops::Range<f64> = 1.0..1.3;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(300);
@@ -79,9 +78,7 @@ impl Dispatcher {
         }
         let mut answer = vec![0; geometry.answer_bytes()];
         for (shard, part) in self.list_shards().zip(parts) {
-            let (proof, row_blocks) = part.split_at(get_proof_bytes(shard));
-            answer[..proof.len()].copy_from_slice(proof);
-            scatter_blocks(shard, row_blocks, &mut answer[PROOF_BYTES..]);
+            PartLayout { shard, geometry }.copy_to_answer(&part, &mut answer);
         }
         Ok(answer.into())
     }
@@ -97,13 +94,13 @@ impl Dispatcher {
             return Ok((Some(candidate.peer), candidate.backlog));
         }
         let backlog = self.local.get_backlog();
-        if backlog.estimate_scan_time() > MIN_SPILL_SCAN_TIME
-            && backlog.estimate_latency() > self.paced_pass_duration.mul_f64(PACED_SPILL_FACTOR)
+        if backlog.estimate_scan_time() > MIN_FORWARD_SCAN_TIME
+            && backlog.estimate_latency() > self.paced_pass_duration.mul_f64(PACED_FORWARD_FACTOR)
             && let Some(candidate) = self.select_peer(shard, version, &[])
             && candidate.is_preferred
             // Forwarding between saturated replicas only adds to their load.
             && candidate.backlog.estimate_latency() < self.local.policy.max_backlog / 2
-            && candidate.backlog.estimate_latency().mul_f64(SPILL_RATIO) < backlog.estimate_latency()
+            && candidate.backlog.estimate_latency().mul_f64(FORWARD_LATENCY_RATIO) < backlog.estimate_latency()
         {
             return Ok((Some(candidate.peer), candidate.backlog));
         }
@@ -153,7 +150,7 @@ impl Dispatcher {
         version: &Arc<Version>,
         share: &Bytes,
     ) -> Result<Bytes, Refusal> {
-        let part_bytes = get_proof_bytes(shard) + get_row_bytes(shard, version.manifest().geometry);
+        let part_bytes = PartLayout { shard, geometry: version.manifest().geometry }.byte_count();
         let mut requests = FuturesUnordered::new();
         let mut asked_peers = Vec::new();
         let mut next_peer = Some(first_peer);

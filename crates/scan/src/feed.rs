@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use tokio::time::{sleep, timeout};
+use tpir_engine::{Engine, MatrixWriter};
 use tpir_net::HttpClient;
 use tpir_pir::OperatorId;
 use tpir_protocol::feed::{
@@ -15,7 +16,6 @@ use tpir_protocol::feed::{
 use tpir_protocol::{decode, encode};
 use tpir_table::{PublisherKey, TableId};
 
-use crate::engine::{Engine, EngineLoader, EngineSettings, EngineWriter};
 use crate::lease::Timestamp;
 use crate::local::{LoadedTable, LocalShard};
 use crate::metrics::Metrics;
@@ -31,7 +31,7 @@ pub(crate) struct Feed {
     pub operator: OperatorId,
     pub table_id: TableId,
     pub publisher_key: PublisherKey,
-    pub settings: EngineSettings,
+    pub engine: Engine,
     pub local: Arc<LocalShard>,
     pub metrics: Metrics,
 }
@@ -66,7 +66,7 @@ impl Feed {
     /// Loads one matrix and keeps it current until it must be rebuilt.
     async fn serve_matrix(&self) -> Result<Infallible> {
         let (table, writer) = self.load_table().await?;
-        let failure_token = table.engine.failure_token.clone();
+        let failure_token = table.matrix.get_failure_token();
         self.local.table.send_replace(Some(table));
         failure_token.run_until_cancelled(self.follow_mirror(writer)).await.unwrap_or_else(|| {
             self.metrics.check_failures.inc();
@@ -74,9 +74,9 @@ impl Feed {
         })
     }
 
-    async fn load_table(&self) -> Result<(LoadedTable, EngineWriter)> {
+    async fn load_table(&self) -> Result<(LoadedTable, MatrixWriter)> {
         let started_at = Instant::now();
-        let request = encode(&LoadRequest { shard: self.settings.shard }).into();
+        let request = encode(&LoadRequest { shard: self.engine.settings().shard }).into();
         let mut frames =
             timeout(MESSAGE_TIMEOUT, self.mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES)).await??;
         let mut read_frame =
@@ -86,22 +86,21 @@ impl Feed {
         let version = Version::verify(header.manifest, Arc::new(header.directory), &self.publisher_key)?;
         let manifest = version.manifest();
         ensure!(manifest.table_id == self.table_id, "the mirror's table_id differs from the deployment file's");
-        let engine = Arc::new(Engine::start(self.settings).context("cannot start the scan threads")?);
-        let mut loader = EngineLoader::new(engine.clone(), manifest.clone()).await?;
+        let mut loader = self.engine.create_matrix(self.operator, manifest.into()).await?;
         while !loader.is_complete() {
             loader.load_chunk(read_frame().await?).await?;
         }
-        let writer = loader.finish(self.operator).await?;
+        let writer = loader.finish().await?;
         self.metrics.matrix_loads.inc();
         tracing::info!(
             version = manifest.version,
             elapsed_ms = started_at.elapsed().as_millis() as u64,
             "matrix loaded"
         );
-        Ok((LoadedTable { engine, window: VersionWindow::new(version) }, writer))
+        Ok((LoadedTable { matrix: writer.matrix().clone(), window: VersionWindow::new(version) }, writer))
     }
 
-    async fn follow_mirror(&self, mut writer: EngineWriter) -> Result<Infallible> {
+    async fn follow_mirror(&self, mut writer: MatrixWriter) -> Result<Infallible> {
         let mut warnings = WarningLog::default();
         loop {
             let sent_at = Timestamp::now();
@@ -120,7 +119,7 @@ impl Feed {
                 self.apply_delta(&mut writer, delta).await?;
             }
             self.modify_table(|table| {
-                table.engine.prune_versions(table.window.record_poll(sent_at, reply.head_version))
+                table.matrix.prune_versions(table.window.record_poll(sent_at, reply.head_version))
             });
             if is_unchanged && self.local.get_newest_served_version().is_none() {
                 sleep(RETRY_DELAY).await;
@@ -131,7 +130,7 @@ impl Feed {
     async fn poll_mirror(&self) -> Result<PollReply> {
         let newest = self.get_newest_version()?;
         let request = PollRequest {
-            shard: self.settings.shard,
+            shard: self.engine.settings().shard,
             version: newest.manifest().version,
             manifest_hash: newest.manifest_hash,
             // Without a lease, the head is needed at once.
@@ -141,10 +140,10 @@ impl Feed {
         Ok(decode(&timeout(MESSAGE_TIMEOUT, reply).await??)?)
     }
 
-    async fn apply_delta(&self, writer: &mut EngineWriter, delta: VersionDelta) -> Result<()> {
+    async fn apply_delta(&self, writer: &mut MatrixWriter, delta: VersionDelta) -> Result<()> {
         let VersionDelta { manifest, directory_diff, leaves, pairs, checksums } = delta;
         let version = self.get_newest_version()?.verify_successor(manifest, &directory_diff, &self.publisher_key)?;
-        writer.apply_version(version.manifest(), &leaves, pairs, checksums).await?;
+        writer.apply_version(version.manifest().into(), &leaves, pairs, checksums).await?;
         self.modify_table(|table| table.window.push_version(version, directory_diff));
         Ok(())
     }

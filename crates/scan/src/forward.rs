@@ -8,12 +8,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
+use tpir_engine::CountGuard;
 use tpir_net::HttpClient;
 use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QueryOutcome, QueryRequest, Refusal};
 use tpir_protocol::peer::FORWARD_PATH;
 use tpir_protocol::{decode, encode};
 
-use crate::engine::CountGuard;
 use crate::window::Version;
 
 pub(crate) const MAX_BATCH_QUERY_COUNT: usize = 64;

@@ -32,7 +32,7 @@ impl Timestamp {
     }
 }
 
-pub(crate) fn read_clock(clock: ClockId) -> Duration {
+fn read_clock(clock: ClockId) -> Duration {
     let time = clock_gettime(clock);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

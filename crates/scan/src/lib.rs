@@ -3,10 +3,8 @@
 //! It has no durable state. `docs/scan-server.md` describes the design.
 
 mod admission;
-mod calibration;
 mod config;
 mod dispatch;
-mod engine;
 mod feed;
 mod forward;
 mod io_runtime;
@@ -14,7 +12,6 @@ pub mod lease;
 mod local;
 mod membership;
 mod metrics;
-pub mod plan;
 mod rate;
 mod routes;
 mod server;

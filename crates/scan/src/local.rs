@@ -1,16 +1,16 @@
-//! This process's shard: the engine together with the versions that it may answer at.
+//! This process's shard: the matrix together with the versions that it may answer at.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::watch;
+use tpir_engine::ScanMatrix;
 use tpir_protocol::lookup::Refusal;
 use tpir_protocol::peer::Backlog;
 use tpir_table::Hash;
 
 use crate::admission::AdmissionPolicy;
-use crate::engine::Engine;
 use crate::rate::RateMeter;
 use crate::window::{Version, VersionWindow};
 
@@ -18,7 +18,7 @@ use crate::window::{Version, VersionWindow};
 const VERSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(crate) struct LoadedTable {
-    pub engine: Arc<Engine>,
+    pub matrix: Arc<ScanMatrix>,
     pub window: VersionWindow,
 }
 
@@ -35,7 +35,7 @@ impl LocalShard {
     }
 
     pub fn get_backlog(&self) -> Backlog {
-        self.read_table(|table| table.engine.get_backlog()).unwrap_or_default()
+        self.read_table(|table| table.matrix.get_backlog()).unwrap_or_default()
     }
 
     /// Returns the weight that this server advertises. Under load it follows the rate of queries scanned here,
@@ -78,7 +78,7 @@ impl LocalShard {
         let submission = self.read_table(|table| {
             table.window.find_served_version(&version.manifest_hash, manifest.version)?;
             let max_query_count = self.policy.get_max_query_count(manifest.geometry);
-            table.engine.submit_query(manifest, share, max_query_count).ok_or(Refusal::Overloaded)
+            table.matrix.submit_query(manifest.into(), share, max_query_count).ok_or(Refusal::Overloaded)
         });
         submission.ok_or(Refusal::Unavailable)??.await.map(Bytes::from).map_err(|_| Refusal::Unavailable)
     }

@@ -21,8 +21,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer whose last heartbeat is older than this is stalled: it is used only if its shard has no other replica.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A learned peer is forgotten after failing for this long. Seeds are never forgotten.
-const FORGET_TIMEOUT: Duration = Duration::from_secs(60);
+/// A learned peer is evicted after failing for this long. Seeds are never evicted.
+const PEER_EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
 const PEERS_PER_CONCURRENT_SENDER: usize = 2;
 
 pub(crate) struct Peer {
@@ -131,7 +131,7 @@ impl Membership {
 
     async fn monitor_peer(self: Arc<Self>, peer: Arc<Peer>, is_seed: bool) {
         let mut replied_at = Instant::now();
-        while is_seed || replied_at.elapsed() < FORGET_TIMEOUT {
+        while is_seed || replied_at.elapsed() < PEER_EVICTION_TIMEOUT {
             let heartbeat = self.exchange_heartbeats(&peer).await.ok().inspect(|heartbeat| {
                 replied_at = Instant::now();
                 self.learn_peers(heartbeat);

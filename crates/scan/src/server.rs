@@ -3,18 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use tokio::sync::watch;
+use tpir_capacity::{ScanShape, measure_scan_rate};
+use tpir_engine::{Engine, EngineSettings};
 use tpir_kernel::Kernel;
 use tpir_node::Node;
 use tpir_protocol::deployment::split_address;
 use tpir_protocol::peer::{Backlog, Heartbeat};
 
 use crate::admission::AdmissionPolicy;
-use crate::calibration::{ScanShape, measure_scan_rate};
+use crate::config::{Config, ScanSettings};
 use crate::dispatch::Dispatcher;
-use crate::engine::EngineSettings;
 use crate::feed::Feed;
 use crate::io_runtime::create_io_runtime;
 use crate::local::LocalShard;
@@ -22,7 +23,6 @@ use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::rate::RateMeter;
 use crate::routes::{create_router, get_status};
-use crate::{Config, ScanSettings};
 
 const CALIBRATION_SHAPE: ScanShape = ScanShape { band_count: 1, block_count: 16, batch_size: 256 };
 const CALIBRATION_DURATION: Duration = Duration::from_millis(40);
@@ -62,7 +62,7 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>)
         operator,
         table_id: deployment.table_id,
         publisher_key: deployment.publisher_key,
-        settings,
+        engine: Engine::start(settings).context("cannot start the scan threads")?,
         local: local.clone(),
         metrics: metrics.clone(),
     };
@@ -86,7 +86,7 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>)
         membership.add_peer(address, true);
     }
 
-    let paced_pass_duration = settings.create_pacer().map_or(Duration::ZERO, |pacer| pacer.max_pass_duration);
+    let paced_pass_duration = settings.get_paced_pass_duration();
     let dispatcher = Arc::new(Dispatcher {
         shard: scan.shard,
         paced_pass_duration,
@@ -123,8 +123,8 @@ fn create_engine_settings(scan: &ScanSettings) -> Result<EngineSettings> {
 fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {
     local.read_table(|table| {
         metrics.version.set(table.window.newest().manifest().version as i64);
-        metrics.queries_in_progress.set(table.engine.get_backlog().query_count.into());
-        metrics.matrix_bytes.set(table.engine.get_matrix_bytes() as i64);
-        metrics.delta_bytes.set(table.engine.get_delta_bytes() as i64);
+        metrics.queries_in_progress.set(table.matrix.get_backlog().query_count.into());
+        metrics.matrix_bytes.set(table.matrix.get_matrix_bytes() as i64);
+        metrics.delta_bytes.set(table.matrix.get_delta_bytes() as i64);
     });
 }

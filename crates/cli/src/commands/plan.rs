@@ -4,8 +4,8 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use tpir_capacity::{Requirements, compute_plan, measure_loaded_scan_rate};
 use tpir_kernel::Kernel;
-use tpir_scan::plan::{Requirements, compute_plan, measure_loaded_scan_rate};
 use tpir_table::{Geometry, TableSize};
 
 use crate::output::print_table;

@@ -10,7 +10,11 @@ mod tile;
 
 use std::ops::Range;
 
-use crate::{Scratch, band::Band, instruction_set::x86::GfniInstructionSet, kernel::Algorithm};
+use crate::{
+    algorithm::{Algorithm, Scratch},
+    band::Band,
+    instruction_set::x86::GfniInstructionSet,
+};
 
 const GROUP_SIZE: usize = 8;
 const STEP_ROW_COUNT: usize = 2 * GROUP_SIZE;

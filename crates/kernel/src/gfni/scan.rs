@@ -7,7 +7,8 @@ use super::{
     tile::{multiply_tile, split_into_tiles},
 };
 use crate::{
-    BLOCK_BYTES, PLANE_COUNT, Scratch,
+    BLOCK_BYTES, PLANE_COUNT,
+    algorithm::Scratch,
     band::Band,
     instruction_set::x86::GfniInstructionSet,
     karatsuba::{FORM_COUNT, FORMS},

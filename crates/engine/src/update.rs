@@ -8,7 +8,7 @@ use tpir_protocol::feed::{CHECKSUM_BYTES, Shard};
 
 /// Some rows of one share group: bit `i` of `mask` is row `64 * group_index + i`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct RowSet {
+pub(crate) struct RowSet {
     pub group_index: usize,
     pub mask: u64,
 }
@@ -27,14 +27,14 @@ impl RowSet {
 }
 
 /// Items to XOR into each of `rows`, one for each block after the first `skipped_block_count`.
-pub(super) struct RowDelta<const ITEM_BYTES: usize> {
+pub(crate) struct RowDelta<const ITEM_BYTES: usize> {
     pub rows: RowSet,
     pub skipped_block_count: usize,
     pub items: Vec<u8>,
 }
 
-pub(super) type BlockDelta = RowDelta<BLOCK_BYTES>;
-pub(super) type ChecksumDelta = RowDelta<CHECKSUM_BYTES>;
+pub(crate) type BlockDelta = RowDelta<BLOCK_BYTES>;
+pub(crate) type ChecksumDelta = RowDelta<CHECKSUM_BYTES>;
 
 impl<const ITEM_BYTES: usize> RowDelta<ITEM_BYTES> {
     pub fn get_block_indices(&self) -> Range<usize> {
@@ -49,7 +49,7 @@ impl<const ITEM_BYTES: usize> RowDelta<ITEM_BYTES> {
 }
 
 /// The dimensions of a matrix at one version, and its difference from the previous version.
-pub(super) struct MatrixUpdate {
+pub(crate) struct MatrixUpdate {
     pub row_count: usize,
     pub block_count: usize,
     pub blocks: Vec<BlockDelta>,
@@ -64,7 +64,7 @@ impl MatrixUpdate {
 }
 
 /// The initial content of consecutive whole rows of one band. As in an update, each part has its own position.
-pub(super) struct InitialRows {
+pub(crate) struct InitialRows {
     /// The index of the first row, and the rows' blocks.
     pub blocks: (usize, Bytes),
     /// The index of the first row, and the checksums of the rows' blocks.
@@ -78,7 +78,7 @@ impl InitialRows {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+pub(crate) mod tests {
     use tpir_feed::Checksum;
 
     use super::*;

@@ -8,17 +8,19 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT, OperatorId};
 use tpir_protocol::decode;
 use tpir_protocol::feed::{CHECKSUM_BYTES, CHUNK_PAIR_COUNT, LeafChange, LoadChunk, PairDelta};
-use tpir_table::{Geometry, Hash, Manifest};
+use tpir_table::{Geometry, Hash};
 
-use super::proof::{ProofTrees, create_empty_updates};
-use super::stripe::{Command, VersionUpdate};
-use super::update::{InitialRows, MatrixUpdate, RowDelta, RowSet};
-use super::{Engine, get_proof_bytes, get_row_bytes};
+use crate::matrix::ScanMatrix;
+use crate::part::{PartLayout, has_proof};
+use crate::proof::{ProofTrees, create_empty_updates};
+use crate::stripe::{Command, VersionUpdate};
+use crate::update::{InitialRows, MatrixUpdate, RowDelta, RowSet};
+use crate::version::MatrixVersion;
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 16;
 
 struct CommandQueue {
-    engine: Arc<Engine>,
+    matrix: Arc<ScanMatrix>,
     permits: Arc<Semaphore>,
 }
 
@@ -29,45 +31,47 @@ impl CommandQueue {
 
     /// Returns the dimensions of this shard's row matrix.
     fn create_empty_update(&self, geometry: Geometry) -> MatrixUpdate {
-        let block_count = get_row_bytes(self.engine.settings.shard, geometry) / BLOCK_BYTES;
+        let block_count = PartLayout { shard: self.matrix.shard, geometry }.block_count();
         MatrixUpdate::create_empty(geometry.pair_count as usize, block_count)
     }
 
     async fn send_update(&self, update: VersionUpdate) -> Result<()> {
-        self.engine.pool.broadcast_command(&Command::Update(self.attach_permit(update).await?));
+        self.matrix.send_command(&Command::Update(self.attach_permit(update).await?));
         Ok(())
     }
 
     async fn send_rows(&self, tier: Option<usize>, rows: InitialRows) -> Result<()> {
-        self.engine.pool.broadcast_command(&Command::Load { tier, rows: self.attach_permit(rows).await? });
+        self.matrix.send_command(&Command::Load { tier, rows: self.attach_permit(rows).await? });
         Ok(())
     }
 }
 
-/// Fills a new engine with one version.
-pub(crate) struct EngineLoader {
+/// Fills a new matrix with one version.
+pub struct MatrixLoader {
     queue: CommandQueue,
-    manifest: Manifest,
+    operator: OperatorId,
+    target: MatrixVersion,
     leaf_hashes: Vec<Hash>,
 }
 
-impl EngineLoader {
-    pub async fn new(engine: Arc<Engine>, manifest: Manifest) -> Result<Self> {
-        let queue = CommandQueue { engine, permits: Arc::new(Semaphore::new(MAX_QUEUED_COMMAND_COUNT)) };
-        let (rows, tiers) = (queue.create_empty_update(manifest.geometry), create_empty_updates(manifest.geometry));
-        queue.send_update(VersionUpdate { version: manifest.version, rows, tiers }).await?;
-        Ok(Self { queue, manifest, leaf_hashes: Vec::new() })
+impl MatrixLoader {
+    pub(crate) async fn new(matrix: ScanMatrix, operator: OperatorId, target: MatrixVersion) -> Result<Self> {
+        let queue =
+            CommandQueue { matrix: Arc::new(matrix), permits: Arc::new(Semaphore::new(MAX_QUEUED_COMMAND_COUNT)) };
+        let (rows, tiers) = (queue.create_empty_update(target.geometry), create_empty_updates(target.geometry));
+        queue.send_update(VersionUpdate { version: target.version, rows, tiers }).await?;
+        Ok(Self { queue, operator, target, leaf_hashes: Vec::new() })
     }
 
     pub fn is_complete(&self) -> bool {
-        self.leaf_hashes.len() == self.manifest.geometry.row_count()
+        self.leaf_hashes.len() == self.target.geometry.row_count()
     }
 
     /// Loads the next [`LoadChunk`], which `frame` encodes.
     pub async fn load_chunk(&mut self, frame: Bytes) -> Result<()> {
         let LoadChunk { leaf_hashes, blocks, checksums } = decode(&frame)?;
         let first_row_index = self.leaf_hashes.len() / 2;
-        let block_count = CHUNK_PAIR_COUNT * self.queue.create_empty_update(self.manifest.geometry).block_count;
+        let block_count = CHUNK_PAIR_COUNT * self.queue.create_empty_update(self.target.geometry).block_count;
         ensure!(
             !self.is_complete()
                 && leaf_hashes.len() == 2 * CHUNK_PAIR_COUNT
@@ -80,12 +84,12 @@ impl EngineLoader {
         self.queue.send_rows(None, InitialRows::new(first_row_index, blocks, checksums)).await
     }
 
-    pub async fn finish(self, operator: OperatorId) -> Result<EngineWriter> {
-        let Self { queue, manifest, leaf_hashes } = self;
-        let trees = ProofTrees::new(operator, &manifest, &leaf_hashes)?;
-        if get_proof_bytes(queue.engine.settings.shard) > 0 {
-            let checksum_trees = ProofTrees::new(operator, &manifest, &leaf_hashes)?;
-            for (tier, dimensions) in create_empty_updates(manifest.geometry).iter().enumerate() {
+    pub async fn finish(self) -> Result<MatrixWriter> {
+        let Self { queue, operator, target, leaf_hashes } = self;
+        let trees = ProofTrees::new(operator, &target, &leaf_hashes)?;
+        if has_proof(queue.matrix.shard) {
+            let checksum_trees = ProofTrees::new(operator, &target, &leaf_hashes)?;
+            for (tier, dimensions) in create_empty_updates(target.geometry).iter().enumerate() {
                 for row_index in (0..dimensions.row_count).step_by(GROUP_PAIR_COUNT) {
                     let blocks = trees.compute_blocks(tier, row_index).into();
                     let checksums = checksum_trees.compute_checksums(tier, row_index).into();
@@ -93,30 +97,34 @@ impl EngineLoader {
                 }
             }
         }
-        Ok(EngineWriter { queue, trees })
+        Ok(MatrixWriter { queue, trees })
     }
 }
 
-/// Advances a loaded engine. After an error, the engine must be rebuilt.
-pub(crate) struct EngineWriter {
+/// Advances a loaded matrix. After an error, the matrix must be replaced.
+pub struct MatrixWriter {
     queue: CommandQueue,
-    pub(super) trees: ProofTrees,
+    pub(crate) trees: ProofTrees,
 }
 
-impl EngineWriter {
-    /// On return, the engine accepts queries at `manifest.version`.
+impl MatrixWriter {
+    pub fn matrix(&self) -> &Arc<ScanMatrix> {
+        &self.queue.matrix
+    }
+
+    /// On return, the matrix accepts queries at `target.version`.
     pub async fn apply_version(
         &mut self,
-        manifest: &Manifest,
+        target: MatrixVersion,
         leaves: &[LeafChange],
         pairs: Vec<PairDelta<BLOCK_BYTES>>,
         checksums: Vec<PairDelta<CHECKSUM_BYTES>>,
     ) -> Result<()> {
         ensure!(pairs.len() == checksums.len(), "got {} pairs but {} checksum deltas", pairs.len(), checksums.len());
-        let tiers = self.trees.update_leaves(manifest, leaves)?;
-        let mut rows = self.queue.create_empty_update(manifest.geometry);
+        let tiers = self.trees.update_leaves(&target, leaves)?;
+        let mut rows = self.queue.create_empty_update(target.geometry);
         (rows.blocks, rows.checksums) = (convert_deltas(pairs, &rows)?, convert_deltas(checksums, &rows)?);
-        self.queue.send_update(VersionUpdate { version: manifest.version, rows, tiers }).await
+        self.queue.send_update(VersionUpdate { version: target.version, rows, tiers }).await
     }
 }
 

@@ -14,19 +14,19 @@ use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT, fold_share};
 use tpir_protocol::feed::Shard;
 use tpir_table::TIER_COUNT;
 
-use super::EngineSettings;
-use super::delta_log::Query;
-use super::job::Job;
-use super::known_answer::CheckFailure;
-use super::section::Section;
-use super::update::{InitialRows, MatrixUpdate};
+use crate::delta_log::Query;
+use crate::job::Job;
+use crate::known_answer::CheckFailure;
+use crate::section::Section;
+use crate::settings::EngineSettings;
+use crate::update::{InitialRows, MatrixUpdate};
 
 /// Allocations of one size start at equal offsets in their pages, so the kernel would update the same block of every
 /// answer in the same few cache sets. Answers therefore start after a varying number of blocks, below this count.
 const ANSWER_OFFSET_COUNT: usize = 16;
 
 /// A version's changes to the row matrix and, in the shard that holds them, to each proof tier's matrix.
-pub(super) struct VersionUpdate {
+pub(crate) struct VersionUpdate {
     pub version: u64,
     pub rows: MatrixUpdate,
     pub tiers: Vec<MatrixUpdate>,
@@ -34,7 +34,7 @@ pub(super) struct VersionUpdate {
 
 /// A permit is released when every stripe has executed its command, which bounds the queued data.
 #[derive(Clone)]
-pub(super) enum Command {
+pub(crate) enum Command {
     Update(Arc<(VersionUpdate, OwnedSemaphorePermit)>),
     /// Initial contents of a proof tier's matrix, or of the row matrix if `tier` is `None`.
     Load {
@@ -47,7 +47,7 @@ pub(super) enum Command {
 }
 
 #[derive(Default)]
-pub(super) struct StripeStatistics {
+pub(crate) struct StripeStatistics {
     /// Estimated wall time that one more query adds to a pass at full load.
     pub query_cost_ns: AtomicU64,
     /// The part of the last pass that `query_cost_ns` does not explain.
@@ -81,7 +81,7 @@ impl ActiveQuery {
     }
 }
 
-pub(super) struct Stripe {
+pub(crate) struct Stripe {
     settings: EngineSettings,
     statistics: Arc<StripeStatistics>,
     rows: Section,

@@ -5,15 +5,15 @@ use std::ops::Range;
 use tpir_kernel::{Kernel, Matrix, Scratch};
 use tpir_pir::BLOCK_BYTES;
 
-use super::known_answer::{CHECK_QUERY_COUNT, CHECK_SHARES, CheckFailure, KnownAnswers, get_share_bytes};
-use super::update::BlockDelta;
+use crate::known_answer::{CHECK_QUERY_COUNT, CHECK_SHARES, CheckFailure, KnownAnswers, get_share_bytes};
+use crate::update::BlockDelta;
 
 /// The GFNI kernels write this many rows as fast as one.
 const WRITE_ROW_COUNT: usize = 8;
 
 /// Has at most [`tpir_kernel::BAND_ROW_COUNT`] rows and at least one block. Every change must be made twice: to the
 /// blocks, and to `known_answers`.
-pub(super) struct CheckedMatrix {
+pub(crate) struct CheckedMatrix {
     matrix: Matrix,
     pub known_answers: KnownAnswers,
 }
@@ -80,7 +80,7 @@ mod tests {
     use tpir_table::synthetic::generate_value;
 
     use super::*;
-    use crate::engine::update::tests::compute_checksums;
+    use crate::update::tests::compute_checksums;
 
     /// A byte of the matrix holds eight columns of one row, or one column of eight rows, depending on the kernel.
     #[test]

@@ -1,15 +1,18 @@
 //! Runs an engine on the messages that a mirror computes, with and without memory errors on the way.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use tpir_feed::{compute_delta, encode_chunk, select_shard};
-use tpir_pir::OperatorId;
+use tpir_kernel::Kernel;
+use tpir_pir::{BLOCK_BYTES, OperatorId};
 use tpir_placement::Edit;
-use tpir_protocol::feed::{CHUNK_PAIR_COUNT, VersionDelta};
+use tpir_protocol::feed::{CHUNK_PAIR_COUNT, Shard, VersionDelta};
 use tpir_protocol::{decode, encode};
 use tpir_table::synthetic::{generate_key, generate_value};
-use tpir_table::{NodeChange, Record, RowChange, TREE_DEPTH, VersionRecord};
+use tpir_table::{Geometry, NodeChange, PROOF_BYTES, Record, RowChange, TREE_DEPTH, VersionRecord};
 use tpir_testing::table::TestTable;
 
 use super::*;
@@ -34,7 +37,8 @@ fn get_operator() -> OperatorId {
 
 /// Two versions of a table, and what a mirror reads of them.
 struct Fixture {
-    manifests: [Manifest; 2],
+    engine: Engine,
+    versions: [MatrixVersion; 2],
     rows: Vec<Vec<u8>>,
     chunk: Bytes,
     record: VersionRecord,
@@ -44,8 +48,8 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let mut table = TestTable::new(10);
-        let (manifest, rows) = (table.state.manifest().clone(), table.rows.clone());
-        assert_eq!(manifest.geometry.pair_count as usize, CHUNK_PAIR_COUNT);
+        let (version, rows) = (MatrixVersion::from(table.state.manifest()), table.rows.clone());
+        assert_eq!(version.geometry.pair_count as usize, CHUNK_PAIR_COUNT);
         let record = Record { key: generate_key(3).into_bytes(), title: None, value: generate_value(99, 600) };
         let record = table.apply_edits([Edit::Put(record)]);
         let changes = Vec::from_iter(record.row_patches.iter().map(|patch| {
@@ -53,8 +57,9 @@ impl Fixture {
             let [old_row, new_row] = [&rows, &table.rows].map(|rows| rows[row_index as usize].clone());
             RowChange { row_index, old_row, new_row, new_leaf }
         }));
-        let chunk = create_chunk(&manifest, &rows);
-        Self { manifests: [manifest, table.state.manifest().clone()], rows, chunk, record, changes }
+        let chunk = create_chunk(&version, &rows);
+        let engine = Engine::start(create_settings()).unwrap();
+        Self { engine, versions: [version, table.state.manifest().into()], rows, chunk, record, changes }
     }
 
     /// Returns the value that the mirror's delta cache holds.
@@ -62,28 +67,24 @@ impl Fixture {
         compute_delta(get_operator(), self.record.manifest.clone(), self.record.directory_diff.clone(), changes)
     }
 
+    async fn load_matrix(&self, chunk: Bytes) -> Result<MatrixWriter> {
+        let mut loader = self.engine.create_matrix(get_operator(), self.versions[0]).await?;
+        loader.load_chunk(chunk).await?;
+        loader.finish().await
+    }
+
     /// Returns the answers at both versions, or an error if the engine detects a fault.
     async fn compute_answers(
         &self,
         chunk: Bytes,
         cached_delta: &VersionDelta,
-        corrupt_writer: impl FnOnce(&mut EngineWriter),
+        corrupt_writer: impl FnOnce(&mut MatrixWriter),
     ) -> Result<Vec<Vec<u8>>> {
-        let engine = Arc::new(Engine::start(create_settings())?);
-        let mut loader = EngineLoader::new(engine.clone(), self.manifests[0].clone()).await?;
-        loader.load_chunk(chunk).await?;
-        let mut writer = loader.finish(get_operator()).await?;
+        let mut writer = self.load_matrix(chunk).await?;
         corrupt_writer(&mut writer);
         let delta = select_shard(cached_delta, SHARD);
-        writer.apply_version(&self.manifests[1], &delta.leaves, delta.pairs, delta.checksums).await?;
-        let mut answers = Vec::new();
-        for manifest in &self.manifests {
-            // Every row has a non-zero symbol, and so has every folded group.
-            let mut share = vec![u8::MAX; manifest.geometry.share_bytes()];
-            share[8] = 1;
-            answers.push(engine.submit_query(manifest, share.into(), usize::MAX).unwrap().await?);
-        }
-        Ok(answers)
+        writer.apply_version(self.versions[1], &delta.leaves, delta.pairs, delta.checksums).await?;
+        futures::future::try_join_all(self.versions.map(|version| compute_answer(writer.matrix(), version))).await
     }
 
     async fn compute_expected_answers(&self) -> Vec<Vec<u8>> {
@@ -94,9 +95,16 @@ impl Fixture {
     }
 }
 
-fn create_chunk(manifest: &Manifest, rows: &[Vec<u8>]) -> Bytes {
+async fn compute_answer(matrix: &ScanMatrix, version: MatrixVersion) -> Result<Vec<u8>> {
+    // Every row has a non-zero symbol, and so has every folded group.
+    let mut share = vec![u8::MAX; version.geometry.share_bytes()];
+    share[8] = 1;
+    Ok(matrix.submit_query(version, share.into(), usize::MAX).unwrap().await?)
+}
+
+fn create_chunk(version: &MatrixVersion, rows: &[Vec<u8>]) -> Bytes {
     let read_row = |row_index| Ok::<_, Infallible>(rows[row_index as usize].clone());
-    encode_chunk(get_operator(), SHARD, manifest.geometry, 0, read_row).unwrap().into()
+    encode_chunk(get_operator(), SHARD, version.geometry, 0, read_row).unwrap().into()
 }
 
 /// Corrupts byte `index`, with an error value that varies with `index`.
@@ -159,7 +167,7 @@ async fn every_corrupt_byte_of_a_row_that_the_mirror_reads_is_detected() {
     for index in 0..old_row.len() {
         let mut rows = fixture.rows.clone();
         corrupt_byte(&mut rows[*row_index as usize], index);
-        let chunk = create_chunk(&fixture.manifests[0], &rows);
+        let chunk = create_chunk(&fixture.versions[0], &rows);
         assert!(fixture.compute_answers(chunk, &delta, |_| ()).await.is_err(), "load, byte {index}");
     }
 }
@@ -184,7 +192,7 @@ async fn a_corrupt_merkle_node_on_or_beside_a_changed_path_is_detected() {
         let mut change =
             NodeChange { level: level as u8, index: (row_index / 2) >> level ^ sibling_bit, delta: [0; 32] };
         corrupt_byte(&mut change.delta, level);
-        let corrupt_writer = |writer: &mut EngineWriter| writer.trees.corrupt_node(row_index as usize % 2, change);
+        let corrupt_writer = |writer: &mut MatrixWriter| writer.trees.corrupt_node(row_index as usize % 2, change);
         assert!(fixture.compute_answers(fixture.chunk.clone(), &delta, corrupt_writer).await.is_err(), "{change:?}");
     }
 }
@@ -193,15 +201,41 @@ async fn a_corrupt_merkle_node_on_or_beside_a_changed_path_is_detected() {
 async fn a_paced_engine_answers_every_burst_without_further_commands() {
     let (shard, max_backlog) = (Shard::WHOLE, Duration::from_micros(1));
     let settings = EngineSettings { shard, thread_count: 4, core_share: Some(0.5), max_backlog, ..create_settings() };
-    let engine = Arc::new(Engine::start(settings).unwrap());
-    let mut manifest = TestTable::new(10).apply_random_edits(1).manifest.get_unverified().clone();
+    let engine = Engine::start(settings).unwrap();
     // With one block, one stripe's steps are much longer than the others'.
-    manifest.geometry = Geometry { pair_count: 4096, row_block_count: 1 };
-    EngineLoader::new(engine.clone(), manifest.clone()).await.unwrap();
-    let share = Bytes::from(vec![1; manifest.geometry.share_bytes()]);
+    let geometry = Geometry { pair_count: 4096, row_block_count: 1 };
+    let version = MatrixVersion { version: 1, geometry, roots: Default::default() };
+    let mut loader = engine.create_matrix(get_operator(), version).await.unwrap();
+    while !loader.is_complete() {
+        let chunk = encode_chunk(get_operator(), shard, geometry, 0, |_| Ok::<_, Infallible>(Vec::new()));
+        loader.load_chunk(chunk.unwrap().into()).await.unwrap();
+    }
+    let matrix = loader.finish().await.unwrap().matrix().clone();
+    let share = Bytes::from(vec![1; version.geometry.share_bytes()]);
     for _ in 0..500 {
-        let replies = (0..32).map(|_| engine.submit_query(&manifest, share.clone(), usize::MAX).unwrap());
+        let replies = (0..32).map(|_| matrix.submit_query(version, share.clone(), usize::MAX).unwrap());
         let answers = tokio::time::timeout(Duration::from_secs(30), futures::future::try_join_all(replies)).await;
         assert!(answers.unwrap().unwrap().iter().all(|answer| *answer == [0; PROOF_BYTES + BLOCK_BYTES]));
+    }
+}
+
+#[tokio::test]
+async fn a_matrix_answers_while_others_are_loaded_fail_and_are_dropped() {
+    let fixture = Fixture::new();
+    let (version, expected) = (fixture.versions[0], fixture.compute_expected_answers().await.remove(0));
+    let mut corrupt_chunk = fixture.chunk.to_vec();
+    corrupt_byte(&mut corrupt_chunk, fixture.chunk.len() / 2);
+    let mut current = fixture.load_matrix(fixture.chunk.clone()).await.unwrap();
+    for _ in 0..20 {
+        let corrupt = fixture.load_matrix(corrupt_chunk.clone().into()).await.unwrap();
+        let (failure, answer, replacement) = tokio::join!(
+            compute_answer(corrupt.matrix(), version),
+            compute_answer(current.matrix(), version),
+            fixture.load_matrix(fixture.chunk.clone())
+        );
+        assert!(failure.is_err() && answer.unwrap() == expected);
+        corrupt.matrix().get_failure_token().cancelled().await;
+        assert!(!current.matrix().get_failure_token().is_cancelled());
+        current = replacement.unwrap();
     }
 }

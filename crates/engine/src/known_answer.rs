@@ -9,22 +9,22 @@ use tpir_kernel::BAND_ROW_COUNT;
 use tpir_pir::{BLOCK_BYTES, GROUP_BYTES, GROUP_PAIR_COUNT};
 use tpir_protocol::feed::CHECKSUM_BYTES;
 
-pub(super) const CHECK_QUERY_COUNT: usize = 8;
+pub(crate) const CHECK_QUERY_COUNT: usize = 8;
 
 /// Each byte of a share holds one plane of eight rows' symbols. The bytes at one offset in the eight shares are
 /// linearly independent, so no error in one plane of those rows cancels in all answers. The GFNI kernels store
 /// eight rows in each byte of the matrix.
-pub(super) static CHECK_SHARES: LazyLock<[Vec<u8>; CHECK_QUERY_COUNT]> = LazyLock::new(|| {
+pub(crate) static CHECK_SHARES: LazyLock<[Vec<u8>; CHECK_QUERY_COUNT]> = LazyLock::new(|| {
     let bases = Vec::from_iter((0..get_share_bytes(BAND_ROW_COUNT)).map(|_| generate_basis(&mut rand::rng())));
     array::from_fn(|query_index| bases.iter().map(|basis| basis[query_index]).collect())
 });
 
 /// A known-answer query returned a wrong answer, so memory or the CPU of this server or its mirror is faulty.
 #[derive(Debug)]
-pub(super) struct CheckFailure;
+pub(crate) struct CheckFailure;
 
 /// Returns the length of a share over `row_count` rows.
-pub(super) fn get_share_bytes(row_count: usize) -> usize {
+pub(crate) fn get_share_bytes(row_count: usize) -> usize {
     row_count.div_ceil(GROUP_PAIR_COUNT) * GROUP_BYTES
 }
 
@@ -46,7 +46,7 @@ fn generate_basis(rng: &mut impl Rng) -> [u8; CHECK_QUERY_COUNT] {
 /// The checksums of a matrix's answers to [`CHECK_SHARES`], by block, plane and query. They accumulate from the rows'
 /// checksums, and never from the blocks that the matrix receives.
 #[derive(Clone, Default)]
-pub(super) struct KnownAnswers(Vec<[[u32; CHECK_QUERY_COUNT]; 3]>);
+pub(crate) struct KnownAnswers(Vec<[[u32; CHECK_QUERY_COUNT]; 3]>);
 
 impl KnownAnswers {
     pub fn block_count(&self) -> usize {

@@ -8,31 +8,32 @@ use anyhow::{Result, ensure};
 use tpir_feed::add_half_checksums;
 use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT, OperatorId, add_half};
 use tpir_protocol::feed::{CHECKSUM_BYTES, LeafChange};
-use tpir_table::{Geometry, Hash, LEVELS_PER_TIER, Manifest, MerkleTree, NodeChange, TIER_COUNT};
+use tpir_table::{Geometry, Hash, LEVELS_PER_TIER, MerkleTree, NodeChange, TIER_COUNT};
 
-use super::update::{MatrixUpdate, RowDelta, RowSet};
+use crate::update::{MatrixUpdate, RowDelta, RowSet};
+use crate::version::MatrixVersion;
 
 /// [`add_half`] or [`add_half_checksums`].
 type AddHalf = fn(OperatorId, usize, &[u8], &mut [u8]);
 
 /// Returns each tier's dimensions. Rows come in whole groups, so a group that growth adds starts as zero.
-pub(super) fn create_empty_updates(geometry: Geometry) -> Vec<MatrixUpdate> {
+pub(crate) fn create_empty_updates(geometry: Geometry) -> Vec<MatrixUpdate> {
     let get_row_count = |tier: usize| (geometry.pair_count as usize).div_ceil(1 << (tier * LEVELS_PER_TIER));
     let row_counts = (0..TIER_COUNT).map(|tier| get_row_count(tier).next_multiple_of(GROUP_PAIR_COUNT));
     row_counts.map(|row_count| MatrixUpdate::create_empty(row_count, 1)).collect()
 }
 
-pub(super) struct ProofTrees {
+pub(crate) struct ProofTrees {
     operator: OperatorId,
     trees: [MerkleTree; 2],
 }
 
 impl ProofTrees {
-    /// Builds the trees from `leaf_hashes` in row order, and verifies them against `manifest`.
-    pub fn new(operator: OperatorId, manifest: &Manifest, leaf_hashes: &[Hash]) -> Result<Self> {
+    /// Builds the trees from `leaf_hashes` in row order, and verifies them against `target`.
+    pub fn new(operator: OperatorId, target: &MatrixVersion, leaf_hashes: &[Hash]) -> Result<Self> {
         let trees = MerkleTree::from_row_leaves(leaf_hashes);
-        let is_valid = trees.each_ref().map(MerkleTree::root) == manifest.roots;
-        ensure!(is_valid, "leaf hashes do not match the roots of version {}", manifest.version);
+        let is_valid = trees.each_ref().map(MerkleTree::root) == target.roots;
+        ensure!(is_valid, "leaf hashes do not match the roots of version {}", target.version);
         Ok(Self { operator, trees })
     }
 
@@ -46,9 +47,9 @@ impl ProofTrees {
         self.compute_group::<CHECKSUM_BYTES>(tier, first_row_index, add_half_checksums)
     }
 
-    /// Advances the trees to `manifest`, verifies the old and new hashes of `leaves`, and returns each tier's update.
-    pub fn update_leaves(&mut self, manifest: &Manifest, leaves: &[LeafChange]) -> Result<Vec<MatrixUpdate>> {
-        let row_count = manifest.geometry.row_count();
+    /// Advances the trees to `target`, verifies the old and new hashes of `leaves`, and returns each tier's update.
+    pub fn update_leaves(&mut self, target: &MatrixVersion, leaves: &[LeafChange]) -> Result<Vec<MatrixUpdate>> {
+        let row_count = target.geometry.row_count();
         let is_in_range = leaves.iter().all(|leaf| (leaf.row_index as usize) < row_count);
         ensure!(is_in_range, "a changed leaf is past row_count {row_count}");
         let (mut changes, mut reverse_changes) = (Vec::new(), Vec::new());
@@ -59,13 +60,13 @@ impl ProofTrees {
             // The forward changes depend on the stored old nodes. The reverse changes recompute those nodes.
             let (reverted_root, reverse) = tree.prepare_update(leaves.map(|leaf| (leaf.row_index / 2, leaf.old_hash)));
             ensure!(
-                tree.root() == manifest.roots[half] && reverted_root == previous_root,
+                tree.root() == target.roots[half] && reverted_root == previous_root,
                 "changed leaves do not match the roots of version {} and its predecessor",
-                manifest.version
+                target.version
             );
             reverse_changes.push(reverse);
         }
-        let mut updates = create_empty_updates(manifest.geometry);
+        let mut updates = create_empty_updates(target.geometry);
         for (tier, update) in updates.iter_mut().enumerate() {
             update.blocks = self.compute_deltas(tier, &changes, add_half);
             update.checksums = self.compute_deltas(tier, &reverse_changes, add_half_checksums);

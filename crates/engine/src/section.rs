@@ -7,12 +7,12 @@ use tpir_kernel::{BAND_ROW_COUNT, Kernel, Scratch};
 use tpir_pir::BLOCK_BYTES;
 use tpir_protocol::feed::{CHECKSUM_BYTES, Shard};
 
-use super::checked::CheckedMatrix;
-use super::delta_log::{DeltaLog, Query};
-use super::known_answer::{CheckFailure, get_share_bytes};
-use super::update::{InitialRows, MatrixUpdate};
+use crate::checked::CheckedMatrix;
+use crate::delta_log::{DeltaLog, Query};
+use crate::known_answer::{CheckFailure, get_share_bytes};
+use crate::update::{InitialRows, MatrixUpdate};
 
-pub(super) struct Section {
+pub(crate) struct Section {
     kernel: Kernel,
     /// The blocks of the matrix that this section holds.
     columns: Shard,

@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use tpir_kernel::{Kernel, Scratch};
 use tpir_pir::{GROUP_BYTES, GROUP_PAIR_COUNT, fold_groups};
 
-use super::checked::CheckedMatrix;
-use super::known_answer::{CheckFailure, KnownAnswers, get_share_bytes};
-use super::update::{BlockDelta, ChecksumDelta, RowSet};
+use crate::checked::CheckedMatrix;
+use crate::known_answer::{CheckFailure, KnownAnswers, get_share_bytes};
+use crate::update::{BlockDelta, ChecksumDelta, RowSet};
 
 /// A chunk with fewer rows than this also takes the next version's rows, which amortises the cost of a kernel call.
 const MIN_CHUNK_ROW_COUNT: usize = 32;
@@ -15,7 +15,7 @@ const MIN_CHUNK_ROW_COUNT: usize = 32;
 const MAX_CHUNK_ROW_COUNT: usize = 384;
 
 /// A query in progress, as one section sees it.
-pub(super) struct Query<'a> {
+pub(crate) struct Query<'a> {
     pub version: u64,
     /// The group at which the query joined the circular scan; `usize::MAX` if it has scanned nothing yet.
     pub first_group_index: usize,
@@ -65,7 +65,7 @@ impl Chunk {
     }
 }
 
-pub(super) struct DeltaLog {
+pub(crate) struct DeltaLog {
     kernel: Kernel,
     chunks: VecDeque<Chunk>,
 }
@@ -144,7 +144,7 @@ mod tests {
     use tpir_pir::BLOCK_BYTES;
 
     use super::*;
-    use crate::engine::update::tests::create_checksum_delta;
+    use crate::update::tests::create_checksum_delta;
 
     /// Version 1 changes the last of three blocks in more rows than one chunk holds.
     fn create_log() -> DeltaLog {

@@ -10,10 +10,11 @@ use tpir_kernel::Kernel;
 use tpir_pir::compute_reference_answer;
 
 use super::*;
-use crate::engine::job::{CountGuard, Progress};
-use crate::engine::known_answer::get_share_bytes;
-use crate::engine::update::tests::create_checksum_delta;
-use crate::engine::update::{RowDelta, RowSet};
+use crate::count_guard::CountGuard;
+use crate::job::Progress;
+use crate::known_answer::get_share_bytes;
+use crate::update::tests::create_checksum_delta;
+use crate::update::{RowDelta, RowSet};
 
 fn generate_bytes(rng: &mut StdRng, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];

@@ -3,22 +3,20 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rustix::time::ClockId;
+use rustix::time::{ClockId, clock_gettime};
 use tpir_kernel::{BAND_ROW_COUNT, Kernel, Matrix, Scratch};
 use tpir_pir::{BLOCK_BYTES, GROUP_BYTES, GROUP_PAIR_COUNT};
 
-use crate::lease::read_clock;
-
 /// The matrix and batch of one measurement.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct ScanShape {
+pub struct ScanShape {
     pub band_count: usize,
     pub block_count: usize,
     pub batch_size: usize,
 }
 
 /// Returns matrix bytes times queries per second of the calling thread's CPU time, over at least `duration`.
-pub(crate) fn measure_scan_rate(kernel: Kernel, shape: ScanShape, duration: Duration) -> f64 {
+pub fn measure_scan_rate(kernel: Kernel, shape: ScanShape, duration: Duration) -> f64 {
     let generate_bytes = |length| {
         let mut bytes = vec![0; length];
         rand::rng().fill_bytes(&mut bytes);
@@ -39,14 +37,18 @@ pub(crate) fn measure_scan_rate(kernel: Kernel, shape: ScanShape, duration: Dura
     let mut run_pass = || bands.iter().for_each(|band| band.accumulate(&shares, &mut answers, &mut scratch));
 
     run_pass();
-    let started_at = read_clock(ClockId::ThreadCPUTime);
+    let started_at = read_thread_cpu_time();
     let mut scanned_bytes = 0;
     loop {
         run_pass();
         scanned_bytes += shape.band_count * BAND_ROW_COUNT * row_bytes * shape.batch_size;
-        let elapsed = read_clock(ClockId::ThreadCPUTime) - started_at;
+        let elapsed = read_thread_cpu_time() - started_at;
         if elapsed >= duration {
             return scanned_bytes as f64 / elapsed.as_secs_f64();
         }
     }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is positive")
 }

@@ -18,7 +18,7 @@ const MAX_LAG: Duration = Duration::from_millis(50);
 
 /// One completed step of a stripe.
 #[derive(Clone, Copy)]
-pub(super) struct StepUsage {
+pub(crate) struct StepUsage {
     pub duration: Duration,
     /// Of the whole process, since the previous step of any stripe.
     pub cpu_time: Duration,
@@ -30,7 +30,7 @@ pub(super) struct StepUsage {
 
 /// What the threads may do until the next step completes.
 #[derive(Clone, Copy)]
-pub(super) struct Schedule {
+pub(crate) struct Schedule {
     pub next_step_at: Instant,
     pub thread_count: u32,
 }
@@ -49,7 +49,7 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub(super) fn advance_schedule(self, schedule: Schedule, step: StepUsage, now: Instant) -> Schedule {
+    pub(crate) fn advance_schedule(self, schedule: Schedule, step: StepUsage, now: Instant) -> Schedule {
         if step.query_count < MIN_PACED_QUERY_COUNT {
             return Schedule::unlimited(now);
         }

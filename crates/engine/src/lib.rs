@@ -1,0 +1,36 @@
+//! The scan threads of one process. They answer queries at any recent version of any number of matrices, over one
+//! shard's columns. `docs/scan-server.md` describes the design.
+//!
+//! [`Engine::create_matrix`] returns a [`MatrixLoader`], which consumes the mirror's chunks and becomes a
+//! [`MatrixWriter`] for the mirror's deltas. Queries go to the writer's [`ScanMatrix`]. To replace a matrix, load
+//! another one and drop the first.
+
+#![forbid(unsafe_code)]
+
+mod checked;
+mod count_guard;
+mod delta_log;
+mod engine;
+mod job;
+mod known_answer;
+mod matrix;
+mod pacer;
+mod part;
+mod pool;
+mod proof;
+mod section;
+mod settings;
+mod stripe;
+#[cfg(test)]
+mod tests;
+mod update;
+mod version;
+mod writer;
+
+pub use count_guard::CountGuard;
+pub use engine::Engine;
+pub use matrix::ScanMatrix;
+pub use part::PartLayout;
+pub use settings::EngineSettings;
+pub use version::MatrixVersion;
+pub use writer::{MatrixLoader, MatrixWriter};

@@ -1,0 +1,106 @@
+//! The handle through which a matrix receives queries.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+use tpir_protocol::feed::Shard;
+use tpir_protocol::peer::Backlog;
+
+use crate::count_guard::CountGuard;
+use crate::job::{Job, Progress};
+use crate::part::{PartLayout, has_proof};
+use crate::pool::{MatrixKey, Pool};
+use crate::settings::EngineSettings;
+use crate::stripe::{Command, Stripe, StripeStatistics};
+use crate::version::MatrixVersion;
+
+/// One shard of one matrix in an engine. Dropping it frees the memory and withholds the answers in progress.
+pub struct ScanMatrix {
+    pub(crate) shard: Shard,
+    pool: Arc<Pool>,
+    key: MatrixKey,
+    stripe_statistics: Vec<Arc<StripeStatistics>>,
+    query_count: Arc<AtomicUsize>,
+    failure_token: CancellationToken,
+}
+
+impl ScanMatrix {
+    pub(crate) fn new(settings: EngineSettings, pool: Arc<Pool>) -> Self {
+        let stripe_count = settings.get_stripe_count();
+        let stripe_statistics: Vec<_> = (0..stripe_count).map(|_| Arc::default()).collect();
+        let stripes = (0..).zip(&stripe_statistics).map(|(index, statistics)| {
+            let columns = Shard { index, count: stripe_count };
+            Stripe::new(settings, columns, has_proof(settings.shard) && has_proof(columns), Arc::clone(statistics))
+        });
+        let failure_token = CancellationToken::new();
+        let key = pool.add_matrix(stripes.collect(), failure_token.clone());
+        Self { shard: settings.shard, pool, key, stripe_statistics, query_count: Arc::default(), failure_token }
+    }
+
+    /// Starts a query at an applied version that has not been pruned. `share` must have that version's length.
+    /// Returns `None` if `max_query_count` queries are in progress. The reply has a [`PartLayout`].
+    pub fn submit_query(
+        &self,
+        MatrixVersion { version, geometry, .. }: MatrixVersion,
+        share: Bytes,
+        max_query_count: usize,
+    ) -> Option<oneshot::Receiver<Vec<u8>>> {
+        let (sender, receiver) = oneshot::channel();
+        let reply = Some((sender, CountGuard::try_new(&self.query_count, max_query_count)?));
+        let layout = PartLayout { shard: self.shard, geometry };
+        let progress = Progress { answer: Vec::new(), missing_part_count: self.stripe_statistics.len(), reply };
+        self.send_command(&Command::Query(Arc::new(Job {
+            version,
+            share,
+            proof_bytes: layout.proof_bytes(),
+            row_bytes: layout.row_bytes(),
+            progress: Mutex::new(progress),
+        })));
+        Some(receiver)
+    }
+
+    /// Frees the deltas that only versions below `oldest_version` need.
+    pub fn prune_versions(&self, oldest_version: u64) {
+        self.send_command(&Command::Prune(oldest_version));
+    }
+
+    /// Returns a token that is cancelled when a known-answer check has failed. This matrix then answers nothing.
+    pub fn get_failure_token(&self) -> CancellationToken {
+        self.failure_token.clone()
+    }
+
+    pub fn get_backlog(&self) -> Backlog {
+        let stripe_count = self.stripe_statistics.len() as u64;
+        Backlog {
+            query_count: self.query_count.load(Relaxed) as u32,
+            query_cost_ns: self.sum_statistic(|statistics| &statistics.query_cost_ns) / stripe_count,
+            pass_overhead_ns: self.sum_statistic(|statistics| &statistics.pass_overhead_ns) / stripe_count,
+        }
+    }
+
+    pub fn get_matrix_bytes(&self) -> u64 {
+        self.sum_statistic(|statistics| &statistics.matrix_bytes)
+    }
+
+    pub fn get_delta_bytes(&self) -> u64 {
+        self.sum_statistic(|statistics| &statistics.delta_bytes)
+    }
+
+    pub(crate) fn send_command(&self, command: &Command) {
+        self.pool.broadcast_command(self.key, command);
+    }
+
+    fn sum_statistic(&self, select: impl Fn(&StripeStatistics) -> &AtomicU64) -> u64 {
+        self.stripe_statistics.iter().map(|statistics| select(statistics).load(Relaxed)).sum()
+    }
+}
+
+impl Drop for ScanMatrix {
+    fn drop(&mut self) {
+        self.pool.remove_matrix(self.key);
+    }
+}
