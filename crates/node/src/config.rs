@@ -53,7 +53,8 @@ pub struct Limits {
     /// Bounds the TLS handshake, each pause in a request body, and the protection of an unfinished lookup from eviction.
     pub read_timeout_seconds: NonZeroU32,
     /// A connection is closed after a whole period of this length in which its client does not read a reply.
-    pub write_timeout_seconds: NonZeroU32,
+    /// The default depends on the role.
+    pub write_timeout_seconds: Option<NonZeroU32>,
     /// A connection is closed after a whole period of this length without an open request.
     pub idle_timeout_seconds: NonZeroU32,
 }
@@ -66,7 +67,7 @@ impl Default for Limits {
                 max_requests_per_connection: NonZeroU32::new(1024).unwrap(),
                 max_buffer_mib: NonZeroU32::new(1024).unwrap(),
                 read_timeout_seconds: NonZeroU32::new(10).unwrap(),
-                write_timeout_seconds: NonZeroU32::new(30).unwrap(),
+                write_timeout_seconds: None,
                 idle_timeout_seconds: NonZeroU32::new(60).unwrap(),
             }
         }

@@ -27,6 +27,9 @@ use crate::connection_table::ConnectionSlot;
 use crate::{Limits, PeerIdentity};
 
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(24 * 60 * 60);
+const OPERATOR_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Longer, because an export waits for the program that it is piped to.
+const PUBLISHER_WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) enum CloseReason {
     Finished,
@@ -59,7 +62,11 @@ impl HttpService {
             router: router.with_state(()),
             policies: ClientPolicies::new(own_identity, limits),
             read_timeout: Duration::from_secs(limits.read_timeout_seconds.get().into()),
-            write_timeout: Duration::from_secs(limits.write_timeout_seconds.get().into()),
+            write_timeout: match (limits.write_timeout_seconds, own_identity) {
+                (Some(seconds), _) => Duration::from_secs(seconds.get().into()),
+                (None, PeerIdentity::Owner) => PUBLISHER_WRITE_TIMEOUT,
+                (None, _) => OPERATOR_WRITE_TIMEOUT,
+            },
             idle_timeout: Duration::from_secs(limits.idle_timeout_seconds.get().into()),
             shutdown_token,
         }

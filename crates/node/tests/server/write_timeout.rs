@@ -11,7 +11,7 @@ use crate::fixture::{Fixture, LARGE_REPLY_BYTES, SERVER_OPERATOR};
 
 async fn start_server(write_timeout_seconds: u32) -> Fixture {
     let mut fixture = Fixture::new();
-    fixture.config.limits.write_timeout_seconds = NonZeroU32::new(write_timeout_seconds).unwrap();
+    fixture.config.limits.write_timeout_seconds = NonZeroU32::new(write_timeout_seconds);
     fixture.start_node().await;
     fixture
 }
@@ -40,7 +40,7 @@ async fn withheld_http2_or_tcp_window_closes_the_connection() {
 #[tokio::test(flavor = "multi_thread")]
 async fn other_traffic_does_not_keep_an_unread_reply_and_its_buffers_are_released() {
     let mut fixture = Fixture::new();
-    fixture.config.limits.write_timeout_seconds = NonZeroU32::MIN;
+    fixture.config.limits.write_timeout_seconds = NonZeroU32::new(1);
     fixture.config.limits.max_buffer_mib = NonZeroU32::new(60).unwrap();
     fixture.start_node().await;
     let client = fixture.create_anonymous_client();
