@@ -32,6 +32,11 @@ pub(crate) fn write_toml(path: &Path, value: &impl Serialize, mode: FileMode) ->
     write_text(path, &toml::to_string(value)?, mode)
 }
 
+/// Adds `text` to a node's configuration file and keeps its comments.
+pub(crate) fn append_config(path: &Path, text: &str) -> Result<()> {
+    write_text(path, &format!("{}\n{text}", read_text(path)?), FileMode::Public)
+}
+
 /// Replaces `path` atomically. A replaced file keeps its owner, so root can renew a service account's key.
 pub(crate) fn write_text(path: &Path, text: &str, mode: FileMode) -> Result<()> {
     let replace_file = || {

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tpir_authority::{CertificateAuthority, IssuedIdentity};
 
 use crate::file_names::{CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, NODE_KEY};
@@ -20,8 +20,18 @@ impl CertificateOptions {
     pub const DEFAULT_VALIDITY_DAYS: u16 = 730;
 }
 
-pub(crate) fn load_authority(key_directory: &Path) -> Result<CertificateAuthority> {
+/// Fails unless the CA in `key_directory` is one of `expected_authorities`, which belong to `expected_holder`.
+pub(crate) fn load_expected_authority(
+    key_directory: &Path,
+    expected_authorities: &[&str],
+    expected_holder: &str,
+) -> Result<CertificateAuthority> {
     let certificate_pem = read_text(&key_directory.join(CA_CERTIFICATE))?;
+    ensure!(
+        expected_authorities.contains(&&*certificate_pem),
+        "the keys in {} do not belong to {expected_holder}",
+        key_directory.display()
+    );
     CertificateAuthority::from_pem(&certificate_pem, &read_text(&key_directory.join(CA_KEY))?)
 }
 

@@ -1,5 +1,6 @@
 //! Creating the keys, configuration files and data directories of a deployment. See `docs/deployment.md`.
 
+mod benchmark_chain;
 mod files;
 mod keys;
 pub mod local;
@@ -8,6 +9,7 @@ mod operator;
 mod owner;
 mod role;
 
+pub use benchmark_chain::install_benchmark_chain;
 pub use keys::CertificateOptions;
 pub use node_directory::{NodeOptions, create_node_directory, renew_certificate};
 pub use operator::{OperatorOptions, create_operator};
@@ -16,6 +18,8 @@ pub use role::{Role, RoleConfig, RoleOptions};
 
 /// File names within the directories that this crate creates.
 pub mod file_names {
+    pub const BENCHMARK_CERTIFICATE: &str = "benchmark.crt";
+    pub const BENCHMARK_KEY: &str = "benchmark.key";
     pub const CA_CERTIFICATE: &str = "ca.crt";
     pub const CA_KEY: &str = "ca.key";
     pub const CLIENT_CONFIG: &str = "client.toml";

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tpir_authority::IssuedIdentity;
 use tpir_net::IdentityFiles;
 use tpir_node::NodeConfig;
@@ -12,7 +12,7 @@ use tpir_protocol::deployment::Deployment;
 
 use crate::file_names::{CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, SIGNING_KEY};
 use crate::files::{FileMode, create_empty_directory, read_text, write_text, write_toml};
-use crate::keys::{load_authority, write_identity};
+use crate::keys::{load_expected_authority, write_identity};
 use crate::{CertificateOptions, Role, RoleOptions};
 
 pub struct NodeOptions {
@@ -64,17 +64,11 @@ pub fn renew_certificate(directory: &Path, options: &CertificateOptions) -> Resu
     write_identity(directory, &issue_identity(options, &[&ca_certificate_pem], "this node's organisation")?)
 }
 
-/// Fails unless the CA in the key directory is one of `expected_authorities`, which belong to `expected_holder`.
 fn issue_identity(
     options: &CertificateOptions,
     expected_authorities: &[&str],
     expected_holder: &str,
 ) -> Result<IssuedIdentity> {
-    let authority = load_authority(&options.key_directory)?;
-    ensure!(
-        expected_authorities.contains(&authority.certificate_pem()),
-        "the keys in {} do not belong to {expected_holder}",
-        options.key_directory.display()
-    );
+    let authority = load_expected_authority(&options.key_directory, expected_authorities, expected_holder)?;
     authority.issue_identity(&options.host_names, options.validity_days)
 }

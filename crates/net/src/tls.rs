@@ -49,6 +49,11 @@ impl TlsClientConfig {
         let server_name = ServerName::try_from(server_name).expect("the fixed server names are valid DNS names");
         Ok(Self { config: Arc::new(config), server_name })
     }
+
+    /// Uses `config`, which must offer HTTP/2, to verify a server under its own host name.
+    pub fn from_parts(config: Arc<ClientConfig>, server_name: ServerName<'static>) -> Self {
+        Self { config, server_name }
+    }
 }
 
 /// Returns the algorithms of every link, in order of preference. The hybrid key exchange keeps recorded shares secret

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use tpir_client::{Client, ClientFactory, ClientOptions, Transport};
+use tpir_client::{Client, ClientFactory, ClientOptions, EndpointPolicy, Transport};
 use tpir_net::Traffic;
 
+use super::browser::BrowserProfile;
 use super::reply_faults::FaultyTransport;
+use super::resource_monitor::{MonitoredTransport, ResourceMonitor};
 use super::{Clock, LoadOptions};
 use crate::history::{Digest, Lookup, LookupOutcome};
 
@@ -15,6 +17,9 @@ pub type TransportWrapper = Box<dyn Fn(Arc<dyn Transport>) -> Arc<dyn Transport>
 
 pub(super) struct Connector {
     pub factory: ClientFactory,
+    /// `None` for native clients.
+    pub browser_profile: Option<Arc<BrowserProfile>>,
+    pub resource_monitor: Arc<ResourceMonitor>,
     pub options: Arc<LoadOptions>,
     pub clock: Clock,
     pub wrapper: Option<TransportWrapper>,
@@ -33,7 +38,12 @@ pub struct ScheduledLookup {
 impl Connector {
     /// Returns a client with no connections or state, whose bytes are added to `traffic`.
     pub fn create_client(&self, traffic: &Arc<Traffic>, options: ClientOptions) -> Result<Client> {
-        let mut transport: Arc<dyn Transport> = Arc::new(self.factory.create_transport(traffic.clone()));
+        let (inner, endpoint_policy): (Box<dyn Transport>, _) = match &self.browser_profile {
+            Some(profile) => (Box::new(profile.create_transport(traffic.clone())), EndpointPolicy::Browser),
+            None => (Box::new(self.factory.create_transport(traffic.clone())), options.endpoint_policy),
+        };
+        let mut transport: Arc<dyn Transport> =
+            Arc::new(MonitoredTransport { inner, monitor: self.resource_monitor.clone() });
         if self.options.stall_share > 0.0 || !self.options.corrupt_operators.is_empty() {
             transport =
                 Arc::new(FaultyTransport { inner: transport, options: self.options.clone(), clock: self.clock });
@@ -41,7 +51,7 @@ impl Connector {
         if let Some(wrap_transport) = &self.wrapper {
             transport = wrap_transport(transport);
         }
-        let options = ClientOptions { lookup_timeout: self.options.lookup_timeout, ..options };
+        let options = ClientOptions { endpoint_policy, lookup_timeout: self.options.lookup_timeout, ..options };
         Ok(self.factory.create_client(transport, options)?)
     }
 }

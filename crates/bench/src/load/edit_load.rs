@@ -6,9 +6,9 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
+use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, RngExt};
 use tokio::task::JoinSet;
 use tpir_protocol::edit::{Operation, Precondition, compute_value_hash};
 use tpir_table::synthetic;
@@ -123,12 +123,11 @@ impl<'a> EditLoad<'a> {
         })
     }
 
-    /// Returns random bytes, as many as a random record of the table has.
+    /// Returns a value that is as long as a random record of the table.
     fn generate_value(&mut self) -> Vec<u8> {
         let record = self.generator.keys.records.choose(&mut self.rng);
-        let mut value = vec![0; record.map_or(EMPTY_TABLE_VALUE_BYTES, |record| record.value_bytes)];
-        self.rng.fill_bytes(&mut value);
-        value
+        let byte_count = record.map_or(EMPTY_TABLE_VALUE_BYTES, |record| record.value_bytes);
+        self.generator.values.generate_value(byte_count, &mut self.rng)
     }
 
     fn record_outcome(&mut self, submitted: SubmittedEdit) -> SubmittedEdit {

@@ -12,11 +12,14 @@ use super::{Generator, ScheduledLookup};
 pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thread_count: usize) -> Result<()> {
     let Generator { connector, options, keys, .. } = generator;
     let mut rng = generator.create_rng(1 + worker.index as u64);
-    let warm_options = ClientOptions { endpoint_policy: EndpointPolicy::Spread, ..ClientOptions::default() };
-    let connected_client = connector.create_client(&connector.warm_traffic, warm_options)?;
     let mut client_ids = (worker.index as u64..).step_by(thread_count);
-    let warm_clients: Vec<_> =
-        client_ids.by_ref().take(options.clients_per_thread.get()).map(|id| (id, connected_client.fork())).collect();
+    let mut create_warm_clients = |endpoint_policy| -> Result<Vec<_>> {
+        let client_options = ClientOptions { endpoint_policy, ..ClientOptions::default() };
+        let connected_client = connector.create_client(&connector.warm_traffic, client_options)?;
+        Ok(client_ids.by_ref().take(options.clients_per_thread.get()).map(|id| (id, connected_client.fork())).collect())
+    };
+    let spread_clients = create_warm_clients(EndpointPolicy::Spread)?;
+    let sticky_clients = create_warm_clients(EndpointPolicy::Sticky)?;
     for stage in options.list_stages() {
         for scheduled_us in generate_arrivals(stage.rate / thread_count as f64, stage.loaded, rng.random()) {
             let scheduled_us = scheduled_us.next_multiple_of((options.burst_period.as_micros() as u64).max(1));
@@ -28,6 +31,8 @@ pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thr
                 let id = client_ids.next().expect("the range is unbounded");
                 (id, connector.create_client(&connector.cold_traffic, ClientOptions::default())?)
             } else {
+                let warm_clients =
+                    if rng.random_bool(options.sticky_share) { &sticky_clients } else { &spread_clients };
                 warm_clients[rng.random_range(..warm_clients.len())].clone()
             };
             let key = keys.sample_lookup_key(&mut rng);

@@ -1,5 +1,6 @@
 //! Open-loop load: every operation starts at its scheduled time, whatever happened to earlier ones.
 
+mod browser;
 mod clients;
 mod clock;
 mod edit_load;
@@ -9,9 +10,11 @@ mod lookup_load;
 pub mod options;
 mod prefault;
 mod reply_faults;
+mod resource_monitor;
 mod trace_file;
 mod trace_replay;
 mod usage;
+mod values;
 mod worker;
 
 use std::collections::HashSet;
@@ -25,6 +28,7 @@ use tpir_client::{Client, ClientFactory, ClientOptions};
 use tpir_editor::ApiClient;
 use tpir_protocol::deployment::{ClientConfig, EditorConfig};
 
+use self::browser::BrowserProfile;
 use self::clients::Connector;
 pub use self::clients::{ScheduledLookup, TransportWrapper};
 pub use self::clock::Clock;
@@ -33,7 +37,9 @@ use self::edit_requests::{SubmittedEdit, audit_keys, retry_edits};
 use self::keys::KeySpace;
 pub use self::options::LoadOptions;
 pub use self::reply_faults::{flip_random_bit, modify_answer};
+use self::resource_monitor::ResourceMonitor;
 pub use self::trace_file::Trace;
+use self::values::ValueSource;
 use self::worker::{Worker, run_workers};
 use crate::history::{Header, History, Interval, Lookup, Window};
 
@@ -43,6 +49,7 @@ pub struct Generator {
     connector: Connector,
     api: ApiClient,
     keys: KeySpace,
+    values: ValueSource,
     table_id: String,
     seed: u64,
     stop_token: CancellationToken,
@@ -53,12 +60,19 @@ impl Generator {
     pub async fn prepare(
         client_config: &ClientConfig,
         editor_config: &EditorConfig,
-        options: LoadOptions,
+        mut options: LoadOptions,
         wrapper: Option<TransportWrapper>,
     ) -> Result<Arc<Self>> {
         let factory = ClientFactory::new(client_config)?;
+        let mut browser_profile = None;
+        if options.is_browser {
+            options.cold_share = 1.0;
+            browser_profile =
+                Some(BrowserProfile::probe_servers(client_config, options.browser_ca_file.as_deref()).await?);
+        }
         let api = ApiClient::new(editor_config)?.with_timeout(options.edit_timeout);
         let keys = KeySpace::fetch(&api, options.zipf).await.context("cannot list the table's keys")?;
+        let values = ValueSource::fetch_samples(&api, &keys).await.context("cannot read sample records")?;
 
         let probe_options = ClientOptions { lookup_timeout: options.lookup_timeout, ..ClientOptions::default() };
         let probe = factory.create_client(Arc::new(factory.create_transport(Arc::default())), probe_options)?;
@@ -68,14 +82,26 @@ impl Generator {
         prefault::prefault_heap(&options);
         let (clock, options) = (Clock::new(options.start_at)?, Arc::new(options));
         let (warm_traffic, cold_traffic) = Default::default();
+        let stop_token = CancellationToken::new();
+        let resource_monitor = ResourceMonitor::new(stop_token.clone());
         Ok(Arc::new(Self {
-            connector: Connector { factory, options: options.clone(), clock, wrapper, warm_traffic, cold_traffic },
+            connector: Connector {
+                factory,
+                browser_profile,
+                resource_monitor,
+                options: options.clone(),
+                clock,
+                wrapper,
+                warm_traffic,
+                cold_traffic,
+            },
             table_id: client_config.table_id.to_string(),
             seed: options.seed.unwrap_or_else(rand::random),
-            stop_token: CancellationToken::new(),
+            stop_token,
             options,
             api,
             keys,
+            values,
         }))
     }
 
@@ -93,7 +119,7 @@ impl Generator {
         self.connector.create_client(&self.connector.cold_traffic, options)
     }
 
-    /// Runs one stage for each rate in the options.
+    /// Runs one stage for each rate in the options. Fails if the generator runs out of file descriptors or ports.
     pub async fn run_stages(self: &Arc<Self>) -> Result<History> {
         let (generator, options, stages) = (self.clone(), &self.options, self.options.list_stages());
         let end_us = stages.last().context("at least one rate is required")?.loaded.end_us;
@@ -117,7 +143,7 @@ impl Generator {
         if !options.keep_edits && !history.audits.is_empty() {
             history.edits.extend(edit_load.undo_edits().await);
         }
-        Ok(history)
+        self.connector.resource_monitor.check_resources().map(|()| history)
     }
 
     /// Replays `trace`. Its edits stay in the table.
@@ -147,7 +173,7 @@ impl Generator {
                 };
             }
         }
-        Ok(history)
+        self.connector.resource_monitor.check_resources().map(|()| history)
     }
 
     /// Runs `lookups` and `edits` concurrently, then retries and audits the edits. The caller sets the stages.

@@ -1,6 +1,7 @@
 //! The settings of a run, which are also the flags of `tpir bench`.
 
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -31,6 +32,15 @@ pub struct LoadOptions {
     /// Fraction of lookups made by a new client with no connections or state
     #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = parse_fraction)]
     pub cold_share: f64,
+    /// Fraction of warm lookups that keep to one endpoint of each operator, as an app does. The rest use all
+    #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = parse_fraction)]
+    pub sticky_share: f64,
+    /// Make every lookup as a new browser, which uses the https:// browser URLs and never closes a connection
+    #[arg(long = "browser", conflicts_with_all = ["cold_share", "sticky_share"])]
+    pub is_browser: bool,
+    /// PEM file of the CAs that issued the browser URLs' certificates [default: each operator's own CA]
+    #[arg(long = "browser-ca", value_name = "FILE", requires = "is_browser")]
+    pub browser_ca_file: Option<PathBuf>,
     /// Exponent of the Zipf distribution of keys; 0 is uniform
     #[arg(long, value_name = "EXPONENT", default_value = "0.99", value_parser = |text: &str| parse_bounded(text, 10.0))]
     pub zipf: f64,

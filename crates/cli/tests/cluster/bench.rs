@@ -1,10 +1,12 @@
 //! `tpir bench` and `tpir check`.
 
+use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use serde_json::Value;
+use serde_json::{Value, json};
+use tpir_testing::fetch_metric;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, get_metrics_address};
 
 const BENCH: &str = "bench --config client.toml --editor-config editor.toml --lookup-timeout 60 --warmup 0 --seed 1";
 
@@ -85,6 +87,106 @@ fn imported_records_are_never_edited_and_a_trace_is_checked_against_its_table_fi
     assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["wrong"], 1);
     fixture.write_file("trace.jsonl", trace.replace(", \"value\": \"second\"", ""));
     fixture.assert_usage_error(&replay, "trace.jsonl, line 2");
+}
+
+#[test]
+fn edits_of_a_text_table_are_its_own_text() {
+    let fixture = Fixture::new();
+    let sentence = "Take 2 tablets every 8 hours, 服药 أقراص. ";
+    let format_record = |index: usize| {
+        json!({"key": format!("guide/{index}"), "title": "Dose", "value": sentence.repeat(5 + index)}).to_string()
+    };
+    fixture.write_file("table.jsonl", (0..50).map(format_record).collect::<Vec<_>>().join("\n"));
+    fixture.start_cluster("--import table.jsonl");
+    let report =
+        fixture.run_json_command(&format!("{BENCH} --rate 30 --duration 2 --edits-per-hour 100000 --keep-edits"));
+    assert_eq!(report["checked"], report["lookups"]);
+
+    let records = export_records(&fixture).into_iter().map(|line| serde_json::from_str::<Value>(&line).unwrap());
+    let inserted: Vec<_> =
+        records.filter(|record| record["key"].as_str().unwrap().starts_with("tpir-bench/")).collect();
+    assert!(!inserted.is_empty());
+    for record in inserted {
+        let (_nonce, text) = record["value"].as_str().expect("the value is not text").split_once(' ').unwrap();
+        assert!(text.len() > 4 * sentence.len() && sentence.repeat(60).contains(text), "{text}");
+    }
+}
+
+/// Gives the scan servers `max_connections`, and starts the cluster.
+fn start_browser_cluster(max_connections: i64) -> Fixture {
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--synthetic 500x200 --replicas 3 --browser-tls --no-start"));
+    for process in fixture.list_processes().iter().filter(|process| process.name.starts_with("scan")) {
+        let mut config: toml::Table = tpir_net::load_toml(&process.get_config_file()).unwrap();
+        if let Some(limits) = config["node"].get_mut("limits") {
+            limits["max_connections"] = max_connections.into();
+        }
+        std::fs::write(process.get_config_file(), config.to_string()).unwrap();
+    }
+    fixture.start_cluster("");
+    fixture
+}
+
+#[test]
+fn browsers_use_only_the_listed_urls_and_stay_until_they_are_evicted() {
+    let fixture = start_browser_cluster(64);
+    // Every lookup now needs each remaining operator.
+    fixture.kill_operators(&[6, 7]);
+    let fetch_scan_metric = |replica_index, name| {
+        let process = fixture.find_process(&format!("scan-1-r{replica_index}-s0"));
+        fetch_metric(get_metrics_address(&process), name).unwrap()
+    };
+    let report = fixture.run_json_command(&format!("{BENCH} --browser --rate 20 --duration 12"));
+    assert_eq!(report["refused"], 0);
+    assert_eq!([&report["checked"], &report["cold"]["lookups"]], [&report["lookups"]; 2]);
+    // Five chains, and five ML-KEM ciphertexts of 1,088 bytes.
+    assert!(report["bytes_down"].as_u64() > Some(5 * (2500 + 1088)), "{report}");
+    for replica_index in [0, 2] {
+        assert!(fetch_scan_metric(replica_index, "tpir_connections_evicted_total") > 0.0);
+    }
+    // The second replica is advertised but has no browser URL. It sees other servers and two native probes.
+    assert!(fetch_scan_metric(1, "tpir_connections_accepted_total") < 30.0);
+}
+
+#[test]
+fn generator_without_file_descriptors_says_so_and_restores_the_table() {
+    let fixture = start_browser_cluster(1000);
+    let records = export_records(&fixture);
+    let script = format!("ulimit -n 150 && exec \"$0\" {BENCH} --browser --rate 20 --duration 600 --threads 1");
+    let mut command = Command::new("sh");
+    let output = command.args(["-c", &script, env!("CARGO_BIN_EXE_tpir")]).current_dir(fixture.get_path(".")).output();
+    let (stderr, output) = output.map(|output| (String::from_utf8_lossy(&output.stderr).into_owned(), output)).unwrap();
+    assert!(stderr.contains("ran out of file descriptors") && stderr.contains("150"), "{stderr}");
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(2), 0));
+    assert_eq!(export_records(&fixture), records);
+}
+
+#[test]
+fn browser_mode_refuses_urls_that_are_cheaper_than_public_ones() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let bench = format!("{BENCH} --browser --rate 10 --duration 1");
+    fixture.assert_usage_error(&bench, "--browser-tls");
+    let mut config = fixture.load_client_config();
+    for operator in &mut config.operators {
+        operator.browser_urls = vec![format!("https://{}", operator.endpoints[0])];
+    }
+    fixture.write_file("client.toml", toml::to_string(&config).unwrap());
+    fixture.assert_usage_error(&bench, "shorter than a public CA's");
+
+    for id in 1..=7 {
+        fixture.run_command(&format!(
+            "operator benchmark-chain --keys keys/operator-{id} --dir scan-{id}-r0-s0 --host 127.0.0.1"
+        ));
+    }
+    fixture
+        .assert_usage_error("operator benchmark-chain --keys keys/operator-1 --dir scan-1-r0-s0 --host a", "already");
+    fixture.run_command("cluster down --dir .");
+    fixture.start_cluster("");
+    assert_eq!(fixture.run_json_command(&bench)["refused"], 0);
+    fixture.assert_usage_error(&format!("{bench} --browser-ca keys/owner/ca.crt"), "UnknownIssuer");
+    let authorities: String = config.operators.iter().map(|operator| &*operator.ca_certificate_pem).collect();
+    fixture.write_file("authorities.crt", authorities);
+    assert_eq!(fixture.run_json_command(&format!("{bench} --browser-ca authorities.crt"))["refused"], 0);
 }
 
 #[test]

@@ -1,49 +1,54 @@
-//! Continuous checked lookups and edits.
+//! Running a procedure under the load of `tpir_bench`.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
-use tokio_util::sync::CancellationToken;
-use tpir_client::{ClientFactory, ClientOptions, EndpointPolicy};
-use tpir_table::synthetic::generate_record;
+use tpir_bench::history::Digest;
+use tpir_bench::load::{Generator, LoadOptions};
+use tpir_bench::report::Report;
 
-use crate::fixture::{Fixture, SYNTHETIC_RECORD_COUNT, SYNTHETIC_VALUE_BYTES};
+use crate::fixture::Fixture;
 
-const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+/// Lets the first lookups and edits start before the procedure does.
+const PROCEDURE_START_US: u64 = 500_000;
 
-/// Runs `procedure` while warm clients, cold clients and an editor use a synthetic cluster. Panics on any refusal,
-/// wrong value, failed edit or lost edit.
+/// Runs `procedure` while warm clients, cold clients and an editor use the cluster. Panics on any refusal, failed
+/// edit or violated promise.
 pub fn run_under_load(fixture: &Fixture, procedure: impl FnOnce()) {
-    let stop_token = CancellationToken::new();
-    std::thread::scope(|scope| {
-        let _stop_on_exit = stop_token.drop_guard_ref();
-        scope.spawn(|| Runtime::new().unwrap().block_on(run_lookups(fixture, &stop_token)));
-        scope.spawn(|| run_edits(fixture, &stop_token));
+    let options = LoadOptions {
+        rates: vec![60.0],
+        duration: Duration::from_secs(3600),
+        warmup: Duration::ZERO,
+        cold_share: 1.0 / 3.0,
+        sticky_share: 0.5,
+        lookup_timeout: Duration::from_secs(30),
+        keep_edits: true,
+        seed: Some(1),
+        ..LoadOptions::default()
+    };
+    let runtime = Runtime::new().unwrap();
+    let editor_config = tpir_net::load_config(&fixture.get_path("editor.toml")).unwrap();
+    let generator = runtime.block_on(Generator::prepare(&fixture.load_client_config(), &editor_config, options, None));
+    let generator = generator.unwrap();
+    let history = std::thread::scope(|scope| {
+        let load = scope.spawn(|| runtime.block_on(generator.run_stages()).unwrap());
+        let stop_guard = generator.stop_token().drop_guard_ref();
+        runtime.block_on(generator.clock().sleep_until(PROCEDURE_START_US));
         procedure();
+        drop(stop_guard);
+        load.join().unwrap()
     });
-}
 
-async fn run_lookups(fixture: &Fixture, stop_token: &CancellationToken) {
-    let sticky_client = fixture.create_client();
-    let factory = ClientFactory::new(&fixture.load_client_config()).unwrap();
-    let options = ClientOptions { endpoint_policy: EndpointPolicy::Spread, ..ClientOptions::default() };
-    let spread_client = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options).unwrap();
-    for index in (0..SYNTHETIC_RECORD_COUNT).cycle().take_while(|_| !stop_token.is_cancelled()) {
-        let expected = generate_record(index, SYNTHETIC_VALUE_BYTES);
-        for client in [&sticky_client, &spread_client, &fixture.create_client()] {
-            assert_eq!(client.get(&expected.key).await.unwrap().record(), Some(&expected));
-        }
-        tokio::time::sleep(REQUEST_INTERVAL).await;
+    let report = Report::new(std::slice::from_ref(&history), &[], None).unwrap();
+    assert!(report.verdict.count_violations() == 0 && report.refusal_reasons.is_empty(), "{report}");
+    assert!(report.verdict.checked > 0 && report.verdict.unchecked == 0 && report.verdict.audited > 0, "{report}");
+    for edit in &history.edits {
+        assert!(edit.outcome.get_version().is_some(), "{edit:?}");
     }
-}
-
-fn run_edits(fixture: &Fixture, stop_token: &CancellationToken) {
-    let keys = (0..).map(|index| format!("load-{index}")).take_while(|_| !stop_token.is_cancelled());
-    let acknowledged: Vec<_> = keys.map(|key| (fixture.put_value(&key, key.as_bytes()), key)).collect();
-    let (runtime, client) = (Runtime::new().unwrap(), fixture.create_client());
-    for (version, key) in acknowledged {
-        let outcome = runtime.block_on(client.get_with_min_version(&key, version)).unwrap();
-        assert_eq!(outcome.record().map(|record| &*record.value), Some(key.as_bytes()));
+    // The audits read from the publisher. The operators must serve the same.
+    let client = fixture.create_client();
+    for audit in &history.audits {
+        let outcome = runtime.block_on(client.get_with_min_version(&audit.key, audit.version)).unwrap();
+        assert_eq!(outcome.record().map(|record| Digest::from_value(&record.value)), audit.content, "{audit:?}");
     }
 }

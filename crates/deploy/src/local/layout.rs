@@ -7,17 +7,19 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, getrlimit};
 use tpir_kernel::Kernel;
+use tpir_node::Limits;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::feed::Shard;
 
 use super::{CLUSTER_FILE, Cluster, Process};
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG};
-use crate::files::{FileMode, read_text, sync_directory, write_text, write_toml};
+use crate::files::{FileMode, append_config, read_text, sync_directory, write_text, write_toml};
 use crate::{
     CertificateOptions, NodeOptions, OperatorOptions, Role, RoleOptions, create_node_directory, create_operator,
-    create_owner,
+    create_owner, install_benchmark_chain,
 };
 
 const PUBLISHER_COUNT: usize = 3;
@@ -37,6 +39,8 @@ pub struct ClusterOptions {
     /// Threads of each scan server. By default the servers divide the cores: more threads evict each other's caches.
     pub scan_thread_count: Option<NonZeroUsize>,
     pub kernel: Option<Kernel>,
+    /// Lists TLS listeners with a benchmark chain as the browser URLs, instead of the plaintext listeners.
+    pub has_browser_tls: bool,
 }
 
 impl Cluster {
@@ -57,8 +61,8 @@ impl Cluster {
             fs::remove_dir_all(&staging_directory)?;
         }
         fs::create_dir(&staging_directory).with_context(|| format!("cannot write to {}", directory.display()))?;
-        let result =
-            write_nodes(&staging_directory, plan_nodes(&staging_directory, options, ports)).and_then(|processes| {
+        let result = write_nodes(&staging_directory, options, plan_nodes(&staging_directory, options, ports)).and_then(
+            |processes| {
                 let editor_config: EditorConfig = tpir_net::load_toml(&staging_directory.join(EDITOR_CONFIG))?;
                 create_table(&tpir_net::load_config(&processes[0].get_config_file())?, editor_config.token)?;
                 for process in processes[1..].iter().filter(|process| process.role != Role::Scan) {
@@ -67,7 +71,8 @@ impl Cluster {
                 move_entries(&staging_directory, directory)?;
                 let cluster = Self { directory: directory.into(), processes };
                 write_toml(&directory.join(CLUSTER_FILE), &cluster, FileMode::Public)
-            });
+            },
+        );
         fs::remove_dir_all(&staging_directory)?;
         result.and_then(|()| Self::open(directory))
     }
@@ -158,7 +163,7 @@ fn plan_nodes(
     nodes
 }
 
-fn write_nodes(directory: &Path, nodes: Vec<(Process, NodeOptions)>) -> Result<Vec<Process>> {
+fn write_nodes(directory: &Path, options: &ClusterOptions, nodes: Vec<(Process, NodeOptions)>) -> Result<Vec<Process>> {
     let select_nodes = |operator, role| {
         let matches = nodes.iter().filter(move |(process, _)| process.operator == operator && process.role == role);
         matches.map(|(_, node)| node)
@@ -166,13 +171,20 @@ fn write_nodes(directory: &Path, nodes: Vec<(Process, NodeOptions)>) -> Result<V
     let list_addresses =
         |operator, role| select_nodes(operator, role).map(|node| node.listen.to_string()).collect::<Vec<_>>();
     let descriptors = OperatorId::all().map(|id| {
-        let plaintext_addresses = select_nodes(Some(id), Role::Scan).filter_map(|node| node.plaintext_listen);
+        let format_browser_url = |node: &NodeOptions| {
+            let plaintext_listen = node.plaintext_listen?;
+            Some(if options.has_browser_tls {
+                format!("https://{}", node.listen)
+            } else {
+                format!("http://{plaintext_listen}")
+            })
+        };
         let options = OperatorOptions {
             id,
             name: format!("operator-{id}"),
             mirror_address: list_addresses(Some(id), Role::Mirror).remove(0),
             endpoints: list_addresses(Some(id), Role::Scan),
-            browser_urls: plaintext_addresses.map(|address| format!("http://{address}")).collect(),
+            browser_urls: select_nodes(Some(id), Role::Scan).filter_map(format_browser_url).collect(),
         };
         create_operator(&get_key_directory(directory, Some(id)), options)
     });
@@ -183,10 +195,28 @@ fn write_nodes(directory: &Path, nodes: Vec<(Process, NodeOptions)>) -> Result<V
     {
         write_text(&directory.join(name), &read_text(&owner_directory.join(name))?, mode)?;
     }
-    nodes
-        .into_iter()
-        .map(|(process, options)| create_node_directory(&process.directory, options).map(|()| process))
-        .collect()
+    let browser_server_count = nodes.iter().filter(|(_, node)| node.plaintext_listen.is_some()).count();
+    let write_node = |(process, node): (Process, NodeOptions)| {
+        let needs_chain = options.has_browser_tls && node.plaintext_listen.is_some();
+        let certificate = node.certificate.clone();
+        create_node_directory(&process.directory, node)?;
+        if needs_chain {
+            install_benchmark_chain(&process.directory, &certificate)?;
+            let max_connections = compute_browser_connection_limit(browser_server_count);
+            append_config(
+                &process.get_config_file(),
+                &format!("[node.limits]\nmax_connections = {max_connections}\n"),
+            )?;
+        }
+        Ok(process)
+    };
+    nodes.into_iter().map(write_node).collect()
+}
+
+/// Returns a `max_connections` at which one load generator on this host can hold every server's connections.
+fn compute_browser_connection_limit(server_count: usize) -> u64 {
+    let open_file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+    (open_file_limit / 4 * 3 / server_count as u64).clamp(1, Limits::default().max_connections.get().into())
 }
 
 /// Moves nothing if any name already exists in `target_directory`.

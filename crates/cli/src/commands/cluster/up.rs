@@ -69,6 +69,9 @@ struct LayoutArguments {
     /// The scan kernel [default: the fastest that the CPU supports].
     #[arg(long)]
     kernel: Option<Kernel>,
+    /// Serve the browser URLs over TLS, for `tpir bench --browser`. Real browsers do not trust the certificates.
+    #[arg(long = "browser-tls")]
+    has_browser_tls: bool,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -105,15 +108,24 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn create_cluster(directory: PathBuf, layout: LayoutArguments) -> Result<Cluster> {
-    let LayoutArguments { mut table_source, shard_count, replica_count, base_port, host, scan_thread_count, kernel } =
-        layout;
+    let LayoutArguments {
+        mut table_source,
+        shard_count,
+        replica_count,
+        base_port,
+        host,
+        scan_thread_count,
+        kernel,
+        has_browser_tls,
+    } = layout;
     let mut demo_file;
     if table_source.import.is_none() && table_source.synthetic.is_none() {
         demo_file = tempfile::NamedTempFile::with_suffix(".jsonl")?;
         demo_file.write_all(DEMO_TABLE)?;
         table_source.import = Some(demo_file.path().into());
     }
-    let options = ClusterOptions { shard_count, replica_count, host, base_port, scan_thread_count, kernel };
+    let options =
+        ClusterOptions { shard_count, replica_count, host, base_port, scan_thread_count, kernel, has_browser_tls };
     Cluster::create(&directory, &options, |config, token| table_source.create_table(config, vec![token]).map(drop))
 }
 
