@@ -147,7 +147,7 @@ impl BrowserTransport {
         let mut clients = self.clients.lock();
         let existing = clients.iter().position(|(id, client)| *id == operator && client.address() == server.address);
         let index = existing.unwrap_or_else(|| {
-            clients.push((operator, HttpClient::with_traffic(&server.address, &server.tls, self.traffic.clone())));
+            clients.push((operator, HttpClient::for_slow_link(&server.address, &server.tls, self.traffic.clone())));
             clients.len() - 1
         });
         clients[index].1.clone()
@@ -170,6 +170,11 @@ impl Transport for BrowserTransport {
             *request.headers_mut() = self.profile.headers.clone();
             read_body(self.get_http_client(operator, server).send_checked(request).await?, max_reply_bytes).await
         })
+    }
+
+    fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
+        let server = self.profile.servers_by_url.get(endpoint);
+        server.map_or(0, |server| self.get_http_client(operator, server).count_received_bytes())
     }
 }
 

@@ -70,6 +70,10 @@ impl Transport for MonitoredTransport {
         let reply = self.inner.post(operator, endpoint, path, body, max_reply_bytes);
         Box::pin(reply.inspect_err(|error| self.monitor.record_error(error)))
     }
+
+    fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
+        self.inner.count_received_bytes(operator, endpoint)
+    }
 }
 
 #[cfg(test)]
