@@ -2,8 +2,10 @@
 
 mod api_client;
 mod import;
+mod replacement_file;
 mod table_file;
 
 pub use api_client::{ApiClient, ApiError, RecordStream};
 pub use import::{ImportCounts, ImportOptions, ImportPlan, ScannedFile, apply_import};
-pub use table_file::{FileFormat, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};
+pub use replacement_file::ReplacementFile;
+pub use table_file::{FileFormat, Quoting, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};

@@ -1,28 +1,33 @@
-//! Table files: CSV, TSV and JSON Lines.
+//! Table files: CSV, TSV, JSON Lines and JSON arrays.
 
 mod arguments;
 mod cell_parser;
 mod delimited;
-mod json_lines;
+mod header;
+mod json;
+mod json_array;
+mod key_index;
 mod line_reader;
 mod mapping;
+mod source;
 mod writer;
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tpir_table::Record;
+use tpir_table::{MAX_VALUE_BYTES, Record};
 
-pub use self::arguments::{FileFormat, TableFileArgs};
+pub use self::arguments::{FileFormat, Quoting, TableFileArgs};
 use self::delimited::DelimitedDecoder;
-use self::json_lines::JsonLinesDecoder;
+use self::json::JsonDecoder;
+use self::key_index::KeyIndex;
 use self::line_reader::{LineReader, Position};
 pub use self::writer::TableFileWriter;
 
-const MAX_REPORTED_ERROR_COUNT: usize = 20;
+const MAX_MESSAGE_COUNT: usize = 20;
+const ENCODING_HINT: &str = "pass --encoding, such as windows-1252 for Excel's CSV or utf-16 for its Unicode Text";
 
 /// An open table file whose fields are mapped to keys, titles and values.
 pub struct TableFile {
@@ -47,19 +52,31 @@ pub struct ScanSummary {
     pub warnings: Vec<String>,
 }
 
+/// Keeps the first [`MAX_MESSAGE_COUNT`] messages and counts the rest.
+#[derive(Default)]
+struct MessageList {
+    messages: Vec<String>,
+    omitted_count: u64,
+}
+
+enum DecodedRow {
+    Record(Record),
+    Blank,
+    RepeatedHeader,
+}
+
 /// The part of reading that depends on the file format. A row is the text of one record.
 trait RowDecoder: Send + Sync {
     /// Reads one row into the empty `row`. It stays empty at the end of the file.
     fn read_row(&self, reader: &mut LineReader, row: &mut Vec<u8>) -> Result<()>;
 
-    /// Returns `None` for a blank row.
-    fn decode_row(&self, row: &str) -> Result<Option<Record>>;
+    fn decode_row(&self, row: &str) -> Result<DecodedRow>;
 
     fn describe_mapping(&self) -> String;
 }
 
 impl TableFile {
-    /// Opens `path` and selects its fields from the header, or from the first object of a JSON Lines file.
+    /// Opens `path`, or standard input for `-`, and selects the fields from the header or the first JSON objects.
     pub fn open(path: &Path, arguments: &TableFileArgs) -> Result<Self> {
         Self::read_header(path, arguments).with_context(|| format!("cannot read {}", path.display()))
     }
@@ -79,42 +96,52 @@ impl TableFile {
     /// error must be discarded.
     pub fn scan(&self, max_value_bytes: u32, mut visit: impl FnMut(RecordLocation, Record)) -> Result<ScanSummary> {
         let mut reader = LineReader::new(&self.file, self.data_start);
-        let mut key_lines = HashMap::new();
-        let (mut errors, mut error_count) = (String::new(), 0);
-        let mut totals_line_number = None;
+        let mut keys = KeyIndex::default();
+        let (mut errors, mut warnings) = (MessageList::default(), MessageList::default());
+        let (mut totals_line_number, mut largest_value_bytes) = (None, 0);
         let mut row = Vec::new();
         loop {
             let Position { offset, line_number } = reader.position();
             row.clear();
             let read_result = self.decoder.read_row(&mut reader, &mut row);
             let is_last_row = read_result.is_err() || row.is_empty();
-            match read_result.and_then(|()| self.validate_row(&row, max_value_bytes, line_number, &mut key_lines)) {
-                Ok(Some(record)) => {
-                    totals_line_number = is_totals_label(&record.key).then_some(line_number);
-                    visit(
-                        RecordLocation { offset, byte_count: row.len() as u32, checksum: crc32fast::hash(&row) },
-                        record,
-                    );
-                }
-                Ok(None) => {}
-                Err(error) => {
-                    error_count += 1;
-                    if error_count <= MAX_REPORTED_ERROR_COUNT {
-                        errors += &format!("\n  line {line_number}: {error:#}");
+            let result = read_result.and_then(|()| {
+                match self.decoder.decode_row(decode_text(&row)?)? {
+                    DecodedRow::Record(record) => {
+                        largest_value_bytes = record.value.len().max(largest_value_bytes);
+                        record.validate(max_value_bytes)?;
+                        keys.insert(decode_text(&record.key)?, line_number)?;
+                        totals_line_number = is_totals_label(&record.key).then_some(line_number);
+                        let checksum = crc32fast::hash(&row);
+                        visit(RecordLocation { offset, byte_count: row.len() as u32, checksum }, record);
                     }
+                    DecodedRow::RepeatedHeader => {
+                        warnings.push(format!("line {line_number} repeats the header, and is skipped"))
+                    }
+                    DecodedRow::Blank => {}
                 }
+                Ok(())
+            });
+            if let Err(error) = result {
+                errors.push(format!("line {line_number}: {error:#}"));
             }
             if is_last_row {
                 break;
             }
         }
-        if error_count > MAX_REPORTED_ERROR_COUNT {
-            errors += &format!("\n  and {} more", error_count - MAX_REPORTED_ERROR_COUNT);
+        let mut errors = errors.into_messages();
+        if largest_value_bytes > MAX_VALUE_BYTES as usize {
+            errors.push(format!("--max-value-bytes raises the value limit, but to at most {MAX_VALUE_BYTES}"));
+        } else if largest_value_bytes > max_value_bytes as usize {
+            errors.push(format!("pass --max-value-bytes {largest_value_bytes} to admit the largest value"));
         }
-        ensure!(error_count == 0, "{} has invalid rows:{errors}", self.path.display());
-        let warning =
-            totals_line_number.map(|line| format!("line {line} looks like a totals row, but is read as a record"));
-        Ok(ScanSummary { record_count: key_lines.len() as u64, warnings: warning.into_iter().collect() })
+        ensure!(errors.is_empty(), "{} has invalid rows:\n  {}", self.path.display(), errors.join("\n  "));
+        keys.describe_equivalent_keys().for_each(|warning| warnings.push(warning));
+        let mut warnings = warnings.into_messages();
+        warnings.extend(
+            totals_line_number.map(|line| format!("line {line} looks like a totals row, but is read as a record")),
+        );
+        Ok(ScanSummary { record_count: keys.len() as u64, warnings })
     }
 
     /// Reads a scanned record again. Fails if its text has changed since the scan.
@@ -123,37 +150,36 @@ impl TableFile {
         let mut row = vec![0; location.byte_count as usize];
         self.file.read_exact_at(&mut row, location.offset).with_context(describe_change)?;
         ensure!(crc32fast::hash(&row) == location.checksum, describe_change());
-        self.decoder.decode_row(decode_text(&row)?)?.with_context(describe_change)
+        let DecodedRow::Record(record) = self.decoder.decode_row(decode_text(&row)?)? else { bail!(describe_change()) };
+        Ok(record)
     }
 
     fn read_header(path: &Path, arguments: &TableFileArgs) -> Result<Self> {
-        ensure!(path.metadata()?.is_file(), "expected a regular file, since it is validated before it is imported");
-        let file = File::open(path)?;
+        let format = if arguments.format.is_some() { arguments.format } else { FileFormat::from_input_path(path)? };
+        let file = source::open_source(path, arguments.encoding)?;
         let mut reader = LineReader::from_start(&file);
-        let format = arguments.format.or_else(|| FileFormat::from_path(path)).or_else(|| detect_json_lines(&file));
-        let decoder: Box<dyn RowDecoder> = match format {
-            Some(FileFormat::Jsonl) => Box::new(JsonLinesDecoder::new(&mut LineReader::from_start(&file), arguments)?),
+        let decoder: Box<dyn RowDecoder> = match format.or_else(|| detect_json(&file)) {
+            Some(FileFormat::Jsonl) => Box::new(JsonDecoder::new(&mut reader, arguments)?),
             Some(format) => Box::new(DelimitedDecoder::new(&mut reader, format, arguments)?),
-            None => bail!("the file extension is not .csv, .tsv or .jsonl; save it as one of those or pass --format"),
+            None => bail!("the file extension is not .csv, .tsv or .jsonl; pass --format csv, tsv or jsonl"),
         };
         let data_start = reader.position();
         Ok(Self { path: path.to_owned(), file, decoder, data_start })
     }
+}
 
-    fn validate_row(
-        &self,
-        row: &[u8],
-        max_value_bytes: u32,
-        line_number: u64,
-        key_lines: &mut HashMap<Box<[u8]>, u64>,
-    ) -> Result<Option<Record>> {
-        let Some(record) = self.decoder.decode_row(decode_text(row)?)? else { return Ok(None) };
-        record.validate(max_value_bytes)?;
-        let first_line_number = *key_lines.entry(record.key.as_slice().into()).or_insert(line_number);
-        if first_line_number != line_number {
-            bail!("duplicate key {:?}, first on line {first_line_number}", String::from_utf8_lossy(&record.key));
+impl MessageList {
+    fn push(&mut self, message: String) {
+        if self.messages.len() < MAX_MESSAGE_COUNT {
+            self.messages.push(message);
+        } else {
+            self.omitted_count += 1;
         }
-        Ok(Some(record))
+    }
+
+    fn into_messages(mut self) -> Vec<String> {
+        self.messages.extend((self.omitted_count > 0).then(|| format!("and {} more", self.omitted_count)));
+        self.messages
     }
 }
 
@@ -164,14 +190,12 @@ impl RecordLocation {
     }
 }
 
-fn detect_json_lines(file: &File) -> Option<FileFormat> {
-    let mut prefix = [0; 1];
-    file.read_exact_at(&mut prefix, 0).ok()?;
-    (&prefix == b"{").then_some(FileFormat::Jsonl)
+fn detect_json(file: &File) -> Option<FileFormat> {
+    matches!(LineReader::from_start(file).skip_whitespace(), Ok(Some(b'{' | b'['))).then_some(FileFormat::Jsonl)
 }
 
 fn decode_text(bytes: &[u8]) -> Result<&str> {
-    str::from_utf8(bytes).ok().context("the text is not UTF-8; save the file with UTF-8 encoding")
+    str::from_utf8(bytes).ok().with_context(|| format!("the text is not UTF-8; {ENCODING_HINT}"))
 }
 
 fn is_totals_label(key: &[u8]) -> bool {

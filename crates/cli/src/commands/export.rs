@@ -1,15 +1,13 @@
 //! `tpir export`: writes every record of one version to a table file.
 
-use std::fs::Permissions;
 use std::io::{self, BufWriter, IsTerminal, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use serde_json::json;
-use tpir_editor::{ApiClient, FileFormat, TableFileWriter};
+use tpir_editor::{ApiClient, FileFormat, ReplacementFile, TableFileWriter};
 
 use crate::editing::{EditorArguments, run_editor_task, start_progress};
 
@@ -30,7 +28,13 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let path = arguments.path.or(arguments.file).filter(|path| path != "-");
-    let format = arguments.format.or_else(|| FileFormat::from_path(path.as_ref()?)).unwrap_or(FileFormat::Jsonl);
+    let format = match (arguments.format, &path) {
+        (None, Some(path)) => {
+            FileFormat::from_path(path).with_context(|| format!("cannot export to {}", path.display()))?
+        }
+        (format, _) => format,
+    };
+    let format = format.unwrap_or(FileFormat::Jsonl);
     run_editor_task(async {
         let client = arguments.editor.create_client()?;
         let progress = if path.is_none() && io::stdout().is_terminal() {
@@ -52,13 +56,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 async fn replace_file(client: &ApiClient, path: &Path, format: FileFormat, progress: &ProgressBar) -> Result<u64> {
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    ensure!(path.is_file() || !path.exists(), "expected a regular file; omit FILE to write to standard output");
-    let permissions = path.metadata().map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
-    let file = tempfile::Builder::new().permissions(permissions).tempfile_in(path.parent().unwrap_or(&path))?;
+    let file = ReplacementFile::create(path)?;
     let version = write_records(client, file.as_file(), format, progress).await?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
+    file.commit()?;
     Ok(version)
 }
 

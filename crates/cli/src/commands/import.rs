@@ -17,7 +17,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The CSV, TSV or JSON Lines file.
+    /// The CSV, TSV, JSON Lines or JSON file, optionally with .gz appended, or - for standard input.
     #[arg(value_name = "FILE", required_unless_present = "file", conflicts_with = "file")]
     path: Option<PathBuf>,
     /// The same as FILE.

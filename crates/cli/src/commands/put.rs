@@ -5,9 +5,10 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
-use tpir_protocol::edit::{Operation, Precondition};
-use tpir_table::MAX_VALUE_BYTES;
+use anyhow::{Context, Result, anyhow, ensure};
+use tpir_editor::ApiError;
+use tpir_protocol::edit::{ErrorCode, Operation, Precondition};
+use tpir_table::{MAX_TITLE_BYTES, MAX_VALUE_BYTES, TableError};
 
 use crate::editing::OperationArguments;
 
@@ -40,12 +41,21 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Some(path) => read_value(path).with_context(|| format!("cannot read {}", path.display()))?,
         None => arguments.value.unwrap_or_default().into_bytes(),
     };
+    let (title_bytes, value_bytes) = (arguments.title.as_ref().map_or(0, String::len), value.len());
+    ensure!(title_bytes <= MAX_TITLE_BYTES, TableError::TitleTooLarge(title_bytes));
     let precondition = arguments.if_absent.then_some(Precondition::Absent);
     let operation = match arguments.title {
         None if !arguments.no_title => Operation::put_value(arguments.key, value),
         title => Operation::put(arguments.key, title, value),
     };
-    arguments.operation.apply_operation(Operation { precondition, ..operation })
+    arguments.operation.apply_operation(Operation { precondition, ..operation }).map_err(|error| {
+        match error.downcast_ref() {
+            Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::TooLarge => {
+                anyhow!("{error:#}; `tpir import --max-value-bytes {value_bytes}` raises it")
+            }
+            _ => error,
+        }
+    })
 }
 
 fn read_value(path: &Path) -> Result<Vec<u8>> {

@@ -1,5 +1,7 @@
 //! `put`, `delete`, `import` and `export`.
 
+use std::fs::File;
+
 use serde_json::Value;
 use tpir_testing::wait_until;
 
@@ -42,6 +44,18 @@ fn import_writes_only_differences_and_export_round_trips() {
         assert_eq!(import_file(&fixture, &format!("{name} --delete-missing")), (version, [0, 0, 5, 0]));
     }
     assert_eq!(fixture.run_command("export --config editor.toml"), fixture.read_file("export.jsonl").as_bytes());
+
+    let mut import = fixture.create_command("import - --format csv --json --config editor.toml");
+    let output = import.stdin(File::open(fixture.get_path("first.csv")).unwrap()).output().unwrap();
+    assert_eq!(fixture.get_value("d", get_version(&serde_json::from_slice(&output.stdout).unwrap())), b"four");
+}
+
+#[test]
+fn export_refuses_the_extension_of_an_unsupported_format() {
+    let fixture = Fixture::new();
+    for name in ["guides.xlsx", "guides.csv.gz"] {
+        fixture.assert_usage_error(&format!("export {name} --config editor.toml"), "unsupported format");
+    }
 }
 
 #[test]
@@ -75,7 +89,10 @@ fn edits_honour_preconditions_idempotency_keys_and_the_value_limit() {
 
     let large_value = "x".repeat(32 << 10);
     fixture.write_file("large.csv", format!("key,value\nlarge,{large_value}\n"));
-    fixture.assert_usage_error("put large --file large.csv --config editor.toml", "limit is 4096");
+    fixture.assert_usage_error(
+        "put large --file large.csv --config editor.toml",
+        "limit is 4096; `tpir import --max-value-bytes",
+    );
     fixture.assert_usage_error("import large.csv --config editor.toml", "line 2: value has 32768 bytes");
     let (version, _) = import_file(&fixture, "large.csv --max-value-bytes 32768");
     assert_eq!(fixture.get_value("large", version), large_value.as_bytes());

@@ -2,11 +2,31 @@
 
 use std::path::Path;
 
+use anyhow::{Result, bail};
+use encoding_rs::Encoding;
+
+use super::source::has_gzip_extension;
+
+/// Extensions that promise a format which is neither read nor written.
+const UNSUPPORTED_EXTENSIONS: [&str; 20] = [
+    "7z", "bz2", "db", "docx", "gz", "html", "numbers", "ods", "parquet", "pdf", "sqlite", "tar", "tgz", "xls", "xlsm",
+    "xlsx", "xml", "xz", "zip", "zst",
+];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FileFormat {
     Csv,
     Tsv,
+    #[value(alias = "json")]
     Jsonl,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Quoting {
+    /// Quotes enclose a cell, as in RFC 4180
+    Standard,
+    /// Quotes are ordinary characters
+    None,
 }
 
 /// Field names match regardless of letter case, and spaces, `_` and `-` in them are equivalent.
@@ -19,6 +39,18 @@ pub struct TableFileArgs {
     /// CSV delimiter [default: the most frequent of comma, semicolon, tab and | in the header]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     pub delimiter: Option<u8>,
+    /// Text encoding, such as windows-1252 or utf-16 [default: utf-8]
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    pub encoding: Option<&'static Encoding>,
+    /// Meaning of quotes in CSV and TSV [default: standard; a TSV file with ambiguous quotes is refused]
+    #[arg(long)]
+    pub quoting: Option<Quoting>,
+    /// Line number of the CSV or TSV header; earlier lines are skipped
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..))]
+    pub header_line: Option<u64>,
+    /// Comma-separated field names for a CSV or TSV file without a header
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "header_line")]
+    pub field_names: Vec<String>,
     /// Field that holds the key [default: key, id, or the only name that ends in "id"]
     #[arg(long, value_name = "NAME")]
     pub key_field: Option<String>,
@@ -38,14 +70,29 @@ pub struct TableFileArgs {
 }
 
 impl FileFormat {
-    pub fn from_path(path: &Path) -> Option<Self> {
-        match path.extension()?.to_ascii_lowercase().to_str()? {
+    /// Returns `None` for an unknown extension, and fails for that of an unsupported format.
+    pub fn from_path(path: &Path) -> Result<Option<Self>> {
+        let extension = path.extension().unwrap_or_default().to_string_lossy().to_ascii_lowercase();
+        Ok(match extension.as_str() {
             "csv" | "txt" => Some(Self::Csv),
             "tsv" | "tab" => Some(Self::Tsv),
             "jsonl" | "ndjson" | "json" => Some(Self::Jsonl),
+            other if UNSUPPORTED_EXTENSIONS.contains(&other) => {
+                bail!("the file extension .{other} names an unsupported format; use .csv, .tsv or .jsonl")
+            }
             _ => None,
-        }
+        })
     }
+
+    /// Like [`Self::from_path`], but ignores a final `.gz`.
+    pub(super) fn from_input_path(path: &Path) -> Result<Option<Self>> {
+        if has_gzip_extension(path) { Self::from_path(&path.with_extension("")) } else { Self::from_path(path) }
+    }
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .ok_or("expected a WHATWG encoding label, such as windows-1252, utf-16 or shift_jis")
 }
 
 fn parse_delimiter(text: &str) -> Result<u8, &'static str> {

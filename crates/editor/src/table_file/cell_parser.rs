@@ -3,8 +3,19 @@
 use anyhow::{Result, ensure};
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
-use super::decode_text;
 use super::line_reader::LineReader;
+use super::{Quoting, decode_text};
+
+const QUOTING_HINT: &str = "pass --quoting none if quotes are ordinary characters, or else --quoting standard";
+
+#[derive(Clone, Copy)]
+pub(super) struct Dialect {
+    pub delimiter: u8,
+    /// Whether spaces at the start of a cell are padding, as in `a, b, c`.
+    pub has_padding: bool,
+    /// `None` if unknown: spreadsheets quote the cells of a TSV file, but database dumps do not.
+    pub quoting: Option<Quoting>,
+}
 
 pub(super) struct Cell {
     pub text: String,
@@ -20,8 +31,9 @@ enum CellStyle {
 
 pub(super) struct CellParser {
     reader: Reader,
-    /// Whether spaces at the start of a cell are padding, as in `a, b, c`.
-    has_padding: bool,
+    dialect: Dialect,
+    /// The quoting that the cells so far imply, if the dialect has none.
+    observed_quoting: Option<Quoting>,
     buffer: Vec<u8>,
 }
 
@@ -39,13 +51,15 @@ impl Cell {
 }
 
 impl CellParser {
-    pub fn new(delimiter: u8, has_padding: bool) -> Self {
-        Self { reader: ReaderBuilder::new().delimiter(delimiter).build(), has_padding, buffer: Vec::new() }
+    pub fn new(dialect: Dialect) -> Self {
+        let is_quoting_enabled = dialect.quoting != Some(Quoting::None);
+        let reader = ReaderBuilder::new().delimiter(dialect.delimiter).quoting(is_quoting_enabled).build();
+        Self { reader, dialect, observed_quoting: None, buffer: Vec::new() }
     }
 
     /// Appends lines to `row`, which holds the row's first line, while a quoted cell is open.
     pub fn complete_row(&mut self, reader: &mut LineReader, row: &mut Vec<u8>) -> Result<()> {
-        if !row.contains(&b'"') {
+        if self.dialect.quoting == Some(Quoting::None) || !row.contains(&b'"') {
             return Ok(());
         }
         self.reader.reset();
@@ -70,16 +84,11 @@ impl CellParser {
             let (result, input_length, text_length) = self.read_field(input);
             let has_delimiter = result == ReadFieldResult::Field { record_end: false };
             let source = &input[..input_length - usize::from(has_delimiter)];
-            let text = decode_text(&self.buffer[..text_length])?;
-            let is_quoted = source.starts_with(b"\"");
-            ensure!(
-                !is_quoted || source == format!("\"{}\"", text.replace('"', "\"\"")).as_bytes(),
-                "field {} has an unclosed quote or text after its closing quote; write a quote inside quotes as \"\"",
-                cells.len() + 1
-            );
-            cells.push(Cell {
-                text: text.to_owned(),
-                style: if is_quoted { CellStyle::Quoted } else { CellStyle::Plain },
+            let text = decode_text(&self.buffer[..text_length])?.to_owned();
+            cells.push(if source.starts_with(b"\"") && self.dialect.quoting != Some(Quoting::None) {
+                self.interpret_quotes(decode_text(source)?, text, cells.len() + 1)?
+            } else {
+                Cell { text, style: CellStyle::Plain }
             });
             if !has_delimiter {
                 return Ok(cells);
@@ -88,12 +97,44 @@ impl CellParser {
         }
     }
 
+    /// `source` starts with a quote, and `text` is its content under standard quoting.
+    fn interpret_quotes(&mut self, source: &str, text: String, field_number: usize) -> Result<Cell> {
+        let content = source[1..].strip_suffix('"');
+        let is_well_formed = content.is_some_and(|content| content == text.replace('"', "\"\""));
+        let has_delimiter = || text.contains(char::from(self.dialect.delimiter));
+        let has_line_break = || text.contains(['\r', '\n']);
+        // For example `"Walking" pneumonia`, which no writer with standard quoting produces.
+        let is_quoted_phrase =
+            || source.matches('"').count().is_multiple_of(2) && !has_delimiter() && !has_line_break();
+        ensure!(
+            is_well_formed || (self.dialect.quoting.is_none() && is_quoted_phrase()),
+            "field {field_number} has an unclosed quote or text after its closing quote; write a quote inside quotes \
+             as \"\", or pass --quoting none if quotes are ordinary characters"
+        );
+        if self.dialect.quoting.is_none() {
+            ensure!(
+                !(has_line_break() && has_delimiter()),
+                "the quotes of field {field_number} enclose lines that could be separate rows; {QUOTING_HINT}"
+            );
+            let quoting = if is_well_formed { Quoting::Standard } else { Quoting::None };
+            ensure!(
+                *self.observed_quoting.get_or_insert(quoting) == quoting,
+                "field {field_number} uses quotes differently from an earlier cell; {QUOTING_HINT}"
+            );
+        }
+        Ok(if is_well_formed {
+            Cell { text, style: CellStyle::Quoted }
+        } else {
+            Cell { text: source.to_owned(), style: CellStyle::Plain }
+        })
+    }
+
     fn read_field(&mut self, input: &[u8]) -> (ReadFieldResult, usize, usize) {
         self.buffer.resize(self.buffer.len().max(input.len() + 1), 0);
         self.reader.read_field(input, &mut self.buffer)
     }
 
     fn count_padding(&self, input: &[u8]) -> usize {
-        input.iter().take_while(|&&byte| self.has_padding && byte == b' ').count()
+        input.iter().take_while(|&&byte| self.dialect.has_padding && byte == b' ').count()
     }
 }

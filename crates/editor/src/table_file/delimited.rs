@@ -2,32 +2,23 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
-use tpir_table::Record;
 
 use super::cell_parser::{Cell, CellParser};
+use super::header::Header;
 use super::line_reader::LineReader;
-use super::mapping::{FieldMapping, Fields, find_field_index, resolve_key_field};
+use super::mapping::{FieldMapping, Fields, find_field_index, is_same_name};
 use super::writer::{ESCAPE_CHARACTER, ESCAPED_FIELDS_FIELD};
-use super::{FileFormat, RowDecoder, TableFileArgs, decode_text};
-
-/// The last of equally frequent delimiters wins.
-const DELIMITERS: [u8; 4] = *b"|\t;,";
-/// Spreadsheets put titles and export details above the header.
-const MAX_HEADER_LINE_NUMBER: u64 = 20;
+use super::{DecodedRow, FileFormat, RowDecoder, TableFileArgs};
 
 pub(super) struct DelimitedDecoder {
     header: Header,
-    mapping: FieldMapping,
-}
-
-struct Header {
-    line_number: u64,
-    delimiter: u8,
-    names: Vec<String>,
+    /// Where the field names come from, for messages.
+    header_source: String,
     parser: Mutex<CellParser>,
+    mapping: FieldMapping,
 }
 
 struct Row<'a> {
@@ -36,89 +27,68 @@ struct Row<'a> {
 }
 
 impl DelimitedDecoder {
-    /// Reads up to the header: the first row that names the key field.
+    /// Leaves `reader` at the first row of data.
     pub fn new(reader: &mut LineReader, format: FileFormat, arguments: &TableFileArgs) -> Result<Self> {
-        let mut delimiter = arguments.delimiter.or((format == FileFormat::Tsv).then_some(b'\t'));
-        let (mut max_name_count, mut error) = (0, anyhow!("the file has no header row"));
-        while reader.position().line_number <= MAX_HEADER_LINE_NUMBER {
-            let line_number = reader.position().line_number;
-            let describe_line = || format!("line {line_number}");
-            let header = Header::read(reader, &mut delimiter).with_context(describe_line)?;
-            let names = Vec::from_iter(header.names.iter().map(String::as_str).filter(|name| !name.is_empty()));
-            match resolve_key_field(&names, arguments) {
-                // A title such as "Hospitals by ID" is not a header.
-                Ok(name) if names.len() == 1 && name.contains(' ') && arguments.key_field.is_none() => {}
-                Ok(_) => {
-                    return Ok(Self {
-                        mapping: FieldMapping::resolve(&names, arguments).with_context(describe_line)?,
-                        header,
-                    });
-                }
-                Err(cause) if names.len() > max_name_count => {
-                    (max_name_count, error) = (names.len(), cause.context(describe_line()))
-                }
-                Err(_) => {}
-            }
-        }
-        Err(error)
+        let header = Header::find(reader, format, arguments)?;
+        let header_source = if arguments.field_names.is_empty() {
+            format!("line {}", header.line_number)
+        } else {
+            "--field-names".into()
+        };
+        let mapping = FieldMapping::resolve(&header.list_nonempty_names(), arguments).context(header_source.clone())?;
+        Ok(Self { parser: Mutex::new(CellParser::new(header.dialect)), header, header_source, mapping })
     }
 }
 
 impl RowDecoder for DelimitedDecoder {
     fn read_row(&self, reader: &mut LineReader, row: &mut Vec<u8>) -> Result<()> {
         reader.append_line(row)?;
-        self.header.parser.lock().complete_row(reader, row)
+        self.parser.lock().complete_row(reader, row)
     }
 
-    fn decode_row(&self, row: &str) -> Result<Option<Record>> {
-        let cells = self.header.parser.lock().parse_cells(row)?;
+    fn decode_row(&self, row: &str) -> Result<DecodedRow> {
+        let cells = self.parser.lock().parse_cells(row)?;
         let Some(last_used_index) = cells.iter().rposition(|cell| !cell.text.trim().is_empty()) else {
-            return Ok(None);
+            return Ok(DecodedRow::Blank);
         };
         let names = &self.header.names;
         ensure!(
             cells.len() >= names.len() && last_used_index < names.len(),
-            "the row has {} fields, but the header on line {} has {}",
+            "the row has {} fields, but the header ({}) has {}",
             cells.len(),
-            self.header.line_number,
+            self.header_source,
             names.len()
         );
         let mut row = Row { names, cells };
+        if row.is_header()? {
+            return Ok(DecodedRow::RepeatedHeader);
+        }
         row.remove_escapes()?;
-        self.mapping.build_record(&row).map(Some)
+        self.mapping.build_record(&row).map(DecodedRow::Record)
     }
 
     fn describe_mapping(&self) -> String {
-        let Header { delimiter, line_number, .. } = self.header;
-        format!("delimiter: {:?}; header: line {line_number}; {}", char::from(delimiter), self.mapping)
-    }
-}
-
-impl Header {
-    /// Reads one row as a header. A `sep=;` line, which Excel understands, sets `known_delimiter`.
-    fn read(reader: &mut LineReader, known_delimiter: &mut Option<u8>) -> Result<Self> {
-        let line_number = reader.position().line_number;
-        let mut row = Vec::new();
-        reader.append_line(&mut row)?;
-        if let [b's', b'e', b'p', b'=', delimiter, b'\r' | b'\n', ..] = row[..] {
-            known_delimiter.get_or_insert(delimiter);
-        }
-        let count_matches = |pattern: &[u8]| row.windows(pattern.len()).filter(|window| *window == pattern).count();
-        let most_frequent = DELIMITERS.into_iter().max_by_key(|&delimiter| count_matches(&[delimiter]));
-        let delimiter = known_delimiter.or(most_frequent).unwrap_or(b',');
-        let mut parser =
-            CellParser::new(delimiter, 2 * count_matches(&[delimiter, b' ']) > count_matches(&[delimiter]));
-        parser.complete_row(reader, &mut row)?;
-        let mut names =
-            Vec::from_iter(parser.parse_cells(decode_text(&row)?)?.iter().map(|cell| cell.text.trim().to_owned()));
-        while names.pop_if(|name| name.is_empty()).is_some() {}
-        Ok(Self { line_number, delimiter, names, parser: Mutex::new(parser) })
+        let delimiter = char::from(self.header.dialect.delimiter);
+        format!("delimiter: {delimiter:?}; header: {}; {}", self.header_source, self.mapping)
     }
 }
 
 impl Row<'_> {
     fn find_index(&self, name: &str) -> Result<Option<usize>> {
         find_field_index(self.names.iter().map(String::as_str), name)
+    }
+
+    /// Concatenated files repeat their header. Fails if the names are in another order, as the following cells would be.
+    fn is_header(&self) -> Result<bool> {
+        let cells = &self.cells[..self.names.len()];
+        if cells.iter().zip(self.names).all(|(cell, name)| is_same_name(&cell.text, name)) {
+            return Ok(true);
+        }
+        ensure!(
+            !self.names.iter().all(|name| cells.iter().any(|cell| is_same_name(&cell.text, name))),
+            "the row repeats the header with its fields in another order; import each part as a separate file"
+        );
+        Ok(false)
     }
 
     /// Reverses the escaping of [`super::TableFileWriter`].

@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Result, ensure};
 
 /// Admits the largest value with every byte written as a six-character JSON escape.
-const MAX_ROW_BYTES: usize = 8 * tpir_table::MAX_VALUE_BYTES as usize;
-const BUFFER_BYTES: usize = 256 << 10;
+pub(super) const MAX_ROW_BYTES: usize = 8 * tpir_table::MAX_VALUE_BYTES as usize;
+const BUFFER_BYTES: usize = 64 << 10;
 pub(super) const BYTE_ORDER_MARK: &[u8] = "\u{FEFF}".as_bytes();
 
 #[derive(Clone, Copy)]
@@ -45,6 +45,28 @@ impl<'a> LineReader<'a> {
         self.position
     }
 
+    pub fn seek(&mut self, position: Position) {
+        *self = Self::new(self.reader.get_ref().file, position);
+    }
+
+    /// Returns `None` at the end of the file.
+    #[inline]
+    pub fn read_byte(&mut self) -> io::Result<Option<u8>> {
+        let Some(byte) = self.peek_byte()? else { return Ok(None) };
+        self.reader.consume(1);
+        self.position.offset += 1;
+        self.position.line_number += u64::from(byte == b'\n' || (byte == b'\r' && self.peek_byte()? != Some(b'\n')));
+        Ok(Some(byte))
+    }
+
+    /// Advances to the next byte that is not ASCII whitespace, and returns it unconsumed.
+    pub fn skip_whitespace(&mut self) -> io::Result<Option<u8>> {
+        while self.peek_byte()?.is_some_and(|byte| byte.is_ascii_whitespace()) {
+            self.read_byte()?;
+        }
+        self.peek_byte()
+    }
+
     /// Appends the next line and its terminator to `row`. Returns false at the end of the file.
     pub fn append_line(&mut self, row: &mut Vec<u8>) -> Result<bool> {
         let start = row.len();
@@ -66,6 +88,11 @@ impl<'a> LineReader<'a> {
         self.position.offset += (row.len() - start) as u64;
         self.position.line_number += 1;
         Ok(row.len() > start)
+    }
+
+    #[inline]
+    fn peek_byte(&mut self) -> io::Result<Option<u8>> {
+        Ok(self.reader.fill_buf()?.first().copied())
     }
 }
 

@@ -20,6 +20,7 @@ pub(super) const BASE64_FIELD: &str = "value_base64";
 const DEFAULT_KEY_FIELDS: [&str; 2] = [KEY_FIELD, "id"];
 const DEFAULT_TITLE_FIELDS: [&str; 3] = [TITLE_FIELD, "question", "name"];
 const DEFAULT_VALUE_FIELDS: [&str; 6] = [VALUE_FIELD, BASE64_FIELD, "answer", "body", "text", "content"];
+const VALUE_HINT: &str = "--value-field or --whole-row selects another value";
 const MAX_LISTED_NAME_COUNT: usize = 40;
 
 /// The fields of one row.
@@ -37,12 +38,22 @@ pub(super) trait Fields {
     fn collect_names(&self) -> Result<Vec<&str>>;
 }
 
+/// How a list of names identifies the key field.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum KeyMatch {
+    WholeName,
+    /// As in `Facility ID`, but also in data such as `medical-id`.
+    LastWord,
+}
+
+#[derive(PartialEq)]
 pub(super) struct FieldMapping {
     key_field: String,
     title_field: Option<String>,
     value_source: ValueSource,
 }
 
+#[derive(PartialEq)]
 enum ValueSource {
     /// [`VALUE_FIELD`] or [`BASE64_FIELD`], whichever the row has.
     TextOrBase64,
@@ -87,7 +98,7 @@ impl FieldMapping {
             ValueSource::TextOrBase64 => decode_text_or_base64(fields)?,
             ValueSource::Field(name) => fields
                 .get_text(name)?
-                .with_context(|| format!("value field {name:?} is missing or null"))?
+                .with_context(|| format!("value field {name:?} is missing or null; {VALUE_HINT}"))?
                 .into_owned()
                 .into_bytes(),
             ValueSource::Fields(names) => encode_fields(fields, names.iter().map(String::as_str))?,
@@ -111,7 +122,28 @@ impl fmt::Display for FieldMapping {
     }
 }
 
-pub(super) fn resolve_key_field(names: &[&str], arguments: &TableFileArgs) -> Result<String> {
+pub(super) fn match_key_field(names: &[&str], arguments: &TableFileArgs) -> Option<KeyMatch> {
+    match &arguments.key_field {
+        Some(name) => find_default_field(names, &[name]).map(|_| KeyMatch::WholeName),
+        None if find_default_field(names, &DEFAULT_KEY_FIELDS).is_some() => Some(KeyMatch::WholeName),
+        None => find_by_last_word(names, "id").map(|_| KeyMatch::LastWord),
+    }
+}
+
+pub(super) fn names_value_field(names: &[&str], arguments: &TableFileArgs) -> bool {
+    match arguments.value_fields.first() {
+        Some(name) => find_default_field(names, &[name]).is_some(),
+        None => find_default_field(names, &DEFAULT_VALUE_FIELDS).is_some(),
+    }
+}
+
+/// Returns true if a field called `name` can be the default title or value.
+pub(super) fn is_default_title_or_value(name: &str) -> bool {
+    DEFAULT_TITLE_FIELDS.iter().chain(&DEFAULT_VALUE_FIELDS).any(|default| is_same_name(name, default))
+        || find_by_last_word(&[name], "name").is_some()
+}
+
+fn resolve_key_field(names: &[&str], arguments: &TableFileArgs) -> Result<String> {
     match &arguments.key_field {
         Some(name) => require_field(names, name, "--key-field"),
         None => find_default_field(names, &DEFAULT_KEY_FIELDS).or_else(|| find_by_last_word(names, "id")).with_context(
@@ -149,7 +181,7 @@ fn decode_text_or_base64(fields: &impl Fields) -> Result<Vec<u8>> {
         (Some(text), None) => Ok(text.into_owned().into_bytes()),
         (Some(text), Some(_)) if !text.is_empty() => bail!("both {VALUE_FIELD:?} and {BASE64_FIELD:?} are set"),
         (_, Some(encoded)) => BASE64.decode(&*encoded).with_context(|| format!("invalid {BASE64_FIELD:?}")),
-        (None, None) => bail!("value field {VALUE_FIELD:?} or {BASE64_FIELD:?} is missing or null"),
+        (None, None) => bail!("value field {VALUE_FIELD:?} or {BASE64_FIELD:?} is missing or null; {VALUE_HINT}"),
     }
 }
 
@@ -172,17 +204,25 @@ fn find_by_last_word(names: &[&str], word: &str) -> Option<String> {
     matches.next().filter(|_| matches.next().is_none()).map(|&name| name.to_owned())
 }
 
-fn is_same_name(left: &str, right: &str) -> bool {
+pub(super) fn is_same_name(left: &str, right: &str) -> bool {
+    // Most comparisons end here, without Unicode case mapping.
+    if let (Some(left), Some(right)) = (left.bytes().next(), right.bytes().next())
+        && left.is_ascii_alphanumeric()
+        && right.is_ascii_alphanumeric()
+        && !left.eq_ignore_ascii_case(&right)
+    {
+        return false;
+    }
     normalize_name(left).eq(normalize_name(right))
 }
 
-fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+pub(super) fn normalize_name(name: &str) -> impl Iterator<Item = char> {
     let characters = name.trim().chars().flat_map(char::to_lowercase);
     characters
         .map(|character| if character.is_whitespace() || matches!(character, '_' | '-') { ' ' } else { character })
 }
 
-fn list_names(names: &[&str]) -> String {
+pub(super) fn list_names(names: &[&str]) -> String {
     let listed_names = names.iter().take(MAX_LISTED_NAME_COUNT).map(|name| &name[..name.floor_char_boundary(60)]);
     format!("{:?}", Vec::from_iter(listed_names))
 }

@@ -79,7 +79,20 @@ impl<W: Write> TableFileWriter<W> {
 
 /// An empty title is escaped too, since an empty cell means no title.
 fn needs_escape(name: &str, text: &str) -> bool {
-    let is_special =
-        |character: char| character.is_ascii_digit() || character.is_whitespace() || "=+-@'".contains(character);
-    text.starts_with(is_special) || (name == TITLE_FIELD && text.is_empty())
+    match text.chars().next() {
+        None => name == TITLE_FIELD,
+        Some('{' | '[' | '"' | '<') => false,
+        Some(character) => !character.is_alphabetic() || is_boolean_or_date(text),
+    }
+}
+
+/// Matches text that starts with a letter and that a spreadsheet converts, such as `true`, `SEPT2` or `May 5, 2027`.
+fn is_boolean_or_date(text: &str) -> bool {
+    const MAX_DATE_BYTES: usize = 40;
+    const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+    let is_month = |prefix: &str| MONTHS.iter().any(|month| prefix.eq_ignore_ascii_case(month));
+    ["true", "false"].iter().any(|word| text.trim_end().eq_ignore_ascii_case(word))
+        || (text.len() <= MAX_DATE_BYTES
+            && text.get(..3).is_some_and(is_month)
+            && text.bytes().any(|byte| byte.is_ascii_digit()))
 }

@@ -1,3 +1,8 @@
+mod headers;
+mod json;
+mod quoting;
+mod sources;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -17,7 +22,7 @@ struct Command {
 
 /// Returns the scanned records, and checks that random access returns the same ones.
 fn read_path(path: &Path, options: &[&str]) -> Result<Vec<Record>> {
-    let file = TableFile::open(path, &Command::parse_from(options).arguments)?;
+    let file = TableFile::open(path, &Command::try_parse_from(options)?.arguments)?;
     let mut records = Vec::new();
     file.scan(MAX_VALUE_BYTES, |location, record| {
         assert_eq!(file.read_record(location).unwrap(), record);
@@ -40,6 +45,11 @@ fn read_content(suffix: &str, content: impl AsRef<[u8]>, options: &[&str]) -> Re
 fn assert_error(suffix: &str, content: impl AsRef<[u8]>, expected: &[&str]) {
     let message = format!("{:#}", read_content(suffix, content, &[]).unwrap_err());
     assert!(expected.iter().all(|part| message.contains(part)), "{message}");
+}
+
+fn collect_warnings(suffix: &str, content: &str) -> Vec<String> {
+    let file = TableFile::open(&write_file(suffix, content), &TableFileArgs::default()).unwrap();
+    file.scan(MAX_VALUE_BYTES, |_, _| {}).unwrap().warnings
 }
 
 fn create_record(key: &str, title: Option<&str>, value: impl AsRef<[u8]>) -> Record {
@@ -127,13 +137,12 @@ fn malformed_files_get_a_message_that_names_the_cause() {
     assert_error(".xlsx", "PK", &["file extension"]);
     assert_error(".csv", "a,b\n1,2\n", &["--key-field", r#"["a", "b"]"#]);
     assert_error(".csv", b"key,value\na,caf\xe9\n", &["line 2", "not UTF-8"]);
-    assert_error(".csv", b"\xff\xfek\0e\0y\0", &["line 1", "not UTF-8"]);
-    assert_error(".tsv", "key\tvalue\na\t\"Rest\" is best\n", &["line 2", "after its closing quote"]);
+    assert_error(".csv", b"\xff\xfek\0e\0y\0", &["line 1", "--encoding"]);
+    assert_error(".csv", "key,value\na,\"Rest\" is best\n", &["line 2", "after its closing quote"]);
     assert_error(".csv", "key,value,value\na,1,2\n", &["more than once"]);
     assert_error(".csv", "key,,b\na,1,2\n", &["line 2: field 2 has text but no name"]);
     assert_error(".csv", "key,value\n\x1b[31m,1\n\x1b[31m,2\n", &[r"\u{1b}[31m"]);
     assert_error(".csv", format!("key,value\n{}", ",x\n".repeat(25)), &["line 21:", "and 5 more"]);
-    assert_error(".json", "[{\"key\": \"a\"}]", &["line 1", "found an array"]);
     assert_error(".jsonl", "x".repeat(9 << 20), &["line 1", "exceeds"]);
     let lines = [r#"{"key":"a","value":null}"#, r#"{"key":"b","value_base64":"?"}"#, r#"{"key":"c","#, r#"{"key":[]}"#];
     assert_error(
@@ -145,8 +154,25 @@ fn malformed_files_get_a_message_that_names_the_cause() {
 
 #[test]
 fn a_totals_row_gets_a_warning() {
-    let file = TableFile::open(&write_file(".csv", "key,value\na,1\nTotal,1\n\n"), &TableFileArgs::default()).unwrap();
-    assert!(file.scan(10, |_, _| {}).unwrap().warnings[0].starts_with("line 3 looks like a totals row"));
+    let warnings = collect_warnings(".csv", "key,value\na,1\nTotal,1\n\n");
+    assert!(warnings[0].starts_with("line 3 looks like a totals row"));
+}
+
+#[test]
+fn keys_that_differ_only_in_normalization_stay_distinct_and_get_a_warning() {
+    for (first, second) in [("caf\u{E9}", "cafe\u{301}"), ("cafe\u{301}", "caf\u{E9}"), ("\u{212B}", "A\u{30A}")] {
+        let content = format!("key,value\n{first},1\no\u{308}l,2\n{second},3\n");
+        let records = read_content(".csv", &content, &[]).unwrap();
+        assert_eq!([&records[0].key, &records[2].key], [first.as_bytes(), second.as_bytes()]);
+        let warnings = collect_warnings(".csv", &content);
+        assert!(warnings.len() == 1 && warnings[0].starts_with("line 2 and line 4 "), "{warnings:?}");
+    }
+}
+
+#[test]
+fn a_size_error_names_the_limit_that_admits_the_file() {
+    let content = format!("key,value\na,{}\nb,{}\n", "x".repeat(30_000), "x".repeat(20_000));
+    assert_error(".csv", content, &["--max-value-bytes 30000"]);
 }
 
 #[test]
@@ -171,7 +197,20 @@ fn export_records(records: &[Record], format: FileFormat) -> String {
 
 #[test]
 fn written_files_read_back_in_every_format() {
-    let texts = ["plain", "=1+1", "'", "007", " padded ", "a,\"b\";\tc\r\nd\n", "\u{FEFF}日本語", "\0\x1b[0m"];
+    let texts = [
+        "plain",
+        "=1+1",
+        "'",
+        "007",
+        " padded ",
+        "a,\"b\";\tc\r\nd\n",
+        "\u{FEFF}日本語",
+        "\0\x1b[0m",
+        "key",
+        "TRUE",
+        "(5)",
+        "\"a\" b",
+    ];
     let mut records = Vec::from_iter(texts.map(|text| create_record(text, Some(text), text)));
     records.extend([create_record("binary", None, [255, 0]), create_record("empty", Some(""), "")]);
     for (format, suffix) in [(FileFormat::Jsonl, ".jsonl"), (FileFormat::Csv, ".csv"), (FileFormat::Tsv, ".tsv")] {
@@ -185,6 +224,14 @@ fn written_files_read_back_in_every_format() {
 fn a_spreadsheet_reads_exported_formulas_and_numbers_as_text() {
     let content = export_records(&[create_record("007", Some("Flu"), "=1+1")], FileFormat::Csv);
     assert_eq!(content.lines().nth(1), Some(r#""'007","Flu","'=1+1","","key value""#));
+    let is_escaped =
+        |text: &str| export_records(&[create_record("a", None, text)], FileFormat::Csv).ends_with(",\"value\"\n");
+    for text in ["@A1", "\t=1", "\u{FF1D}1+1", ".5", "(5)", "$5", "#N/A", "true", "SEPT2", "May 5, 2027"] {
+        assert!(is_escaped(text), "{text}");
+    }
+    for text in ["Marfan syndrome", "True story", "B12", "{}", "\u{65E5}\u{672C}"] {
+        assert!(!is_escaped(text), "{text}");
+    }
 }
 
 #[test]

@@ -1,0 +1,55 @@
+//! Replaces a file atomically. The new content has no name until it is complete, so a killed process leaves no file.
+
+use std::fs::File;
+use std::io::{self, Seek};
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, linkat};
+use tempfile::Builder;
+
+pub struct ReplacementFile {
+    path: PathBuf,
+    directory: PathBuf,
+    file: File,
+}
+
+impl ReplacementFile {
+    /// Follows a symbolic link at `path`, and keeps the permissions of an existing file.
+    pub fn create(path: &Path) -> Result<Self> {
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        ensure!(path.is_file() || !path.exists(), "expected a regular file; omit FILE to write to standard output");
+        let directory = path.parent().context("the path has no parent directory")?.to_owned();
+        let file = tempfile::tempfile_in(&directory)?;
+        if let Ok(metadata) = path.metadata() {
+            file.set_permissions(metadata.permissions())?;
+        }
+        Ok(Self { path, directory, file })
+    }
+
+    pub fn as_file(&self) -> &File {
+        &self.file
+    }
+
+    /// Makes the written content durable under the destination path.
+    pub fn commit(mut self) -> Result<()> {
+        self.file.sync_all()?;
+        let descriptor_path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+        let link_file = |path: &Path| Ok(linkat(CWD, &descriptor_path, CWD, path, AtFlags::SYMLINK_FOLLOW)?);
+        let temporary_path = match Builder::new().make_in(&self.directory, link_file) {
+            Ok(link) => link.into_temp_path(),
+            // Only a file system with `O_TMPFILE` can link an unnamed file.
+            Err(_) => {
+                let mut copy =
+                    Builder::new().permissions(self.file.metadata()?.permissions()).tempfile_in(&self.directory)?;
+                self.file.rewind()?;
+                io::copy(&mut self.file, copy.as_file_mut())?;
+                copy.as_file().sync_all()?;
+                copy.into_temp_path()
+            }
+        };
+        temporary_path.persist(&self.path)?;
+        Ok(File::open(&self.directory)?.sync_all()?)
+    }
+}

@@ -1,0 +1,212 @@
+//! Finds the header of a CSV or TSV file. If two lines could be the header, the error names both.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+
+use super::cell_parser::{CellParser, Dialect};
+use super::line_reader::LineReader;
+use super::mapping::{KeyMatch, is_same_name, list_names, match_key_field, names_value_field};
+use super::writer::ESCAPED_FIELDS_FIELD;
+use super::{ENCODING_HINT, FileFormat, Quoting, TableFileArgs, decode_text};
+
+/// The last of equally frequent delimiters wins.
+const DELIMITERS: [u8; 4] = *b"|\t;,";
+/// Spreadsheets put titles and export details above the header.
+const MAX_HEADER_LINE_NUMBER: u64 = 20;
+
+pub(super) struct Header {
+    pub line_number: u64,
+    pub dialect: Dialect,
+    /// Has no empty name at its end.
+    pub names: Vec<String>,
+    follows_blank_row: bool,
+}
+
+/// Reads rows as candidates for the header.
+struct HeaderReader<'a, 'file> {
+    lines: &'a mut LineReader<'file>,
+    arguments: &'a TableFileArgs,
+    /// `None` selects the delimiter of each row separately.
+    delimiter: Option<u8>,
+}
+
+impl Header {
+    /// Leaves `lines` at the first row of data.
+    pub fn find(lines: &mut LineReader, format: FileFormat, arguments: &TableFileArgs) -> Result<Self> {
+        let delimiter = arguments.delimiter.or(read_delimiter_line(lines).context("line 1")?);
+        let delimiter = delimiter.or((format == FileFormat::Tsv).then_some(b'\t'));
+        let mut reader = HeaderReader { lines, arguments, delimiter };
+        if !arguments.field_names.is_empty() {
+            return reader.apply_field_names();
+        }
+        if let Some(line_number) = arguments.header_line {
+            return reader.read_at_line(line_number);
+        }
+        let header = reader.find_first_candidate()?;
+        let data_start = reader.lines.position();
+        reader.reject_second_candidate(&header)?;
+        reader.lines.seek(data_start);
+        Ok(header)
+    }
+
+    pub fn list_nonempty_names(&self) -> Vec<&str> {
+        self.names.iter().map(String::as_str).filter(|name| !name.is_empty()).collect()
+    }
+
+    fn match_key_field(&self, arguments: &TableFileArgs) -> Option<KeyMatch> {
+        let names = self.list_nonempty_names();
+        // A title such as "Hospitals by ID" is not a header.
+        let is_title = matches!(names[..], [name] if name.contains(' '));
+        match_key_field(&names, arguments).filter(|&key_match| key_match == KeyMatch::WholeName || !is_title)
+    }
+
+    fn names_key_and_value(&self, arguments: &TableFileArgs) -> bool {
+        self.match_key_field(arguments) == Some(KeyMatch::WholeName)
+            && names_value_field(&self.list_nonempty_names(), arguments)
+    }
+
+    fn has_same_names(&self, other: &Self) -> bool {
+        self.names.len() == other.names.len()
+            && self.names.iter().zip(&other.names).all(|(left, right)| is_same_name(left, right))
+    }
+
+    /// Returns the error for a row that names no key field.
+    fn describe_missing_key_field(&self, arguments: &TableFileArgs) -> String {
+        let (line_number, names) = (self.line_number, list_names(&self.list_nonempty_names()));
+        let cause = match &arguments.key_field {
+            Some(name) => format!("--key-field {name:?} is not one of the fields {names}"),
+            None => format!("no field is named key or id in {names}; if that row is the header, pass --key-field NAME"),
+        };
+        format!(
+            "line {line_number}: {cause}. A header is required: if the file has none, supply it with \
+             --field-names NAME,NAME"
+        )
+    }
+}
+
+impl HeaderReader<'_, '_> {
+    fn apply_field_names(&mut self) -> Result<Header> {
+        let data_start = self.lines.position();
+        let first_row = self.read_nonblank_row()?.context("the file has no rows")?;
+        self.lines.seek(data_start);
+        let names = self.arguments.field_names.iter().map(|name| name.trim().to_owned()).collect();
+        Ok(Header { names, ..first_row })
+    }
+
+    fn read_at_line(&mut self, line_number: u64) -> Result<Header> {
+        while self.lines.position().line_number < line_number && self.lines.append_line(&mut Vec::new())? {}
+        let header = self.read_nonblank_row()?.filter(|header| header.line_number == line_number);
+        header.with_context(|| format!("--header-line {line_number}: that line has no field names"))
+    }
+
+    /// Returns the first row that names the key field, unless an earlier row could be the header instead.
+    fn find_first_candidate(&mut self) -> Result<Header> {
+        let mut widest_row: Option<Header> = None;
+        while self.lines.position().line_number <= MAX_HEADER_LINE_NUMBER {
+            let row = match self.read_nonblank_row() {
+                Ok(Some(row)) => row,
+                Err(error) if widest_row.as_ref().is_none_or(|row| row.names.len() == 1) => return Err(error),
+                _ => break,
+            };
+            let Some(key_match) = row.match_key_field(self.arguments) else {
+                widest_row = widest_row.filter(|widest| widest.names.len() >= row.names.len()).or(Some(row));
+                continue;
+            };
+            let Some(earlier_row) = widest_row else { return Ok(row) };
+            let is_preamble = earlier_row.names.len() < row.names.len()
+                && (earlier_row.names.len() == 1 || row.follows_blank_row || key_match == KeyMatch::WholeName);
+            ensure!(
+                is_preamble,
+                "{}. If the header is line {1}, {2}, pass --header-line {1}",
+                earlier_row.describe_missing_key_field(self.arguments),
+                row.line_number,
+                list_names(&row.list_nonempty_names())
+            );
+            return Ok(row);
+        }
+        Err(widest_row.map_or(anyhow!("the file has no header row"), |row| {
+            anyhow!(row.describe_missing_key_field(self.arguments))
+        }))
+    }
+
+    /// Fails if `header` could be a preamble line, such as `Report ID,4471`, above the real header.
+    fn reject_second_candidate(&mut self, header: &Header) -> Result<()> {
+        if header.names_key_and_value(self.arguments) {
+            return Ok(());
+        }
+        let has_numeric_name = header.list_nonempty_names().iter().any(|name| !name.contains(char::is_alphabetic));
+        // The scan reports malformed rows.
+        while self.lines.position().line_number <= MAX_HEADER_LINE_NUMBER
+            && let Ok(Some(row)) = self.read_nonblank_row()
+        {
+            let is_wider = row.names.len() > header.names.len() && row.dialect.delimiter == header.dialect.delimiter;
+            if row.match_key_field(self.arguments).is_some()
+                && !row.has_same_names(header)
+                && (has_numeric_name || is_wider || row.follows_blank_row || row.names_key_and_value(self.arguments))
+            {
+                bail!(
+                    "the header could be line {0}, {1}, or line {2}, {3}; pass --header-line {0} or --header-line {2}",
+                    header.line_number,
+                    list_names(&header.list_nonempty_names()),
+                    row.line_number,
+                    list_names(&row.list_nonempty_names()),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` at the end of the file.
+    fn read_nonblank_row(&mut self) -> Result<Option<Header>> {
+        let mut follows_blank_row = false;
+        loop {
+            let line_number = self.lines.position().line_number;
+            match self.read_row().with_context(|| format!("line {line_number}"))? {
+                None => return Ok(None),
+                Some((_, names)) if names.is_empty() => follows_blank_row = true,
+                Some((dialect, names)) => return Ok(Some(Header { line_number, dialect, names, follows_blank_row })),
+            }
+        }
+    }
+
+    fn read_row(&mut self) -> Result<Option<(Dialect, Vec<String>)>> {
+        let mut row = Vec::new();
+        if !self.lines.append_line(&mut row)? {
+            return Ok(None);
+        }
+        ensure!(!row.contains(&0), "the text has NUL bytes; {ENCODING_HINT}");
+        let mut dialect = self.select_dialect(&row);
+        let mut parser = CellParser::new(dialect);
+        parser.complete_row(self.lines, &mut row)?;
+        let cells = parser.parse_cells(decode_text(&row)?)?;
+        let mut names = Vec::from_iter(cells.iter().map(|cell| cell.text.trim().to_owned()));
+        while names.pop_if(|name| name.is_empty()).is_some() {}
+        // An export uses standard quoting, also after a spreadsheet has saved it again.
+        if names.iter().any(|name| name == ESCAPED_FIELDS_FIELD) {
+            dialect.quoting.get_or_insert(Quoting::Standard);
+        }
+        Ok(Some((dialect, names)))
+    }
+
+    fn select_dialect(&self, line: &[u8]) -> Dialect {
+        let count_matches = |pattern: &[u8]| line.windows(pattern.len()).filter(|window| *window == pattern).count();
+        let find_most_frequent = || DELIMITERS.into_iter().max_by_key(|&delimiter| count_matches(&[delimiter]));
+        let delimiter = self.delimiter.or_else(find_most_frequent).unwrap_or(b',');
+        let is_quoting_certain = b",;".contains(&delimiter) || line.starts_with(b"\"");
+        Dialect {
+            delimiter,
+            has_padding: 2 * count_matches(&[delimiter, b' ']) > count_matches(&[delimiter]),
+            quoting: self.arguments.quoting.or(is_quoting_certain.then_some(Quoting::Standard)),
+        }
+    }
+}
+
+/// Consumes a first line such as `sep=;`, which Excel understands, and returns its delimiter.
+fn read_delimiter_line(lines: &mut LineReader) -> Result<Option<u8>> {
+    let (start, mut line) = (lines.position(), Vec::new());
+    lines.append_line(&mut line)?;
+    if let [b's', b'e', b'p', b'=', delimiter, b'\r' | b'\n', ..] = line[..] {
+        return Ok(Some(delimiter));
+    }
+    lines.seek(start);
+    Ok(None)
+}

@@ -1,0 +1,194 @@
+//! JSON objects: one per line, or as the elements of one array.
+
+use std::borrow::Cow;
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use super::json_array::{enter_array, read_element, remove_whitespace};
+use super::line_reader::LineReader;
+use super::mapping::{FieldMapping, Fields, find_field_index, is_default_title_or_value, is_same_name, normalize_name};
+use super::{DecodedRow, RowDecoder, TableFileArgs, decode_text};
+
+/// The number of objects whose field names select the defaults. Reading all would parse every file twice.
+const SAMPLED_OBJECT_COUNT: usize = 1000;
+
+pub(super) struct JsonDecoder {
+    is_array: bool,
+    arguments: TableFileArgs,
+    names: FieldNames,
+    /// `None` for a file without objects, such as the export of an empty table.
+    mapping: Option<FieldMapping>,
+}
+
+/// The union of the field names of several objects.
+#[derive(Default)]
+struct FieldNames {
+    /// In order of appearance, each as the first object that has it spells it.
+    distinct_names: Vec<String>,
+    normalized_names: HashSet<String>,
+    spellings: HashSet<String>,
+}
+
+/// Members keep their source text, so that numbers are never rounded.
+#[derive(Deserialize)]
+struct Object<'a>(#[serde(borrow, with = "tuple_vec_map")] Vec<(String, &'a RawValue)>);
+
+impl JsonDecoder {
+    /// Leaves `reader` at the first object.
+    pub fn new(reader: &mut LineReader, arguments: &TableFileArgs) -> Result<Self> {
+        let is_array = enter_array(reader)?;
+        let data_start = reader.position();
+        let mut decoder = Self { is_array, arguments: arguments.clone(), names: FieldNames::default(), mapping: None };
+        if decoder.sample_names(reader)? > 0 {
+            decoder.mapping = Some(decoder.resolve_mapping(&[])?);
+        }
+        reader.seek(data_start);
+        Ok(decoder)
+    }
+
+    /// Collects the names of the first objects, and reads on until it has found each field that an option names.
+    /// Returns the number of objects read.
+    fn sample_names(&mut self, reader: &mut LineReader) -> Result<usize> {
+        let TableFileArgs { title_field, value_fields, .. } = &self.arguments;
+        let mut missing_names = Vec::from_iter(title_field.iter().chain(value_fields));
+        let (mut object_count, mut row) = (0, Vec::new());
+        while object_count < SAMPLED_OBJECT_COUNT || !missing_names.is_empty() {
+            let line_number = reader.position().line_number;
+            let describe_line = || format!("line {line_number}");
+            row.clear();
+            self.read_row(reader, &mut row).with_context(describe_line)?;
+            if row.is_empty() {
+                break;
+            }
+            let object = match decode_text(&row).and_then(Object::parse) {
+                Ok(Some(object)) => object,
+                Err(error) if object_count == 0 => return Err(error.context(describe_line())),
+                // The scan lists all malformed lines.
+                _ => continue,
+            };
+            let missing_count = missing_names.len();
+            missing_names.retain(|missing| !object.list_names().any(|name| is_same_name(name, missing)));
+            if object_count < SAMPLED_OBJECT_COUNT || missing_names.len() < missing_count {
+                self.names.insert_object(&object);
+            }
+            object_count += 1;
+        }
+        Ok(object_count)
+    }
+
+    fn resolve_mapping(&self, additional_names: &[&str]) -> Result<FieldMapping> {
+        let names = self.names.distinct_names.iter().map(String::as_str).chain(additional_names.iter().copied());
+        let mut mapping = FieldMapping::resolve(&Vec::from_iter(names), &self.arguments)?;
+        // Objects after the sample may have a title.
+        if !self.arguments.no_title {
+            mapping.enable_titles();
+        }
+        Ok(mapping)
+    }
+
+    /// Fails if `object` has a field that the sample lacks, and that would have been selected.
+    fn reject_late_fields(&self, object: &Object, mapping: &FieldMapping) -> Result<()> {
+        for name in object.list_names().filter(|name| !self.names.contains(name) && is_default_title_or_value(name)) {
+            ensure!(
+                self.resolve_mapping(&[name])? == *mapping,
+                "field {name:?} could be the title or the value, but the first {SAMPLED_OBJECT_COUNT} objects lack \
+                 it; pass --title-field or --no-title, and --value-field or --whole-row"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl RowDecoder for JsonDecoder {
+    fn read_row(&self, reader: &mut LineReader, row: &mut Vec<u8>) -> Result<()> {
+        if self.is_array { read_element(reader, row) } else { reader.append_line(row).map(drop) }
+    }
+
+    fn decode_row(&self, row: &str) -> Result<DecodedRow> {
+        let row = if self.is_array { Cow::Owned(remove_whitespace(row)) } else { row.into() };
+        let (Some(mapping), Some(object)) = (&self.mapping, Object::parse(&row)?) else { return Ok(DecodedRow::Blank) };
+        self.reject_late_fields(&object, mapping)?;
+        mapping.build_record(&object).map(DecodedRow::Record)
+    }
+
+    fn describe_mapping(&self) -> String {
+        let format = if self.is_array { "JSON array" } else { "JSON Lines" };
+        self.mapping.as_ref().map_or(format!("{format}; no records"), |mapping| format!("{format}; {mapping}"))
+    }
+}
+
+impl FieldNames {
+    fn insert_object(&mut self, object: &Object) {
+        let first_new_index = self.distinct_names.len();
+        for name in object.list_names() {
+            if !self.contains(name) {
+                self.distinct_names.push(name.to_owned());
+            }
+            if !self.spellings.contains(name) {
+                self.spellings.insert(name.to_owned());
+            }
+        }
+        let new_names = &self.distinct_names[first_new_index..];
+        self.normalized_names.extend(new_names.iter().map(|name| String::from_iter(normalize_name(name))));
+    }
+
+    fn contains(&self, name: &str) -> bool {
+        self.spellings.contains(name) || self.normalized_names.contains(&String::from_iter(normalize_name(name)))
+    }
+}
+
+impl<'a> Object<'a> {
+    /// Returns `None` for a blank line. Concatenated files may have a byte order mark on any line.
+    fn parse(line: &'a str) -> Result<Option<Self>> {
+        let line = line.trim_start_matches('\u{FEFF}');
+        let text = line.trim_ascii_start();
+        if text.is_empty() {
+            return Ok(None);
+        }
+        ensure!(text.starts_with('{'), "expected one JSON object per line");
+        serde_json::from_str(line.trim_ascii_end()).map_err(|error| {
+            let message = error.to_string().replace(" at line 1 column ", " at column ");
+            anyhow!("expected one JSON object per line, or one array of objects: {message}")
+        })
+    }
+
+    fn list_names(&self) -> impl Iterator<Item = &str> + Clone {
+        self.0.iter().map(|(name, _)| name.as_str())
+    }
+
+    fn get_member(&self, name: &str) -> Result<Option<&'a RawValue>> {
+        Ok(find_field_index(self.list_names(), name)?.map(|index| self.0[index].1))
+    }
+}
+
+impl Fields for Object<'_> {
+    /// A string yields its content, and any other JSON value its source text.
+    fn get_text(&self, name: &str) -> Result<Option<Cow<'_, str>>> {
+        Ok(match self.get_member(name)?.map(RawValue::get) {
+            None | Some("null") => None,
+            Some(json) if json.starts_with('"') => Some(
+                serde_json::from_str(json)
+                    .ok()
+                    .with_context(|| format!("field {name:?} has an unpaired surrogate escape"))?,
+            ),
+            Some(json) => Some(json.into()),
+        })
+    }
+
+    fn get_label(&self, name: &str) -> Result<Option<Cow<'_, str>>> {
+        let is_nested = self.get_member(name)?.is_some_and(|member| member.get().starts_with(['{', '[']));
+        ensure!(!is_nested, "field {name:?} is an object or an array; expected a string or a number");
+        self.get_text(name)
+    }
+
+    fn get_json(&self, name: &str) -> Result<impl Serialize> {
+        self.get_member(name)
+    }
+
+    fn collect_names(&self) -> Result<Vec<&str>> {
+        Ok(self.list_names().collect())
+    }
+}

@@ -1,0 +1,61 @@
+use crate::{assert_error, collect_warnings, create_record, read_content};
+
+#[test]
+fn a_data_row_that_names_a_key_field_is_not_the_header() {
+    for key in ["photo-id", "id", "key"] {
+        for rows in ["", "burns,Burns,Cool it\n", "\n"] {
+            let content = format!("code,title,body\n{rows}{key},Cards,Carry one\nrash,Rash,Wash it\n");
+            assert_error(".csv", &content, &["line 1", "--key-field"]);
+            let records = read_content(".csv", &content, &["--key-field=code"]).unwrap();
+            assert!(records.contains(&create_record(key, Some("Cards"), "Carry one")));
+        }
+    }
+    assert_error(".csv", "code,title\nphoto-id,Cards,Carry one\nrash,Rash,Wash it\n", &["line 1", "--key-field"]);
+}
+
+#[test]
+fn two_possible_headers_are_both_named() {
+    for (preamble, header, line_number) in [
+        ("Batch ID,93\nAuthor,Kim\n\n", "key,value", 4),
+        ("Batch ID,spring\n", "key,value", 2),
+        ("ID,93\n", "Guide ID,value", 2),
+        ("Batch ID,spring\n\n", "Guide ID,value", 3),
+        ("Author,Kim\n\n", "key,value", 3),
+    ] {
+        let (content, option) = (format!("{preamble}{header}\na,1\n"), format!("--header-line {line_number}"));
+        assert_error(".csv", &content, &["line 1", &option]);
+        let records = read_content(".csv", &content, &Vec::from_iter(option.split(' '))).unwrap();
+        assert_eq!(records, [create_record("a", None, "1")]);
+    }
+}
+
+#[test]
+fn data_that_resembles_a_header_is_a_record() {
+    let records = read_content(".csv", "key,value\n\nid,text\n", &[]).unwrap();
+    assert_eq!(records, [create_record("id", None, "text")]);
+    let records =
+        read_content(".csv", "Clinics\nClinic ID,Notes\n7,Bring photo ID\n", &["--value-field=notes"]).unwrap();
+    assert_eq!(records, [create_record("7", None, "Bring photo ID")]);
+}
+
+#[test]
+fn field_names_supply_a_missing_header() {
+    let content = "\"C1\";\"West\";\"open\"\n\"C2\";\"East\";\"closed\"\n";
+    assert_error(".csv", content, &["A header is required", "--field-names"]);
+    assert_eq!(
+        read_content(".csv", content, &["--field-names=id,name,text"]).unwrap(),
+        [create_record("C1", Some("West"), "open"), create_record("C2", Some("East"), "closed")]
+    );
+    assert!(read_content(".csv", content, &["--field-names=id,name"]).is_err());
+}
+
+#[test]
+fn a_repeated_header_is_not_a_record() {
+    for header in ["key,value", "KEY, Value", "\u{FEFF}\"key\",\"value\""] {
+        let content = format!("key,value\na,1\n{header}\nb,2\n");
+        let expected = [create_record("a", None, "1"), create_record("b", None, "2")];
+        assert_eq!(read_content(".csv", &content, &[]).unwrap(), expected);
+        assert_eq!(collect_warnings(".csv", &content), ["line 3 repeats the header, and is skipped"]);
+    }
+    assert_error(".csv", "key,value\na,1\nvalue,key\n2,b\n", &["line 3", "another order"]);
+}

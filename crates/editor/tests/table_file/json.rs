@@ -1,0 +1,61 @@
+use crate::{assert_error, create_record, read_content};
+
+fn generate_lines(line_count: usize) -> String {
+    String::from_iter((0..line_count).map(|index| format!("{{\"id\":{index},\"body\":\"x\"}}\n")))
+}
+
+#[test]
+fn a_title_is_read_although_the_first_object_has_none() {
+    for (line_count, name) in [(1, "question"), (999, "Drug Name"), (1500, "title")] {
+        let content = generate_lines(line_count) + &format!(r#"{{"id":"z","{name}":"Zinc","body":"y"}}"#);
+        assert_eq!(read_content(".jsonl", content, &[]).unwrap()[line_count], create_record("z", Some("Zinc"), "y"));
+    }
+}
+
+#[test]
+fn a_default_field_after_the_sample_is_not_dropped() {
+    let content = generate_lines(1500) + r#"{"id":"z","question":"Zinc?","body":"y"}"#;
+    assert_error(".jsonl", &content, &["line 1501", "--title-field"]);
+    let records = read_content(".jsonl", &content, &["--title-field=question"]).unwrap();
+    assert_eq!(records[1500], create_record("z", Some("Zinc?"), "y"));
+}
+
+#[test]
+fn selected_fields_may_be_absent_from_some_objects() {
+    let content = "{\"id\":\"a\",\"dose\":[1]}\n{\"id\":\"b\",\"risk\":\"low\"}\n";
+    assert_eq!(
+        read_content(".jsonl", content, &["--value-field=dose", "--value-field=risk"]).unwrap(),
+        [
+            create_record("a", None, r#"{"dose":[1],"risk":null}"#),
+            create_record("b", None, r#"{"dose":null,"risk":"low"}"#)
+        ]
+    );
+    let error = read_content(".jsonl", content, &["--value-field=dose", "--value-field=rsik"]).unwrap_err();
+    assert!(format!("{error:#}").contains(r#""rsik" is not one of the fields ["id", "dose", "risk"]"#));
+}
+
+#[test]
+fn an_array_gives_the_same_records_with_any_indentation() {
+    let compact = r#"[{"id":"a","body":"x\\"},{"id":"b","body":{"text":["]\" , }",1.10]}}]"#;
+    let indented = "\u{FEFF}\r\n[\r\n {\"id\": \"a\",\r\n  \"body\": \"x\\\\\"} ,\r\n {\"id\": \"b\", \"body\": {\r\n  \
+                    \"text\": [ \"]\\\" , }\", 1.10 ]\r\n }}\r\n]\r\n";
+    let expected = [create_record("a", None, "x\\"), create_record("b", None, r#"{"text":["]\" , }",1.10]}"#)];
+    for (suffix, content) in [(".json", compact), (".json", indented), ("", indented)] {
+        assert_eq!(read_content(suffix, content, &[]).unwrap(), expected);
+    }
+    assert_eq!(read_content(".json", "[ ]", &[]).unwrap(), []);
+}
+
+#[test]
+fn a_truncated_or_malformed_array_is_refused() {
+    let content = r#"[{"id":"a","body":"x"}, {"id":"b","body":"y"}]"#;
+    for length in 1..content.len() {
+        assert!(read_content(".json", &content[..length], &[]).is_err(), "{length}");
+    }
+    assert_error(".json", content.replace("\"b\"", "\"a\""), &["duplicate key"]);
+    assert_error(".json", content.replace("\"b\"", "\"a\"").replace(", ", ",\r\n\r"), &["line 3: duplicate key"]);
+    assert_error(".json", content.replace(", ", " "), &["expected `,` or `]`"]);
+    assert_error(".json", content.repeat(2), &["after the array"]);
+    assert_error(".json", "[1]", &["expected a JSON object"]);
+    assert_error(".json", format!("[{{\"id\":{}", "[".repeat(9 << 20)), &["exceeds"]);
+}

@@ -1,0 +1,36 @@
+use crate::{assert_error, create_record, read_content};
+
+#[test]
+fn stray_quotes_do_not_merge_rows() {
+    for delimiter in ["\t", "|"] {
+        let content = "key,value\na,\"tape\nb,pad\nc,bandage 2\"\n".replace(',', delimiter);
+        assert_error(".txt", &content, &["line 2", "--quoting none"]);
+        assert_eq!(
+            read_content(".txt", &content, &["--quoting=none"]).unwrap(),
+            [
+                create_record("a", None, "\"tape"),
+                create_record("b", None, "pad"),
+                create_record("c", None, "bandage 2\"")
+            ]
+        );
+        assert_eq!(read_content(".txt", &content, &["--quoting=standard"]).unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn a_tsv_cell_may_start_with_a_quoted_phrase() {
+    let content = "key\ttitle\tvalue\na\t\"Pink\" eye\tIt is \"catching\"\n";
+    assert_eq!(
+        read_content(".tsv", content, &[]).unwrap(),
+        [create_record("a", Some("\"Pink\" eye"), "It is \"catching\"")]
+    );
+    assert_error(".tsv", format!("{content}b\t\"Stye\"\tx\n"), &["line 3", "--quoting none"]);
+}
+
+#[test]
+fn a_tsv_file_from_a_spreadsheet_has_standard_quoting() {
+    let content = "key\tvalue\na\t\"two\nlines\"\nb\t\"2\"\" pad\"";
+    let expected = [create_record("a", None, "two\nlines"), create_record("b", None, "2\" pad")];
+    assert_eq!(read_content(".tsv", content, &[]).unwrap(), expected);
+    assert_error(".tsv", content.trim_end_matches('"'), &["line 4", "unclosed quote"]);
+}
