@@ -1,6 +1,6 @@
 //! Finds the header of a CSV or TSV file. If two lines could be the header, the error names both.
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::cell_parser::{CellParser, Dialect};
 use super::line_reader::LineReader;
@@ -64,6 +64,15 @@ impl Header {
             && names_value_field(&self.list_nonempty_names(), arguments)
     }
 
+    /// Returns true if this row cannot be the header of a table in which `later_row` is data.
+    fn is_preamble_of(&self, later_row: &Self, key_match: KeyMatch) -> bool {
+        let (name_count, later_width) = (self.list_nonempty_names().len(), later_row.names.len());
+        // Merged cells that label groups of columns leave most cells empty.
+        let has_group_labels = name_count < self.names.len() && 2 * name_count < later_width;
+        let is_distinct = self.names.len() == 1 || later_row.follows_blank_row || key_match == KeyMatch::WholeName;
+        has_group_labels || (self.names.len() < later_width && is_distinct)
+    }
+
     fn has_same_names(&self, other: &Self) -> bool {
         self.names.len() == other.names.len()
             && self.names.iter().zip(&other.names).all(|(left, right)| is_same_name(left, right))
@@ -72,6 +81,14 @@ impl Header {
     /// Returns the error for a row that names no key field.
     fn describe_missing_key_field(&self, arguments: &TableFileArgs) -> String {
         let (line_number, names) = (self.line_number, list_names(&self.list_nonempty_names()));
+        if let [name] = &self.names[..]
+            && let Some(delimiter) = name.bytes().find(|byte| DELIMITERS.contains(byte))
+        {
+            let [expected, found] = [self.dialect.delimiter, delimiter].map(char::from);
+            return format!(
+                "line {line_number} has no delimiter {expected:?}; to split {names}, pass --delimiter {found:?}"
+            );
+        }
         let cause = match &arguments.key_field {
             Some(name) => format!("--key-field {name:?} is not one of the fields {names}"),
             None => format!("no field is named key or id in {names}; if that row is the header, pass --key-field NAME"),
@@ -100,32 +117,29 @@ impl HeaderReader<'_, '_> {
 
     /// Returns the first row that names the key field, unless an earlier row could be the header instead.
     fn find_first_candidate(&mut self) -> Result<Header> {
-        let mut widest_row: Option<Header> = None;
+        let mut earlier_rows = Vec::<Header>::new();
         while self.lines.position().line_number <= MAX_HEADER_LINE_NUMBER {
             let row = match self.read_nonblank_row() {
                 Ok(Some(row)) => row,
-                Err(error) if widest_row.as_ref().is_none_or(|row| row.names.len() == 1) => return Err(error),
+                Err(error) if earlier_rows.iter().all(|row| row.names.len() == 1) => return Err(error),
                 _ => break,
             };
             let Some(key_match) = row.match_key_field(self.arguments) else {
-                widest_row = widest_row.filter(|widest| widest.names.len() >= row.names.len()).or(Some(row));
+                earlier_rows.push(row);
                 continue;
             };
-            let Some(earlier_row) = widest_row else { return Ok(row) };
-            let is_preamble = earlier_row.names.len() < row.names.len()
-                && (earlier_row.names.len() == 1 || row.follows_blank_row || key_match == KeyMatch::WholeName);
-            ensure!(
-                is_preamble,
+            let Some(earlier_row) = earlier_rows.iter().find(|earlier| !earlier.is_preamble_of(&row, key_match)) else {
+                return Ok(row);
+            };
+            bail!(
                 "{}. If the header is line {1}, {2}, pass --header-line {1}",
                 earlier_row.describe_missing_key_field(self.arguments),
                 row.line_number,
                 list_names(&row.list_nonempty_names())
             );
-            return Ok(row);
         }
-        Err(widest_row.map_or(anyhow!("the file has no header row"), |row| {
-            anyhow!(row.describe_missing_key_field(self.arguments))
-        }))
+        let first_widest_row = earlier_rows.iter().rev().max_by_key(|row| row.names.len());
+        bail!(first_widest_row.context("the file has no header row")?.describe_missing_key_field(self.arguments))
     }
 
     /// Fails if `header` could be a preamble line, such as `Report ID,4471`, above the real header.

@@ -169,6 +169,7 @@ impl Fields for Object<'_> {
     fn get_text(&self, name: &str) -> Result<Option<Cow<'_, str>>> {
         Ok(match self.get_member(name)?.map(RawValue::get) {
             None | Some("null") => None,
+            Some(json) if json.starts_with('"') && !json.contains('\\') => Some(json[1..json.len() - 1].into()),
             Some(json) if json.starts_with('"') => Some(
                 serde_json::from_str(json)
                     .ok()

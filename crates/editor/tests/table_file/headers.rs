@@ -39,6 +39,12 @@ fn data_that_resembles_a_header_is_a_record() {
 }
 
 #[test]
+fn group_labels_above_the_header_are_skipped() {
+    let content = "Clinic,,,,Hours\nClinic ID,Name,Town,Phone,Text\n7,West,Ely,,open\n";
+    assert_eq!(read_content(".csv", content, &[]).unwrap(), [create_record("7", Some("West"), "open")]);
+}
+
+#[test]
 fn field_names_supply_a_missing_header() {
     let content = "\"C1\";\"West\";\"open\"\n\"C2\";\"East\";\"closed\"\n";
     assert_error(".csv", content, &["A header is required", "--field-names"]);

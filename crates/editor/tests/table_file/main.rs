@@ -73,6 +73,7 @@ fn spreadsheet_variants_give_the_same_records() {
         clean.replace("007", " 007 "),
         clean.replace("key,title,value", "\"KEY\",Title ,Value"),
         format!("\u{FEFF}{clean}"),
+        format!(",Content,\n{clean}"),
         format!("sep=:\n{}", clean.replace(',', ":")),
         format!("Guides by ID,,\nExported,2027-01-01,\n,,\n{clean}"),
     ] {
@@ -134,6 +135,7 @@ fn errors_give_the_line_on_which_each_row_starts() {
 #[test]
 fn malformed_files_get_a_message_that_names_the_cause() {
     assert_error(".csv", "", &["no header row"]);
+    assert_error(".tsv", "key;value\na;1\n", &["--delimiter ';'"]);
     assert_error(".xlsx", "PK", &["file extension"]);
     assert_error(".csv", "a,b\n1,2\n", &["--key-field", r#"["a", "b"]"#]);
     assert_error(".csv", b"key,value\na,caf\xe9\n", &["line 2", "not UTF-8"]);
