@@ -6,14 +6,17 @@ use std::collections::HashSet;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tpir_table::Record;
 
 use super::json_array::{enter_array, read_element, remove_whitespace};
 use super::line_reader::LineReader;
-use super::mapping::{FieldMapping, Fields, find_field_index, is_default_title_or_value, is_same_name, normalize_name};
+use super::mapping::{
+    FieldMapping, Fields, find_field_index, is_default_title_or_value, is_same_name, list_names, normalize_name,
+};
 use super::{DecodedRow, RowDecoder, TableFileArgs, decode_text};
 
 /// The number of objects whose field names select the defaults. Reading all would parse every file twice.
-const SAMPLED_OBJECT_COUNT: usize = 1000;
+const SAMPLED_OBJECT_COUNT: usize = 100;
 
 pub(super) struct JsonDecoder {
     is_array: bool,
@@ -81,24 +84,24 @@ impl JsonDecoder {
 
     fn resolve_mapping(&self, additional_names: &[&str]) -> Result<FieldMapping> {
         let names = self.names.distinct_names.iter().map(String::as_str).chain(additional_names.iter().copied());
-        let mut mapping = FieldMapping::resolve(&Vec::from_iter(names), &self.arguments)?;
-        // Objects after the sample may have a title.
-        if !self.arguments.no_title {
-            mapping.enable_titles();
-        }
-        Ok(mapping)
+        FieldMapping::resolve(&Vec::from_iter(names), &self.arguments)
     }
 
-    /// Fails if `object` has a field that the sample lacks, and that would have been selected.
-    fn reject_late_fields(&self, object: &Object, mapping: &FieldMapping) -> Result<()> {
-        for name in object.list_names().filter(|name| !self.names.contains(name) && is_default_title_or_value(name)) {
-            ensure!(
-                self.resolve_mapping(&[name])? == *mapping,
-                "field {name:?} could be the title or the value, but the first {SAMPLED_OBJECT_COUNT} objects lack \
-                 it; pass --title-field or --no-title, and --value-field or --whole-row"
-            );
+    /// A field that the sample lacks may supply a title, but must not replace a field that `mapping` has selected.
+    fn build_record(&self, object: &Object, mapping: &FieldMapping) -> Result<Record> {
+        let is_new_default = |name: &&str| !self.names.contains(name) && is_default_title_or_value(name);
+        let new_names = Vec::from_iter(object.list_names().filter(is_new_default));
+        if new_names.is_empty() {
+            return mapping.build_record(object);
         }
-        Ok(())
+        let extended_mapping = self.resolve_mapping(&new_names)?;
+        ensure!(
+            mapping.is_extended_by(&extended_mapping),
+            "the first {SAMPLED_OBJECT_COUNT} objects lack {}, which would change the title or the value; pass \
+             --title-field or --no-title, and --value-field or --whole-row",
+            list_names(&new_names)
+        );
+        extended_mapping.build_record(object)
     }
 }
 
@@ -110,8 +113,7 @@ impl RowDecoder for JsonDecoder {
     fn decode_row(&self, row: &str) -> Result<DecodedRow> {
         let row = if self.is_array { Cow::Owned(remove_whitespace(row)) } else { row.into() };
         let (Some(mapping), Some(object)) = (&self.mapping, Object::parse(&row)?) else { return Ok(DecodedRow::Blank) };
-        self.reject_late_fields(&object, mapping)?;
-        mapping.build_record(&object).map(DecodedRow::Record)
+        self.build_record(&object, mapping).map(DecodedRow::Record)
     }
 
     fn describe_mapping(&self) -> String {

@@ -46,7 +46,6 @@ pub(super) enum KeyMatch {
     LastWord,
 }
 
-#[derive(PartialEq)]
 pub(super) struct FieldMapping {
     key_field: String,
     title_field: Option<String>,
@@ -85,9 +84,9 @@ impl FieldMapping {
         Ok(Self { key_field, title_field, value_source })
     }
 
-    /// Takes titles from [`TITLE_FIELD`] if no other field was selected.
-    pub fn enable_titles(&mut self) {
-        self.title_field.get_or_insert_with(|| TITLE_FIELD.to_owned());
+    /// Returns true if `other` selects the same value, and the same title if `self` has one.
+    pub fn is_extended_by(&self, other: &Self) -> bool {
+        self.value_source == other.value_source && (self.title_field.is_none() || self.title_field == other.title_field)
     }
 
     pub fn build_record(&self, fields: &impl Fields) -> Result<Record> {

@@ -6,7 +6,7 @@ fn generate_lines(line_count: usize) -> String {
 
 #[test]
 fn a_title_is_read_although_the_first_object_has_none() {
-    for (line_count, name) in [(1, "question"), (999, "Drug Name"), (1500, "title")] {
+    for (line_count, name) in [(1, "question"), (99, "Drug Name"), (1500, "title"), (1500, "question")] {
         let content = generate_lines(line_count) + &format!(r#"{{"id":"z","{name}":"Zinc","body":"y"}}"#);
         assert_eq!(read_content(".jsonl", content, &[]).unwrap()[line_count], create_record("z", Some("Zinc"), "y"));
     }
@@ -14,10 +14,14 @@ fn a_title_is_read_although_the_first_object_has_none() {
 
 #[test]
 fn a_default_field_after_the_sample_is_not_dropped() {
-    let content = generate_lines(1500) + r#"{"id":"z","question":"Zinc?","body":"y"}"#;
+    let content = generate_lines(1500) + r#"{"id":"z","answer":"Zinc","body":"y"}"#;
+    assert_error(".jsonl", &content, &["line 1501", "\"answer\"", "--value-field"]);
+    assert_eq!(read_content(".jsonl", &content, &["--value-field=body"]).unwrap()[1500], create_record("z", None, "y"));
+
+    let content = generate_lines(1500).replacen('}', r#","name":"n"}"#, 1) + r#"{"id":"z","title":"Zinc","body":"y"}"#;
     assert_error(".jsonl", &content, &["line 1501", "--title-field"]);
-    let records = read_content(".jsonl", &content, &["--title-field=question"]).unwrap();
-    assert_eq!(records[1500], create_record("z", Some("Zinc?"), "y"));
+    let records = read_content(".jsonl", &content, &["--title-field=title"]).unwrap();
+    assert_eq!(records[1500], create_record("z", Some("Zinc"), "y"));
 }
 
 #[test]
