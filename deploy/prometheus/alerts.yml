@@ -65,7 +65,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: The mirror cannot pull from most of its nine sources.
+          summary: The mirror cannot pull from most of its sources.
 
       - alert: TpirTableDamaged
         expr: delta(tpir_mirror_damaged_tables[1h]) > 0 or increase(tpir_publisher_table_damage_total[1h]) > 0
@@ -74,11 +74,27 @@ groups:
           summary: The stored table was damaged. Suspect the disk.
 
       - alert: TpirPublisherHasNoLeader
-        expr: max by (job) (tpir_publisher_is_leader) == 0
+        # A replica that is down exports nothing, and an operator's Prometheus has no publisher targets at all.
+        expr: >-
+          (count by (job) (up{service="publisher"}) or count by (job) (last_over_time(tpir_publisher_is_leader[1d])))
+          unless max by (job) (tpir_publisher_is_leader) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: No publisher replica accepts edits.
+
+      - alert: TpirPublisherHasNoMargin
+        expr: sum by (job) (tpir_ready{role="publisher"}) <= floor(max by (job) (tpir_publisher_replicas) / 2) + 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Edits stop if another publisher replica stops or restarts.
+
+      - alert: TpirPublisherDiskStalled
+        expr: max_over_time(tpir_publisher_disk_stalled[10m]) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: A write to the publisher's data directory did not complete in time.
 
       - alert: TpirEditsNotAcknowledged
         expr: rate(tpir_publisher_api_requests_total{status="504"}[5m]) > 0

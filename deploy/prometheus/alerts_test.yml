@@ -130,7 +130,7 @@ tests:
         exp_alerts:
           - exp_labels: { instance: faulty, severity: critical }
             exp_annotations:
-              summary: The mirror cannot pull from most of its nine sources.
+              summary: The mirror cannot pull from most of its sources.
 
   - interval: 1m
     input_series:
@@ -155,6 +155,53 @@ tests:
           - exp_labels: { job: faulty, severity: critical }
             exp_annotations:
               summary: No publisher replica accepts edits.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_publisher_is_leader{job="stopped"}', values: "1+0x5 stale" }
+      - { series: 'up{job="never-scraped",service="publisher"}', values: "0+0x20" }
+      - { series: 'up{job="operator"}', values: "0+0x20" }
+      - { series: 'up{job="healthy",instance="0",service="publisher"}', values: "0+0x20" }
+      - { series: 'tpir_publisher_is_leader{job="healthy",instance="1",service="publisher"}', values: "1+0x20" }
+    alert_rule_test:
+      - alertname: TpirPublisherHasNoLeader
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: stopped, severity: critical }
+            exp_annotations:
+              summary: No publisher replica accepts edits.
+          - exp_labels: { job: never-scraped, severity: critical }
+            exp_annotations:
+              summary: No publisher replica accepts edits.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_publisher_replicas{job="tpir",instance="0"}', values: "5+0x20" }
+      - { series: 'tpir_ready{job="tpir",role="publisher",instance="0"}', values: "1+0x20" }
+      - { series: 'tpir_ready{job="tpir",role="publisher",instance="1"}', values: "1+0x20" }
+      - { series: 'tpir_ready{job="tpir",role="publisher",instance="2"}', values: "1+0x20" }
+      - { series: 'tpir_ready{job="tpir",role="publisher",instance="3"}', values: "1+0x10 0+0x10" }
+    alert_rule_test:
+      - alertname: TpirPublisherHasNoMargin
+        eval_time: 10m
+      - alertname: TpirPublisherHasNoMargin
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: tpir, severity: critical }
+            exp_annotations:
+              summary: Edits stop if another publisher replica stops or restarts.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_publisher_disk_stalled{instance="faulty"}', values: "0+0x15 1 0+0x4" }
+      - { series: 'tpir_publisher_disk_stalled{instance="healthy"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirPublisherDiskStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: A write to the publisher's data directory did not complete in time.
 
   - interval: 1m
     input_series:

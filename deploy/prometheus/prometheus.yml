@@ -10,3 +10,6 @@ scrape_configs:
   - job_name: tpir
     static_configs:
       - targets: ["127.0.0.1:9701", "127.0.0.1:9702"]
+      # The owner lists every publisher replica instead, with this label:
+      # - targets: ["10.0.0.1:9700", "10.0.0.2:9700", "10.0.0.3:9700", "10.0.0.4:9700", "10.0.0.5:9700"]
+      #   labels: { service: publisher }

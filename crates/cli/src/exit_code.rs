@@ -6,3 +6,7 @@ pub const NOT_FOUND: u8 = 1;
 pub const USAGE: u8 = 2;
 /// The servers refused the request or could not be reached.
 pub const REFUSED: u8 = 3;
+/// `tpir status`: lookups work, but the publisher acknowledges no edits.
+pub const EDITS_STOPPED: u8 = 4;
+/// `tpir status`: edits work, but would stop with one publisher replica fewer.
+pub const NO_MARGIN: u8 = 5;

@@ -1,22 +1,32 @@
-//! Three Raft replicas that lose votes and entries, and rejoin under the publisher's vote floor.
+//! Raft replicas that lose votes and entries, and rejoin under the publisher's vote floor.
 //!
 //! openraft orders leaders by term and then by node id. A ballot is such a pair as one number.
+
+use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
 
 use crate::checker::Check;
 
 const CONSISTENT: &str = "no index is committed with two different entries";
-const REPLICA_COUNT: usize = 3;
-const MAX_TERM: u8 = 2;
+const MAX_REPLICA_COUNT: usize = 5;
 const MAX_ENTRY_COUNT: usize = 2;
 
 type Ballot = u8;
+/// One bit for each replica index.
+type ReplicaSet = u8;
 /// The ballot and the number of the last entry.
 type LogId = (Ballot, usize);
 
 #[derive(Clone, Copy, Debug)]
 struct VoteFloor {
+    replica_count: usize,
+    /// Only replicas with a lower index campaign.
+    candidate_count: usize,
+    max_term: u8,
+    loss_count: u8,
+    /// The number of peers whose replies make up the floor.
+    reply_count: usize,
     /// Whether a replica may lose data while another one has not reached its floor.
     can_losses_overlap: bool,
     weakening: Option<Weakening>,
@@ -26,12 +36,11 @@ struct VoteFloor {
 enum Weakening {
     IgnorePeerVotes,
     IgnorePeerLogs,
-    AskOnePeer,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct State {
-    replicas: [Replica; REPLICA_COUNT],
+    replicas: Vec<Replica>,
     committed_log: Vec<Ballot>,
     has_conflict: bool,
     remaining_loss_count: u8,
@@ -49,14 +58,16 @@ struct Replica {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 enum Role {
     Joining {
-        first_peer: Option<usize>,
+        asked_peers: ReplicaSet,
     },
     #[default]
     Follower,
-    Candidate,
-    /// `replicated_count` entries have been confirmed by a follower.
+    Candidate {
+        voters: ReplicaSet,
+    },
+    /// For each entry, the followers that have confirmed it.
     Leader {
-        replicated_count: usize,
+        confirmations: [ReplicaSet; MAX_ENTRY_COUNT],
     },
 }
 
@@ -88,7 +99,8 @@ impl Model for VoteFloor {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { remaining_loss_count: 2, ..State::default() }]
+        let replicas = vec![Replica::default(); self.replica_count];
+        vec![State { replicas, remaining_loss_count: self.loss_count, ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
@@ -96,7 +108,7 @@ impl Model for VoteFloor {
             let entry_counts = 0..=replica.log.len();
             actions.extend([Action::Campaign, Action::Propose, Action::Commit].map(|action| (index, action)));
             actions.extend(entry_counts.clone().map(|entry_count| (index, Action::LoseData { entry_count })));
-            for peer in (0..REPLICA_COUNT).filter(|&peer| peer != index) {
+            for peer in (0..self.replica_count).filter(|&peer| peer != index) {
                 actions.extend([(index, Action::RequestVote { peer }), (index, Action::AskFloor { peer })]);
                 actions
                     .extend(entry_counts.clone().map(|entry_count| (index, Action::Replicate { peer, entry_count })));
@@ -111,9 +123,10 @@ impl Model for VoteFloor {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(CONSISTENT, |_, state| !state.has_conflict),
-            Property::<Self>::sometimes("all replicas hold the entries of two leaders", |_, state| {
+            Property::<Self>::sometimes("all replicas hold committed entries of every term", |model, state| {
+                let terms = BTreeSet::from_iter(state.committed_log.iter().map(|&ballot| get_term(ballot)));
                 state.remaining_loss_count == 0
-                    && state.committed_log.first() != state.committed_log.last()
+                    && terms.len() == usize::from(model.max_term)
                     && state.replicas.iter().all(|replica| replica.is_electable() && replica.log == state.committed_log)
             }),
         ]
@@ -121,27 +134,54 @@ impl Model for VoteFloor {
 }
 
 impl VoteFloor {
+    const THREE_REPLICAS: Self = Self {
+        replica_count: 3,
+        candidate_count: 3,
+        max_term: 2,
+        loss_count: 2,
+        reply_count: 2,
+        can_losses_overlap: false,
+        weakening: None,
+    };
+    const FIVE_REPLICAS: Self = Self {
+        replica_count: 5,
+        candidate_count: 2,
+        max_term: 1,
+        loss_count: 1,
+        reply_count: 4,
+        ..Self::THREE_REPLICAS
+    };
+
+    /// Returns whether `peers` and one more replica form a majority.
+    fn is_majority(&self, peers: ReplicaSet) -> bool {
+        peers.count_ones() as usize >= self.replica_count / 2
+    }
+
+    fn count_replicated_entries(&self, confirmations: [ReplicaSet; MAX_ENTRY_COUNT]) -> usize {
+        confirmations.into_iter().take_while(|&peers| self.is_majority(peers)).count()
+    }
+
     fn is_enabled(&self, state: &State, index: usize, action: Action) -> bool {
         let replica = &state.replicas[index];
         let accepts_ballot = |peer: &Replica| peer.has_joined() && peer.vote <= replica.vote;
         match (action, replica.role) {
-            (Action::Campaign, Role::Follower | Role::Candidate) => {
-                replica.is_electable() && replica.get_term() < MAX_TERM
+            (Action::Campaign, Role::Follower | Role::Candidate { .. }) => {
+                index < self.candidate_count && replica.is_electable() && get_term(replica.vote) < self.max_term
             }
-            (Action::RequestVote { peer }, Role::Candidate) => {
+            (Action::RequestVote { peer }, Role::Candidate { .. }) => {
                 let peer = &state.replicas[peer];
                 accepts_ballot(peer) && replica.get_last_log_id() >= peer.get_last_log_id().max(peer.log_floor)
             }
             (Action::Propose, Role::Leader { .. }) => replica.log.len() < MAX_ENTRY_COUNT,
             (Action::Replicate { peer, .. }, Role::Leader { .. }) => accepts_ballot(&state.replicas[peer]),
-            (Action::Commit, Role::Leader { replicated_count }) => {
-                replica.log[..replicated_count].last() == Some(&replica.vote)
+            (Action::Commit, Role::Leader { confirmations }) => {
+                replica.log[..self.count_replicated_entries(confirmations)].last() == Some(&replica.vote)
             }
             (Action::LoseData { .. }, _) => {
                 state.remaining_loss_count > 0
                     && (self.can_losses_overlap || state.replicas.iter().all(Replica::is_electable))
             }
-            (Action::AskFloor { peer }, Role::Joining { first_peer }) => first_peer != Some(peer),
+            (Action::AskFloor { peer }, Role::Joining { asked_peers }) => asked_peers & (1 << peer) == 0,
             _ => false,
         }
     }
@@ -150,20 +190,29 @@ impl VoteFloor {
         let mut replica = std::mem::take(&mut state.replicas[index]);
         match (action, &mut replica.role) {
             (Action::Campaign, _) => {
-                (replica.vote, replica.role) =
-                    ((replica.get_term() + 1) * REPLICA_COUNT as u8 + index as u8, Role::Candidate);
+                (replica.vote, replica.role) = (
+                    (get_term(replica.vote) + 1) * MAX_REPLICA_COUNT as u8 + index as u8,
+                    Role::Candidate { voters: 0 },
+                );
             }
-            (Action::RequestVote { peer }, role) => {
+            (Action::RequestVote { peer }, Role::Candidate { voters }) => {
                 state.replicas[peer].follow_leader(replica.vote, &[]);
-                *role = Role::Leader { replicated_count: 0 };
+                *voters |= 1 << peer;
+                if self.is_majority(*voters) {
+                    replica.role = Role::Leader { confirmations: Default::default() };
+                }
             }
             (Action::Propose, _) => replica.log.push(replica.vote),
-            (Action::Replicate { peer, entry_count }, Role::Leader { replicated_count }) => {
+            (Action::Replicate { peer, entry_count }, Role::Leader { confirmations }) => {
                 state.replicas[peer].follow_leader(replica.vote, &replica.log[..entry_count]);
-                *replicated_count = entry_count.max(*replicated_count);
+                for peers in &mut confirmations[..entry_count] {
+                    // All majorities are equivalent.
+                    *peers =
+                        if self.is_majority(*peers | (1 << peer)) { ReplicaSet::MAX } else { *peers | (1 << peer) };
+                }
             }
-            (Action::Commit, Role::Leader { replicated_count }) => {
-                let entries = &replica.log[..*replicated_count];
+            (Action::Commit, Role::Leader { confirmations }) => {
+                let entries = &replica.log[..self.count_replicated_entries(*confirmations)];
                 if !state.committed_log.starts_with(entries) {
                     state.has_conflict |= !entries.starts_with(&state.committed_log);
                     state.committed_log = entries.to_vec();
@@ -171,12 +220,13 @@ impl VoteFloor {
             }
             (Action::LoseData { entry_count }, role) => {
                 state.remaining_loss_count -= 1;
-                *role = Role::Joining { first_peer: None };
+                *role = Role::Joining { asked_peers: 0 };
                 replica.log.truncate(entry_count);
                 (replica.vote, replica.log_floor) = (replica.get_last_log_id().0, LogId::default());
             }
-            (Action::AskFloor { peer }, Role::Joining { first_peer }) => {
-                if first_peer.replace(peer).is_some() || self.weakening == Some(Weakening::AskOnePeer) {
+            (Action::AskFloor { peer }, Role::Joining { asked_peers }) => {
+                *asked_peers |= 1 << peer;
+                if asked_peers.count_ones() as usize == self.reply_count {
                     replica.role = Role::Follower;
                 }
                 if self.weakening != Some(Weakening::IgnorePeerVotes) {
@@ -197,11 +247,11 @@ impl VoteFloor {
     }
 }
 
-impl Replica {
-    fn get_term(&self) -> u8 {
-        self.vote / REPLICA_COUNT as u8
-    }
+fn get_term(ballot: Ballot) -> u8 {
+    ballot / MAX_REPLICA_COUNT as u8
+}
 
+impl Replica {
     fn get_last_log_id(&self) -> LogId {
         (self.log.last().copied().unwrap_or(0), self.log.len())
     }
@@ -225,13 +275,20 @@ impl Replica {
 
 #[test]
 fn committed_entries_survive_losses_of_one_disk_at_a_time() {
-    VoteFloor { can_losses_overlap: false, weakening: None }.assert_holds();
-    VoteFloor { can_losses_overlap: true, weakening: None }.assert_violates(CONSISTENT);
+    VoteFloor::THREE_REPLICAS.assert_holds();
+    VoteFloor { can_losses_overlap: true, ..VoteFloor::THREE_REPLICAS }.assert_violates(CONSISTENT);
+}
+
+#[test]
+fn a_replica_of_five_that_lost_data_needs_replies_from_all_others() {
+    VoteFloor::FIVE_REPLICAS.assert_holds();
+    VoteFloor { reply_count: 3, ..VoteFloor::FIVE_REPLICAS }.assert_violates(CONSISTENT);
 }
 
 #[test]
 fn every_rule_is_necessary() {
-    for weakening in [Weakening::IgnorePeerVotes, Weakening::IgnorePeerLogs, Weakening::AskOnePeer] {
-        VoteFloor { can_losses_overlap: false, weakening: Some(weakening) }.assert_violates(CONSISTENT);
+    for weakening in [Weakening::IgnorePeerVotes, Weakening::IgnorePeerLogs] {
+        VoteFloor { weakening: Some(weakening), ..VoteFloor::THREE_REPLICAS }.assert_violates(CONSISTENT);
     }
+    VoteFloor { reply_count: 1, ..VoteFloor::THREE_REPLICAS }.assert_violates(CONSISTENT);
 }

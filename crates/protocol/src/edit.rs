@@ -267,6 +267,33 @@ pub struct ReplicaStatus {
     pub connected_mirror_count: usize,
     /// `None` while the replica has no table.
     pub version: Option<u64>,
+    /// Whether the replica has a table, may be elected, and has a disk that responds.
+    #[serde(default)]
+    pub is_ready: bool,
+    /// The size of the group.
+    #[serde(default)]
+    pub replica_count: usize,
+    /// On the Raft leader, itself and the replicas that acknowledge its heartbeats. Otherwise 0.
+    #[serde(default)]
+    pub connected_replica_count: usize,
+    /// The number of receipts that an edit needs.
+    #[serde(default)]
+    pub ack_quorum: usize,
+}
+
+impl ReplicaStatus {
+    /// Returns whether this replica can commit an edit. Raft keeps a leader that has lost its majority.
+    pub fn can_commit(&self) -> bool {
+        self.is_leader && self.is_ready && self.connected_replica_count >= self.get_majority_count()
+    }
+
+    pub fn has_receipt_quorum(&self) -> bool {
+        self.connected_mirror_count >= self.ack_quorum
+    }
+
+    pub fn get_majority_count(&self) -> usize {
+        self.replica_count / 2 + 1
+    }
 }
 
 /// Issues, replaces or revokes the credential of the editor `name`.

@@ -8,6 +8,8 @@ use tpir_node::Node;
 
 pub struct Metrics {
     pub is_leader: Gauge,
+    pub replicas: Gauge,
+    pub disk_stalled: Gauge,
     pub term: Gauge,
     pub version: Gauge,
     pub open_edit_requests: Gauge,
@@ -23,7 +25,9 @@ impl Metrics {
         let add_gauge = |name, help| node.register_metric(name, help, Gauge::default());
         let add_counter = |name, help| node.register_metric(name, help, Counter::default());
         Self {
-            is_leader: add_gauge("publisher_is_leader", "1 while this replica leads the group and accepts edits"),
+            is_leader: add_gauge("publisher_is_leader", "1 while this replica leads a majority and can commit edits"),
+            replicas: add_gauge("publisher_replicas", "The number of publishers in the deployment file"),
+            disk_stalled: add_gauge("publisher_disk_stalled", "1 while a write to the data directory is overdue"),
             term: add_gauge("publisher_term", "The Raft term, which rises with every election"),
             version: add_gauge("publisher_version", "The newest version in this replica's store; 0 without a table"),
             open_edit_requests: add_gauge("publisher_open_edit_requests", "Edits that are queued or await receipts"),

@@ -87,22 +87,29 @@ impl Replica {
     }
 
     pub fn get_status(&self) -> ReplicaStatus {
+        let version = self.table.store.get_position().map(|position| position.version);
         ReplicaStatus {
             replica_index: self.config.replica_index,
             is_leader: self.leadership.get_session().is_some(),
             term: self.member.get_term(),
             connected_mirror_count: self.source.get_receipt_versions().iter().flatten().count(),
-            version: self.table.store.get_position().map(|position| position.version),
+            version,
+            is_ready: version.is_some() && self.member.is_electable(),
+            replica_count: self.member.get_clients().len(),
+            connected_replica_count: self.member.count_connected_replicas(),
+            ack_quorum: self.config.edits.ack_quorum,
         }
     }
 
     /// Also refreshes the gauges, since it runs before each scrape.
     fn check_readiness(&self) -> bool {
         let (status, metrics) = (self.get_status(), &self.metrics);
-        metrics.is_leader.set(status.is_leader.into());
+        metrics.is_leader.set(status.can_commit().into());
+        metrics.replicas.set(status.replica_count as i64);
+        metrics.disk_stalled.set(self.member.is_disk_stalled().into());
         metrics.term.set(status.term as i64);
         metrics.version.set(status.version.unwrap_or(0) as i64);
         metrics.table_damage.inner().store(self.table.store.get_damage_count(), std::sync::atomic::Ordering::Relaxed);
-        status.version.is_some() && self.member.is_electable()
+        status.is_ready
     }
 }

@@ -1,4 +1,4 @@
-//! `tpir status`: each operator's version and lag, as any reader sees them.
+//! `tpir status`: each operator's version and lag, as any reader sees them, and whether the publisher accepts edits.
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -27,10 +27,11 @@ pub struct Arguments {
     /// The client configuration.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Also show the publisher replicas in this editor configuration.
+    /// Also check the publisher replicas in this editor configuration. Exits with 4 if edits are stopped, and with 5
+    /// if they would stop with one replica fewer.
     #[arg(long, value_name = "FILE")]
     editor_config: Option<PathBuf>,
-    /// Print {newest_version, operators, publishers}.
+    /// Print {newest_version, operators, publishers, edits}.
     #[arg(long)]
     json: bool,
 }
@@ -40,6 +41,23 @@ struct Report {
     newest_version: Option<u64>,
     operators: Vec<OperatorStatus>,
     publishers: Vec<PublisherStatus>,
+    /// `None` without an editor configuration.
+    edits: Option<EditAvailability>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+enum EditAvailability {
+    /// `spare_replica_count` more replicas may stop or restart.
+    Available {
+        spare_replica_count: usize,
+    },
+    NoMargin {
+        reason: String,
+    },
+    Stopped {
+        reason: String,
+    },
 }
 
 #[derive(Serialize)]
@@ -72,10 +90,37 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         print_report(&report)?;
     }
     let serving_count = report.operators.iter().filter(|operator| operator.version.is_some()).count();
-    Ok(if serving_count >= QUORUM_SIZE { ExitCode::SUCCESS } else { exit_code::REFUSED.into() })
+    Ok(match report.edits {
+        _ if serving_count < QUORUM_SIZE => exit_code::REFUSED.into(),
+        Some(EditAvailability::Stopped { .. }) => exit_code::EDITS_STOPPED.into(),
+        Some(EditAvailability::NoMargin { .. }) => exit_code::NO_MARGIN.into(),
+        Some(EditAvailability::Available { .. }) | None => ExitCode::SUCCESS,
+    })
+}
+
+fn assess_edits(publishers: &[PublisherStatus]) -> EditAvailability {
+    let statuses = publishers.iter().filter_map(|publisher| publisher.status);
+    let ready_count = statuses.clone().filter(|status| status.is_ready).count();
+    let Some(leader) = statuses.filter(ReplicaStatus::can_commit).max_by_key(|status| status.term) else {
+        let reason = format!("no leader can commit; {ready_count} of {} replicas are ready", publishers.len());
+        return EditAvailability::Stopped { reason };
+    };
+    let ReplicaStatus { connected_mirror_count, ack_quorum, connected_replica_count, replica_count, .. } = leader;
+    if !leader.has_receipt_quorum() {
+        let reason = format!("{connected_mirror_count} mirrors reach the leader; an edit needs {ack_quorum}");
+        return EditAvailability::Stopped { reason };
+    }
+    let available_count = ready_count.min(connected_replica_count);
+    match available_count.saturating_sub(leader.get_majority_count()) {
+        0 => EditAvailability::NoMargin {
+            reason: format!("{available_count} of {replica_count} replicas are available; stop or restart no other"),
+        },
+        spare_replica_count => EditAvailability::Available { spare_replica_count },
+    }
 }
 
 async fn fetch_report(config: &ClientConfig, editor_config: Option<EditorConfig>) -> Result<Report> {
+    let has_editor_config = editor_config.is_some();
     let operators = try_join_all(config.operators.iter().map(|operator| fetch_operator_status(config, operator)));
     let (mut operators, publishers) = tokio::try_join!(operators, fetch_publisher_statuses(editor_config))?;
     let publisher_versions = publishers.iter().filter_map(|publisher| publisher.status?.version);
@@ -84,7 +129,8 @@ async fn fetch_report(config: &ClientConfig, editor_config: Option<EditorConfig>
         let versions = newest_version.zip(operator.version);
         operator.lag = versions.map(|(newest, own)| newest - own);
     }
-    Ok(Report { newest_version, operators, publishers })
+    let edits = has_editor_config.then(|| assess_edits(&publishers));
+    Ok(Report { newest_version, operators, publishers, edits })
 }
 
 async fn fetch_operator_status(config: &ClientConfig, operator: &OperatorDescriptor) -> Result<OperatorStatus> {
@@ -148,11 +194,29 @@ fn print_report(report: &Report) -> Result<()> {
         [
             format!("publisher {index}"),
             publisher.address.clone(),
-            format_optional(publisher.status.map(|status| if status.is_leader { "leader" } else { "follower" })),
+            format_optional(publisher.status.map(describe_replica)),
             format_optional(publisher.status.and_then(|status| status.version)),
             "-".into(),
             format_optional(publisher.error.as_ref()),
         ]
     });
-    print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "FIRST ERROR"], operator_rows.chain(publisher_rows))
+    print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "FIRST ERROR"], operator_rows.chain(publisher_rows))?;
+    let summary = match &report.edits {
+        None => return Ok(()),
+        Some(EditAvailability::Available { spare_replica_count }) => {
+            format!("Edits are accepted. Spare replicas: {spare_replica_count}.")
+        }
+        Some(EditAvailability::NoMargin { reason }) => format!("Edits are accepted, with no margin: {reason}."),
+        Some(EditAvailability::Stopped { reason }) => format!("Edits are stopped: {reason}."),
+    };
+    Ok(writeln!(stdout(), "\n{summary}")?)
+}
+
+fn describe_replica(status: ReplicaStatus) -> &'static str {
+    match status {
+        ReplicaStatus { is_ready: false, .. } => "not ready",
+        ReplicaStatus { is_leader: false, .. } => "follower",
+        _ if status.can_commit() => "leader",
+        _ => "no majority",
+    }
 }

@@ -7,10 +7,47 @@ use tpir_testing::{fetch_http, wait_until};
 
 use crate::fixture::{ChildGuard, Fixture, get_metrics_address, get_repository_path};
 
+const STATUS_COMMAND: &str = "status --config client.toml --editor-config editor.toml";
+
+/// Waits until `tpir status` exits with `expected_code` and prints `expected_text`.
+fn wait_for_status(fixture: &Fixture, expected_code: i32, expected_text: &str) {
+    wait_until(&format!("status exits with {expected_code} and prints {expected_text:?}"), || {
+        let output = fixture.create_command(STATUS_COMMAND).output().unwrap();
+        output.status.code() == Some(expected_code) && String::from_utf8(output.stdout).unwrap().contains(expected_text)
+    });
+}
+
+#[test]
+fn status_fails_when_the_publisher_has_no_margin_or_no_majority() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    wait_for_status(&fixture, 0, "Spare replicas: 1");
+    let report = fixture.run_json_command(STATUS_COMMAND);
+    assert_eq!(report["edits"], json!({"state": "available", "spare_replica_count": 1}));
+    let leader = report["publishers"].as_array().unwrap().iter().position(|replica| replica["is_leader"] == true);
+    let kill_publisher = |offset| {
+        let name = format!("publisher-{}", (leader.unwrap() + offset) % 3);
+        fixture.stop_processes(Signal::KILL, |process| process.name == name);
+    };
+    kill_publisher(1);
+    wait_for_status(&fixture, 5, "no margin: 2 of 3 replicas");
+    kill_publisher(2);
+    wait_for_status(&fixture, 4, "stopped: no leader can commit; 1 of 3");
+    kill_publisher(0);
+    wait_for_status(&fixture, 4, "stopped: no leader can commit; 0 of 3");
+    fixture.run_command("status --config client.toml");
+}
+
+#[test]
+fn status_fails_when_too_few_mirrors_acknowledge_edits() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.stop_processes(Signal::KILL, |process| ["mirror-1", "mirror-2", "mirror-3"].contains(&&*process.name));
+    wait_for_status(&fixture, 4, "stopped: 4 mirrors reach the leader; an edit needs 5");
+}
+
 #[test]
 fn status_shows_version_lag_and_leader() {
-    const STATUS_COMMAND: &str = "status --config client.toml --editor-config editor.toml";
     let fixture = Fixture::with_synthetic_cluster("");
+    wait_for_status(&fixture, 0, "Edits are accepted");
     fixture.kill_operators(&[1]);
     fixture.stop_processes(Signal::KILL, |process| process.name == "mirror-2");
     let version = fixture.put_value("new", b"");

@@ -14,7 +14,7 @@ use tpir_store::Position;
 use tpir_table::EPOCH_GAP;
 
 use super::batch::{Batch, BatchParameters, build_batch};
-use super::connectivity::monitor_connectivity;
+use super::connectivity::transfer_leadership_if_impaired;
 use super::mirror_comparison::compare_with_mirrors;
 use super::pacer::Pacer;
 use super::request::RequestClass;
@@ -47,7 +47,7 @@ pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
             tracing::info!(term = vote.leader_id.term, "leading the Raft group");
             tokio::select! {
                 _ = wait.metrics(|metrics| metrics.vote != vote, "a new term") => tracing::info!("lost leadership"),
-                never = monitor_connectivity(replica, raft) => match never {},
+                () = transfer_leadership_if_impaired(replica, raft) => {}
                 Err(error) = run_session(replica, raft, vote.leader_id) => {
                     tracing::warn!(error = format!("{error:#}"), "not accepting edits");
                 }

@@ -69,7 +69,7 @@ impl LogFile {
     /// Durably stores `header` and `new_entries`, and removes the entries outside the header's index range.
     pub fn write(&self, header: &Header, new_entries: &[Entry]) -> Result<(), redb::Error> {
         let transaction = self.0.begin_write()?;
-        transaction.open_table(HEADER)?.insert((), seal_value(header).as_slice())?;
+        transaction.open_table(HEADER)?.insert((), encode_value(header).as_slice())?;
         write_entries(&mut transaction.open_table(ENTRIES)?, header, new_entries)?;
         Ok(transaction.commit()?)
     }
@@ -79,9 +79,9 @@ impl LogFile {
         let database = Database::builder().set_cache_size(0).set_check_integrity_on_open(true).create(path);
         let file = Self(database.map_err(redb::Error::from)?);
         let (header, entries) = file.read_values()?;
-        let header: Header = header.as_deref().map(open_value).transpose()?.unwrap_or_default();
+        let header: Header = header.as_deref().map(decode_value).transpose()?.unwrap_or_default();
         let entries =
-            entries.into_iter().map(|value| open_value(&value).map(|entry: Entry| (entry.log_id.index, entry)));
+            entries.into_iter().map(|value| decode_value(&value).map(|entry: Entry| (entry.log_id.index, entry)));
         let entries: BTreeMap<_, _> = entries.collect::<Result<_>>()?;
         ensure!(entries.keys().copied().eq(header.get_index_range()), Corruption("entries are not contiguous"));
         Ok((file, LogContent { header, entries }))
@@ -103,7 +103,7 @@ impl LogFile {
 
 fn write_entries(table: &mut Table<u64, &[u8]>, header: &Header, new_entries: &[Entry]) -> Result<(), redb::Error> {
     for entry in new_entries {
-        table.insert(entry.log_id.index, seal_value(entry).as_slice())?;
+        table.insert(entry.log_id.index, encode_value(entry).as_slice())?;
     }
     let index_range = header.get_index_range();
     table.retain_in(..index_range.start, |_, _| false)?;
@@ -118,14 +118,14 @@ fn is_corruption(error: &anyhow::Error) -> bool {
     }
 }
 
-fn seal_value(item: &impl Serialize) -> Vec<u8> {
+fn encode_value(item: &impl Serialize) -> Vec<u8> {
     let mut value = encode(item);
     let checksum = blake3::hash(&value);
     value.extend_from_slice(checksum.as_bytes());
     value
 }
 
-fn open_value<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
+fn decode_value<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
     let (bytes, checksum) = value.split_last_chunk::<32>().ok_or(Corruption("a value is truncated"))?;
     ensure!(blake3::hash(bytes) == *checksum, Corruption("a checksum does not match"));
     Ok(decode(bytes)?)

@@ -15,6 +15,7 @@ use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
+use super::disk_monitor::DiskMonitor;
 use super::log_file::{Header, LogContent, LogFile};
 use super::types::{Entry, LogId, TypeConfig, Vote};
 
@@ -26,6 +27,7 @@ pub struct LogStore {
     content: Arc<Mutex<LogContent>>,
     /// `None` closes the file.
     writes: mpsc::UnboundedSender<Option<Write>>,
+    pub disk_monitor: DiskMonitor,
 }
 
 struct Write {
@@ -39,8 +41,12 @@ impl LogStore {
     pub fn open(directory: &Path) -> Result<Self> {
         let (file, content) = LogFile::open(directory)?;
         let (writes, mut receiver) = mpsc::unbounded_channel();
-        std::thread::Builder::new().name("raft-log".into()).spawn(move || run_writer(file, &mut receiver))?;
-        Ok(Self { content: Arc::new(Mutex::new(content)), writes })
+        let disk_monitor = DiskMonitor::default();
+        let writer_monitor = disk_monitor.clone();
+        std::thread::Builder::new()
+            .name("raft-log".into())
+            .spawn(move || run_writer(file, &mut receiver, &writer_monitor))?;
+        Ok(Self { content: Arc::new(Mutex::new(content)), writes, disk_monitor })
     }
 
     /// Completes the queued writes and releases the file. Later writes fail.
@@ -89,8 +95,9 @@ impl LogStore {
 }
 
 /// Stops at the first error, since a later write would leave a gap in the file.
-fn run_writer(file: LogFile, writes: &mut mpsc::UnboundedReceiver<Option<Write>>) {
+fn run_writer(file: LogFile, writes: &mut mpsc::UnboundedReceiver<Option<Write>>, disk_monitor: &DiskMonitor) {
     while let Some(Write { header, new_entries, on_flushed }) = writes.blocking_recv().flatten() {
+        let _guard = disk_monitor.track_write();
         if let Err(error) = file.write(&header, &new_entries) {
             tracing::error!(%error, "cannot write the Raft log");
             return on_flushed(Err(io::Error::other(error)));

@@ -1,33 +1,36 @@
 //! This replica's membership in the group: joining safely, keeping the table current, and leaving.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{EntryPayload, Membership, SnapshotPolicy};
+use openraft::{EntryPayload, Instant, Membership, SnapshotPolicy};
 use parking_lot::Mutex;
 use tpir_net::HttpClient;
 use tpir_node::Node;
 use tpir_store::Position;
 use tpir_table::{GENESIS_VERSION, SigningKey};
 
-use super::StateMachine;
 use super::log_file::Header;
 use super::log_store::LogStore;
 use super::network::NetworkFactory;
-use super::types::{Entry, LeaderId, LogId, Raft, Vote};
-use super::vote_floor::collect_vote_floor;
+use super::state_machine::{Raft, StateMachine};
+use super::types::{Entry, LeaderId, LogId, Vote};
+use super::vote_floor::{VoteFloor, collect_vote_floor};
 use crate::catch_up::{RETRY_DELAY, Sources};
-use crate::{Config, RaftSettings};
+use crate::config::{Config, RaftSettings};
 
 const FLOOR_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const HEARTBEAT_LIFETIME_LEASE_COUNT: u32 = 3;
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Member {
     replica_index: usize,
     settings: RaftSettings,
+    data_directory: PathBuf,
     pub(super) log: LogStore,
     pub(super) network: NetworkFactory,
     pub(super) sources: Arc<Sources>,
@@ -52,6 +55,7 @@ impl Member {
         Ok(Self {
             replica_index: config.replica_index,
             settings: config.raft,
+            data_directory: config.data_directory.clone(),
             state_machine: StateMachine::new(log.clone(), sources.clone(), signing_key),
             log,
             network: NetworkFactory::new(node),
@@ -76,9 +80,23 @@ impl Member {
         self.log.get_header().vote.map_or(0, |vote| vote.leader_id.term)
     }
 
-    /// Returns whether the replica has joined the group and its log has reached the vote floor.
+    /// Returns whether the replica has joined the group, its log has reached the vote floor, and its disk responds.
     pub fn is_electable(&self) -> bool {
-        self.get_raft().is_some_and(|raft| raft.runtime_config().is_elect_enabled())
+        self.get_raft().is_some_and(|raft| raft.runtime_config().is_elect_enabled()) && !self.is_disk_stalled()
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        self.log.disk_monitor.is_stalled()
+    }
+
+    /// On the leader, counts itself and the replicas that have recently acknowledged a heartbeat. Otherwise 0.
+    pub fn count_connected_replicas(&self) -> usize {
+        let heartbeats = self.get_raft().and_then(|raft| raft.data_metrics().borrow_watched().heartbeat.clone());
+        let max_age = HEARTBEAT_LIFETIME_LEASE_COUNT * Duration::from_millis(self.settings.leader_lease_ms.into());
+        let connected_replicas = heartbeats.into_iter().flatten().filter(|&(node_id, acknowledged_at)| {
+            node_id == self.replica_index as u64 || acknowledged_at.is_some_and(|time| time.elapsed() < max_age)
+        });
+        connected_replicas.count()
     }
 
     /// Returns the newest version that this replica knows the group to have committed.
@@ -99,7 +117,7 @@ impl Member {
             tracing::info!("the data directory has no table; copying it from a replica or a mirror");
             self.sources.catch_up_until(|_| true).await;
         }
-        let floor = collect_vote_floor(self.network.clients(), self.replica_index).await;
+        let floor = self.fetch_vote_floor().await;
         *self.log_floor.lock() = floor.last_log_id;
         let has_original_genesis = floor.has_original_genesis || self.sources.table.has_original_genesis();
         self.has_original_genesis.store(has_original_genesis, Ordering::SeqCst);
@@ -127,6 +145,7 @@ impl Member {
         let wait = raft.wait(None);
         tokio::select! {
             _ = async { tokio::join!(self.enable_elections_at_floor(raft), self.keep_table_current()) } => {}
+            never = self.log.disk_monitor.run_probes(&self.data_directory) => match never {},
             _ = wait.metrics(|metrics| metrics.running_state.is_err(), "failure") => {}
         }
         let reason = raft.is_initialized().await.err().map(|fatal| fatal.to_string());
@@ -153,6 +172,12 @@ impl Member {
         last_log_id < *self.log_floor.lock()
     }
 
+    async fn fetch_vote_floor(&self) -> VoteFloor {
+        // The replica writes entry 0 by itself.
+        let is_log_empty = self.log.get_header().last_log_id.is_none_or(|log_id| log_id.index == 0);
+        collect_vote_floor(self.network.clients(), self.replica_index, is_log_empty).await
+    }
+
     async fn enable_elections_at_floor(&self, raft: &Raft) {
         let wait_for_log = async {
             while self.is_below_floor(self.log.get_header().last_log_id) {
@@ -163,7 +188,7 @@ impl Member {
         let refresh_floor = async {
             loop {
                 tokio::time::sleep(FLOOR_REFRESH_INTERVAL).await;
-                let floor = collect_vote_floor(self.network.clients(), self.replica_index).await;
+                let floor = self.fetch_vote_floor().await;
                 *self.log_floor.lock() = floor.last_log_id;
             }
         };

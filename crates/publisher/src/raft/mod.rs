@@ -1,5 +1,6 @@
 //! The Raft group, on openraft. Its members are the deployment's publishers, and never change.
 
+mod disk_monitor;
 mod log_file;
 mod log_store;
 mod member;
@@ -13,5 +14,5 @@ mod vote_floor;
 
 pub use member::Member;
 pub use routes::build_router;
-use state_machine::StateMachine;
-pub use types::{LeaderId, Proposal, Raft};
+pub use state_machine::Raft;
+pub use types::{LeaderId, Proposal};

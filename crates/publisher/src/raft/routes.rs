@@ -19,9 +19,10 @@ use tpir_node::PeerIdentity;
 use tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES;
 use tpir_protocol::{decode, encode};
 
-use super::Member;
+use super::member::Member;
 use super::network::{APPEND_PATH, FLOOR_PATH, PRE_VOTE_PATH, SNAPSHOT_PATH, TRANSFER_PATH, VOTE_PATH};
-use super::types::{Checkpoint, LogId, Raft, TypeConfig, Vote};
+use super::state_machine::Raft;
+use super::types::{Checkpoint, LogId, TypeConfig, Vote};
 use super::vote_floor::VoteFloor;
 
 /// Bounds the memory of a follower that cannot apply entries, for example while it copies the table.

@@ -15,9 +15,12 @@ use tokio::sync::watch;
 use tpir_store::{Position, StoreError};
 use tpir_table::{SignedManifest, SigningKey, TableError, VersionRecord};
 
+use super::log_file::Header;
 use super::log_store::LogStore;
 use super::types::{Checkpoint, LogId, Proposal, Snapshot, SnapshotMeta, TypeConfig};
 use crate::catch_up::Sources;
+
+pub type Raft = openraft::Raft<TypeConfig, StateMachine>;
 
 #[derive(Clone)]
 pub struct StateMachine {
@@ -40,12 +43,17 @@ impl StateMachine {
         while !is_applied(self.sources.catch_up_until(is_sufficient).await) {
             let manifest = SignedManifest::sign(proposal.manifest.clone(), &self.signing_key);
             let (table, changes) = (self.sources.table.clone(), proposal.changes.clone());
+            let disk_monitor = self.log.disk_monitor.clone();
             let append = move || {
                 let record = VersionRecord::decode(manifest, &changes, table.store.get_publisher_key())?;
-                table.store.append(&record).map(|transition| table.advance_planner(&transition))
+                let guard = disk_monitor.track_write();
+                let transition = table.store.append(&record)?;
+                drop(guard);
+                table.advance_planner(&transition);
+                Ok(())
             };
             match tokio::task::spawn_blocking(append).await? {
-                // The store withdrew a damaged table, or a concurrent catch-up advanced it.
+                // The store invalidated a damaged table, or a concurrent catch-up advanced it.
                 Err(StoreError::Damaged(_) | StoreError::NoTable)
                 | Err(StoreError::Invalid(TableError::InvalidSuccessor { .. })) => {}
                 result => result.with_context(|| format!("cannot apply {proposal}"))?,
@@ -56,7 +64,7 @@ impl StateMachine {
 
     async fn store_checkpoint(&self) -> io::Result<Checkpoint> {
         let checkpoint = self.checkpoint.borrow().clone();
-        let update = |header: &mut super::log_file::Header| {
+        let update = |header: &mut Header| {
             // A snapshot that is built may finish after a newer one is installed.
             if header.checkpoint.as_ref().is_none_or(|stored| stored.last_applied <= checkpoint.last_applied) {
                 header.checkpoint = Some(checkpoint.clone());

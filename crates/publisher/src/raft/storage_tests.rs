@@ -9,8 +9,8 @@ use tempfile::TempDir;
 use tpir_store::Store;
 use tpir_table::{SigningKey, TableId};
 
-use super::StateMachine;
 use super::log_store::LogStore;
+use super::state_machine::StateMachine;
 use super::types::{Entry, LeaderId, LogId, TypeConfig, Vote};
 use crate::catch_up::Sources;
 use crate::local_table::LocalTable;

@@ -9,14 +9,11 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::replication::Position;
 use tpir_table::Manifest;
 
-use super::StateMachine;
-
 openraft::declare_raft_types!(
     /// A node id is a replica index. Addresses come from each replica's own deployment file.
     pub TypeConfig: D = Proposal, R = (), Node = EmptyNode
 );
 
-pub type Raft = openraft::Raft<TypeConfig, StateMachine>;
 pub type Entry = EntryOf<TypeConfig>;
 pub type LogId = LogIdOf<TypeConfig>;
 pub type Vote = VoteOf<TypeConfig>;

@@ -3,6 +3,9 @@
 //! A replica cannot tell that it has lost votes or entries. Whatever it once helped to elect or commit is known to the
 //! rest of that majority, so it asks enough other replicas to intersect every majority, and then acts in elections as
 //! if it held their highest vote and last log id.
+//!
+//! In a group of more than three, that omits a replica, which may be a leader or candidate that still counts a reply
+//! from the lost disk towards an incomplete majority. A replica with an empty log therefore asks all others.
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ use super::network::{FLOOR_PATH, call_peer};
 use super::types::{LogId, Vote};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How long the remaining replicas may take after the required ones have replied, in case the disk is an old copy.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
 const ATTEMPTS_PER_WARNING: u64 = 100;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -36,11 +41,14 @@ impl VoteFloor {
 }
 
 /// Waits, without a timeout, until enough of the replicas other than `own_index` have replied.
-pub async fn collect_vote_floor(clients: &[HttpClient], own_index: usize) -> VoteFloor {
+pub async fn collect_vote_floor(clients: &[HttpClient], own_index: usize, is_log_empty: bool) -> VoteFloor {
     let peer_indices = (0..clients.len()).filter(|&index| index != own_index);
-    let replies: FuturesUnordered<_> = peer_indices.map(|index| query_peer(&clients[index], clients.len())).collect();
-    let replies: Vec<_> = replies.take(count_required_replies(clients.len())).collect().await;
-    replies.into_iter().fold(VoteFloor::default(), VoteFloor::merge)
+    let mut replies: FuturesUnordered<_> =
+        peer_indices.map(|index| query_peer(&clients[index], clients.len())).collect();
+    let required_count = if is_log_empty { replies.len() } else { count_required_replies(clients.len()) };
+    let mut floors: Vec<_> = replies.by_ref().take(required_count).collect().await;
+    floors.extend(replies.take_until(tokio::time::sleep(GRACE_PERIOD)).collect::<Vec<_>>().await);
+    floors.into_iter().fold(VoteFloor::default(), VoteFloor::merge)
 }
 
 /// A majority that includes this replica has `replica_count / 2` other members, of which one must reply.

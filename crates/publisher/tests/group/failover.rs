@@ -1,11 +1,12 @@
 //! The loss and return of single replicas.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use tpir_protocol::edit::{EditRequest, Precondition, compute_value_hash};
 use tpir_table::EPOCH_GAP;
-use tpir_testing::wait_until;
+use tpir_testing::{fetch_http, fetch_metric, wait_until};
 
 use crate::fixture::{Fixture, create_put};
 
@@ -17,6 +18,94 @@ fn corrupt_files(path: &Path, is_selected: fn(&Path) -> bool) {
         bytes.iter_mut().skip(1000).step_by(61).for_each(|byte| *byte ^= 4);
         fs::write(path, bytes).unwrap();
     }
+}
+
+/// Replaces a replica's disk probe with a FIFO, so that opening it blocks until this guard is dropped.
+struct DiskHang(PathBuf);
+
+impl DiskHang {
+    fn start(data_directory: &Path) -> Self {
+        let (fifo_path, probe_path) = (data_directory.join("fifo"), data_directory.join("disk-probe"));
+        assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+        fs::rename(fifo_path, &probe_path).unwrap();
+        Self(probe_path)
+    }
+}
+
+impl Drop for DiskHang {
+    fn drop(&mut self) {
+        let _reader = fs::File::options().read(true).write(true).open(&self.0).unwrap();
+        fs::remove_file(&self.0).unwrap();
+    }
+}
+
+fn fetch_gauge(fixture: &Fixture, index: usize, name: &str) -> f64 {
+    fetch_metric(fixture.publisher_configs[index].node.metrics_listen.unwrap(), name).unwrap()
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_is_not_ready_and_transfers_leadership() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    let metrics_address = fixture.publisher_configs[leader].node.metrics_listen.unwrap();
+    let hang = DiskHang::start(fixture.get_data_directory(leader));
+    wait_until("the leader is not ready", || fetch_http(metrics_address, "/readyz").unwrap().status() == 503);
+    assert_eq!(fetch_gauge(&fixture, leader, "tpir_publisher_disk_stalled"), 1.0);
+    wait_until("the session ends", || !fixture.get_status(leader).unwrap().is_leader);
+    fixture.put_value("a", "1");
+    let successor = fixture.wait_for_leader();
+    assert_ne!(successor, leader);
+
+    drop(hang);
+    fixture.wait_until_all_joined();
+    fixture.kill_publisher(successor);
+    fixture.put_value("a", "needs the former leader");
+}
+
+#[test]
+fn a_leader_without_a_majority_is_not_counted_as_leader() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    wait_until("the gauge is 1", || fetch_gauge(&fixture, leader, "tpir_publisher_is_leader") == 1.0);
+    [1, 2].into_iter().for_each(|offset| fixture.kill_publisher((leader + offset) % 3));
+    wait_until("the gauge is 0", || fetch_gauge(&fixture, leader, "tpir_publisher_is_leader") == 0.0);
+}
+
+#[test]
+fn the_documented_group_survives_a_dead_replica_and_a_restart_of_each_other() {
+    let manual = include_str!("../../../../docs/deployment.md");
+    let replica_count = manual.matches(".owner.example:7700").count();
+    let mut fixture = Fixture::create_with_replica_count(replica_count).start_nodes();
+    fixture.wait_until_all_joined();
+    let dead_index = fixture.wait_for_leader();
+    fixture.kill_publisher(dead_index);
+    for index in (0..replica_count).filter(|&index| index != dead_index) {
+        fixture.kill_publisher(index);
+        let version = fixture.put_value("a", &index.to_string());
+        fixture.start_publisher(index);
+        fixture.wait_until_ready(index);
+        fixture.wait_for_version(index, version);
+    }
+}
+
+/// The unreachable replica could be a leader that still counts an acknowledgment from the erased disk.
+#[test]
+fn an_erased_replica_of_five_joins_only_after_all_others_reply() {
+    let mut fixture = Fixture::create_with_replica_count(5).start_nodes();
+    fixture.wait_until_all_joined();
+    fixture.kill_publisher(0);
+    fixture.erase_publisher(1);
+    fixture.start_publisher(1);
+    fixture.put_value("a", "1");
+    fixture.kill_publisher(2);
+    fixture.start_publisher(2);
+    fixture.wait_until_ready(2);
+    let metrics_address = fixture.publisher_configs[1].node.metrics_listen.unwrap();
+    assert_eq!(fetch_http(metrics_address, "/readyz").unwrap().status(), 503);
+    fixture.start_publisher(0);
+    fixture.wait_until_all_joined();
 }
 
 #[test]
