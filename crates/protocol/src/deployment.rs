@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use tpir_pir::OperatorId;
-use tpir_table::{PublisherKey, TableId};
+use tpir_table::{ManifestVerifier, PublisherKey, TableId};
 
 /// The public description of one operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +63,17 @@ pub struct EditorConfig {
     pub owner_ca_certificate_pem: String,
 }
 
+impl ClientConfig {
+    pub fn create_verifier(&self) -> ManifestVerifier {
+        ManifestVerifier { table_id: self.table_id, publisher_key: self.publisher_key }
+    }
+}
+
 impl Deployment {
+    pub fn create_verifier(&self) -> ManifestVerifier {
+        ManifestVerifier { table_id: self.table_id, publisher_key: self.publisher_key }
+    }
+
     pub fn get_operator(&self, id: OperatorId) -> &OperatorDescriptor {
         &self.operators[id.index()]
     }

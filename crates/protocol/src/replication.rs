@@ -2,21 +2,27 @@
 //!
 //! Both ends authenticate with mutual TLS. The receiver trusts no data that a signed manifest does not commit to.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
-use tpir_table::{Directory, Hash, Manifest, RequestRecord, SignedManifest};
+use tpir_table::{Hash, Manifest, MatrixMetadata, PerMatrix, RequestRecord, SignedManifest, VerifiedManifest};
 
 /// `POST` [`HeadRequest`], answered with [`HeadReply`].
 pub const HEAD_PATH: &str = "/v1/replication/head";
 /// `POST` [`VersionsRequest`], answered with [`VersionsReply`].
 pub const VERSIONS_PATH: &str = "/v1/replication/versions";
 /// `POST` an empty body, answered with length-delimited frames from one consistent view: one [`SnapshotHeader`],
-/// [`SnapshotRows`] until every row is covered, then vectors of [`RequestBatch`], newest first, until they hold
+/// [`SnapshotRows`] until every row of each matrix in turn is covered, then vectors of [`RequestBatch`], newest first, until they hold
 /// [`RETAINED_REQUEST_COUNT`] requests or all of them.
 pub const SNAPSHOT_PATH: &str = "/v1/replication/snapshot";
+/// `POST` an empty body, answered with [`EvidenceReply`].
+pub const EVIDENCE_PATH: &str = "/v1/replication/evidence";
+/// `POST` [`RecoveryRequest`] from the owner to a publisher, answered with an optional [`StalledRecovery`].
+pub const RECOVERY_PATH: &str = "/v1/replication/recovery";
 
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
 pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
-pub const MAX_SNAPSHOT_FRAME_BYTES: usize = 32 << 20;
+pub const MAX_SNAPSHOT_FRAME_BYTES: usize = 112 << 20;
 /// Every copy of the table remembers at least this many of the newest request ids.
 pub const RETAINED_REQUEST_COUNT: u64 = 1 << 20;
 
@@ -30,6 +36,12 @@ pub struct Position {
 impl From<&Manifest> for Position {
     fn from(manifest: &Manifest) -> Self {
         Self { version: manifest.version, manifest_hash: manifest.compute_hash() }
+    }
+}
+
+impl From<&VerifiedManifest> for Position {
+    fn from(manifest: &VerifiedManifest) -> Self {
+        Self { version: manifest.version, manifest_hash: manifest.hash() }
     }
 }
 
@@ -59,8 +71,46 @@ pub struct HeadReply {
 pub struct SourceStatus {
     /// The source leads the publisher group, and its head includes every acknowledged version.
     pub is_confirmed_leader: bool,
-    /// The source is a mirror that has caught up since its disk was last empty or damaged.
+    /// The source is a mirror that has caught up since its disk was last empty, damaged or found to be old.
     pub is_disk_intact: bool,
+}
+
+/// Proves that versions exist, though not that they were acknowledged.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct EvidenceReply {
+    pub head: Option<SignedManifest>,
+    /// The newest manifest that the source has ever stored.
+    pub high_water_mark: Option<SignedManifest>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecoveryRequest {
+    /// A leader that waits at exactly this version continues without the missing mirrors.
+    pub accepted_version: Option<u64>,
+}
+
+/// Why a new leader accepts no edits.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StalledRecovery {
+    /// The leader's head.
+    pub version: u64,
+    /// The newest version for which any node has shown a signed manifest.
+    pub newest_signed_version: u64,
+    /// The operators whose mirrors do not reply, or claim a version that the leader lacks.
+    pub missing_operators: Vec<u8>,
+}
+
+impl fmt::Display for StalledRecovery {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the leader has version {}", self.version)?;
+        if self.newest_signed_version > self.version {
+            write!(formatter, "; version {} was signed, but no mirror has delivered it", self.newest_signed_version)?;
+        }
+        if !self.missing_operators.is_empty() {
+            write!(formatter, "; the mirrors of operators {:?} are unreachable or disagree", self.missing_operators)?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -77,19 +127,25 @@ pub enum VersionsReply {
 }
 
 /// The input of [`tpir_table::VersionRecord::decode`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedVersion {
     pub manifest: SignedManifest,
     #[serde(with = "serde_bytes")]
     pub changes: Vec<u8>,
 }
 
+impl From<&tpir_table::VersionRecord> for EncodedVersion {
+    fn from(record: &tpir_table::VersionRecord) -> Self {
+        Self { manifest: record.manifest.signed().clone(), changes: record.change.encode() }
+    }
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SnapshotHeader {
     pub manifest: SignedManifest,
-    pub directory: Directory,
+    pub metadata: PerMatrix<MatrixMetadata>,
     /// In row order. They let the receiver reject a wrong row on arrival.
-    pub leaf_hashes: Vec<Hash>,
+    pub leaf_hashes: PerMatrix<Vec<Hash>>,
 }
 
 /// At least one row, without padding.

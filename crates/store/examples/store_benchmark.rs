@@ -11,11 +11,10 @@ use anyhow::{Context, Result, bail};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
-use tpir_placement::{Edit, Item, Planner, plan_genesis};
 use tpir_store::Store;
-use tpir_table::synthetic::{generate_key, generate_record, generate_value};
-use tpir_table::{Record, SignedManifest, TableState, VersionRecord, encode_row};
-use tpir_testing::table::{TABLE_ID, create_request, get_signing_key};
+use tpir_table::synthetic::{generate_key, generate_value};
+use tpir_table::{MatrixId, Record, VersionRecord};
+use tpir_testing::table::{TestTable, create_put, create_request, get_verifier};
 
 const VERSION_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -26,19 +25,27 @@ fn main() -> Result<()> {
         bail!("usage: store_benchmark DIRECTORY RECORD_COUNT VALUE_BYTES EDITS_PER_VERSION VERSION_COUNT");
     };
     let (directory, copy_directory) = (TempDir::new_in(&path)?, TempDir::new_in(&path)?);
-    let open_store = |directory: &TempDir| Ok(Store::open(directory.path(), (&get_signing_key()).into(), TABLE_ID)?);
+    let open_store = |directory: &TempDir| Ok(Store::open(directory.path(), get_verifier())?);
     let store = open_store(&directory)?;
-    let mut planner = measure_step("create", || create_table(&store, record_count, value_bytes as usize))?;
+    let records =
+        (0..record_count).map(|index| tpir_table::synthetic::generate_record(index, value_bytes as usize)).collect();
+    let mut table = TestTable::from_records(&tpir_table::PerMatrix { records, index: Vec::new() }, Default::default());
+    measure_step("create", || Ok(store.install(table.stage_table(&store))?))?;
     println!("disk: {} MB", sum_allocated_bytes(directory.path())? / 1_000_000);
     measure_step("read all rows", || read_all_rows(&store))?;
 
     let mut rng = StdRng::seed_from_u64(1);
     let mut create_edit = || {
         let key = generate_key(rng.random_range(0..record_count)).into_bytes();
-        Edit::Put(Record { key, title: None, value: generate_value(rng.random(), value_bytes as usize) })
+        create_put(&Record::new(key, generate_value(rng.random(), value_bytes as usize)))
     };
     let mut latencies: Vec<_> = measure_step("edit", || {
-        let mut append_next = || append_edits(&store, &mut planner, (0..edit_count).map(|_| create_edit()).collect());
+        let mut append_next = || {
+            // Each edit has its own request id.
+            let requests =
+                (table.state.manifest().request_count..).take(edit_count as usize).map(create_request).collect();
+            append_version(&store, &table.apply_requests((0..edit_count).map(|_| create_edit()), requests))
+        };
         (0..version_count).map(|_| append_next()).collect()
     })?;
     latencies.sort();
@@ -58,56 +65,19 @@ fn main() -> Result<()> {
     })
 }
 
-fn create_table(store: &Store, record_count: u64, value_bytes: usize) -> Result<Planner> {
-    let seed = [1; 32];
-    let items: Vec<_> =
-        (0..record_count).map(|index| Item::from_record(&seed, generate_record(index, value_bytes).to_ref())).collect();
-    let layout = plan_genesis(seed, &items, value_bytes as u32, None)?;
-    println!("rows: {} x {} bytes", layout.geometry.row_count(), layout.geometry.row_bytes());
-    let mut rows = vec![Vec::new(); layout.geometry.row_count()];
-    for index in 0..record_count {
-        rows[layout.directory.locate_variable_time(generate_key(index).as_bytes()) as usize].push(index);
-    }
-    let mut builder = store.stage()?;
-    for indices in rows {
-        let records: Vec<_> = indices.into_iter().map(|index| generate_record(index, value_bytes)).collect();
-        builder.push_row(&encode_row(records.iter().map(Record::to_ref)))?;
-    }
-    let state =
-        TableState::create_genesis(TABLE_ID, layout.geometry, layout.size, layout.directory, builder.get_leaves())?;
-    let manifest = SignedManifest::sign(state.manifest().clone(), &get_signing_key());
-    store.install(builder.finish(manifest, state.directory().clone())?)?;
-    let (view, mut planner) = (store.get_view()?, Planner::new(state.manifest(), state.directory()));
-    for row_index in 0..view.get_directory().row_count() {
-        planner.add_row(&view.read_row(row_index)?)?;
-    }
-    Ok(planner)
-}
-
-/// Returns the duration of [`Store::append`]. Each edit has its own request id.
-fn append_edits(store: &Store, planner: &mut Planner, edits: Vec<Edit>) -> Result<Duration> {
-    let (view, deadline) = (store.get_view()?, Instant::now() + VERSION_INTERVAL);
-    let head = view.get_manifest().get_unverified();
-    let requests: Vec<_> = (head.request_count..).take(edits.len()).map(create_request).collect();
-    let read_row = |row_index| Ok(view.read_row(row_index)?);
-    let mut plan = planner.start_plan(&read_row);
-    plan.add_request(edits)?;
-    let change = plan.finish()?;
-    let manifest = store.prepare_version(head.version + 1, &change, &requests)?.manifest;
-    let manifest = SignedManifest::sign(manifest, &get_signing_key());
-    let record =
-        VersionRecord { manifest, directory_diff: change.directory_diff, row_patches: change.row_patches, requests };
+/// Returns the duration of [`Store::append`], after waiting for the rest of the version interval.
+fn append_version(store: &Store, record: &VersionRecord) -> Result<Duration> {
     let started_at = Instant::now();
-    let transition = store.append(&record)?;
+    store.append(record)?;
     let latency = started_at.elapsed();
-    planner.apply(&transition)?;
-    thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    thread::sleep(VERSION_INTERVAL.saturating_sub(latency));
     Ok(latency)
 }
 
 fn read_all_rows(store: &Store) -> Result<()> {
     let view = store.get_view()?;
-    Ok((0..view.get_directory().row_count()).try_for_each(|row_index| view.read_row(row_index).map(drop))?)
+    let mut row_indices = 0..view.get_metadata().records.directory.row_count();
+    Ok(row_indices.try_for_each(|row_index| view.read_row(MatrixId::Records, row_index).map(drop))?)
 }
 
 fn measure_step<T>(name: &str, step: impl FnOnce() -> Result<T>) -> Result<T> {

@@ -7,9 +7,12 @@
 mod builder;
 mod checksum;
 mod data_directory;
+mod draft;
+mod entry;
 mod entry_sizes;
 mod error;
 mod head;
+mod high_water_mark;
 mod log;
 mod maintenance;
 mod recovery;
@@ -22,12 +25,14 @@ mod store;
 mod view;
 
 pub use builder::{StagedTable, TableBuilder};
+pub use draft::Draft;
 pub use error::StoreError;
+pub use high_water_mark::locate_high_water_mark;
 pub use requests::StoredRequest;
 pub use snapshot_export::SnapshotExport;
 pub use snapshot_import::SnapshotImport;
 pub use store::{Store, StoreOptions};
 pub use tpir_protocol::replication::Position;
-pub use view::{VersionChanges, View};
+pub use view::{MatrixChanges, VersionChanges, View};
 
 pub(crate) type Result<T> = std::result::Result<T, StoreError>;

@@ -5,17 +5,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use serde_bytes::Bytes;
-use tpir_protocol::replication::{RETAINED_REQUEST_COUNT, RequestBatch};
-use tpir_table::{Directory, DirectoryDiff, Hash, RequestRecord, RowChange, SignedManifest, VersionRecord};
+use tpir_protocol::replication::{EncodedVersion, RETAINED_REQUEST_COUNT, RequestBatch};
 
 use crate::checksum::{decode_checked, encode_checked};
+use crate::entry::{Checkpoint, Entry, Extent};
 use crate::{Result, StoreError};
 
 /// Covers the database and the segment files.
-pub(crate) const STORE_FORMAT_VERSION: u32 = 1;
+pub(crate) const STORE_FORMAT_VERSION: u32 = 2;
 const FILE_NAME: &str = "log.redb";
 const CACHE_BYTES: usize = 16 << 20;
 /// redb rounds a page up to a power of two, so payloads are split into values that nearly fill an 8 KiB page.
@@ -31,80 +30,6 @@ const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const CHUNKS: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("chunks");
 /// The manifest's `request_count` to the version's [`RequestBatch`].
 const REQUESTS: TableDefinition<u64, &[u8]> = TableDefinition::new("requests");
-
-/// The version that precedes the first entry.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Checkpoint {
-    pub manifest: SignedManifest,
-    pub directory: Directory,
-}
-
-/// A version without its patches, which are in the entry's payload.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Entry {
-    pub manifest: SignedManifest,
-    pub directory_diff: DirectoryDiff,
-    pub requests: Vec<RequestRecord>,
-    pub rows: Vec<LoggedRow>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LoggedRow {
-    pub row_index: u32,
-    pub leaf: Hash,
-    pub patch: Extent,
-    /// The whole patched row.
-    pub image: Option<Extent>,
-}
-
-/// A byte range of an entry's payload.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Extent {
-    start: u32,
-    end: u32,
-}
-
-impl Checkpoint {
-    pub fn advance(&mut self, entry: &Entry) -> Result<()> {
-        self.manifest = entry.manifest.clone();
-        self.directory.apply(&entry.directory_diff).map_err(StoreError::from_damage)
-    }
-}
-
-impl Entry {
-    /// Returns the entry and the payload for `record`, whose patches produce `changes`.
-    pub fn encode(record: &VersionRecord, changes: &[RowChange], needs_image: impl Fn(u32) -> bool) -> (Self, Vec<u8>) {
-        let mut payload = Vec::new();
-        let mut push_value = |bytes: Vec<u8>| {
-            let start = payload.len() as u32;
-            payload.extend_from_slice(&bytes);
-            Extent { start, end: payload.len() as u32 }
-        };
-        let rows = std::iter::zip(&record.row_patches, changes).map(|(patch, change)| LoggedRow {
-            row_index: change.row_index,
-            leaf: change.new_leaf,
-            patch: push_value(encode_checked(patch)),
-            image: needs_image(change.row_index).then(|| push_value(encode_checked(Bytes::new(&change.new_row)))),
-        });
-        let entry = Self {
-            manifest: record.manifest.clone(),
-            directory_diff: record.directory_diff.clone(),
-            requests: record.requests.clone(),
-            rows: rows.collect(),
-        };
-        (entry, payload)
-    }
-
-    pub fn version(&self) -> u64 {
-        self.manifest.get_unverified().version
-    }
-
-    /// Returns the approximate stored size, payload included.
-    pub fn estimate_bytes(&self) -> u64 {
-        let payload_bytes = self.rows.last().map_or(0, |row| row.image.unwrap_or(row.patch).end);
-        (size_of::<Self>() + size_of_val(&*self.requests) + size_of_val(&*self.rows)) as u64 + u64::from(payload_bytes)
-    }
-}
 
 #[derive(Clone)]
 pub(crate) struct Log(Arc<Database>);
@@ -187,11 +112,13 @@ impl LogReader {
         decode_checked(&bytes)
     }
 
-    pub fn read_record(&self, entry: Entry) -> Result<VersionRecord> {
-        let patches = entry.rows.iter().map(|row| self.read_value(entry.version(), row.patch));
-        let row_patches = patches.collect::<Result<_>>()?;
-        let Entry { manifest, directory_diff, requests, .. } = entry;
-        Ok(VersionRecord { manifest, directory_diff, row_patches, requests })
+    pub fn read_version(&self, entry: Entry) -> Result<EncodedVersion> {
+        let mut change = entry.change;
+        for (matrix, rows) in entry.rows.iter() {
+            let patches = rows.iter().map(|row| self.read_value(entry.version, row.patch));
+            change.matrices[matrix].row_patches = patches.collect::<Result<_>>()?;
+        }
+        Ok(EncodedVersion { manifest: entry.manifest, changes: change.encode() })
     }
 
     /// Returns each batch with the cumulative request count at its end, for those counts in `request_counts`.
@@ -219,10 +146,10 @@ impl LogWriter {
     }
 
     pub fn insert_entry(&self, entry: &Entry, payload: &[u8]) -> Result<()> {
-        self.0.open_table(ENTRIES)?.insert(entry.version(), &*encode_checked(entry))?;
+        self.0.open_table(ENTRIES)?.insert(entry.version, &*encode_checked(entry))?;
         let mut chunks = self.0.open_table(CHUNKS)?;
         for (chunk_index, chunk) in payload.chunks(CHUNK_BYTES).enumerate() {
-            chunks.insert((entry.version(), chunk_index as u32), chunk)?;
+            chunks.insert((entry.version, chunk_index as u32), chunk)?;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use crate::entry_sizes::EntrySizes;
-use crate::segment_file::{SEGMENT_ROW_COUNT, SegmentFile, SegmentWriter};
+use crate::segment_file::{SEGMENT_ROW_COUNT, SegmentFile, SegmentId, SegmentWriter};
 use crate::store::{Shared, Writer};
 use crate::{Result, StoreOptions, View};
 
@@ -53,7 +53,8 @@ fn run_maintenance(shared: &Shared, stop_receiver: &mpsc::Receiver<()>) {
         if scrubbed_at.elapsed() >= SCRUB_INTERVAL
             && let Ok(view) = shared.head.get_view()
         {
-            let _ = view.detect_damage(|| view.segments()[scrub_count % view.segments().len()].verify_checksums());
+            let segment = view.segments().values().nth(scrub_count % view.segments().len());
+            let _ = view.detect_damage(|| segment.map_or(Ok(()), |segment| segment.verify_checksums()));
             (scrubbed_at, scrub_count) = (Instant::now(), scrub_count + 1);
         }
     }
@@ -67,7 +68,7 @@ pub(crate) fn compact_all(shared: &Shared) -> Result<()> {
 /// The next segment to rewrite.
 struct Plan {
     view: View,
-    segment_index: usize,
+    segment_id: SegmentId,
     /// The newest version that precedes the retained history.
     base_version: u64,
     /// The size of the entries up to `base_version` that no segment includes.
@@ -78,15 +79,15 @@ struct Plan {
 impl Plan {
     fn create(view: &View, entry_sizes: &EntrySizes, options: StoreOptions) -> Option<Self> {
         let base_version = entry_sizes.find_version_before(options.history_version_count.get(), MAX_HISTORY_BYTES)?;
-        let base_versions = view.segments().iter().map(|segment| segment.base_version());
-        let (oldest_version, segment_index) = base_versions.clone().zip(0..).min()?;
-        let table_bytes: u64 = view.segments().iter().map(|segment| segment.byte_count()).sum();
+        let base_versions = view.segments().values().map(|segment| segment.base_version());
+        let (oldest_version, segment_id) = base_versions.clone().zip(view.segments().keys().copied()).min()?;
+        let table_bytes: u64 = view.segments().values().map(|segment| segment.byte_count()).sum();
         let log_bytes = entry_sizes.sum_bytes_through(base_version);
         let growth_bytes = log_bytes.saturating_sub(entry_sizes.sum_bytes_through(base_versions.max()?));
-        let is_log_over_budget = log_bytes * SEGMENT_TO_LOG_RATIO > table_bytes;
+        let is_log_over_budget = log_bytes >= MIN_GROWTH_BYTES && log_bytes * SEGMENT_TO_LOG_RATIO > table_bytes;
         (oldest_version < base_version).then(|| Self {
             view: view.clone(),
-            segment_index,
+            segment_id,
             base_version,
             growth_bytes,
             is_log_over_budget,
@@ -94,23 +95,23 @@ impl Plan {
     }
 
     fn is_due(&self, idle_time: Duration) -> bool {
-        let segment_bytes = self.view.segments()[self.segment_index].byte_count();
+        let segment_bytes = self.view.segments()[&self.segment_id].byte_count();
         let is_paced_turn = self.growth_bytes * SEGMENT_TO_LOG_RATIO >= segment_bytes
             && idle_time.as_secs_f64() * PACED_BYTES_PER_SECOND >= segment_bytes as f64;
-        self.growth_bytes >= MIN_GROWTH_BYTES && (is_paced_turn || self.is_log_over_budget)
+        self.growth_bytes >= MIN_GROWTH_BYTES && is_paced_turn || self.is_log_over_budget
     }
 
     fn write_file(&self) -> Result<SegmentFile> {
         let mut writer = SegmentWriter::create(&self.view.files().path)?;
-        let mut synced_bytes = 0;
-        for row_index in self.segment_index * SEGMENT_ROW_COUNT..(self.segment_index + 1) * SEGMENT_ROW_COUNT {
-            writer.push_row(&self.view.read_row_at(row_index as u32, self.base_version)?)?;
+        let (SegmentId { matrix, index }, mut synced_bytes) = (self.segment_id, 0);
+        for row_index in index * SEGMENT_ROW_COUNT..(index + 1) * SEGMENT_ROW_COUNT {
+            writer.push_row(&self.view.read_row_at(matrix, row_index as u32, self.base_version)?)?;
             if writer.byte_count() >= synced_bytes + SYNC_INTERVAL_BYTES {
                 writer.sync_data()?;
                 synced_bytes = writer.byte_count();
             }
         }
-        Ok(writer.finish(self.segment_index, self.base_version)?)
+        Ok(writer.finish(self.segment_id, self.base_version)?)
     }
 }
 
@@ -121,10 +122,10 @@ fn compact_segment(shared: &Shared, is_due: impl FnOnce(&Plan) -> bool) -> Resul
     let Some(plan) = plan.filter(is_due) else { return Ok(false) };
     let file = shared.record_failure(|| plan.write_file())?;
     shared.with_writer(|view, writer| {
-        let mut segments = view.segments().to_vec();
-        segments[plan.segment_index] = Arc::new(segments[plan.segment_index].replace_file(file));
-        truncate_log(view, writer, segments.iter().map(|segment| segment.base_version()).min().unwrap_or(0))?;
-        shared.head.expose_view(view.create_successor(None, segments)?)
+        let mut segments = view.segments().clone();
+        segments.insert(plan.segment_id, Arc::new(segments[&plan.segment_id].replace_file(file)));
+        truncate_log(view, writer, segments.values().map(|segment| segment.base_version()).min().unwrap_or(0))?;
+        shared.head.expose_view(view.refresh(segments)?)
     })?;
     Ok(true)
 }

@@ -1,15 +1,22 @@
 //! A segment file together with the index of the logged patches that it does not include yet.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use parking_lot::RwLock;
 use serde_bytes::ByteBuf;
 use tpir_table::RowPatch;
 
-use crate::log::{Extent, LogReader, LoggedRow};
-use crate::segment_file::{SEGMENT_ROW_COUNT, SegmentFile};
+use crate::entry::{Extent, LoggedRow};
+use crate::log::LogReader;
+use crate::segment_file::{SEGMENT_ROW_COUNT, SegmentFile, SegmentId};
 use crate::{Result, StoreError};
 
 /// A read applies at most this many patches. The next change to the row also logs its whole image.
 const MAX_PATCH_CHAIN_LENGTH: usize = 8;
+
+/// Covers every row of each matrix.
+pub(crate) type Segments = BTreeMap<SegmentId, Arc<Segment>>;
 
 pub(crate) struct Segment {
     file: Option<SegmentFile>,
@@ -80,10 +87,6 @@ impl Segment {
         let Some(file) = &self.file else { return Ok(()) };
         (0..SEGMENT_ROW_COUNT).try_for_each(|row_offset| file.read_row(row_offset).map(drop))
     }
-}
-
-pub(crate) fn get_segment_index(row_index: u32) -> usize {
-    row_index as usize / SEGMENT_ROW_COUNT
 }
 
 fn get_row_offset(row_index: u32) -> usize {

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tpir_table::MatrixId;
 
 use crate::checksum::{CHECKSUM_BYTES, compute_checksum, decode_checked, encode_checked, verify_checksum};
 use crate::data_directory::sync_directory;
@@ -15,6 +16,18 @@ pub(crate) const SEGMENT_ROW_COUNT: usize = 1024;
 /// Only one segment of a table is written at a time, so a crash leaves at most one partial file.
 const PARTIAL_FILE_NAME: &str = "rows.partial";
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentId {
+    pub matrix: MatrixId,
+    pub index: usize,
+}
+
+impl SegmentId {
+    pub fn from_row(matrix: MatrixId, row_index: u32) -> Self {
+        Self { matrix, index: row_index as usize / SEGMENT_ROW_COUNT }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Trailer {
@@ -31,8 +44,8 @@ pub(crate) struct SegmentFile {
 
 impl SegmentFile {
     /// Returns `None` if the file does not exist, as for rows that were added after the last compaction.
-    pub fn open(table_path: &Path, segment_index: usize) -> Result<Option<Self>> {
-        let file = match File::open(get_segment_path(table_path, segment_index)) {
+    pub fn open(table_path: &Path, id: SegmentId) -> Result<Option<Self>> {
+        let file = match File::open(get_segment_path(table_path, id)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
@@ -93,21 +106,21 @@ impl SegmentWriter {
         self.writer.get_ref().sync_data()
     }
 
-    /// Durably creates or replaces the file of `segment_index`.
-    pub fn finish(mut self, segment_index: usize, base_version: u64) -> io::Result<SegmentFile> {
+    /// Durably creates or replaces the file of `id`.
+    pub fn finish(mut self, id: SegmentId, base_version: u64) -> io::Result<SegmentFile> {
         let trailer = Trailer { base_version, row_ends: std::mem::take(&mut self.row_ends) };
         let trailer_bytes = encode_checked(&trailer);
         self.writer.write_all(&trailer_bytes)?;
         self.writer.write_all(&(trailer_bytes.len() as u32).to_le_bytes())?;
         self.sync_data()?;
-        fs::rename(self.table_path.join(PARTIAL_FILE_NAME), get_segment_path(&self.table_path, segment_index))?;
+        fs::rename(self.table_path.join(PARTIAL_FILE_NAME), get_segment_path(&self.table_path, id))?;
         sync_directory(&self.table_path)?;
         Ok(SegmentFile { file: self.writer.into_inner()?, trailer })
     }
 }
 
-fn get_segment_path(table_path: &Path, segment_index: usize) -> PathBuf {
-    table_path.join(format!("rows-{segment_index:03}.segment"))
+fn get_segment_path(table_path: &Path, id: SegmentId) -> PathBuf {
+    table_path.join(format!("{}-{:03}.segment", id.matrix, id.index))
 }
 
 fn read_range(file: &File, start: u64, end: u64) -> Result<Vec<u8>> {

@@ -4,17 +4,34 @@ use std::ops::Range;
 
 use tpir_protocol::encode;
 use tpir_protocol::replication::{RETAINED_REQUEST_COUNT, SnapshotHeader, SnapshotRows};
-use tpir_table::{Hash, Manifest};
+use tpir_table::{Hash, Manifest, MatrixId, PerMatrix};
 
 use crate::{Result, StoreError, View};
 
 const FRAME_BYTES: usize = 512 << 10;
 
+/// The rows that a snapshot has yet to cover, matrix by matrix.
+pub(crate) struct RemainingRows(PerMatrix<Range<u32>>);
+
+impl RemainingRows {
+    pub fn new(manifest: &Manifest) -> Self {
+        Self(manifest.matrices.each_ref().map(|matrix| 0..matrix.geometry.row_count() as u32))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.values().all(Range::is_empty)
+    }
+
+    pub fn pop_row(&mut self) -> Option<(MatrixId, u32)> {
+        MatrixId::ALL.into_iter().find_map(|matrix| Some((matrix, self.0[matrix].next()?)))
+    }
+}
+
 /// An iterator over the frames.
 pub struct SnapshotExport {
     view: View,
     header: Option<SnapshotHeader>,
-    remaining_rows: Range<u32>,
+    remaining_rows: RemainingRows,
     remaining_requests: Range<u64>,
 }
 
@@ -23,12 +40,13 @@ impl SnapshotExport {
         &self.view
     }
 
-    pub(crate) fn new(view: View, leaf_hashes: Vec<Hash>) -> Self {
-        let (manifest, directory) = (view.get_manifest().clone(), view.get_directory().clone());
+    /// `leaf_hashes` are those of `view`, which may be a draft's.
+    pub fn new(view: View, leaf_hashes: PerMatrix<Vec<Hash>>) -> Self {
+        let (manifest, metadata) = (view.get_manifest(), view.get_metadata().clone());
         Self {
-            remaining_rows: 0..leaf_hashes.len() as u32,
-            remaining_requests: get_retained_requests(manifest.get_unverified()),
-            header: Some(SnapshotHeader { manifest, directory, leaf_hashes }),
+            remaining_rows: RemainingRows::new(manifest),
+            remaining_requests: get_retained_requests(manifest),
+            header: Some(SnapshotHeader { manifest: manifest.signed().clone(), metadata, leaf_hashes }),
             view,
         }
     }
@@ -36,9 +54,9 @@ impl SnapshotExport {
     fn encode_rows(&mut self) -> Result<Vec<u8>> {
         let (mut row_lengths, mut rows) = (Vec::new(), Vec::with_capacity(2 * FRAME_BYTES));
         while rows.len() < FRAME_BYTES
-            && let Some(row_index) = self.remaining_rows.next()
+            && let Some((matrix, row_index)) = self.remaining_rows.pop_row()
         {
-            let row = self.view.read_row(row_index)?;
+            let row = self.view.read_row(matrix, row_index)?;
             row_lengths.push(row.len() as u32);
             rows.extend_from_slice(&row);
         }
@@ -75,7 +93,9 @@ impl Iterator for SnapshotExport {
     }
 }
 
-/// Returns the indices of the requests that a snapshot of `manifest` must include.
+/// Returns the indices of the requests that a snapshot of `manifest` must include. A draft takes its requests
+/// from the receiver's own table.
 pub(crate) fn get_retained_requests(manifest: &Manifest) -> Range<u64> {
-    manifest.request_count.saturating_sub(RETAINED_REQUEST_COUNT)..manifest.request_count
+    let count = if manifest.is_draft { 0 } else { RETAINED_REQUEST_COUNT };
+    manifest.request_count.saturating_sub(count)..manifest.request_count
 }

@@ -3,21 +3,21 @@
 
 use std::ops::Range;
 
+use rayon::prelude::*;
 use serde::Deserialize;
 use tpir_protocol::replication::{RequestBatch, SnapshotHeader, SnapshotRows};
-use tpir_table::{Hash, SignedManifest, TableState, chain_requests, summarize_row};
+use tpir_table::{Hash, SignedManifest, TableError, TableState, VerifiedManifest, chain_requests};
 
 use crate::data_directory::DataDirectory;
-use crate::snapshot_export::get_retained_requests;
-use crate::store::TableIdentity;
+use crate::snapshot_export::{RemainingRows, get_retained_requests};
 use crate::{Position, Result, StagedTable, StoreError, TableBuilder};
 
 /// Dropping it deletes its files.
 pub struct SnapshotImport {
     builder: TableBuilder,
-    manifest: SignedManifest,
+    manifest: VerifiedManifest,
     state: TableState,
-    remaining_rows: Range<u32>,
+    remaining_rows: RemainingRows,
     remaining_requests: Range<u64>,
     /// The hash of the request chain at the end of `remaining_requests`.
     requests_hash: Hash,
@@ -25,7 +25,7 @@ pub struct SnapshotImport {
 
 impl SnapshotImport {
     pub fn get_position(&self) -> Position {
-        self.state.manifest().into()
+        (&self.manifest).into()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -52,21 +52,25 @@ impl SnapshotImport {
         if !self.is_complete() {
             return Err(reject_snapshot("the stream ended before the last frame"));
         }
-        self.builder.finish(self.manifest, self.state.directory().clone())
+        self.builder.finish(self.manifest, self.state.matrices().each_ref().map(|matrix| matrix.metadata().clone()))
     }
 
-    pub(crate) fn start(data_directory: &DataDirectory, identity: TableIdentity, header_frame: &[u8]) -> Result<Self> {
-        let SnapshotHeader { manifest, directory, leaf_hashes } = decode_frame(header_frame)?;
-        identity.verify_manifest(&manifest)?;
-        if leaf_hashes.len() != manifest.get_unverified().geometry.row_count() {
+    pub(crate) fn start(
+        data_directory: &DataDirectory,
+        header_frame: &[u8],
+        verify_manifest: impl FnOnce(&SignedManifest) -> std::result::Result<VerifiedManifest, TableError>,
+    ) -> Result<Self> {
+        let SnapshotHeader { manifest, metadata, leaf_hashes } = decode_frame(header_frame)?;
+        let manifest = verify_manifest(&manifest)?;
+        if leaf_hashes.iter().any(|(matrix, leaves)| leaves.len() != manifest.matrices[matrix].geometry.row_count()) {
             return Err(reject_snapshot("the number of leaf_hashes differs from the row count"));
         }
-        let state = TableState::new(manifest.get_unverified().clone(), directory, &leaf_hashes)?;
+        let state = TableState::new(&manifest, metadata, &leaf_hashes)?;
         // Filling the disk would also stop commits to the current table.
-        data_directory.check_free_space(state.manifest().record_bytes)?;
+        data_directory.check_free_space(manifest.sum_record_bytes())?;
         Ok(Self {
-            builder: TableBuilder::create(data_directory.create_staging_directory()?, identity)?,
-            remaining_rows: 0..leaf_hashes.len() as u32,
+            builder: TableBuilder::create(data_directory.create_staging_directory()?)?,
+            remaining_rows: RemainingRows::new(&manifest),
             remaining_requests: get_retained_requests(state.manifest()),
             requests_hash: state.manifest().requests_hash,
             manifest,
@@ -80,18 +84,21 @@ impl SnapshotImport {
         {
             return Err(reject_snapshot("row_lengths is empty or does not add up to the frame's rows"));
         }
+        let mut indexed_rows = Vec::with_capacity(row_lengths.len());
         for length in row_lengths {
-            let row_index = self.remaining_rows.next().ok_or_else(|| reject_snapshot("too many rows"))?;
+            let (matrix, row_index) = self.remaining_rows.pop_row().ok_or_else(|| reject_snapshot("too many rows"))?;
             let (row, remainder) = rows.split_at(length as usize);
-            let summary = summarize_row(self.state.manifest(), self.state.directory(), row_index, row)?;
-            // The leaf does not cover padding.
-            if summary.leaf != self.state.get_leaf(row_index) || summary.record_bytes != u64::from(length) {
-                return Err(reject_snapshot(format!("row {row_index} is padded or does not match its leaf")));
-            }
-            self.builder.push_hashed_row(row, summary.leaf)?;
+            indexed_rows.push((matrix, row_index, row));
             rows = remainder;
         }
-        Ok(())
+        let (matrices, max_value_bytes) = (self.state.matrices(), self.manifest.max_value_bytes);
+        indexed_rows.par_iter().try_for_each(|&(matrix, row_index, row)| {
+            let result = matrices[matrix].verify_received_row(row_index, row, max_value_bytes);
+            result.map_err(|error| reject_snapshot(format!("row {row_index} of matrix {matrix}: {error}")))
+        })?;
+        indexed_rows.into_iter().try_for_each(|(matrix, row_index, row)| {
+            self.builder.push_hashed_row(matrix, row, matrices[matrix].forest().get_leaf(row_index))
+        })
     }
 
     fn push_request_batch(&mut self, batch: &RequestBatch) -> Result<()> {

@@ -2,24 +2,29 @@
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tpir_protocol::replication::RequestBatch;
 use tpir_table::{
-    Hash, PublisherKey, RequestRecord, SignedManifest, TableChange, TableId, TableState, Transition, VersionRecord,
+    Hash, ManifestVerifier, MatrixState, PerMatrix, TableChange, TableError, TableState, Transition, VerifiedManifest,
+    VersionRecord,
 };
 
 use crate::data_directory::DataDirectory;
+use crate::data_directory::sync_directory;
+use crate::entry::Entry;
 use crate::entry_sizes::EntrySizes;
 use crate::head::Head;
-use crate::log::{Checkpoint, Entry};
+use crate::high_water_mark::HighWaterMark;
+use crate::log::{Log, LogWriter};
 use crate::maintenance::{self, MaintenanceThread};
 use crate::recovery::{extend_segments, index_entry, open_table, verify_table};
-use crate::segment::get_segment_index;
-use crate::{Position, Result, SnapshotExport, SnapshotImport, StagedTable, StoreError, TableBuilder, View};
+use crate::segment::Segments;
+use crate::segment_file::SegmentId;
+use crate::{Draft, Position, Result, SnapshotExport, SnapshotImport, StagedTable, StoreError, TableBuilder, View};
 
 /// One data directory, which holds a table or is empty. Clones refer to the same store.
 #[derive(Clone)]
@@ -48,7 +53,11 @@ pub(crate) struct Shared {
     pub segment_lock: Mutex<()>,
     writer: Mutex<Option<Writer>>,
     failure: watch::Sender<Option<String>>,
-    identity: TableIdentity,
+    /// Changed only under `writer`.
+    draft: Mutex<Option<Draft>>,
+    verifier: ManifestVerifier,
+    /// Declared before `directory`, so that its lock is released first.
+    high_water_mark: OnceLock<HighWaterMark>,
     directory: DataDirectory,
 }
 
@@ -58,40 +67,61 @@ pub(crate) struct Writer {
     pub entry_sizes: EntrySizes,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct TableIdentity {
-    publisher_key: PublisherKey,
-    table_id: TableId,
-}
-
 impl Store {
     /// Opens an existing directory and verifies all of it. An empty or damaged directory opens with no table.
-    pub fn open(path: &Path, publisher_key: PublisherKey, table_id: TableId) -> Result<Self> {
-        Self::open_with_options(path, publisher_key, table_id, StoreOptions::default())
+    pub fn open(path: &Path, verifier: ManifestVerifier) -> Result<Self> {
+        Self::open_with_options(path, verifier, StoreOptions::default())
     }
 
-    pub fn open_with_options(
-        path: &Path,
-        publisher_key: PublisherKey,
-        table_id: TableId,
-        options: StoreOptions,
-    ) -> Result<Self> {
+    pub fn open_with_options(path: &Path, verifier: ManifestVerifier, options: StoreOptions) -> Result<Self> {
         let shared = Arc::new(Shared {
             options,
             head: Arc::default(),
             segment_lock: Mutex::default(),
             writer: Mutex::default(),
             failure: watch::Sender::default(),
-            identity: TableIdentity { publisher_key, table_id },
+            draft: Mutex::default(),
+            verifier,
+            high_water_mark: OnceLock::new(),
             directory: DataDirectory::open(path)?,
         });
         if let Some(table_path) = shared.directory.find_current_table()? {
-            match shared.load_table(shared.writer.lock(), table_path, verify_table) {
+            match Log::open(&table_path)
+                .and_then(|log| shared.load_table(shared.writer.lock(), table_path, log, verify_table))
+            {
                 Err(StoreError::Damaged(reason)) => shared.head.record_damage(&reason),
                 result => result?,
             }
         }
         Ok(Self { _maintenance_thread: Arc::new(MaintenanceThread::spawn(shared.clone())?), shared })
+    }
+
+    /// From now on, records each appended version in the file at `path` before it is exposed.
+    ///
+    /// The mark of a new file stays unset until a version is appended or [`Self::record_high_water_mark`] is called,
+    /// since neither the table found on the disk nor a snapshot shows what the node has held before.
+    pub fn with_high_water_mark(self, path: &Path) -> Result<Self> {
+        let mark = HighWaterMark::open(path, self.shared.directory.path(), &self.shared.verifier)?;
+        assert!(self.shared.high_water_mark.set(mark).is_ok(), "the store already has a high-water mark");
+        if let (Ok(view), Some(_)) = (self.get_view(), self.get_high_water_mark()) {
+            self.shared.raise_high_water_mark(view.get_manifest())?;
+        }
+        Ok(self)
+    }
+
+    /// Returns the newest manifest that this node has ever stored. Does not block.
+    pub fn get_high_water_mark(&self) -> Option<VerifiedManifest> {
+        self.shared.high_water_mark.get()?.get_manifest()
+    }
+
+    /// Raises the high-water mark to the current version, even if it is unset.
+    pub fn record_high_water_mark(&self) -> Result<()> {
+        self.shared.with_writer(|view, _| self.shared.raise_high_water_mark(view.get_manifest()))
+    }
+
+    /// Returns the number of replaced tables that [`Self::install`] has kept and nobody has deleted.
+    pub fn count_superseded_tables(&self) -> Result<usize> {
+        Ok(self.shared.directory.count_superseded_tables()?)
     }
 
     /// Returns the newest fsynced version. Does not block.
@@ -109,8 +139,8 @@ impl Store {
         self.shared.head.position.subscribe()
     }
 
-    pub fn get_publisher_key(&self) -> &PublisherKey {
-        &self.shared.identity.publisher_key
+    pub fn get_verifier(&self) -> &ManifestVerifier {
+        &self.shared.verifier
     }
 
     /// Returns the number of tables found damaged, at opening and since.
@@ -131,46 +161,96 @@ impl Store {
     }
 
     /// Computes the manifest that `change` would give the successor of the current version. Writes nothing.
-    pub fn prepare_version(
-        &self,
-        version: u64,
-        change: &TableChange,
-        requests: &[RequestRecord],
-    ) -> Result<Transition> {
+    pub fn prepare_version(&self, version: u64, change: &TableChange) -> Result<Transition> {
         self.shared.with_writer(|view, writer| {
-            writer.state.prepare_version(version, change, requests, |row_index| view.read_row(row_index))
+            writer.state.prepare_version(version, change, |matrix, row_index| view.read_row(matrix, row_index))
         })
     }
 
     /// Validates `record` as the successor of the current version, and commits it durably.
+    ///
+    /// If `record` starts the layout of the store's draft, the draft replaces the table, and the result is relative to
+    /// the draft. If it starts another layout, the error is [`TableError::LayoutRequired`].
     pub fn append(&self, record: &VersionRecord) -> Result<Transition> {
-        self.shared.identity.verify_manifest(&record.manifest)?;
+        self.shared.verifier.verify(record.manifest.signed())?;
+        if self.get_draft().is_some_and(|draft| draft.get_state().manifest().layout_id == record.manifest.layout_id) {
+            return self.switch_layout(record);
+        }
         self.shared.with_writer(|view, writer| {
-            let transition = writer.state.verify_version(record, |row_index| view.read_row(row_index))?;
-            let mut segments = view.segments().to_vec();
-            extend_segments(&mut segments, transition.manifest.geometry, |_| Ok(None))?;
-            let needs_image = |row_index| segments[get_segment_index(row_index)].needs_image(row_index);
-            let (entry, payload) = Entry::encode(record, &transition.rows, needs_image);
-
+            let read_row = |matrix, row_index| view.read_row(matrix, row_index);
+            let transition = writer.state.verify_version(view.get_manifest(), record, read_row)?;
             let log = view.files().log.begin_write()?;
-            log.insert_entry(&entry, &payload)?;
-            if !record.requests.is_empty() {
-                let batch = RequestBatch {
-                    version: entry.version(),
-                    previous_requests_hash: writer.state.manifest().requests_hash,
-                    requests: record.requests.clone(),
-                };
-                log.insert_request_batch(transition.manifest.request_count, &batch)?;
-                log.remove_expired_requests(transition.manifest.request_count)?;
-            }
+            let (entry, segments) = write_version(&log, view, view.get_manifest(), record, &transition)?;
             log.commit()?;
+            self.shared.raise_high_water_mark(&record.manifest)?;
 
             writer.state.commit(&transition);
             index_entry(&entry, &segments, &mut writer.entry_sizes);
-            let checkpoint = Checkpoint { manifest: entry.manifest, directory: transition.directory.clone() };
-            self.shared.head.expose_view(view.create_successor(Some(checkpoint), segments)?)?;
+            let metadata = Arc::new(transition.matrices.each_ref().map(|matrix| matrix.metadata.clone()));
+            self.shared.head.expose_view(View::new(
+                view.files().clone(),
+                record.manifest.clone(),
+                metadata,
+                segments,
+            )?)?;
             Ok(transition)
         })
+    }
+
+    /// Keeps the draft `table` beside the current table, in place of any other draft.
+    pub fn set_draft(&self, table: StagedTable) -> Result<Draft> {
+        let view = self.get_view()?;
+        let draft = Draft::open(table, &view, &self.shared.verifier)?;
+        self.shared.with_writer(|current, _| {
+            // The copied requests may not be those of a replacement.
+            if !Arc::ptr_eq(current.files(), view.files()) {
+                return Err(StoreError::NoTable);
+            }
+            Ok(self.shared.draft.lock().replace(draft.clone()))
+        })?;
+        Ok(draft)
+    }
+
+    /// Does not block.
+    pub fn get_draft(&self) -> Option<Draft> {
+        self.shared.draft.lock().clone()
+    }
+
+    /// The draft's files are deleted once its last clone is dropped.
+    pub fn discard_draft(&self) {
+        let _writer_guard = self.shared.writer.lock();
+        let _draft = self.shared.draft.lock().take();
+    }
+
+    /// A crash leaves the old table at its version, or the new one at that of `record`.
+    fn switch_layout(&self, record: &VersionRecord) -> Result<Transition> {
+        let _segment_guard = self.shared.segment_lock.lock();
+        let writer = self.shared.writer.lock();
+        let layout_error = || StoreError::from(TableError::LayoutRequired { version: record.manifest.version });
+        let (current, draft) = (self.get_view()?, self.get_draft().ok_or_else(layout_error)?);
+        let (base, mut state) = (draft.get_view(), draft.get_state().clone());
+        let read_row = |matrix, row_index| base.read_row(matrix, row_index);
+        let transition =
+            state.verify_version(current.get_manifest(), record, read_row).map_err(|error| match error {
+                StoreError::Damaged(_) => {
+                    self.shared.draft.lock().take();
+                    layout_error()
+                }
+                other => other,
+            })?;
+        self.shared.record_failure(|| {
+            let log = base.files().log.begin_write()?;
+            draft.complete_requests(&current, &log)?;
+            write_version(&log, base, current.get_manifest(), record, &transition)?;
+            log.set_intact_flag(current.is_intact())?;
+            log.commit()?;
+            sync_directory(&base.files().path)?;
+            state.commit(&transition);
+            let staging = draft.take_staging_directory().ok_or_else(layout_error)?;
+            self.shared.promote_table(writer, staging, base.files().log.clone(), state)?;
+            self.shared.raise_high_water_mark(&record.manifest)
+        })?;
+        Ok(transition)
     }
 
     /// Durably records that the store has caught up since it was last empty or damaged. Installations keep the flag.
@@ -184,30 +264,33 @@ impl Store {
             let log = view.files().log.begin_write()?;
             log.set_intact_flag(true)?;
             log.commit()?;
-            self.shared.head.expose_view(view.create_successor(None, view.segments().to_vec())?)
+            self.shared.head.expose_view(view.refresh(view.segments().clone())?)
         })
     }
 
     /// Starts a table beside the current one.
-    pub fn stage(&self) -> Result<TableBuilder> {
-        TableBuilder::create(self.shared.directory.create_staging_directory()?, self.shared.identity)
+    pub fn create_table_builder(&self) -> Result<TableBuilder> {
+        TableBuilder::create(self.shared.directory.create_staging_directory()?)
     }
 
     /// Replaces the current table if `table` has a higher version, and returns whether it did. A crash leaves one
-    /// of the two, whole.
+    /// of the two, whole. The current table is deleted only if `table` provably contains all its edits.
     pub fn install(&self, table: StagedTable) -> Result<bool> {
+        self.shared.verifier.verify(table.get_manifest().signed())?;
         let _segment_guard = self.shared.segment_lock.lock();
         let writer = self.shared.writer.lock();
-        let current = self.get_view().ok().map(|view| (view.get_position().version, view.is_intact()));
-        let (version, is_intact) = current.unwrap_or_default();
-        if table.get_position().version <= version {
+        let current = self.get_view().ok();
+        if current.as_ref().is_some_and(|view| table.get_position().version <= view.get_position().version) {
             return Ok(false);
         }
         self.shared.record_failure(|| {
-            let (staging, state) = table.seal(is_intact)?;
-            let table_path = self.shared.directory.promote_table(staging)?;
-            self.shared.load_table(writer, table_path, |_| Ok(state)).map_err(std::io::Error::other)?;
-            self.shared.directory.remove_replaced_tables()?;
+            if let Some(view) = &current
+                && !table.contains_edits_of(view.get_manifest())?
+            {
+                self.shared.directory.keep_table(&view.files().path)?;
+            }
+            table.finalize_table(current.is_some_and(|view| view.is_intact()))?;
+            self.shared.promote_table(writer, table.staging, table.log, table.state)?;
             Ok(true)
         })
     }
@@ -219,15 +302,17 @@ impl Store {
 
     /// Verifies the first frame of a snapshot from an untrusted source, and starts staging it.
     pub fn import_snapshot(&self, header_frame: &[u8]) -> Result<SnapshotImport> {
-        SnapshotImport::start(&self.shared.directory, self.shared.identity, header_frame)
+        SnapshotImport::start(&self.shared.directory, header_frame, |signed| self.shared.verifier.verify(signed))
+    }
+
+    /// Like [`Self::import_snapshot`], for the frames of [`Draft::export_snapshot`].
+    pub fn import_draft(&self, header_frame: &[u8]) -> Result<SnapshotImport> {
+        SnapshotImport::start(&self.shared.directory, header_frame, |signed| self.shared.verifier.verify_draft(signed))
     }
 
     /// Returns the current version and its leaves in row order.
-    pub fn read_leaf_hashes(&self) -> Result<(View, Vec<Hash>)> {
-        self.with_state(|view, state| {
-            let row_indices = 0..state.manifest().geometry.row_count() as u32;
-            (view.clone(), row_indices.map(|row_index| state.get_leaf(row_index)).collect())
-        })
+    pub fn read_leaf_hashes(&self) -> Result<(View, PerMatrix<Vec<Hash>>)> {
+        self.with_state(|view, state| (view.clone(), state.matrices().each_ref().map(MatrixState::list_leaves)))
     }
 
     /// Merges all versions that precede the retained history into the segments now, instead of gradually.
@@ -260,26 +345,60 @@ impl Shared {
         })
     }
 
+    fn raise_high_water_mark(&self, manifest: &VerifiedManifest) -> Result<()> {
+        Ok(self.high_water_mark.get().map_or(Ok(()), |mark| mark.raise_to(manifest))?)
+    }
+
+    /// Makes `staging`, whose files are durable, the current table, and discards the draft.
+    fn promote_table(
+        &self,
+        writer: MutexGuard<Option<Writer>>,
+        staging: tempfile::TempDir,
+        log: Log,
+        state: TableState,
+    ) -> Result<()> {
+        let table_path = self.directory.promote_table(staging)?;
+        let _draft = self.draft.lock().take();
+        self.load_table(writer, table_path, log, |_| Ok(state)).map_err(std::io::Error::other)?;
+        Ok(self.directory.remove_replaced_tables()?)
+    }
+
     fn load_table(
         &self,
         mut writer: MutexGuard<Option<Writer>>,
         path: PathBuf,
+        log: Log,
         get_state: impl FnOnce(&View) -> Result<TableState>,
     ) -> Result<()> {
-        let (view, entry_sizes) = open_table(path, &self.head)?;
-        self.identity.verify_manifest(view.get_manifest())?;
+        let (view, entry_sizes) =
+            open_table(path, log, Arc::downgrade(&self.head), |signed| self.verifier.verify(signed))?;
         *writer = Some(Writer { state: get_state(&view)?, entry_sizes });
+        if self.high_water_mark.get().is_some_and(|mark| mark.get_manifest().is_some()) {
+            self.raise_high_water_mark(view.get_manifest())?;
+        }
         self.head.expose_view(view)
     }
 }
 
-impl TableIdentity {
-    pub fn verify_manifest(&self, manifest: &SignedManifest) -> Result<()> {
-        let actual = manifest.get_unverified().table_id;
-        if actual != self.table_id {
-            return Err(StoreError::WrongTable { expected: self.table_id, actual });
-        }
-        manifest.verify(&self.publisher_key)?;
-        Ok(())
+/// Adds `record`, which changes the rows of `base`, to `log`. Returns its entry and the segments that it needs.
+fn write_version(
+    log: &LogWriter,
+    base: &View,
+    predecessor: &VerifiedManifest,
+    record: &VersionRecord,
+    transition: &Transition,
+) -> Result<(Entry, Segments)> {
+    let mut segments = base.segments().clone();
+    extend_segments(&mut segments, |matrix| record.manifest.matrices[matrix].geometry, |_| Ok(None))?;
+    let needs_image = |matrix, row_index| segments[&SegmentId::from_row(matrix, row_index)].needs_image(row_index);
+    let (entry, payload) = Entry::encode(record, transition, needs_image);
+    log.insert_entry(&entry, &payload)?;
+    if !record.change.requests.is_empty() {
+        let requests = record.change.requests.clone();
+        let batch =
+            RequestBatch { version: entry.version, previous_requests_hash: predecessor.requests_hash, requests };
+        log.insert_request_batch(record.manifest.request_count, &batch)?;
+        log.remove_expired_requests(record.manifest.request_count)?;
     }
+    Ok((entry, segments))
 }

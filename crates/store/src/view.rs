@@ -6,24 +6,30 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tpir_table::{Directory, DirectoryDiff, Hash, RowChange, RowPatch, SignedManifest, VersionRecord};
+use tpir_protocol::replication::EncodedVersion;
+use tpir_table::{
+    Hash, MatrixId, MatrixMetadata, MetadataDiff, PerMatrix, Record, RowChange, RowPatch, SignedManifest,
+    VerifiedManifest,
+};
 
+use crate::entry::{Entry, LoggedRow};
 use crate::head::Head;
-use crate::log::{Checkpoint, Entry, Log, LogReader};
+use crate::log::{Log, LogReader};
 use crate::requests::RequestIndex;
-use crate::segment::{Segment, get_segment_index};
+use crate::segment::Segments;
+use crate::segment_file::SegmentId;
 use crate::{Position, Result, StoreError, StoredRequest};
 
-/// One fsynced version. Later commits, compactions and installations do not affect it, but the disk space that
+/// One fsynced version, or a draft. Later commits, compactions and installations do not affect it, but the disk space that
 /// they free is not reused until it is dropped. Clones are cheap.
 #[derive(Clone)]
 pub struct View(Arc<Inner>);
 
 struct Inner {
-    checkpoint: Checkpoint,
-    position: Position,
+    manifest: VerifiedManifest,
+    metadata: Arc<PerMatrix<MatrixMetadata>>,
     is_intact: bool,
-    segments: Vec<Arc<Segment>>,
+    segments: Segments,
     /// Declared before `files`, so that the transaction ends before the database closes.
     log: LogReader,
     files: Arc<TableFiles>,
@@ -38,26 +44,31 @@ pub(crate) struct TableFiles {
     pub head: Weak<Head>,
 }
 
-/// The rows that one version changed.
+/// What one version changed. The first version of a layout changes that layout's draft.
 pub struct VersionChanges {
+    pub position: Position,
     pub manifest: SignedManifest,
-    pub directory_diff: DirectoryDiff,
+    pub matrices: PerMatrix<MatrixChanges>,
+}
+
+pub struct MatrixChanges {
+    pub metadata_diff: MetadataDiff,
     /// In ascending row order.
     pub rows: Vec<RowChange>,
 }
 
 impl View {
-    /// The store has verified the signature. Does not block, like all `get_` methods.
-    pub fn get_manifest(&self) -> &SignedManifest {
-        &self.0.checkpoint.manifest
+    /// Does not block, like all `get_` methods.
+    pub fn get_manifest(&self) -> &VerifiedManifest {
+        &self.0.manifest
     }
 
     pub fn get_position(&self) -> Position {
-        self.0.position
+        self.get_manifest().into()
     }
 
-    pub fn get_directory(&self) -> &Directory {
-        &self.0.checkpoint.directory
+    pub fn get_metadata(&self) -> &PerMatrix<MatrixMetadata> {
+        &self.0.metadata
     }
 
     /// See [`crate::Store::mark_intact`].
@@ -66,8 +77,12 @@ impl View {
     }
 
     /// Returns the row without padding. Rows outside the geometry are empty.
-    pub fn read_row(&self, row_index: u32) -> Result<Vec<u8>> {
-        self.read_row_at(row_index, self.0.position.version)
+    pub fn read_row(&self, matrix: MatrixId, row_index: u32) -> Result<Vec<u8>> {
+        self.read_row_at(matrix, row_index, self.0.manifest.version)
+    }
+
+    pub fn read_record(&self, matrix: MatrixId, key: &[u8]) -> Result<Option<Record>> {
+        self.get_metadata()[matrix].read_record(key, |row_index| self.read_row(matrix, row_index))
     }
 
     /// Searches the newest [`tpir_protocol::replication::RETAINED_REQUEST_COUNT`] requests.
@@ -77,54 +92,57 @@ impl View {
 
     /// Returns whether `position` is this version, or a predecessor that the log still reaches.
     pub fn contains_position(&self, position: Position) -> Result<bool> {
-        Ok(position == self.0.position || self.find_successor(position)?.is_some())
+        Ok(position == self.get_position() || self.find_successor(position)?.is_some())
     }
 
     /// Returns the successors of `position` until they exceed `max_bytes`, or `None` if the log does not contain it.
-    pub fn read_versions_after(&self, mut position: Position, max_bytes: u64) -> Result<Option<Vec<VersionRecord>>> {
+    pub fn read_versions_after(&self, mut position: Position, max_bytes: u64) -> Result<Option<Vec<EncodedVersion>>> {
         let (mut records, mut byte_count) = (Vec::new(), 0);
-        while position != self.0.position && byte_count <= max_bytes {
+        while position != self.get_position() && byte_count <= max_bytes {
             let Some(entry) = self.find_successor(position)? else { return Ok(None) };
             byte_count += entry.estimate_bytes();
-            position = entry.manifest.get_unverified().into();
-            records.push(self.detect_damage(|| self.log().read_record(entry))?);
+            position = entry.get_position();
+            records.push(self.detect_damage(|| self.log().read_version(entry))?);
         }
         Ok(Some(records))
     }
 
     /// Returns what the successor of `position` changed, or `None` if there is none or the old rows are compacted.
     pub fn read_changes_after(&self, position: Position) -> Result<Option<VersionChanges>> {
-        if self.segments().iter().any(|segment| segment.base_version() > position.version) {
+        if self.segments().values().any(|segment| segment.base_version() > position.version) {
             return Ok(None);
         }
         let Some(entry) = self.find_successor(position)? else { return Ok(None) };
-        let rows = entry.rows.iter().map(|row| {
-            let old_row = self.read_row_at(row.row_index, position.version)?;
-            let patch: RowPatch = self.log().read_value(entry.version(), row.patch)?;
+        let read_change = |matrix, row: &LoggedRow| {
+            let old_row = self.read_row_at(matrix, row.row_index, position.version)?;
+            let patch: RowPatch = self.log().read_value(entry.version, row.patch)?;
             let new_row = patch.apply(&old_row).map_err(StoreError::from_damage)?;
             Ok(RowChange { row_index: row.row_index, old_row, new_row, new_leaf: row.leaf })
-        });
-        let rows = self.detect_damage(|| rows.collect())?;
-        Ok(Some(VersionChanges { manifest: entry.manifest, directory_diff: entry.directory_diff, rows }))
+        };
+        let matrices = PerMatrix::try_from_fn(|matrix| {
+            let rows = self.detect_damage(|| entry.rows[matrix].iter().map(|row| read_change(matrix, row)).collect());
+            rows.map(|rows| MatrixChanges { metadata_diff: entry.change.matrices[matrix].metadata_diff.clone(), rows })
+        })?;
+        Ok(Some(VersionChanges { position: entry.get_position(), manifest: entry.manifest, matrices }))
     }
 
-    /// Creates the view of the newest commit, whose version `checkpoint` describes.
-    pub(crate) fn new(files: Arc<TableFiles>, checkpoint: Checkpoint, segments: Vec<Arc<Segment>>) -> Result<Self> {
+    /// Creates the view of the newest commit, whose version `manifest` describes.
+    pub(crate) fn new(
+        files: Arc<TableFiles>,
+        manifest: VerifiedManifest,
+        metadata: Arc<PerMatrix<MatrixMetadata>>,
+        segments: Segments,
+    ) -> Result<Self> {
         let log = files.log.begin_read()?;
-        let position = checkpoint.manifest.get_unverified().into();
-        Ok(Self(Arc::new(Inner { checkpoint, position, is_intact: log.read_intact_flag()?, segments, log, files })))
+        Ok(Self(Arc::new(Inner { manifest, metadata, is_intact: log.read_intact_flag()?, segments, log, files })))
     }
 
-    /// Like [`Self::new`], for the same table. Without `checkpoint`, the version is unchanged.
-    pub(crate) fn create_successor(&self, checkpoint: Option<Checkpoint>, segments: Vec<Arc<Segment>>) -> Result<Self> {
-        let checkpoint = checkpoint.unwrap_or_else(|| Checkpoint {
-            manifest: self.get_manifest().clone(),
-            directory: self.get_directory().clone(),
-        });
-        Self::new(self.0.files.clone(), checkpoint, segments)
+    /// Like [`Self::new`], after a commit that left the version unchanged.
+    pub(crate) fn refresh(&self, segments: Segments) -> Result<Self> {
+        Self::new(self.0.files.clone(), self.0.manifest.clone(), self.0.metadata.clone(), segments)
     }
 
-    pub(crate) fn files(&self) -> &TableFiles {
+    pub(crate) fn files(&self) -> &Arc<TableFiles> {
         &self.0.files
     }
 
@@ -132,20 +150,20 @@ impl View {
         &self.0.log
     }
 
-    pub(crate) fn segments(&self) -> &[Arc<Segment>] {
+    pub(crate) fn segments(&self) -> &Segments {
         &self.0.segments
     }
 
-    pub(crate) fn read_row_at(&self, row_index: u32, version: u64) -> Result<Vec<u8>> {
-        let Some(segment) = self.segments().get(get_segment_index(row_index)) else { return Ok(Vec::new()) };
+    pub(crate) fn read_row_at(&self, matrix: MatrixId, row_index: u32, version: u64) -> Result<Vec<u8>> {
+        let Some(segment) = self.segments().get(&SegmentId::from_row(matrix, row_index)) else { return Ok(Vec::new()) };
         self.detect_damage(|| segment.read_row(self.log(), row_index, version))
     }
 
-    /// Runs `action`, and withdraws this view's table from the store if it finds damage.
+    /// Runs `action`, and invalidates this view's table if it finds damage.
     pub(crate) fn detect_damage<T>(&self, action: impl FnOnce() -> Result<T>) -> Result<T> {
         action().inspect_err(|error| {
             if let (StoreError::Damaged(reason), Some(head)) = (error, self.files().head.upgrade()) {
-                head.withdraw_table(self.files(), reason);
+                head.invalidate_table(self.files(), reason);
             }
         })
     }
@@ -153,6 +171,6 @@ impl View {
     fn find_successor(&self, position: Position) -> Result<Option<Entry>> {
         let versions = (Bound::Excluded(position.version), Bound::Unbounded);
         let entry = self.detect_damage(|| self.log().read_entries(versions)?.next().transpose())?;
-        Ok(entry.filter(|entry| entry.manifest.get_unverified().previous_hash == position.manifest_hash))
+        Ok(entry.filter(|entry| entry.previous_hash == position.manifest_hash))
     }
 }

@@ -6,6 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tpir_store::StoreError;
+use tpir_table::MatrixId;
 use tpir_testing::files::{copy_directory, flip_bit};
 use tpir_testing::table::{create_request, open_store};
 use tpir_testing::wait_until;
@@ -13,7 +14,7 @@ use tpir_testing::wait_until;
 use crate::{Fixture, import_frames};
 
 const LOG_FILE: &str = "table-1/log.redb";
-const SEGMENT_FILE: &str = "table-1/rows-000.segment";
+const SEGMENT_FILE: &str = "table-1/records-000.segment";
 
 #[test]
 fn damaged_files_are_never_served() {
@@ -62,13 +63,13 @@ fn read_of_a_damaged_row_withdraws_the_table_until_it_is_replaced() {
     fixture.store.mark_intact(0).unwrap();
     let (frames, view) = (fixture.export_frames(), fixture.store.get_view().unwrap());
     flip_bit(&fixture.directory.path().join(SEGMENT_FILE), 0);
-    assert!(matches!(view.read_row(0), Err(StoreError::Damaged(_))));
+    assert!(matches!(view.read_row(MatrixId::Records, 0), Err(StoreError::Damaged(_))));
     assert_eq!(*fixture.store.subscribe().borrow(), None);
     let record = fixture.table.apply_random_edits(5);
     assert!(matches!(fixture.store.append(&record), Err(StoreError::NoTable)));
 
     fixture.store.install(import_frames(&fixture.store, &frames).unwrap()).unwrap();
-    assert!(view.read_row(0).is_err());
+    assert!(view.read_row(MatrixId::Records, 0).is_err());
     fixture.store.append(&record).unwrap();
     assert!(fixture.store.mark_intact(0).is_err());
     let fixture = fixture.reopen_store();

@@ -3,29 +3,25 @@
 use std::path::Path;
 
 use tempfile::TempDir;
-use tpir_placement::Edit;
 use tpir_store::StoreError;
-use tpir_table::{Record, find_record};
+use tpir_table::{MatrixId, Record};
 use tpir_testing::files::copy_directory;
-use tpir_testing::table::{create_request, open_store};
+use tpir_testing::table::{create_put, create_request, open_store};
 
 use crate::Fixture;
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2");
 const HEAD_VERSION: u64 = 12;
 const VALUE_REPEAT_COUNT: usize = 1500;
 
 #[test]
-fn format_1_is_readable() {
+fn format_2_is_readable() {
     let directory = copy_fixture();
     let view = open_store(directory.path()).unwrap().get_view().unwrap();
     assert_eq!((view.get_position().version, view.is_intact()), (HEAD_VERSION, true));
     for (key, value) in [("key-2", "2"), ("key-12", "12"), ("newest", "12")] {
-        let row = view.read_row(view.get_directory().locate(key.as_bytes())).unwrap();
-        assert_eq!(
-            find_record(&row, key.as_bytes()).unwrap().unwrap().value,
-            value.repeat(VALUE_REPEAT_COUNT).as_bytes()
-        );
+        let record = view.read_record(MatrixId::Records, key.as_bytes()).unwrap().unwrap();
+        assert_eq!(record.value, value.repeat(VALUE_REPEAT_COUNT).as_bytes());
     }
     assert_eq!(view.find_request(&create_request(2).id).unwrap().unwrap().version, 2);
 }
@@ -35,7 +31,7 @@ fn newer_format_is_refused_instead_of_repaired() {
     let directory = copy_fixture();
     let database = redb::Database::open(directory.path().join("table-1/log.redb")).unwrap();
     let transaction = database.begin_write().unwrap();
-    let value = [&[2][..], &crc32fast::hash(&[2]).to_le_bytes()].concat();
+    let value = [&[3][..], &crc32fast::hash(&[3]).to_le_bytes()].concat();
     transaction
         .open_table(redb::TableDefinition::<&str, &[u8]>::new("state"))
         .unwrap()
@@ -43,7 +39,7 @@ fn newer_format_is_refused_instead_of_repaired() {
         .unwrap();
     transaction.commit().unwrap();
     drop(database);
-    assert!(matches!(open_store(directory.path()), Err(StoreError::UnsupportedFormat(2))));
+    assert!(matches!(open_store(directory.path()), Err(StoreError::UnsupportedFormat(3))));
 }
 
 /// The result has compacted rows, pending patches, a row image and a payload of two chunks.
@@ -53,10 +49,9 @@ fn write_fixture() {
     let mut fixture = Fixture::new(0);
     for version in 2..=HEAD_VERSION {
         let put = |key: String| {
-            Edit::Put(Record {
-                key: key.into(),
+            create_put(&Record {
                 title: Some("Title".into()),
-                value: version.to_string().repeat(VALUE_REPEAT_COUNT).into(),
+                ..Record::new(key, version.to_string().repeat(VALUE_REPEAT_COUNT))
             })
         };
         fixture.store.append(&fixture.table.apply_edits([format!("key-{version}"), "newest".into()].map(put))).unwrap();

@@ -1,7 +1,9 @@
 //! The store's public API, on real files.
 
 mod damage;
+mod drafts;
 mod format;
+mod high_water_mark;
 mod snapshots;
 mod versions;
 

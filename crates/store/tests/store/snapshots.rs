@@ -6,9 +6,8 @@ use tempfile::TempDir;
 use tpir_protocol::replication::{SnapshotHeader, SnapshotRows};
 use tpir_protocol::{decode, encode};
 use tpir_store::StoreError;
-use tpir_table::{Manifest, SignedManifest};
 use tpir_testing::files::copy_directory;
-use tpir_testing::table::{TestTable, create_request, get_signing_key, open_store};
+use tpir_testing::table::{TestTable, create_request, open_store, sign_manifest};
 
 use crate::{Fixture, LARGE_RECORD_COUNT, import_frames};
 
@@ -79,7 +78,8 @@ fn crash_at_any_step_of_an_installation_leaves_one_whole_table() {
 fn snapshot_larger_than_the_free_space_is_refused_at_its_header() {
     let fixture = Fixture::new(0);
     let mut header: SnapshotHeader = decode(&fixture.export_frames()[0]).unwrap();
-    let manifest = Manifest { record_bytes: 1 << 60, ..*header.manifest.get_unverified() };
-    header.manifest = SignedManifest::sign(manifest, &get_signing_key());
+    let mut manifest = fixture.table.state.manifest().clone();
+    manifest.matrices.records.record_bytes = 1 << 60;
+    header.manifest = sign_manifest(manifest).signed().clone();
     assert!(matches!(fixture.store.import_snapshot(&encode(&header)), Err(StoreError::InsufficientSpace { .. })));
 }

@@ -1,10 +1,9 @@
 use tempfile::TempDir;
-use tpir_placement::Edit;
 use tpir_protocol::replication::RETAINED_REQUEST_COUNT;
 use tpir_store::{Store, StoreError, StoredRequest};
 use tpir_table::synthetic::generate_record;
-use tpir_table::{SignedManifest, SigningKey, TableId, VersionRecord};
-use tpir_testing::table::{HISTORY_VERSION_COUNT, create_request, get_signing_key, open_store};
+use tpir_table::{ManifestSigner, ManifestVerifier, SigningKey, TableId, VersionRecord};
+use tpir_testing::table::{HISTORY_VERSION_COUNT, create_put, create_request, get_verifier, open_store};
 use tpir_testing::wait_until;
 
 use crate::{Fixture, LARGE_RECORD_COUNT, import_frames};
@@ -22,7 +21,7 @@ fn growing_table_survives_compaction_and_reopening() {
         }
         fixture.assert_current();
     }
-    assert!(fixture.table.rows.len() > 1024, "the table did not grow into a second segment");
+    assert!(fixture.table.rows.records.len() > 1024, "the table did not grow into a second segment");
 }
 
 #[test]
@@ -30,7 +29,7 @@ fn views_of_a_frequently_edited_row_keep_their_versions() {
     let mut fixture = Fixture::new(50);
     let mut history = Vec::new();
     for value_bytes in 0..40 {
-        fixture.store.append(&fixture.table.apply_edits([Edit::Put(generate_record(0, value_bytes))])).unwrap();
+        fixture.store.append(&fixture.table.apply_edits([create_put(&generate_record(0, value_bytes))])).unwrap();
         history.push((fixture.table.clone(), fixture.store.get_view().unwrap()));
         if value_bytes == 25 {
             fixture.store.compact().unwrap();
@@ -46,12 +45,12 @@ fn invalid_versions_change_nothing() {
     let genesis = fixture.table.clone();
     let (record, successor) = (fixture.table.apply_random_edits(20), fixture.table.apply_random_edits(1));
     let modifications: [&dyn Fn(&mut VersionRecord); 4] = [
-        &|record| drop(record.row_patches.pop()),
-        &|record| record.requests.clear(),
+        &|record| drop(record.change.matrices.records.row_patches.pop()),
+        &|record| record.change.requests.clear(),
         &|record| record.clone_from(&successor),
         &|record| {
-            let manifest = record.manifest.get_unverified().clone();
-            record.manifest = SignedManifest::sign(manifest, &SigningKey::from_bytes(&[9; 32]));
+            let signer = ManifestSigner::new(SigningKey::from_bytes(&[9; 32]));
+            record.manifest = signer.sign((*record.manifest).clone()).unwrap();
         },
     ];
     for modify in modifications {
@@ -82,9 +81,15 @@ fn compaction_keeps_only_the_configured_history() {
     assert!(view.read_changes_after(expired_position).unwrap().is_none());
     while table.get_position() != view.get_position() {
         let (position, mut rows) = (table.get_position(), table.rows.clone());
-        assert_eq!(view.read_versions_after(position, 0).unwrap(), Some(vec![table.apply_random_edits(10)]));
-        for change in view.read_changes_after(position).unwrap().unwrap().rows {
-            assert_eq!(std::mem::replace(&mut rows[change.row_index as usize], change.new_row), change.old_row);
+        assert_eq!(view.read_versions_after(position, 0).unwrap(), Some(vec![(&table.apply_random_edits(10)).into()]));
+        for (matrix, changes) in view.read_changes_after(position).unwrap().unwrap().matrices.iter() {
+            rows[matrix].resize(table.rows[matrix].len(), Vec::new());
+            for change in &changes.rows {
+                assert_eq!(
+                    std::mem::replace(&mut rows[matrix][change.row_index as usize], change.new_row.clone()),
+                    change.old_row
+                );
+            }
         }
         assert!(rows == table.rows);
     }
@@ -128,7 +133,7 @@ fn missing_locked_and_foreign_directories_are_refused() {
     assert!(!missing_path.exists());
     assert!(matches!(open_store(directory.path()), Err(StoreError::Locked(_))));
     drop(store);
-    let result = Store::open(directory.path(), (&get_signing_key()).into(), TableId([9; 16]));
+    let result = Store::open(directory.path(), ManifestVerifier { table_id: TableId([9; 16]), ..get_verifier() });
     assert!(matches!(result, Err(StoreError::WrongTable { .. })));
     table.assert_equals_view(&open_store(directory.path()).unwrap().get_view().unwrap());
 }
