@@ -62,7 +62,7 @@ fn open_store(path: &Path) -> Store {
 fn create_data_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
     let store = open_store(directory.path());
-    let mut builder = store.stage().unwrap();
+    let mut builder = store.create_table_builder().unwrap();
     builder.push_row(&FIXTURE.row).unwrap();
     store.install(builder.finish(FIXTURE.manifest.clone(), FIXTURE.state.directory().clone()).unwrap()).unwrap();
     directory

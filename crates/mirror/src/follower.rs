@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tpir_net::HttpClient;
 use tpir_node::{Node, PeerIdentity};
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
-use tpir_replication::{PullError, PullOutcome, SourceClient, Tolerance, run_blocking};
+use tpir_replication::{Evidence, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking};
 
 use crate::metrics::Metrics;
-use crate::replica::Replica;
+use crate::replica::{ClaimContext, Replica, SourceId};
 
 /// Another mirror is asked only for versions that no publisher has delivered within this time.
 const PEER_DELAY: Duration = Duration::from_millis(250);
@@ -28,27 +29,34 @@ const UNCONFIRMED_SNAPSHOT_DELAY: Duration = Duration::from_secs(60);
 const MAX_LIAR_COUNT: usize = OPERATOR_COUNT - QUORUM_SIZE;
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Dropping the result stops the tasks.
-pub(crate) fn spawn_followers(
-    node: &Node,
-    operator: OperatorId,
-    replica: Arc<Replica>,
-    metrics: Metrics,
-) -> JoinSet<()> {
-    let shared =
-        Arc::new(Shared { replica, metrics, locks: PullLocks::default(), snapshot_demands: Default::default() });
+/// Returns the publishers and the mirrors of all operators but `operator`.
+pub(crate) fn list_sources(node: &Node, operator: OperatorId) -> Vec<(PeerIdentity, HttpClient)> {
     let deployment = node.deployment();
     let publishers =
         deployment.publishers.iter().map(|address| (PeerIdentity::Owner, node.create_owner_client(address)));
     let peers = deployment.operators.iter().filter(|peer| peer.id != operator);
     let peers =
         peers.map(|peer| (PeerIdentity::Operator(peer.id), node.create_operator_client(peer.id, &peer.mirror_address)));
-    let followers = publishers.chain(peers).map(|(source, http)| Follower {
-        shared: shared.clone(),
-        source,
-        client: SourceClient::new(http),
-        versions_tolerance: get_initial_tolerance(source),
-        snapshot_demand: None,
+    publishers.chain(peers).collect()
+}
+
+/// Dropping the result stops the tasks.
+pub(crate) fn spawn_followers(
+    sources: Vec<(PeerIdentity, HttpClient)>,
+    replica: Arc<Replica>,
+    metrics: Metrics,
+) -> JoinSet<()> {
+    let shared =
+        Arc::new(Shared { replica, metrics, locks: PullLocks::default(), snapshot_demands: Default::default() });
+    let followers = sources.into_iter().enumerate().map(|(index, (identity, http))| {
+        let source = SourceId { index, identity };
+        Follower {
+            shared: shared.clone(),
+            source,
+            client: SourceClient::new(http),
+            versions_tolerance: get_initial_tolerance(source),
+            snapshot_demand: None,
+        }
     });
     followers.map(Follower::run).collect()
 }
@@ -72,7 +80,7 @@ struct PullLocks {
 
 struct Follower {
     shared: Arc<Shared>,
-    source: PeerIdentity,
+    source: SourceId,
     client: SourceClient,
     versions_tolerance: Tolerance,
     snapshot_demand: Option<SnapshotDemand>,
@@ -108,14 +116,14 @@ impl Follower {
         if self.snapshot_demand.is_some_and(|demand| self.has_version(demand.version)) {
             self.clear_snapshot_demand();
         }
-        let ticket = replica.create_claim_ticket();
-        let needs_status = ticket.is_some();
-        let reply = self.client.poll_head(replica.store.get_position(), needs_status).await?;
-        if let Some(ticket) = ticket {
-            replica.record_claim(ticket, self.source, &reply);
-            run_blocking(move || replica.check_catch_up()).await?;
+        let context = replica.create_claim_context(self.source);
+        let needs_status = context.is_some();
+        let reply = self.client.poll_head(replica.store.get_position(), needs_status).await;
+        if let Some(context) = context {
+            self.record_reply(context, reply.as_ref().ok()).await?;
         }
-        if self.source != PeerIdentity::Owner {
+        let reply = reply?;
+        if !self.source.is_publisher() {
             sleep(PEER_DELAY).await;
         }
         let Some(position) = reply.position.filter(|position| !self.has_version(position.version)) else {
@@ -125,12 +133,38 @@ impl Follower {
             }
             return Ok(());
         };
-        self.advance_towards(position.version).await
+        let result = self.advance_towards(position.version).await;
+        // A publisher's offer is true, so it stands for as long as the publisher replies.
+        if let Some(context) = context.filter(|_| result.is_err() && !self.source.is_publisher()) {
+            replica.record_failure(context);
+        }
+        result
+    }
+
+    /// Passes the outcome of a head request to the catch-up rules, with the source's evidence if they need it.
+    async fn record_reply(&self, context: ClaimContext, reply: Option<&HeadReply>) -> Result<(), PullError> {
+        let replica = self.shared.replica.clone();
+        let mut signed_version = None;
+        if let Some(reply) = reply {
+            if context.needs_evidence && self.source.is_publisher() {
+                let evidence = self.client.fetch_evidence(&replica.store).await.unwrap_or_default();
+                // A publisher's claim needs no proof.
+                signed_version = Some(evidence.get_newest_version().max(reply.position.map_or(0, |head| head.version)));
+            } else if context.needs_evidence {
+                signed_version =
+                    self.client.fetch_evidence(&replica.store).await.ok().map(Evidence::get_newest_version);
+            }
+            replica.record_claim(context, reply, signed_version);
+        }
+        if reply.is_none() || (context.needs_evidence && signed_version.is_none()) {
+            replica.record_failure(context);
+        }
+        Ok(run_blocking(move || replica.check_catch_up()).await?)
     }
 
     async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {
         let shared = self.shared.clone();
-        let lock = if self.source == PeerIdentity::Owner { &shared.locks.publisher } else { &shared.locks.peer };
+        let lock = if self.source.is_publisher() { &shared.locks.publisher } else { &shared.locks.peer };
         let guard = timeout(LOCK_TIMEOUT, lock.lock()).await;
         let result = self.pull_versions(claimed_version).await;
         drop(guard);
@@ -205,14 +239,11 @@ impl Follower {
     /// Returns how long the demand must last before the download starts.
     fn register_snapshot_demand(&self) -> Duration {
         let mut demands = self.shared.snapshot_demands.lock();
-        demands.insert(self.source);
+        demands.insert(self.source.identity);
         let replica = &self.shared.replica;
         if replica.get_stored_version().is_none() {
             Duration::ZERO
-        } else if self.source == PeerIdentity::Owner
-            || demands.len() > MAX_LIAR_COUNT
-            || replica.get_head_version().is_none()
-        {
+        } else if self.source.is_publisher() || demands.len() > MAX_LIAR_COUNT || replica.get_head_version().is_none() {
             SNAPSHOT_DELAY
         } else {
             UNCONFIRMED_SNAPSHOT_DELAY
@@ -221,7 +252,7 @@ impl Follower {
 
     fn clear_snapshot_demand(&mut self) {
         self.snapshot_demand = None;
-        self.shared.snapshot_demands.lock().remove(&self.source);
+        self.shared.snapshot_demands.lock().remove(&self.source.identity);
     }
 
     fn has_version(&self, version: u64) -> bool {
@@ -229,6 +260,6 @@ impl Follower {
     }
 }
 
-fn get_initial_tolerance(source: PeerIdentity) -> Tolerance {
-    if source == PeerIdentity::Owner { Tolerance::TRUSTED } else { Tolerance::UNTRUSTED }
+fn get_initial_tolerance(source: SourceId) -> Tolerance {
+    if source.is_publisher() { Tolerance::TRUSTED } else { Tolerance::UNTRUSTED }
 }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tpir_node::Node;
-use tpir_replication::{Source, SourceStatus, run_blocking};
-use tpir_store::{Store, StoreOptions};
+use tpir_replication::{Evidence, Source, SourceStatus, run_blocking};
+use tpir_store::{Store, StoreOptions, locate_high_water_mark};
 
 pub use crate::config::Config;
 use crate::metrics::Metrics;
@@ -35,12 +35,18 @@ pub async fn run(config: Config) -> Result<()> {
     let (publisher_key, table_id) = (node.deployment().publisher_key, node.deployment().table_id);
     let (path, options) =
         (config.data_directory.clone(), StoreOptions { history_version_count: config.history_version_count });
-    let store = run_blocking(move || Store::open_with_options(&path, publisher_key, table_id, options))
+    let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &path)?;
+    let open_store =
+        move || Store::open_with_options(&path, publisher_key, table_id, options)?.with_high_water_mark(&mark_path);
+    let store = run_blocking(open_store)
         .await
         .with_context(|| format!("cannot open the store in {}", config.data_directory.display()))?;
-    tracing::info!(version = store.get_position().map(|position| position.version), "opened the store");
+    let Evidence { head, high_water_mark } = Evidence::from(&store);
+    let [version, high_water_mark] = [head, high_water_mark].map(|position| Some(position?.version));
+    tracing::info!(version, high_water_mark, "opened the store");
 
-    let replica = Arc::new(Replica::new(store.clone()));
+    let sources = follower::list_sources(&node, operator);
+    let replica = Arc::new(Replica::new(store.clone(), sources.len()));
     let metrics = Metrics::register(&node, replica.clone());
     let source = Source::new(store.clone(), {
         let replica = replica.clone();
@@ -48,7 +54,7 @@ pub async fn run(config: Config) -> Result<()> {
             std::future::ready(SourceStatus { is_confirmed_leader: false, is_disk_intact: replica.is_disk_intact() })
         }
     });
-    let _followers = follower::spawn_followers(&node, operator, replica.clone(), metrics);
+    let _followers = follower::spawn_followers(sources, replica.clone(), metrics);
     tokio::select! {
         result = node.serve(source.build_router().merge(feed::build_router(operator, replica))) => result,
         error = store.wait_for_failure() => Err(error.into()),

@@ -19,7 +19,10 @@ impl Metrics {
         let version = register_gauge("mirror_version", "Newest fsynced version; 0 without a table");
         let damage_count =
             register_gauge("mirror_damaged_tables", "Stored tables found damaged since the process started");
+        let superseded_count =
+            register_gauge("mirror_superseded_tables", "Replaced tables that are kept because edits may be lost");
         node.set_readiness_check(move || {
+            superseded_count.set(replica.store.count_superseded_tables().unwrap_or(0) as i64);
             version.set(replica.get_stored_version().unwrap_or(0) as i64);
             damage_count.set(replica.store.get_damage_count() as i64);
             replica.get_head_version().is_some()

@@ -1,7 +1,7 @@
 use std::fmt::Debug;
 use std::hash::Hash;
 
-use stateright::{Checker, HasDiscoveries, Model};
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 pub trait Check:
     Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
@@ -15,6 +15,10 @@ pub trait Check:
         let checker =
             self.checker().threads(count_threads()).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         println!("{:?}: {} states", checker.model(), checker.unique_state_count());
+        // A failure ends the search early, so it is reported before any `sometimes` property that is then missing.
+        let invariants = checker.model().properties().into_iter();
+        let invariants = invariants.filter(|property| property.expectation == Expectation::Always);
+        invariants.for_each(|property| checker.assert_no_discovery(property.name));
         checker.assert_properties();
     }
 

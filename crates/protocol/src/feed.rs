@@ -101,6 +101,8 @@ pub enum PollOutcome {
     /// The requested version is superseded, or too old for deltas. A mirror that is merely behind the scan
     /// server sends no deltas instead.
     ReloadRequired,
+    /// Like `Deltas`, and every head that the mirror reported earlier may have been stale, so its lease ends now.
+    DeltasAfterStaleHead(Vec<VersionDelta>),
 }
 
 /// The difference between a version and its predecessor.

@@ -2,6 +2,8 @@
 //!
 //! Both ends authenticate with mutual TLS. The receiver trusts no data that a signed manifest does not commit to.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use tpir_table::{Directory, Hash, Manifest, RequestRecord, SignedManifest};
 
@@ -13,6 +15,10 @@ pub const VERSIONS_PATH: &str = "/v1/replication/versions";
 /// [`SnapshotRows`] until every row is covered, then vectors of [`RequestBatch`], newest first, until they hold
 /// [`RETAINED_REQUEST_COUNT`] requests or all of them.
 pub const SNAPSHOT_PATH: &str = "/v1/replication/snapshot";
+/// `POST` an empty body, answered with [`EvidenceReply`].
+pub const EVIDENCE_PATH: &str = "/v1/replication/evidence";
+/// `POST` [`RecoveryRequest`] from the owner to a publisher, answered with an optional [`StalledRecovery`].
+pub const RECOVERY_PATH: &str = "/v1/replication/recovery";
 
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
 pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
@@ -59,8 +65,46 @@ pub struct HeadReply {
 pub struct SourceStatus {
     /// The source leads the publisher group, and its head includes every acknowledged version.
     pub is_confirmed_leader: bool,
-    /// The source is a mirror that has caught up since its disk was last empty or damaged.
+    /// The source is a mirror that has caught up since its disk was last empty, damaged or found to be old.
     pub is_disk_intact: bool,
+}
+
+/// Proves that versions exist, though not that they were acknowledged.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct EvidenceReply {
+    pub head: Option<SignedManifest>,
+    /// The newest manifest that the source has ever stored.
+    pub high_water_mark: Option<SignedManifest>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecoveryRequest {
+    /// A leader that waits at exactly this version continues without the missing mirrors.
+    pub accepted_version: Option<u64>,
+}
+
+/// Why a new leader accepts no edits.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StalledRecovery {
+    /// The leader's head.
+    pub version: u64,
+    /// The newest version for which any node has shown a signed manifest.
+    pub newest_signed_version: u64,
+    /// The operators whose mirrors do not reply, or claim a version that the leader lacks.
+    pub missing_operators: Vec<u8>,
+}
+
+impl fmt::Display for StalledRecovery {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the leader has version {}", self.version)?;
+        if self.newest_signed_version > self.version {
+            write!(formatter, "; version {} was signed, but no mirror has delivered it", self.newest_signed_version)?;
+        }
+        if !self.missing_operators.is_empty() {
+            write!(formatter, "; the mirrors of operators {:?} are unreachable or disagree", self.missing_operators)?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ const FIRST_MIRROR_TIMEOUT: Duration = Duration::from_secs(4);
 pub struct Sources {
     pub table: LocalTable,
     /// The other replicas.
-    publishers: Vec<SourceClient>,
+    pub publishers: Vec<SourceClient>,
     pub mirrors: Vec<SourceClient>,
     /// Prevents two tasks from downloading the same snapshot.
     download_lock: tokio::sync::Mutex<()>,

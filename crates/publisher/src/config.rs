@@ -17,6 +17,9 @@ pub struct Config {
     /// This replica's index, from 0, in the deployment's `publishers`.
     pub replica_index: usize,
     pub data_directory: PathBuf,
+    /// Records the newest version ever stored, outside `data_directory`. See [`tpir_store::locate_high_water_mark`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub high_water_mark_file: Option<PathBuf>,
     /// The Ed25519 seed that signs manifests, as 64 hexadecimal digits. All replicas hold the same one.
     pub signing_key_file: PathBuf,
     pub node: NodeConfig,
@@ -85,7 +88,7 @@ impl Config {
     /// Returns a configuration with every optional setting at its default.
     pub fn new(node: NodeConfig, replica_index: usize, data_directory: PathBuf, signing_key_file: PathBuf) -> Self {
         let (edits, raft) = Default::default();
-        Self { replica_index, data_directory, signing_key_file, node, edits, raft }
+        Self { replica_index, data_directory, high_water_mark_file: None, signing_key_file, node, edits, raft }
     }
 
     pub(crate) fn validate(&self, deployment: &Deployment) -> Result<()> {
@@ -122,6 +125,9 @@ impl ResolvePaths for Config {
     fn resolve_paths(&mut self, base_directory: &Path) {
         self.node.resolve_paths(base_directory);
         resolve_path(&mut self.data_directory, base_directory);
+        if let Some(path) = &mut self.high_water_mark_file {
+            resolve_path(path, base_directory);
+        }
         resolve_path(&mut self.signing_key_file, base_directory);
     }
 }

@@ -14,6 +14,7 @@ use tpir_table::{
 
 use crate::Config;
 use crate::credentials::Credential;
+use crate::first_start::mark_new_table;
 
 /// The size of the rows that are encoded in parallel while the previous ones are written.
 const BATCH_BYTES: usize = 32 << 20;
@@ -80,7 +81,7 @@ pub fn create_table(
         rows[row_index as usize].push(record_index);
     }
 
-    let mut builder = store.stage()?;
+    let mut builder = store.create_table_builder()?;
     write_rows(&mut builder, &rows, layout.geometry.row_bytes(), |index| match index.checked_sub(record_count) {
         Some(system_index) => Ok(system_records[system_index].clone()),
         None => read_record(index),
@@ -90,8 +91,7 @@ pub fn create_table(
         TableState::create_genesis(deployment.table_id, layout.geometry, layout.size, layout.directory, leaves)?;
     let manifest = SignedManifest::sign(state.manifest().clone(), &signing_key);
     store.install(builder.finish(manifest, state.directory().clone())?)?;
-    // On a publisher, this flag distinguishes a new table from a copy of version 1, which a lying mirror can supply.
-    store.mark_intact(store.get_damage_count())?;
+    mark_new_table(&store, &config.data_directory)?;
     Ok(state.manifest().clone())
 }
 

@@ -4,15 +4,18 @@ mod api;
 mod catch_up;
 mod config;
 mod credentials;
+mod first_start;
 mod genesis;
 mod leader;
 mod local_table;
 mod metrics;
 mod raft;
+mod recovery_override;
 mod rejection;
 mod replica;
 
 pub use config::{Config, EditSettings, RaftSettings};
 pub use credentials::generate_editor_token;
 pub use genesis::{TableOptions, create_table, initialize_data_directory};
+pub use recovery_override::request_recovery;
 pub use replica::run;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tpir_placement::Planner;
 use tpir_store::{Position, Store, View};
-use tpir_table::{GENESIS_VERSION, Record, Transition, find_record};
+use tpir_table::{Record, Transition, find_record};
 
 /// Clones refer to the same table.
 #[derive(Clone)]
@@ -19,11 +19,6 @@ pub struct LocalTable {
 impl LocalTable {
     pub fn new(store: Store) -> Self {
         Self { store, planner: Arc::default() }
-    }
-
-    /// Returns whether [`crate::create_table`] wrote this table, and it is still at version 1.
-    pub fn has_original_genesis(&self) -> bool {
-        self.store.get_view().is_ok_and(|view| view.is_intact() && view.get_position().version == GENESIS_VERSION)
     }
 
     /// Advances the planner over a version that was appended to the store. Blocks during a rebuild.

@@ -1,18 +1,22 @@
 //! One publisher process: start-up, shared state and shutdown.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, ensure};
+use axum::middleware::map_request_with_state;
 use tpir_node::{Node, PeerIdentity};
 use tpir_protocol::edit::ReplicaStatus;
 use tpir_replication::Source;
-use tpir_store::Store;
+use tpir_store::{Store, locate_high_water_mark};
 
 use crate::catch_up::Sources;
+use crate::first_start::{find_unpublished_genesis, hide_unpublished_table, publish_table};
 use crate::leader::{Leadership, run_terms};
 use crate::local_table::LocalTable;
 use crate::metrics::Metrics;
 use crate::raft::Member;
+use crate::recovery_override::RecoveryOverride;
 use crate::{Config, api, raft};
 
 pub(crate) struct Replica {
@@ -23,6 +27,9 @@ pub(crate) struct Replica {
     pub leadership: Arc<Leadership>,
     /// Serves the table to mirrors and collects their receipts.
     pub source: Source,
+    /// False while the table is a version 1 that no other node may copy yet.
+    pub is_table_published: AtomicBool,
+    pub recovery_override: Arc<RecoveryOverride>,
     pub metrics: Metrics,
 }
 
@@ -33,15 +40,19 @@ pub async fn run(config: Config) -> Result<()> {
     let replica = Arc::new(tokio::task::spawn_blocking(move || Replica::open(&opening_node, config)).await??);
     let monitored_replica = replica.clone();
     node.set_readiness_check(move || monitored_replica.check_readiness());
-    let router =
-        api::build_router(&replica).merge(raft::build_router(&replica.member)).merge(replica.source.build_router());
+    let source_router =
+        replica.source.build_router().route_layer(map_request_with_state(replica.clone(), hide_unpublished_table));
+    let router = api::build_router(&replica)
+        .merge(raft::build_router(&replica.member))
+        .merge(source_router)
+        .merge(replica.recovery_override.clone().build_router());
 
-    let participate = async {
-        let result = node.drain_token().run_until_cancelled(replica.participate()).await.unwrap_or(Ok(()));
+    let run_member = async {
+        let result = node.drain_token().run_until_cancelled(replica.run_raft_member()).await.unwrap_or(Ok(()));
         replica.member.leave_group().await;
         result
     };
-    tokio::try_join!(node.serve(router), participate).map(drop)
+    tokio::try_join!(node.serve(router), run_member).map(drop)
 }
 
 impl Replica {
@@ -54,20 +65,33 @@ impl Replica {
         );
         config.validate(deployment)?;
         let signing_key = config.load_signing_key(deployment)?;
-        let table =
-            LocalTable::new(Store::open(&config.data_directory, deployment.publisher_key, deployment.table_id)?);
+        let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &config.data_directory)?;
+        let store = Store::open(&config.data_directory, deployment.publisher_key, deployment.table_id)?;
+        let table = LocalTable::new(store.with_high_water_mark(&mark_path)?);
+        let is_table_published = AtomicBool::new(find_unpublished_genesis(&table.store).is_none());
         table.preload_planner();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
         let member = Arc::new(Member::open(&config, node, sources.clone(), signing_key)?);
         let leadership = Arc::new(Leadership::default());
         let source_leadership = leadership.clone();
         let source = Source::new(table.store.clone(), move || source_leadership.clone().get_source_status());
-        Ok(Self { config, table, sources, member, leadership, source, metrics: Metrics::register(node) })
+        Ok(Self {
+            config,
+            table,
+            sources,
+            member,
+            leadership,
+            source,
+            is_table_published,
+            recovery_override: Arc::default(),
+            metrics: Metrics::register(node),
+        })
     }
 
     /// Returns only on a failure.
-    async fn participate(self: &Arc<Self>) -> Result<()> {
+    async fn run_raft_member(self: &Arc<Self>) -> Result<()> {
         let run_group = async {
+            publish_table(self).await?;
             let raft = self.member.join_group().await?;
             tokio::select! {
                 error = self.member.run(raft) => Err(error),

@@ -10,18 +10,19 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 use tpir_net::{FrameStream, HttpClient, NetError};
 use tpir_protocol::replication::{
-    EncodedVersion, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH,
-    VERSIONS_PATH, VersionsRequest,
+    EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES,
+    MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{DecodeError, decode, encode};
 use tpir_store::{StagedTable, Store, StoreError};
 use tpir_table::{GENESIS_VERSION, TableError, Transition, VersionRecord};
 
 use crate::source::MAX_HEAD_WAIT;
-use crate::{HeadReply, Position, VersionsReply, run_blocking};
+use crate::{Evidence, HeadReply, Position, VersionsReply, run_blocking};
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HEAD_REPLY_BYTES: usize = 1024;
+const MAX_EVIDENCE_REPLY_BYTES: usize = 8192;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PullError {
@@ -100,6 +101,22 @@ impl SourceClient {
     /// Asks for the head and the status, without waiting.
     pub async fn get_head(&self) -> Result<HeadReply, PullError> {
         self.send_head_request(HeadRequest { needs_status: true, ..HeadRequest::default() }).await
+    }
+
+    /// Asks for the source's signed manifests, and verifies that they belong to the table of `store`.
+    pub async fn fetch_evidence(&self, store: &Store) -> Result<Evidence, PullError> {
+        let body =
+            timeout(HEAD_TIMEOUT, self.http.post(EVIDENCE_PATH, Bytes::new(), MAX_EVIDENCE_REPLY_BYTES)).await??;
+        let EvidenceReply { head, high_water_mark } = decode(&body)?;
+        let verify_manifest =
+            |manifest: Option<_>| manifest.map(|manifest| store.verify_manifest(&manifest)).transpose();
+        Ok(Evidence { head: verify_manifest(head)?, high_water_mark: verify_manifest(high_water_mark)? })
+    }
+
+    /// Asks for the head and the evidence at once. A request that fails leaves its part empty.
+    pub async fn fetch_report(&self, store: &Store) -> (Option<HeadReply>, Evidence) {
+        let (reply, evidence) = tokio::join!(self.get_head(), self.fetch_evidence(store));
+        (reply.ok(), evidence.unwrap_or_default())
     }
 
     /// Sends a receipt for `position`, which must be fsynced. Unless `needs_status`, waits briefly for a newer head.

@@ -1,6 +1,7 @@
 //! Both ends of [`tpir_protocol::replication`], shared by publishers and mirrors.
 
 mod client;
+mod evidence;
 mod head_claims;
 pub mod http;
 mod mirror_tally;
@@ -8,8 +9,9 @@ mod receipts;
 mod source;
 
 pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance};
-pub use head_claims::HeadClaims;
-pub use mirror_tally::MirrorTally;
+pub use evidence::Evidence;
+pub use head_claims::{CatchUpStatus, HeadClaims};
+pub use mirror_tally::{MirrorTally, PublisherHistory};
 pub use receipts::RECEIPT_LIFETIME;
 pub use source::Source;
 pub use tpir_protocol::replication::{HeadReply, Position, SourceStatus, VersionsReply};

@@ -6,8 +6,8 @@ use tpir_pir::{OPERATOR_COUNT, OperatorId};
 
 use crate::Position;
 
-/// A receipt counts for this long after the source issued its token. A mirror that has lost its disk waits this
-/// long before it asks other mirrors for their heads, so its lost receipts can complete no later acknowledgment.
+/// A receipt counts for this long after the source issued its token. A mirror that starts waits this long
+/// before it counts the heads of other mirrors, so its lost receipts can complete no later acknowledgment.
 pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(4);
 
 /// Issues tokens: readings of a monotonic millisecond clock with a random origin, so that they die with the process.

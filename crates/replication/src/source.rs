@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tpir_node::PeerIdentity;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::replication::{
-    EncodedVersion, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{decode, encode};
 use tpir_store::{Store, StoreError, View};
@@ -70,6 +70,7 @@ impl Source {
     pub fn build_router(&self) -> Router {
         Router::new()
             .route(HEAD_PATH, post(serve_head))
+            .route(EVIDENCE_PATH, post(serve_evidence))
             .route(VERSIONS_PATH, post(serve_versions))
             .route(SNAPSHOT_PATH, post(serve_snapshot))
             .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
@@ -129,6 +130,16 @@ async fn serve_head(
     }
     let status = if request.needs_status { get_status().await } else { SourceStatus::default() };
     Ok(encode(&HeadReply { position: store.get_position(), status, token: clock.issue_token() }))
+}
+
+async fn serve_evidence(
+    State(source): State<Source>,
+    Extension(identity): Extension<PeerIdentity>,
+) -> Result<Vec<u8>, RouteError> {
+    source.authorize_peer(identity)?;
+    let store = &source.0.store;
+    let head = store.get_view().ok().map(|view| view.get_manifest().clone());
+    Ok(encode(&EvidenceReply { head, high_water_mark: store.get_high_water_mark() }))
 }
 
 async fn serve_versions(

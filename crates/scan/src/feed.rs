@@ -113,7 +113,14 @@ impl Feed {
                 }
             };
             warnings = WarningLog::default();
-            let PollOutcome::Deltas(deltas) = reply.outcome else { bail!("the mirror has no deltas for this version") };
+            let deltas = match reply.outcome {
+                PollOutcome::Deltas(deltas) => deltas,
+                PollOutcome::DeltasAfterStaleHead(deltas) => {
+                    self.modify_table(|table| table.window.revoke_lease());
+                    deltas
+                }
+                PollOutcome::ReloadRequired => bail!("the mirror has no deltas for this version"),
+            };
             let is_unchanged = deltas.is_empty();
             for delta in deltas {
                 self.apply_delta(&mut writer, delta).await?;

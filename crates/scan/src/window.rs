@@ -104,6 +104,10 @@ impl VersionWindow {
         self.get_oldest_held_version()
     }
 
+    pub fn revoke_lease(&mut self) {
+        self.lease = Lease::default();
+    }
+
     /// Returns the oldest version that is held and leased, or `None` if there is none.
     pub fn get_oldest_served_version(&self) -> Option<u64> {
         let oldest_version = self.lease.get_oldest_version(Timestamp::now())?.max(self.get_oldest_held_version());

@@ -68,7 +68,7 @@ fn create_table(store: &Store, record_count: u64, value_bytes: usize) -> Result<
     for index in 0..record_count {
         rows[layout.directory.locate_variable_time(generate_key(index).as_bytes()) as usize].push(index);
     }
-    let mut builder = store.stage()?;
+    let mut builder = store.create_table_builder()?;
     for indices in rows {
         let records: Vec<_> = indices.into_iter().map(|index| generate_record(index, value_bytes)).collect();
         builder.push_row(&encode_row(records.iter().map(Record::to_ref)))?;

@@ -2,7 +2,7 @@
 
 use tempfile::TempDir;
 use tpir_protocol::replication::RequestBatch;
-use tpir_table::{Directory, Hash, SignedManifest, TableState, hash_row};
+use tpir_table::{Directory, Hash, Manifest, SignedManifest, TableState, hash_row};
 
 use crate::data_directory::sync_directory;
 use crate::log::{Checkpoint, Log, LogWriter};
@@ -83,8 +83,18 @@ impl StagedTable {
         self.state.manifest().into()
     }
 
+    /// Returns whether this table's request chain includes that of `manifest`, and so every edit of that version.
+    /// False if the retained requests do not reach back that far.
+    pub(crate) fn contains_edits_of(&self, manifest: &Manifest) -> Result<bool> {
+        let log = self.log.begin_read()?;
+        let next_batch = log.read_request_batches(manifest.request_count + 1..)?.next().transpose()?;
+        let requests_hash =
+            next_batch.map_or(self.state.manifest().requests_hash, |(_, batch)| batch.previous_requests_hash);
+        Ok(requests_hash == manifest.requests_hash)
+    }
+
     /// Stores `is_intact`, closes the files and makes them durable.
-    pub(crate) fn seal(self, is_intact: bool) -> Result<(TempDir, TableState)> {
+    pub(crate) fn finalize_table(self, is_intact: bool) -> Result<(TempDir, TableState)> {
         let log_writer = self.log.begin_write()?;
         log_writer.set_intact_flag(is_intact)?;
         log_writer.commit()?;

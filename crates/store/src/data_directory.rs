@@ -1,4 +1,5 @@
 //! The data directory holds one `table-<generation>` directory. A replacement is built beside it and renamed.
+//! A replaced table with edits that its replacement lacks is kept in `superseded-<generation>`, itself a data directory.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -10,6 +11,9 @@ use crate::{Result, StoreError};
 
 const TABLE_PREFIX: &str = "table-";
 const STAGING_PREFIX: &str = "staging-";
+const SUPERSEDED_PREFIX: &str = "superseded-";
+/// A file in a table directory that must be kept when it is replaced.
+const KEEP_MARKER: &str = "keep";
 
 pub(crate) struct DataDirectory {
     path: PathBuf,
@@ -36,6 +40,10 @@ impl DataDirectory {
         }
         directory.remove_replaced_tables()?;
         Ok(directory)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn find_current_table(&self) -> io::Result<Option<PathBuf>> {
@@ -66,7 +74,31 @@ impl DataDirectory {
 
     pub fn remove_replaced_tables(&self) -> io::Result<()> {
         let generations = self.list_generations()?;
-        generations.iter().rev().skip(1).try_for_each(|&generation| fs::remove_dir_all(self.get_table_path(generation)))
+        for &generation in generations.iter().rev().skip(1) {
+            let table_path = self.get_table_path(generation);
+            if !table_path.join(KEEP_MARKER).try_exists()? {
+                fs::remove_dir_all(table_path)?;
+                continue;
+            }
+            let directory = self.path.join(format!("{SUPERSEDED_PREFIX}{generation}"));
+            fs::create_dir_all(&directory)?;
+            self.handle.sync_all()?;
+            fs::rename(table_path, directory.join(format!("{TABLE_PREFIX}{generation}")))?;
+            sync_directory(&directory)?;
+            self.handle.sync_all()?;
+            tracing::warn!(directory = %directory.display(), "kept a table with edits that its replacement may lack");
+        }
+        Ok(())
+    }
+
+    /// Durably exempts the table in `table_path` from deletion.
+    pub fn keep_table(&self, table_path: &Path) -> io::Result<()> {
+        File::create(table_path.join(KEEP_MARKER))?.sync_all()?;
+        sync_directory(table_path)
+    }
+
+    pub fn count_superseded_tables(&self) -> io::Result<usize> {
+        Ok(self.list_suffixes(SUPERSEDED_PREFIX)?.len())
     }
 
     fn get_table_path(&self, generation: u64) -> PathBuf {

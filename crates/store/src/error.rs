@@ -11,13 +11,15 @@ pub enum StoreError {
     MissingDirectory(PathBuf),
     #[error("data directory {0} is in use by another process")]
     Locked(PathBuf),
+    #[error("cannot use {path} as the high-water mark: {reason}; high_water_mark_file selects another file")]
+    HighWaterMark { path: PathBuf, reason: String },
     #[error("store format version is {0}; this release supports {STORE_FORMAT_VERSION}")]
     UnsupportedFormat(u32),
     #[error("the data belongs to table {actual}; expected table {expected}")]
     WrongTable { expected: TableId, actual: TableId },
     #[error("the store has no table: its disk is empty or damaged")]
     NoTable,
-    /// The store withdraws its table when it returns this.
+    /// The store invalidates its table when it returns this.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
     /// The input was rejected and nothing changed.

@@ -1,4 +1,4 @@
-//! The view that the store exposes, and its withdrawal when a read finds damage.
+//! The view that the store exposes, and its invalidation when a read finds damage.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -20,7 +20,7 @@ impl Head {
         self.view.lock().clone().ok_or(StoreError::NoTable)
     }
 
-    /// Fails if the view's table has been withdrawn in the meantime.
+    /// Fails if the view's table has been invalidated in the meantime.
     pub fn expose_view(&self, view: View) -> Result<()> {
         let mut current = self.view.lock();
         if view.files().is_damaged.load(Ordering::SeqCst) {
@@ -34,7 +34,7 @@ impl Head {
         Ok(())
     }
 
-    pub fn withdraw_table(&self, files: &TableFiles, reason: &str) {
+    pub fn invalidate_table(&self, files: &TableFiles, reason: &str) {
         let mut current = self.view.lock();
         files.is_damaged.store(true, Ordering::SeqCst);
         if current.take_if(|view| std::ptr::eq(view.files(), files)).is_some() {

@@ -10,6 +10,7 @@ mod data_directory;
 mod entry_sizes;
 mod error;
 mod head;
+mod high_water_mark;
 mod log;
 mod maintenance;
 mod recovery;
@@ -23,6 +24,7 @@ mod view;
 
 pub use builder::{StagedTable, TableBuilder};
 pub use error::StoreError;
+pub use high_water_mark::locate_high_water_mark;
 pub use requests::StoredRequest;
 pub use snapshot_export::SnapshotExport;
 pub use snapshot_import::SnapshotImport;

@@ -2,8 +2,8 @@
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -15,6 +15,7 @@ use tpir_table::{
 use crate::data_directory::DataDirectory;
 use crate::entry_sizes::EntrySizes;
 use crate::head::Head;
+use crate::high_water_mark::HighWaterMark;
 use crate::log::{Checkpoint, Entry};
 use crate::maintenance::{self, MaintenanceThread};
 use crate::recovery::{extend_segments, index_entry, open_table, verify_table};
@@ -49,6 +50,8 @@ pub(crate) struct Shared {
     writer: Mutex<Option<Writer>>,
     failure: watch::Sender<Option<String>>,
     identity: TableIdentity,
+    /// Declared before `directory`, so that its lock is released first.
+    high_water_mark: OnceLock<HighWaterMark>,
     directory: DataDirectory,
 }
 
@@ -83,6 +86,7 @@ impl Store {
             writer: Mutex::default(),
             failure: watch::Sender::default(),
             identity: TableIdentity { publisher_key, table_id },
+            high_water_mark: OnceLock::new(),
             directory: DataDirectory::open(path)?,
         });
         if let Some(table_path) = shared.directory.find_current_table()? {
@@ -92,6 +96,39 @@ impl Store {
             }
         }
         Ok(Self { _maintenance_thread: Arc::new(MaintenanceThread::spawn(shared.clone())?), shared })
+    }
+
+    /// From now on, records each appended version in the file at `path` before it is exposed.
+    ///
+    /// The mark of a new file stays unset until a version is appended or [`Self::record_high_water_mark`] is called,
+    /// since neither the table found on the disk nor a snapshot shows what the node has held before.
+    pub fn with_high_water_mark(self, path: &Path) -> Result<Self> {
+        let mark = HighWaterMark::open(path, self.shared.directory.path(), self.shared.identity)?;
+        assert!(self.shared.high_water_mark.set(mark).is_ok(), "the store already has a high-water mark");
+        if let (Ok(view), Some(_)) = (self.get_view(), self.get_high_water_mark()) {
+            self.shared.raise_high_water_mark(view.get_manifest())?;
+        }
+        Ok(self)
+    }
+
+    /// Returns the newest manifest that this node has ever stored. Does not block.
+    pub fn get_high_water_mark(&self) -> Option<SignedManifest> {
+        self.shared.high_water_mark.get()?.get_manifest()
+    }
+
+    /// Raises the high-water mark to the current version, even if it is unset.
+    pub fn record_high_water_mark(&self) -> Result<()> {
+        self.shared.with_writer(|view, _| self.shared.raise_high_water_mark(view.get_manifest()))
+    }
+
+    /// Returns the position of `manifest` if the publisher has signed it for this table. Does not block.
+    pub fn verify_manifest(&self, manifest: &SignedManifest) -> Result<Position> {
+        self.shared.identity.verify_manifest(manifest).map(|()| manifest.get_unverified().into())
+    }
+
+    /// Returns the number of replaced tables that [`Self::install`] has kept and nobody has deleted.
+    pub fn count_superseded_tables(&self) -> Result<usize> {
+        Ok(self.shared.directory.count_superseded_tables()?)
     }
 
     /// Returns the newest fsynced version. Does not block.
@@ -164,6 +201,7 @@ impl Store {
                 log.remove_expired_requests(transition.manifest.request_count)?;
             }
             log.commit()?;
+            self.shared.raise_high_water_mark(&record.manifest)?;
 
             writer.state.commit(&transition);
             index_entry(&entry, &segments, &mut writer.entry_sizes);
@@ -189,22 +227,26 @@ impl Store {
     }
 
     /// Starts a table beside the current one.
-    pub fn stage(&self) -> Result<TableBuilder> {
+    pub fn create_table_builder(&self) -> Result<TableBuilder> {
         TableBuilder::create(self.shared.directory.create_staging_directory()?, self.shared.identity)
     }
 
     /// Replaces the current table if `table` has a higher version, and returns whether it did. A crash leaves one
-    /// of the two, whole.
+    /// of the two, whole. The current table is deleted only if `table` provably contains all its edits.
     pub fn install(&self, table: StagedTable) -> Result<bool> {
         let _segment_guard = self.shared.segment_lock.lock();
         let writer = self.shared.writer.lock();
-        let current = self.get_view().ok().map(|view| (view.get_position().version, view.is_intact()));
-        let (version, is_intact) = current.unwrap_or_default();
-        if table.get_position().version <= version {
+        let current = self.get_view().ok();
+        if current.as_ref().is_some_and(|view| table.get_position().version <= view.get_position().version) {
             return Ok(false);
         }
         self.shared.record_failure(|| {
-            let (staging, state) = table.seal(is_intact)?;
+            if let Some(view) = &current
+                && !table.contains_edits_of(view.get_manifest().get_unverified())?
+            {
+                self.shared.directory.keep_table(&view.files().path)?;
+            }
+            let (staging, state) = table.finalize_table(current.is_some_and(|view| view.is_intact()))?;
             let table_path = self.shared.directory.promote_table(staging)?;
             self.shared.load_table(writer, table_path, |_| Ok(state)).map_err(std::io::Error::other)?;
             self.shared.directory.remove_replaced_tables()?;
@@ -260,6 +302,10 @@ impl Shared {
         })
     }
 
+    fn raise_high_water_mark(&self, manifest: &SignedManifest) -> Result<()> {
+        Ok(self.high_water_mark.get().map_or(Ok(()), |mark| mark.raise_to(manifest))?)
+    }
+
     fn load_table(
         &self,
         mut writer: MutexGuard<Option<Writer>>,
@@ -269,6 +315,9 @@ impl Shared {
         let (view, entry_sizes) = open_table(path, &self.head)?;
         self.identity.verify_manifest(view.get_manifest())?;
         *writer = Some(Writer { state: get_state(&view)?, entry_sizes });
+        if self.high_water_mark.get().is_some_and(|mark| mark.get_manifest().is_some()) {
+            self.raise_high_water_mark(view.get_manifest())?;
+        }
         self.head.expose_view(view)
     }
 }

@@ -141,11 +141,11 @@ impl View {
         self.detect_damage(|| segment.read_row(self.log(), row_index, version))
     }
 
-    /// Runs `action`, and withdraws this view's table from the store if it finds damage.
+    /// Runs `action`, and invalidates this view's table if it finds damage.
     pub(crate) fn detect_damage<T>(&self, action: impl FnOnce() -> Result<T>) -> Result<T> {
         action().inspect_err(|error| {
             if let (StoreError::Damaged(reason), Some(head)) = (error, self.files().head.upgrade()) {
-                head.withdraw_table(self.files(), reason);
+                head.invalidate_table(self.files(), reason);
             }
         })
     }

@@ -108,7 +108,7 @@ impl TestTable {
     /// Opens a store in the empty directory `path` and installs this table, which must be at genesis.
     pub fn create_store(&self, path: &Path) -> Store {
         let store = open_store(path).unwrap();
-        let mut builder = store.stage().unwrap();
+        let mut builder = store.create_table_builder().unwrap();
         self.rows.iter().for_each(|row| builder.push_row(row).unwrap());
         let manifest = SignedManifest::sign(self.state.manifest().clone(), &get_signing_key());
         assert!(store.install(builder.finish(manifest, self.state.directory().clone()).unwrap()).unwrap());

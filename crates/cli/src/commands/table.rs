@@ -1,13 +1,15 @@
-//! `tpir table create`: building a new table offline.
+//! `tpir table`: building a new table offline, and recovering one without every mirror.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tpir_editor::{TableFile, TableFileArgs};
 use tpir_protocol::deployment::EditorConfig;
-use tpir_publisher::{Config, TableOptions, create_table};
+use tpir_publisher::{Config, TableOptions, create_table, request_recovery};
 use tpir_table::{MAX_VALUE_BYTES, Manifest, synthetic};
+
+use crate::runtime::block_on;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -21,6 +23,15 @@ pub enum Arguments {
         editor_configs: Vec<PathBuf>,
         #[command(flatten)]
         source: TableSource,
+    },
+    /// Show which mirrors the leader waits for after the publishers lost their disks, or continue without them.
+    Recover {
+        /// The configuration file of any publisher replica.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Continue from this version, which must be the leader's. Newer edits are lost, even acknowledged ones.
+        #[arg(long, value_name = "VERSION")]
+        accept_loss_after: Option<u64>,
     },
 }
 
@@ -50,11 +61,36 @@ pub struct SyntheticSize {
     value_bytes: u32,
 }
 
-pub fn run(Arguments::Create { config, editor_configs, source }: Arguments) -> Result<ExitCode> {
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    match arguments {
+        Arguments::Create { config, editor_configs, source } => run_create(&config, &editor_configs, &source)?,
+        Arguments::Recover { config, accept_loss_after } => run_recover(&config, accept_loss_after)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn run_recover(config: &Path, accepted_version: Option<u64>) -> Result<()> {
+    let stall = block_on(request_recovery(&tpir_net::load_config(config)?, accepted_version))?;
+    match (stall, accepted_version) {
+        (None, None) => println!("no leader is waiting for mirrors"),
+        (None, Some(_)) => bail!("no leader is waiting for mirrors, so nothing was overridden"),
+        (Some(stall), None) => println!(
+            "{stall}\nStart the missing mirrors. If they are gone for good, add --accept-loss-after {}",
+            stall.version
+        ),
+        (Some(stall), Some(version)) => {
+            ensure!(stall.version == version, "--accept-loss-after is {version}, but {stall}");
+            println!("the leader continues from version {version} as soon as five mirrors agree with it");
+        }
+    }
+    Ok(())
+}
+
+fn run_create(config: &Path, editor_configs: &[PathBuf], source: &TableSource) -> Result<()> {
     let load_token = |path: &PathBuf| Ok(tpir_net::load_config::<EditorConfig>(path)?.token);
     let editor_tokens = editor_configs.iter().map(load_token).collect::<Result<_>>()?;
     let Manifest { record_count, record_bytes, geometry, max_value_bytes, .. } =
-        source.create_table(&tpir_net::load_config(&config)?, editor_tokens)?;
+        source.create_table(&tpir_net::load_config(config)?, editor_tokens)?;
     println!(
         "created version 1: {record_count} records (search index and credentials included) in {} rows of {} bytes, \
          {:.1}% full; values may have up to {max_value_bytes} bytes",
@@ -62,7 +98,7 @@ pub fn run(Arguments::Create { config, editor_configs, source }: Arguments) -> R
         geometry.row_bytes(),
         100.0 * record_bytes as f64 / geometry.matrix_bytes() as f64,
     );
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }
 
 impl TableSource {

@@ -27,6 +27,7 @@ pub(super) async fn serve_poll(
 ) -> Result<Vec<u8>, RouteError> {
     let request: PollRequest = decode(&body)?;
     feed.validate_request(identity, request.shard)?;
+    feed.replica.record_scan_server_version(request.version);
     let (mut positions, mut catch_ups) = (feed.replica.store.subscribe(), feed.replica.subscribe_to_catch_up());
     tokio::select! {
         _ = positions.wait_for(|head| head.is_some_and(|head| head.version > request.version)) => {}
@@ -35,8 +36,12 @@ pub(super) async fn serve_poll(
     }
     let reply = run_blocking(move || {
         // Read before the deltas, so that they reach the head whenever they fit in one reply.
-        let head_version = feed.replica.get_head_version();
+        let grant = feed.replica.grant_lease(request.version);
+        let head_version = grant.head_version;
         match collect_deltas(&feed, &request) {
+            Ok(PollOutcome::Deltas(deltas)) if grant.revokes_earlier_grants(!deltas.is_empty()) => {
+                Ok(encode(&PollReply { head_version, outcome: PollOutcome::DeltasAfterStaleHead(deltas) }))
+            }
             Ok(outcome) => Ok(encode(&PollReply { head_version, outcome })),
             Err(StoreError::NoTable) => {
                 Ok(encode(&PollReply { head_version: None, outcome: PollOutcome::Deltas(Vec::new()) }))

@@ -47,7 +47,7 @@ fn old_disk_catches_up_with_four_mirrors_without_the_publisher() {
     copy_directory(&cluster.get_data_directory("backup"), &cluster.get_data_directory(1));
 
     (1..=4).for_each(|index| cluster.start_mirror(index));
-    cluster.wait_for_pull_failures(1, OWNER, 15);
+    cluster.wait_for_pull_failures(1, OWNER, 55);
     assert!((1..=4).all(|index| cluster.fetch_head(index).is_none()));
     cluster.start_mirror(5);
     assert!((1..=5).all(|index| cluster.wait_for_first_head(index) == version));
@@ -111,7 +111,7 @@ fn mirror_behind_the_log_installs_a_snapshot() {
 }
 
 #[test]
-fn superseded_suffix_is_discarded() {
+fn superseded_suffix_is_replaced_and_kept() {
     let mut cluster = Cluster::start([1]);
     let genesis = cluster.table.clone();
     cluster.publish_versions(3);
@@ -128,6 +128,9 @@ fn superseded_suffix_is_discarded() {
     for position in [superseded_position, genesis.get_position()] {
         assert!(matches!(poll_feed(&cluster, position), PollOutcome::ReloadRequired));
     }
+    wait_until("the table is kept", || cluster.fetch_metric(1, "tpir_mirror_superseded_tables") == Some(1));
+    let kept_store = open_store(&cluster.get_data_directory(1).join("superseded-1")).unwrap();
+    assert_eq!(kept_store.get_position(), Some(superseded_position));
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ use tpir_protocol::{decode, encode};
 use tpir_replication::{Position, Source, SourceStatus};
 use tpir_store::Store;
 use tpir_testing::deployment::{OWNER, TestDeployment};
+use tpir_testing::files::copy_directory;
 use tpir_testing::table::TestTable;
 use tpir_testing::{fetch_metric, wait_until};
 
@@ -61,9 +62,23 @@ impl Cluster {
         self.nodes.remove(&index);
     }
 
+    /// Stops the mirror and erases its data directory and its high-water mark.
     pub fn erase_disk(&mut self, index: usize) {
         self.stop_node(index);
         fs::remove_dir_all(self.get_data_directory(index)).unwrap();
+        let _ = fs::remove_file(self.get_data_directory(index).with_added_extension("high-water-mark"));
+    }
+
+    /// Copies the data directory of an idle mirror.
+    pub fn back_up_mirror(&self, index: usize) {
+        copy_directory(&self.get_data_directory(index), &self.get_data_directory(format!("backup-{index}")));
+    }
+
+    /// Stops the mirror and replaces its data directory with the backup.
+    pub fn restore_mirror(&mut self, index: usize) {
+        self.stop_node(index);
+        fs::remove_dir_all(self.get_data_directory(index)).unwrap();
+        copy_directory(&self.get_data_directory(format!("backup-{index}")), &self.get_data_directory(index));
     }
 
     pub fn get_data_directory(&self, name: impl ToString) -> PathBuf {
@@ -87,8 +102,9 @@ impl Cluster {
         Some(decode(&body).unwrap())
     }
 
+    /// Names version 0, so that the mirror learns nothing from the request.
     pub fn fetch_head(&self, index: usize) -> Option<u64> {
-        self.poll_feed(index, Shard::WHOLE, self.table.get_position())?.head_version
+        self.poll_feed(index, Shard::WHOLE, Position { version: 0, manifest_hash: [0; 32] })?.head_version
     }
 
     /// Waits until each of `mirrors` reports the publisher's version.

@@ -6,7 +6,9 @@ use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tpir_protocol::encode;
-use tpir_protocol::replication::{EncodedVersion, HEAD_PATH, SNAPSHOT_PATH, VERSIONS_PATH};
+use tpir_protocol::replication::{
+    EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, SNAPSHOT_PATH, VERSIONS_PATH,
+};
 use tpir_replication::{HeadReply, Position, SourceClient, SourceStatus, VersionsReply};
 use tpir_testing::deployment::OWNER;
 
@@ -52,7 +54,9 @@ fn create_liar(cluster: &Cluster, behaviour: Behaviour) -> Router {
         };
         Body::new(tpir_net::create_frame_body(frames.map(|frame| Ok::<_, Infallible>(Bytes::from(frame)))))
     };
+    let manifest = cluster.store.get_view().unwrap().get_manifest().clone();
     Router::new()
+        .route(EVIDENCE_PATH, post(encode(&EvidenceReply { head: Some(manifest), high_water_mark: None })))
         .route(HEAD_PATH, post(async move || head))
         .route(VERSIONS_PATH, post(send_versions))
         .route(SNAPSHOT_PATH, post(send_snapshot))
@@ -91,6 +95,20 @@ fn poisoned_and_endless_sources_do_not_block_recovery() {
 #[test]
 fn stalling_sources_do_not_block_recovery() {
     assert_mirrors_recover_despite([Behaviour::Stall; 2]);
+}
+
+#[test]
+fn liars_that_withhold_a_signed_version_do_not_block_restarted_mirrors() {
+    let mut cluster = Cluster::start(1..=5);
+    (OWNER..=5).for_each(|index| cluster.stop_node(index));
+    // The highest version that can exist without any receipt.
+    cluster.table.start_epoch();
+    cluster.publish_versions(1);
+    for (index, behaviour) in [(6, Behaviour::Stall), (7, Behaviour::FlipBits)] {
+        cluster.start_server(index, create_liar(&cluster, behaviour));
+    }
+    (1..=5).for_each(|index| cluster.start_mirror(index));
+    assert!((1..=5).all(|index| cluster.wait_for_first_head(index) == 1));
 }
 
 #[test]

@@ -4,3 +4,4 @@ mod catch_up;
 mod cluster;
 mod feed;
 mod liars;
+mod old_disks;

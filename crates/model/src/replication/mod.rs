@@ -3,14 +3,17 @@
 //! Any message may be lost, so partitions need no action of their own. Liars have no state: they send every receipt,
 //! claim the lowest head, answer at any version, and can supply any version that was ever signed.
 
+mod decisions;
+mod liveness;
 mod state;
 mod tests;
 
 use stateright::{Model, Property};
-use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
-use tpir_replication::{HeadClaims, HeadReply, MirrorTally, Position, SourceStatus};
+use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
+use tpir_replication::MirrorTally;
 use tpir_table::GENESIS_VERSION;
 
+use self::decisions::{Offers, collect_mirror_claims, create_claims, get_position, is_caught_up, list_tallies};
 use self::state::{Mirror, Phase, Publisher, State, Version, VersionIndex};
 use crate::checker::Check;
 
@@ -18,6 +21,8 @@ const FRESH: &str = "fewer than five operators lease a version without the ackno
 const RECOVERED: &str = "a leader has the acknowledged version";
 const NEVER_SUPERSEDED: &str = "the highest signed version descends from the acknowledged one";
 const UNIQUE: &str = "no version number is signed twice";
+const EDITS_RESUME: &str = "edits and lookups resume once the faults stop";
+const LOOKUPS_RESUME: &str = "lookups resume without a publisher once the faults stop";
 
 /// The publisher's 8 and 100, scaled down to the smallest gap that it accepts.
 const MAX_UNACKNOWLEDGED_COUNT: u8 = 2;
@@ -29,22 +34,37 @@ struct Replication {
     ack_quorum: usize,
     max_version_count: usize,
     faults: Faults,
+    offers: Offers,
+    /// Checked from every reachable state.
+    liveness: Option<Liveness>,
     weakening: Option<Weakening>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Liveness {
+    Edits,
+    /// Like `Edits`, but the mirrors start empty.
+    FirstStart,
+    Lookups,
 }
 
 /// How often each fault may occur.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Faults {
     mirror_restarts: u8,
-    /// Empty or damaged disks.
+    /// Empty or damaged disks, on a host that also loses its high-water mark.
     mirror_losses: u8,
-    /// Disks that are replaced with an older copy.
+    /// Data directories that are replaced with an older copy.
     mirror_rollbacks: u8,
+    /// The high-water mark is restored too.
+    mirror_host_rollbacks: u8,
     failovers: u8,
     /// Every publisher replica loses its disk.
     publisher_losses: u8,
-    /// Every publisher replica gets an older copy of its disk.
+    /// Every publisher replica gets an older copy of its data directory, and keeps or loses its high-water mark.
     publisher_rollbacks: u8,
+    /// The high-water marks are restored too.
+    publisher_host_rollbacks: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,7 +80,8 @@ enum Weakening {
     NoReceiptsAfterEpoch,
     UnlimitedUnacknowledged,
     AdoptedGenesisCountsAsNew,
-    RestoredGenesisBeginsNoEpoch,
+    NoHighWaterMark,
+    LeaderNeedsIntactMirrors,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -75,6 +96,9 @@ enum Action {
     FailOver,
     LosePublisherDisks,
     RollBackPublishers(VersionIndex),
+    /// A rollback onto hosts without high-water marks.
+    RestorePublishersElsewhere(VersionIndex),
+    RollBackPublisherHosts(VersionIndex),
     Mirror(usize, MirrorAction),
 }
 
@@ -89,6 +113,7 @@ enum MirrorAction {
     Restart(VersionIndex),
     LoseDisk,
     RollBack(VersionIndex),
+    RollBackHost(VersionIndex),
 }
 
 impl Check for Replication {}
@@ -101,11 +126,17 @@ impl Model for Replication {
         let mirror = Mirror { stored: Some(0), is_intact: true, ..Mirror::default() };
         let create_state = |phase| State {
             versions: vec![Version { number: GENESIS_VERSION, parent: None, is_empty: false }],
-            publisher: Publisher { head: Some(0), is_new_table: true, phase },
+            publisher: Publisher { head: Some(0), committed: None, mark: Some(0), phase },
             mirrors: vec![mirror.clone(); OPERATOR_COUNT - self.liar_count],
             acknowledged: None,
             remaining_faults: self.faults,
         };
+        if self.liveness == Some(Liveness::FirstStart) {
+            let mut state = create_state(Phase::Comparing);
+            let claims = Some(create_claims(&state, &Mirror::default(), 1));
+            state.mirrors.fill(Mirror { claims, ..Mirror::default() });
+            return vec![state];
+        }
         // The first leader, which made the mirrors intact, has either stopped or is still serving.
         [Phase::Comparing, Phase::IDLE].map(create_state).into()
     }
@@ -117,12 +148,19 @@ impl Model for Replication {
         [Action::Sign, Action::CollectReceipts, Action::ConfirmLeader, Action::FailOver, Action::LosePublisherDisks]
             .into_iter()
             .for_each(&mut add_action);
-        for create_action in [Action::Acknowledge, Action::Adopt, Action::RollBackPublishers] {
+        for create_action in [
+            Action::Acknowledge,
+            Action::Adopt,
+            Action::RollBackPublishers,
+            Action::RestorePublishersElsewhere,
+            Action::RollBackPublisherHosts,
+        ] {
             versions.clone().map(create_action).for_each(&mut add_action);
         }
         for index in (0..state.mirrors.len()).filter(|&index| !state.mirrors[..index].contains(&state.mirrors[index])) {
-            let version_actions =
-                versions.clone().flat_map(|version| [Pull(version), Restart(version), RollBack(version)]);
+            let version_actions = versions
+                .clone()
+                .flat_map(|version| [Pull(version), Restart(version), RollBack(version), RollBackHost(version)]);
             for action in version_actions.chain([AskLeader, AskMirrors, ExpireReceipt, LoseDisk]) {
                 add_action(Action::Mirror(index, action));
             }
@@ -130,7 +168,49 @@ impl Model for Replication {
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let (mut state, Publisher { head, is_new_table, phase }) = (state.clone(), state.publisher);
+        let mut state = state.clone();
+        self.apply_action(&mut state, action);
+        state.report_heads(self.is_weakened(Weakening::HeadWithoutCatchUp));
+        state.sort_mirrors();
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let mut properties = vec![
+            Property::<Self>::always(FRESH, |model, state| {
+                model.liar_count + state.count_stale_mirrors() < QUORUM_SIZE
+            }),
+            Property::<Self>::always(RECOVERED, |_, state| {
+                !(state.publisher.is_confirmed() && state.is_stale(state.publisher.head))
+            }),
+            Property::<Self>::always(NEVER_SUPERSEDED, |_, state| !state.is_stale(Some(state.find_highest_version()))),
+            Property::<Self>::always(UNIQUE, |_, state| {
+                let (newest, older_versions) = state.versions.split_last().unwrap();
+                older_versions.iter().all(|version| version.number != newest.number)
+            }),
+            Property::<Self>::sometimes("every node recovers from every fault", |model, state| {
+                let head = Some(model.max_version_count as VersionIndex - 1);
+                state.remaining_faults == Faults::default()
+                    && state.acknowledged.is_some()
+                    && state.publisher.is_confirmed()
+                    && state.mirrors.iter().all(|mirror| mirror.claims.is_none() && mirror.stored == head)
+            }),
+        ];
+        properties.extend(self.liveness.map(|liveness| match liveness {
+            Liveness::Edits | Liveness::FirstStart => Property::always(EDITS_RESUME, liveness::do_edits_resume),
+            Liveness::Lookups => Property::always(LOOKUPS_RESUME, liveness::do_lookups_resume),
+        }));
+        properties
+    }
+}
+
+impl Replication {
+    fn is_weakened(&self, weakening: Weakening) -> bool {
+        self.weakening == Some(weakening)
+    }
+
+    fn apply_action(&self, state: &mut State, action: Action) {
+        let Publisher { head, committed, mark, phase } = state.publisher;
         match action {
             Action::Sign => {
                 let (step, phase) = match phase {
@@ -144,7 +224,8 @@ impl Model for Replication {
                     parent: head,
                     is_empty: step > 1,
                 });
-                state.publisher = Publisher { head: Some(version), is_new_table: false, phase };
+                let mark = state.select_higher(mark, Some(version));
+                state.publisher = Publisher { head: Some(version), committed: Some(version), mark, phase };
             }
             Action::CollectReceipts => {
                 state.publisher.phase = match phase {
@@ -156,13 +237,16 @@ impl Model for Replication {
             }
             Action::Acknowledge(version) => state.acknowledged = Some(version),
             Action::Adopt(version) => {
-                let is_new_table = version == 0 && self.is_weakened(Weakening::AdoptedGenesisCountsAsNew);
-                state.publisher = Publisher { head: Some(version), is_new_table, phase };
+                // Version 1 arrives as a snapshot, which leaves an unset mark unset.
+                let sets_mark = version > 0 || self.is_weakened(Weakening::AdoptedGenesisCountsAsNew);
+                let mark = state.select_higher(mark, Some(version).filter(|_| sets_mark));
+                state.publisher = Publisher { head: Some(version), committed, mark, phase };
             }
             Action::ConfirmLeader => {
-                let skips_epoch = can_skip_epoch(&state)
-                    || self.is_weakened(Weakening::NoNewEpoch)
-                    || (is_new_table && self.is_weakened(Weakening::RestoredGenesisBeginsNoEpoch));
+                // In the worst case, liars deny that their disks are intact.
+                let can_skip_epoch = |tally: &MirrorTally| tally.has_quorum() && !tally.requires_epoch();
+                let skips_epoch = list_tallies(state, self.liar_count, false).iter().any(can_skip_epoch)
+                    || self.is_weakened(Weakening::NoNewEpoch);
                 state.publisher.phase = if skips_epoch { Phase::IDLE } else { Phase::BeginningEpoch };
             }
             Action::FailOver => {
@@ -171,48 +255,22 @@ impl Model for Replication {
             }
             Action::LosePublisherDisks => {
                 state.remaining_faults.publisher_losses -= 1;
-                state.restart_publisher(None);
+                state.restart_publisher(None, None);
             }
             Action::RollBackPublishers(version) => {
                 state.remaining_faults.publisher_rollbacks -= 1;
-                state.restart_publisher(Some(version));
+                state.restart_publisher(Some(version), mark);
             }
-            Action::Mirror(index, action) => self.apply_mirror_action(&mut state, index, action),
+            Action::RestorePublishersElsewhere(version) => {
+                state.remaining_faults.publisher_rollbacks -= 1;
+                state.restart_publisher(Some(version), None);
+            }
+            Action::RollBackPublisherHosts(version) => {
+                state.remaining_faults.publisher_host_rollbacks -= 1;
+                state.restart_publisher(Some(version), Some(version));
+            }
+            Action::Mirror(index, action) => self.apply_mirror_action(state, index, action),
         }
-        state.report_heads(self.is_weakened(Weakening::HeadWithoutCatchUp));
-        state.sort_mirrors();
-        Some(state)
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::<Self>::always(FRESH, |model, state| {
-                model.liar_count + state.count_stale_mirrors() < QUORUM_SIZE
-            }),
-            Property::<Self>::always(RECOVERED, |_, state| {
-                !(state.publisher.is_confirmed() && state.is_stale(state.publisher.head))
-            }),
-            Property::<Self>::always(NEVER_SUPERSEDED, |_, state| {
-                !state.is_stale(state.list_versions().max_by_key(|&version| state.get_number(Some(version))))
-            }),
-            Property::<Self>::always(UNIQUE, |_, state| {
-                let (newest, older_versions) = state.versions.split_last().unwrap();
-                older_versions.iter().all(|version| version.number != newest.number)
-            }),
-            Property::<Self>::sometimes("every node recovers from every fault", |model, state| {
-                let head = Some(model.max_version_count as VersionIndex - 1);
-                state.remaining_faults == Faults::default()
-                    && state.acknowledged.is_some()
-                    && state.publisher.is_confirmed()
-                    && state.mirrors.iter().all(|mirror| mirror.claims.is_none() && mirror.stored == head)
-            }),
-        ]
-    }
-}
-
-impl Replication {
-    fn is_weakened(&self, weakening: Weakening) -> bool {
-        self.weakening == Some(weakening)
     }
 
     fn is_enabled(&self, state: &State, action: Action) -> bool {
@@ -256,8 +314,11 @@ impl Replication {
                     && (self.is_weakened(Weakening::NoMirrorComparison) || self.compare_with_mirrors(state))
             }
             Action::LosePublisherDisks => faults.publisher_losses > 0,
-            Action::RollBackPublishers(version) => {
+            Action::RollBackPublishers(version) | Action::RestorePublishersElsewhere(version) => {
                 faults.publisher_rollbacks > 0 && state.contains_version(head, version)
+            }
+            Action::RollBackPublisherHosts(version) => {
+                faults.publisher_host_rollbacks > 0 && state.contains_version(head, version)
             }
             Action::Mirror(index, action) => self.is_mirror_action_enabled(state, &state.mirrors[index], action),
         }
@@ -273,10 +334,7 @@ impl Replication {
                     && (state.publisher.is_confirmed() || self.is_weakened(Weakening::UnconfirmedLeaderCounts))
             }
             MirrorAction::AskMirrors => {
-                is_catching_up
-                    && (mirror.is_intact
-                        || mirror.lost_receipt.is_none()
-                        || self.is_weakened(Weakening::NoWaitForReceiptExpiry))
+                is_catching_up && (mirror.lost_receipt.is_none() || self.is_weakened(Weakening::NoWaitForReceiptExpiry))
             }
             MirrorAction::ExpireReceipt => mirror.lost_receipt.is_some(),
             MirrorAction::Restart(version) => {
@@ -288,6 +346,9 @@ impl Replication {
             MirrorAction::RollBack(version) => {
                 faults.mirror_rollbacks > 0 && state.contains_version(mirror.stored, version)
             }
+            MirrorAction::RollBackHost(version) => {
+                faults.mirror_host_rollbacks > 0 && state.contains_version(mirror.stored, version)
+            }
         }
     }
 
@@ -296,9 +357,12 @@ impl Replication {
         match action {
             MirrorAction::Pull(version) => mirror.stored = Some(version),
             MirrorAction::AskLeader => {
-                mirror.claims.insert(Box::default()).record_confirmed_leader(state.get_number(state.publisher.head))
+                let claims = mirror.claims.insert(create_claims(state, &state.mirrors[index], 1));
+                claims.record_confirmed_leader(get_position(state, state.publisher.head.unwrap()));
             }
-            MirrorAction::AskMirrors => collect_mirror_claims(state, index, mirror.claims.as_mut().unwrap()),
+            MirrorAction::AskMirrors => {
+                mirror.claims = Some(collect_mirror_claims(state, index, self.liar_count, self.offers));
+            }
             MirrorAction::ExpireReceipt => mirror.lost_receipt = None,
             MirrorAction::Restart(version) => {
                 state.remaining_faults.mirror_restarts -= 1;
@@ -306,56 +370,39 @@ impl Replication {
             }
             MirrorAction::LoseDisk => {
                 state.remaining_faults.mirror_losses -= 1;
+                mirror.lost_mark = None;
                 mirror.restart(None, self.is_weakened(Weakening::LostDiskCountsAsIntact));
             }
             MirrorAction::RollBack(version) => {
                 state.remaining_faults.mirror_rollbacks -= 1;
+                let mark = state.select_higher(mirror.lost_mark, mirror.stored);
+                mirror.lost_mark = mark.filter(|_| !self.is_weakened(Weakening::NoHighWaterMark));
+                mirror.restart(Some(version), mirror.is_intact);
+            }
+            MirrorAction::RollBackHost(version) => {
+                state.remaining_faults.mirror_host_rollbacks -= 1;
+                mirror.lost_mark = None;
                 mirror.restart(Some(version), true);
             }
         }
-        let number = state.get_number(mirror.stored);
-        if mirror.stored.is_some()
-            && mirror.claims.take_if(|claims| claims.is_caught_up(number, mirror.is_intact)).is_some()
+        mirror.lost_mark.take_if(|mark| state.get_number(Some(*mark)) <= state.get_number(mirror.stored));
+        if let MirrorAction::Restart(_)
+        | MirrorAction::LoseDisk
+        | MirrorAction::RollBack(_)
+        | MirrorAction::RollBackHost(_) = action
         {
-            mirror.is_intact = true;
+            mirror.claims = Some(create_claims(state, &mirror, 1));
+        }
+        if is_caught_up(state, &mirror) {
+            (mirror.claims, mirror.is_intact) = (None, true);
         }
         state.mirrors[index] = mirror;
     }
 
-    /// More replies never turn a quorum into none, so the leader hears every mirror.
+    /// The leader may stop listening after any reply.
     fn compare_with_mirrors(&self, state: &State) -> bool {
-        let (mut tally, own_version) = (MirrorTally::default(), state.get_number(state.publisher.head));
-        (0..OPERATOR_COUNT).for_each(|index| tally.add_reply(index, &create_reply(state, index), own_version));
-        tally.has_quorum(state.publisher.is_new_table)
+        let intact_count = state.mirrors.iter().filter(|mirror| mirror.is_intact).count() + self.liar_count;
+        (intact_count >= QUORUM_SIZE || !self.is_weakened(Weakening::LeaderNeedsIntactMirrors))
+            && list_tallies(state, self.liar_count, true).iter().any(MirrorTally::has_quorum)
     }
-}
-
-/// In the worst case, liars deny that their disks are intact, and intact honest mirrors reply last.
-fn can_skip_epoch(state: &State) -> bool {
-    let (mut tally, Publisher { head, is_new_table, .. }) = (MirrorTally::default(), state.publisher);
-    let mut replies = Vec::from_iter((0..OPERATOR_COUNT).map(|index| create_reply(state, index)));
-    replies[state.mirrors.len()..].iter_mut().for_each(|reply| reply.status.is_disk_intact = false);
-    replies.sort_by_key(|reply| reply.status.is_disk_intact);
-    replies.iter().enumerate().any(|(index, reply)| {
-        tally.add_reply(index, reply, state.get_number(head));
-        tally.has_quorum(is_new_table) && !tally.requires_epoch(is_new_table)
-    })
-}
-
-/// Sorting renames the mirrors, so each round replaces the previous one, and names the sources by rank.
-fn collect_mirror_claims(state: &State, own_index: usize, claims: &mut HeadClaims) {
-    let replies = (0..OPERATOR_COUNT).filter(|&index| index != own_index).map(|index| create_reply(state, index));
-    let mut versions: Vec<_> =
-        replies.filter(|reply| reply.status.is_disk_intact).filter_map(|reply| Some(reply.position?.version)).collect();
-    versions.sort_unstable();
-    *claims = HeadClaims::default();
-    OperatorId::all().zip(versions).for_each(|(operator, version)| claims.record_intact_mirror(operator, version));
-}
-
-/// The indices after the honest mirrors are the liars.
-fn create_reply(state: &State, index: usize) -> HeadReply {
-    let (stored, is_disk_intact) =
-        state.mirrors.get(index).map_or((Some(0), true), |mirror| (mirror.stored, mirror.is_intact));
-    let position = stored.map(|version| Position { version: state.get_number(stored), manifest_hash: [version; 32] });
-    HeadReply { position, status: SourceStatus { is_confirmed_leader: false, is_disk_intact }, token: 0 }
 }

@@ -30,7 +30,10 @@ pub struct Version {
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Publisher {
     pub head: Option<VersionIndex>,
-    pub is_new_table: bool,
+    /// The newest version in the Raft log.
+    pub committed: Option<VersionIndex>,
+    /// The high-water mark.
+    pub mark: Option<VersionIndex>,
     pub phase: Phase,
 }
 
@@ -47,6 +50,8 @@ pub struct Mirror {
     /// The publisher may hold a receipt for it at any time.
     pub stored: Option<VersionIndex>,
     pub is_intact: bool,
+    /// The high-water mark, while it is above `stored`.
+    pub lost_mark: Option<VersionIndex>,
     /// `None` once the mirror has caught up.
     pub claims: Option<Box<HeadClaims>>,
     /// An unexpired receipt for a version that the mirror's disk has lost.
@@ -63,6 +68,14 @@ impl State {
 
     pub fn list_versions(&self) -> std::ops::Range<VersionIndex> {
         0..self.versions.len() as VersionIndex
+    }
+
+    pub fn find_highest_version(&self) -> VersionIndex {
+        self.list_versions().max_by_key(|&version| self.get_number(Some(version))).unwrap()
+    }
+
+    pub fn select_higher(&self, first: Option<VersionIndex>, second: Option<VersionIndex>) -> Option<VersionIndex> {
+        if self.get_number(second) > self.get_number(first) { second } else { first }
     }
 
     /// Lists `head` and its predecessors.
@@ -103,8 +116,9 @@ impl State {
             .count()
     }
 
-    pub fn restart_publisher(&mut self, head: Option<VersionIndex>) {
-        self.publisher = Publisher { head, is_new_table: head == Some(0), phase: Phase::Comparing };
+    pub fn restart_publisher(&mut self, head: Option<VersionIndex>, mark: Option<VersionIndex>) {
+        self.publisher =
+            Publisher { head, committed: head.filter(|&version| version > 0), mark, phase: Phase::Comparing };
         self.mirrors.iter_mut().for_each(|mirror| mirror.lost_receipt = None);
     }
 
@@ -141,6 +155,6 @@ impl Mirror {
         if stored != self.stored {
             self.lost_receipt = self.lost_receipt.max(self.stored);
         }
-        (self.stored, self.is_intact, self.claims) = (stored, is_intact, Some(Box::default()));
+        (self.stored, self.is_intact) = (stored, is_intact);
     }
 }

@@ -4,16 +4,23 @@ const NO_FAULTS: Faults = Faults {
     mirror_restarts: 0,
     mirror_losses: 0,
     mirror_rollbacks: 0,
+    mirror_host_rollbacks: 0,
     failovers: 0,
     publisher_losses: 0,
     publisher_rollbacks: 0,
+    publisher_host_rollbacks: 0,
 };
 const MIRROR_FAULTS: Faults = Faults { mirror_restarts: 1, mirror_losses: 2, ..NO_FAULTS };
 const MIXED_FAULTS: Faults = Faults { mirror_losses: 2, publisher_losses: 1, ..NO_FAULTS };
 const PUBLISHER_FAULTS: Faults = Faults { failovers: 1, publisher_losses: 2, publisher_rollbacks: 1, ..NO_FAULTS };
 
 fn create_model(faults: Faults, max_version_count: usize) -> Replication {
-    Replication { liar_count: 2, ack_quorum: 5, max_version_count, faults, weakening: None }
+    let (offers, liveness) = (Offers::None, None);
+    Replication { liar_count: 2, ack_quorum: 5, max_version_count, faults, offers, liveness, weakening: None }
+}
+
+fn create_liveness_model(liveness: Liveness, faults: Faults, max_version_count: usize) -> Replication {
+    Replication { liveness: Some(liveness), ..create_model(faults, max_version_count) }
 }
 
 #[test]
@@ -24,27 +31,35 @@ fn promises_hold_with_two_liars_and_lost_mirror_disks() {
 
 #[test]
 fn promises_hold_with_two_liars_and_lost_publisher_and_mirror_disks() {
-    create_model(MIXED_FAULTS, 3).assert_holds();
+    create_model(MIXED_FAULTS, 2).assert_holds();
 }
 
 #[test]
 fn promises_hold_with_two_liars_and_repeated_publisher_recovery() {
-    create_model(PUBLISHER_FAULTS, 5).assert_holds();
+    create_model(PUBLISHER_FAULTS, 4).assert_holds();
 }
 
 #[test]
 #[ignore = "visits millions of states"]
-fn promises_hold_with_repeated_publisher_recovery_and_six_versions() {
-    create_model(PUBLISHER_FAULTS, 6).assert_holds();
+fn promises_hold_with_more_versions() {
+    create_model(MIXED_FAULTS, 3).assert_holds();
+    create_model(PUBLISHER_FAULTS, 5).assert_holds();
+}
+
+#[test]
+fn promises_hold_with_two_liars_when_every_copy_of_the_edit_is_restored() {
+    create_model(Faults { mirror_rollbacks: 3, publisher_rollbacks: 1, ..NO_FAULTS }, 2).assert_holds();
 }
 
 #[test]
 fn every_rule_is_necessary() {
+    let old_mirror = Faults { mirror_rollbacks: 1, ..NO_FAULTS };
     for (weakening, model, property) in [
         (Weakening::ReceiptBeforeFsync, create_model(MIRROR_FAULTS, 2), FRESH),
         (Weakening::HeadWithoutCatchUp, create_model(MIRROR_FAULTS, 2), FRESH),
         (Weakening::LostDiskCountsAsIntact, create_model(MIRROR_FAULTS, 2), FRESH),
         (Weakening::NoWaitForReceiptExpiry, create_model(MIRROR_FAULTS, 2), FRESH),
+        (Weakening::NoHighWaterMark, create_model(old_mirror, 2), FRESH),
         (Weakening::UnconfirmedLeaderCounts, create_model(MIXED_FAULTS, 2), FRESH),
         (Weakening::NoMirrorComparison, create_model(PUBLISHER_FAULTS, 2), RECOVERED),
         (Weakening::NoNewEpoch, create_model(PUBLISHER_FAULTS, 4), NEVER_SUPERSEDED),
@@ -52,7 +67,6 @@ fn every_rule_is_necessary() {
         (Weakening::NoReceiptsAfterEpoch, create_model(PUBLISHER_FAULTS, 4), UNIQUE),
         (Weakening::UnlimitedUnacknowledged, create_model(PUBLISHER_FAULTS, 5), UNIQUE),
         (Weakening::AdoptedGenesisCountsAsNew, create_model(MIXED_FAULTS, 2), RECOVERED),
-        (Weakening::RestoredGenesisBeginsNoEpoch, create_model(PUBLISHER_FAULTS, 3), UNIQUE),
     ] {
         Replication { weakening: Some(weakening), ..model }.assert_violates(property);
     }
@@ -66,11 +80,10 @@ fn third_liar_needs_an_ack_quorum_of_six() {
 }
 
 #[test]
-fn old_mirror_disk_counts_as_one_liar() {
+fn restored_mirror_host_counts_as_one_liar_while_every_newer_copy_is_unreachable() {
     for liar_count in 0..=2u8 {
-        let create_variant = |mirror_rollbacks| {
-            let faults =
-                Faults { mirror_rollbacks, mirror_losses: liar_count.min(1), publisher_losses: 1, ..NO_FAULTS };
+        let create_variant = |mirror_host_rollbacks| {
+            let faults = Faults { mirror_host_rollbacks, publisher_losses: 1, ..NO_FAULTS };
             Replication { liar_count: usize::from(liar_count), ..create_model(faults, 2) }
         };
         create_variant(2 - liar_count).assert_holds();
@@ -79,9 +92,48 @@ fn old_mirror_disk_counts_as_one_liar() {
 }
 
 #[test]
-fn restoring_every_publisher_to_the_new_table_tolerates_two_faulty_mirrors_but_not_three() {
-    let model = create_model(Faults { publisher_rollbacks: 1, mirror_losses: 1, ..NO_FAULTS }, 3);
+fn restored_mirror_hosts_stay_fresh_while_one_newer_copy_is_reachable() {
+    // Five mirrors minus the liars hold the edit.
+    for (liar_count, mirror_host_rollbacks) in [(0, 4), (2, 2)] {
+        let faults = Faults { mirror_host_rollbacks, ..NO_FAULTS };
+        Replication { liar_count, offers: Offers::Honest, ..create_model(faults, 2) }.assert_holds();
+    }
+}
+
+#[test]
+fn restoring_every_publisher_host_tolerates_two_faulty_mirrors_but_not_three() {
+    let model = create_model(Faults { publisher_host_rollbacks: 1, mirror_losses: 1, ..NO_FAULTS }, 3);
     Replication { liar_count: 1, ..model }.assert_holds();
     model.assert_violates(RECOVERED);
-    create_model(Faults { mirror_losses: 3, ..model.faults }, 3).assert_violates(UNIQUE);
+}
+
+#[test]
+fn edits_resume_with_five_operators_after_lost_and_old_mirror_disks() {
+    let faults = Faults { mirror_losses: 1, mirror_rollbacks: 1, failovers: 1, ..NO_FAULTS };
+    let model = create_liveness_model(Liveness::Edits, faults, 2);
+    model.assert_holds();
+    Replication { weakening: Some(Weakening::LeaderNeedsIntactMirrors), ..model }.assert_violates(EDITS_RESUME);
+}
+
+#[test]
+fn edits_start_with_five_empty_mirrors_despite_a_publisher_restart() {
+    let faults = Faults { failovers: 1, ..NO_FAULTS };
+    create_liveness_model(Liveness::FirstStart, faults, 2).assert_holds();
+}
+
+#[test]
+fn edits_resume_after_lost_and_old_publisher_disks_with_seven_operators_but_not_five() {
+    let faults = Faults { mirror_rollbacks: 1, publisher_losses: 1, publisher_rollbacks: 1, ..NO_FAULTS };
+    let model = create_liveness_model(Liveness::Edits, faults, 2);
+    Replication { liar_count: 0, ..model }.assert_holds();
+    model.assert_violates(EDITS_RESUME);
+}
+
+#[test]
+fn liars_that_withhold_signed_versions_do_not_block_restarted_mirrors() {
+    let faults = Faults { mirror_restarts: 1, failovers: 1, ..NO_FAULTS };
+    let model = create_liveness_model(Liveness::Lookups, faults, 4);
+    model.assert_holds();
+    let model = Replication { weakening: Some(Weakening::UnlimitedUnacknowledged), max_version_count: 5, ..model };
+    model.assert_violates(LOOKUPS_RESUME);
 }

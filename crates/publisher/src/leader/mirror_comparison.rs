@@ -1,66 +1,93 @@
-//! The check that a new leader makes before it signs. See `journal/publisher-recovery.md`.
-//!
-//! An acknowledged version is on five mirrors, so any five mirrors with intact disks include three that have it, and
-//! one of those is honest.
+//! The check that a new leader makes before it signs. [`MirrorTally`] decides; see `journal/publisher-recovery.md`.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tpir_pir::QUORUM_SIZE;
-use tpir_replication::MirrorTally;
+use tpir_protocol::replication::StalledRecovery;
+use tpir_replication::{Evidence, MirrorTally, PublisherHistory};
 
-use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, Sources, WARNING_INTERVAL};
-use crate::raft::Member;
+use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, WARNING_INTERVAL};
+use crate::replica::Replica;
 
-/// How long the last two mirrors may take to reply, and again to deliver an unacknowledged version that they claim.
+/// How long the last two mirrors may take to reply after a failover, and to deliver a version that they claim without
+/// evidence.
 const GRACE_PERIOD: Duration = Duration::from_millis(200);
 
+/// How the session continues the table.
+pub enum Continuation {
+    /// The first leader of a new table signs version 2 next.
+    FirstLeader,
+    Epoch,
+    /// The owner has accepted the loss of whatever is newer than the head.
+    ForcedEpoch {
+        newest_signed_version: u64,
+    },
+}
+
 /// Returns once the store has every acknowledged version, adopting from the mirrors whatever is newer than its head.
-pub async fn compare_with_mirrors(sources: &Sources, member: &Member) -> Result<MirrorTally> {
-    let get_version = || anyhow::Ok(sources.table.store.get_view()?.get_position().version);
-    let mut rotation = MirrorRotation::default();
+///
+/// `is_failover` means that this process has followed an earlier leader, so its disk is no backup.
+pub async fn compare_with_mirrors(replica: &Replica, is_failover: bool) -> Result<Continuation> {
+    let (sources, recovery) = (&replica.sources, replica.recovery_override.begin_comparison());
+    let get_head = || anyhow::Ok(sources.table.store.get_view()?.get_position());
+    let (mut rotation, mut newest_signed_version) = (MirrorRotation::default(), 0);
     let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
     loop {
-        let own_version = get_version()?;
-        let tally = poll_mirrors(sources, own_version).await;
-        if tally.has_quorum(member.is_new_table()) {
-            // Adopting an unacknowledged version is optional, but saves its holders a snapshot.
-            let pulls = tally.newer_indices.iter().map(|&index| sources.pull_from(&sources.mirrors[index]));
+        let head = get_head()?;
+        let mut tally = MirrorTally::new(head, replica.member.get_committed_position(), newest_signed_version);
+        poll_sources(replica, &mut tally, is_failover).await;
+        newest_signed_version = tally.get_newest_signed_version();
+        if tally.has_quorum() {
+            let pulls = tally.get_newer_indices().iter().map(|&index| sources.pull_from(&sources.mirrors[index]));
             let _ = timeout(GRACE_PERIOD, join_all(pulls)).await;
-            return Ok(tally);
+        } else if recovery.is_forced_at(head.version) && tally.has_enough_mirrors_for_receipts() {
+            tracing::warn!(version = head.version, newest_signed_version, "the owner has forced the recovery");
+            return Ok(Continuation::ForcedEpoch { newest_signed_version });
+        } else {
+            let missing_operators = tally.list_missing_indices().map(|index| index as u8 + 1).collect();
+            let stall = StalledRecovery { version: head.version, newest_signed_version, missing_operators };
+            if Instant::now() >= next_warning_at {
+                tracing::warn!(history = ?tally.get_history(), "edits wait for the mirrors: {stall}");
+                next_warning_at = Instant::now() + WARNING_INTERVAL;
+            }
+            recovery.report_stall(stall);
+            rotation.pull_from_next(sources, tally.get_newer_indices()).await;
         }
-        rotation.pull_from_next(sources, &tally.newer_indices).await;
-        let version = get_version()?;
-        if version > own_version {
-            tracing::warn!(own_version, version, "adopted a newer version from a mirror");
-            continue;
+        let version = get_head()?.version;
+        if version > head.version {
+            tracing::warn!(own_version = head.version, version, "adopted a newer version from a mirror");
+        } else if tally.has_quorum() {
+            return Ok(if tally.requires_epoch() { Continuation::Epoch } else { Continuation::FirstLeader });
+        } else {
+            sleep(RETRY_DELAY).await;
         }
-        if Instant::now() >= next_warning_at {
-            tracing::warn!(
-                intact_count = tally.intact_count,
-                "edits wait until five intact mirrors report their heads"
-            );
-            next_warning_at = Instant::now() + WARNING_INTERVAL;
-        }
-        sleep(RETRY_DELAY).await;
     }
 }
 
-async fn poll_mirrors(sources: &Sources, own_version: u64) -> MirrorTally {
-    let get_head = |index: usize| async move { (index, sources.mirrors[index].get_head().await) };
-    let mut replies: FuturesUnordered<_> = (0..sources.mirrors.len()).map(get_head).collect();
-    let (mut tally, mut deadline) = (MirrorTally::default(), Instant::now() + HEAD_TIMEOUT);
-    while let Ok(Some((mirror_index, reply))) = timeout_at(deadline, replies.next()).await {
-        if let Ok(reply) = reply {
-            tally.add_reply(mirror_index, &reply, own_version);
+/// After a cold start, every node gets the whole timeout, because any one of them may hold the only proof of a loss.
+async fn poll_sources(replica: &Replica, tally: &mut MirrorTally, is_failover: bool) {
+    let (sources, store) = (&replica.sources, &replica.table.store);
+    tally.add_replica(Evidence::from(store));
+    let is_complete = is_failover && tally.get_history() == PublisherHistory::Complete;
+    let replicas = sources.publishers.iter().filter(|_| !is_complete);
+    let replicas = replicas.map(|source| Either::Left(async move { (None, source.fetch_report(store).await) }));
+    let mirrors = sources.mirrors.iter().enumerate();
+    let mirrors =
+        mirrors.map(|(index, source)| Either::Right(async move { (Some(index), source.fetch_report(store).await) }));
+    let mut reports: FuturesUnordered<_> = replicas.chain(mirrors).collect();
+    let mut deadline = Instant::now() + HEAD_TIMEOUT;
+    while let Ok(Some(report)) = timeout_at(deadline, reports.next()).await {
+        match report {
+            (Some(mirror_index), (Some(reply), evidence)) => tally.add_mirror(mirror_index, &reply, evidence),
+            (Some(_), (None, _)) => {}
+            (None, (_, evidence)) => tally.add_replica(evidence),
         }
-        if tally.intact_count >= QUORUM_SIZE {
+        if is_complete && tally.has_quorum() {
             deadline = deadline.min(Instant::now() + GRACE_PERIOD);
         }
     }
-    tally
 }

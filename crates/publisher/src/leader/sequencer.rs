@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use openraft::ReadPolicy;
@@ -15,7 +15,7 @@ use tpir_table::EPOCH_GAP;
 
 use super::batch::{Batch, BatchParameters, build_batch};
 use super::connectivity::transfer_leadership_if_impaired;
-use super::mirror_comparison::compare_with_mirrors;
+use super::mirror_comparison::{Continuation, compare_with_mirrors};
 use super::pacer::Pacer;
 use super::request::RequestClass;
 use super::session::Session;
@@ -40,15 +40,17 @@ struct Sequencer<'a> {
 
 /// Runs a session whenever this replica is the Raft leader.
 pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
+    let initial_head = replica.table.store.get_position();
     loop {
         let wait = raft.wait(None);
         if let Ok(metrics) = wait.metrics(|metrics| metrics.state.is_leader(), "leadership").await {
             let vote = metrics.vote;
             tracing::info!(term = vote.leader_id.term, "leading the Raft group");
+            let is_failover = replica.table.store.get_position() != initial_head;
             tokio::select! {
                 _ = wait.metrics(|metrics| metrics.vote != vote, "a new term") => tracing::info!("lost leadership"),
                 () = transfer_leadership_if_impaired(replica, raft) => {}
-                Err(error) = run_session(replica, raft, vote.leader_id) => {
+                Err(error) = run_session(replica, raft, vote.leader_id, is_failover) => {
                     tracing::warn!(error = format!("{error:#}"), "not accepting edits");
                 }
             }
@@ -57,13 +59,18 @@ pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
     }
 }
 
-async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -> Result<Infallible> {
+async fn run_session(
+    replica: &Arc<Replica>,
+    raft: &Raft,
+    leader_id: LeaderId,
+    is_failover: bool,
+) -> Result<Infallible> {
     // A read barrier would not do: an earlier session of this term may have left a proposal that is not committed yet.
     while raft.write_blank().await.is_err() {
         sleep(RETRY_DELAY).await;
     }
     replica.member.catch_up_with_commit().await;
-    let tally = compare_with_mirrors(&replica.sources, &replica.member).await?;
+    let continuation = compare_with_mirrors(replica, is_failover).await?;
     let head = replica.table.store.get_view()?.get_position();
     let guard = replica.leadership.begin_session(raft.clone(), leader_id);
     tracing::info!(version = head.version, "accepting edits");
@@ -74,15 +81,22 @@ async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -
     let mut positions = replica.table.store.subscribe();
     let wait_for_damage = async { drop(positions.wait_for(Option::is_none).await) };
     tokio::select! {
-        result = sequencer.run(tally.requires_epoch(replica.member.is_new_table())) => result,
+        result = sequencer.run(continuation) => result,
         () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
     }
 }
 
 impl Sequencer<'_> {
-    async fn run(&mut self, requires_epoch: bool) -> Result<Infallible> {
-        if requires_epoch {
-            self.begin_epoch().await?;
+    async fn run(&mut self, continuation: Continuation) -> Result<Infallible> {
+        match continuation {
+            Continuation::FirstLeader => {}
+            Continuation::Epoch => self.begin_epoch(self.head.version + EPOCH_GAP).await?,
+            // The missing mirrors may be ahead by any amount, and all nodes follow the highest number. No table has
+            // had more versions than there have been milliseconds since 1970.
+            Continuation::ForcedEpoch { newest_signed_version } => {
+                let unix_time_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+                self.begin_epoch(unix_time_ms.max(newest_signed_version + EPOCH_GAP)).await?;
+            }
         }
         let mut unacknowledged_versions = VecDeque::new();
         loop {
@@ -105,9 +119,8 @@ impl Sequencer<'_> {
     /// Earlier leaders stayed within [`MAX_UNACKNOWLEDGED_VERSION_COUNT`] of an acknowledged version, which the head has
     /// reached. The epoch's first version is empty, so a later leader that misses it signs the same bytes again, or a
     /// higher number. Both arguments need the receipts.
-    async fn begin_epoch(&mut self) -> Result<()> {
+    async fn begin_epoch(&mut self, version: u64) -> Result<()> {
         self.wait_for_head_receipts().await?;
-        let version = self.head.version + EPOCH_GAP;
         self.publish_batch(BatchParameters { version, budgets: [0; 2], is_version_required: true }).await?;
         tracing::info!(version, "began an epoch");
         self.wait_for_head_receipts().await

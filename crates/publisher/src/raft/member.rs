@@ -1,7 +1,6 @@
 //! This replica's membership in the group: joining safely, keeping the table current, and leaving.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use parking_lot::Mutex;
 use tpir_net::HttpClient;
 use tpir_node::Node;
 use tpir_store::Position;
-use tpir_table::{GENESIS_VERSION, SigningKey};
+use tpir_table::SigningKey;
 
 use super::log_file::Header;
 use super::log_store::LogStore;
@@ -37,8 +36,6 @@ pub struct Member {
     state_machine: StateMachine,
     /// The replica neither votes for a log that ends before this id nor campaigns with one.
     log_floor: Mutex<Option<LogId>>,
-    /// Whether this replica or a peer had the original genesis when this replica joined.
-    has_original_genesis: AtomicBool,
     raft: OnceLock<Raft>,
 }
 
@@ -61,7 +58,6 @@ impl Member {
             network: NetworkFactory::new(node),
             sources,
             log_floor: Mutex::default(),
-            has_original_genesis: AtomicBool::new(false),
             raft: OnceLock::new(),
         })
     }
@@ -100,15 +96,8 @@ impl Member {
     }
 
     /// Returns the newest version that this replica knows the group to have committed.
-    fn get_committed_position(&self) -> Option<Position> {
+    pub fn get_committed_position(&self) -> Option<Position> {
         self.state_machine.checkpoint.borrow().committed_position
-    }
-
-    /// Returns whether the group has signed nothing since the table was created.
-    pub fn is_new_table(&self) -> bool {
-        self.has_original_genesis.load(Ordering::SeqCst)
-            && self.get_committed_position().is_none()
-            && self.sources.table.store.get_position().is_some_and(|head| head.version == GENESIS_VERSION)
     }
 
     /// Obtains a table and the vote floor, then starts Raft with elections disabled.
@@ -119,8 +108,6 @@ impl Member {
         }
         let floor = self.fetch_vote_floor().await;
         *self.log_floor.lock() = floor.last_log_id;
-        let has_original_genesis = floor.has_original_genesis || self.sources.table.has_original_genesis();
-        self.has_original_genesis.store(has_original_genesis, Ordering::SeqCst);
         // Uncommitted, because a committed vote would claim that this replica follows, or is, that leader.
         let floor_vote = floor.vote.map(|vote| Vote { committed: false, ..vote });
         let replica_count = self.network.clients().len();

@@ -75,8 +75,7 @@ async fn handle_floor(member: Arc<Member>, replica_count: usize) -> Result<VoteF
         "the sender's group has {replica_count} replicas; expected {expected_count}"
     );
     let header = member.log.get_header();
-    let has_original_genesis = member.sources.table.has_original_genesis();
-    Ok(VoteFloor { vote: header.vote, last_log_id: header.last_log_id, has_original_genesis })
+    Ok(VoteFloor { vote: header.vote, last_log_id: header.last_log_id, reserved: false })
 }
 
 async fn handle_append(

@@ -26,8 +26,8 @@ const ATTEMPTS_PER_WARNING: u64 = 100;
 pub struct VoteFloor {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
-    /// See [`crate::local_table::LocalTable::has_original_genesis`].
-    pub has_original_genesis: bool,
+    /// Unused, but part of wire format 1.
+    pub reserved: bool,
 }
 
 impl VoteFloor {
@@ -35,7 +35,7 @@ impl VoteFloor {
         Self {
             vote: if other.vote > self.vote { other.vote } else { self.vote },
             last_log_id: self.last_log_id.max(other.last_log_id),
-            has_original_genesis: self.has_original_genesis || other.has_original_genesis,
+            reserved: false,
         }
     }
 }

@@ -47,9 +47,7 @@ impl Fixture {
     /// Like [`Self::start`], with the configurations that this fixture has.
     pub fn start_nodes(self) -> Self {
         let mut fixture = self;
-        let options = TableOptions { editor_tokens: vec![fixture.token.clone()], ..TableOptions::default() };
-        let generate_record = |index| Ok(synthetic::generate_record(index as u64, VALUE_BYTES));
-        tpir_publisher::create_table(&fixture.publisher_configs[0], &options, RECORD_COUNT, generate_record).unwrap();
+        fixture.create_table(0);
         (0..7).for_each(|index| fixture.start_mirror(index));
         (0..fixture.publishers.len()).for_each(|index| fixture.start_publisher(index));
         fixture
@@ -103,6 +101,13 @@ impl Fixture {
             mirror_configs,
             _nodes: nodes,
         }
+    }
+
+    /// Writes a new synthetic table to the empty data directory of replica `index`.
+    pub fn create_table(&self, index: usize) {
+        let options = TableOptions { editor_tokens: vec![self.token.clone()], ..TableOptions::default() };
+        let generate_record = |index| Ok(synthetic::generate_record(index as u64, VALUE_BYTES));
+        tpir_publisher::create_table(&self.publisher_configs[index], &options, RECORD_COUNT, generate_record).unwrap();
     }
 
     pub fn start_publisher(&mut self, index: usize) {

@@ -1,5 +1,7 @@
 //! Creating a table, and starting on a wrong configuration.
 
+use std::time::Duration;
+
 use tpir_publisher::{Config, TableOptions, create_table};
 use tpir_table::{Record, synthetic};
 
@@ -21,6 +23,50 @@ fn invalid_input_leaves_the_data_directory_empty_and_a_table_is_never_overwritte
     let manifest = create(None, create_large).unwrap();
     assert_eq!((manifest.version, manifest.record_count, manifest.max_value_bytes), (1, 10, 5000));
     assert!(create(None, create_large).unwrap_err().contains("is not empty"));
+}
+
+fn assert_refuses_second_table(fixture: &Fixture, index: usize) {
+    let run = tpir_publisher::run(fixture.publisher_configs[index].clone());
+    let result = fixture.runtime.block_on(async { tokio::time::timeout(Duration::from_secs(60), run).await });
+    let error = result.expect("the replica runs with a second table").unwrap_err().to_string();
+    assert!(error.contains("the deployment already has one"), "{error}");
+}
+
+#[test]
+fn second_table_never_leaves_its_replica() {
+    for is_edited in [false, true] {
+        let mut fixture = Fixture::start();
+        let version = if is_edited { fixture.put_value("a", "1") } else { 1 };
+        (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
+        (0..3).for_each(|index| fixture.erase_publisher(index));
+        std::fs::remove_file(fixture.get_data_directory(2).with_added_extension("high-water-mark")).unwrap();
+        fixture.create_table(2);
+        assert_refuses_second_table(&fixture, 2);
+    }
+}
+
+#[test]
+fn live_table_accepts_edits_after_a_second_table_is_created() {
+    let mut fixture = Fixture::start();
+    (0..7).for_each(|index| fixture.wait_for_mirror(index, 1));
+    (0..3).for_each(|index| fixture.wait_until_ready(index));
+    fixture.erase_publisher(0);
+    fixture.create_table(0);
+    assert_refuses_second_table(&fixture, 0);
+    fixture.put_value("a", "1");
+}
+
+#[test]
+fn new_table_starts_with_five_operators_although_the_publishers_restart() {
+    let mut fixture = Fixture::create();
+    fixture.create_table(0);
+    (0..5).for_each(|index| fixture.start_mirror(index));
+    for _ in 0..2 {
+        (0..3).for_each(|index| fixture.kill_publisher(index));
+        (0..3).for_each(|index| fixture.start_publisher(index));
+        (0..3).for_each(|index| fixture.wait_until_ready(index));
+    }
+    fixture.wait_for_mirror(4, fixture.put_value("a", "1"));
 }
 
 #[test]

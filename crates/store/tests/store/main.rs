@@ -2,6 +2,7 @@
 
 mod damage;
 mod format;
+mod high_water_mark;
 mod snapshots;
 mod versions;
 

@@ -1,0 +1,95 @@
+//! Feeding a state to the servers' own [`HeadClaims`] and [`MirrorTally`].
+
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_replication::{CatchUpStatus, Evidence, HeadClaims, HeadReply, MirrorTally, Position, SourceStatus};
+use tpir_table::GENESIS_VERSION;
+
+use super::EPOCH_GAP;
+use super::state::{Mirror, State, VersionIndex};
+
+type Report = (HeadReply, Evidence);
+
+/// Which sources' signed manifests a mirror receives in a round.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Offers {
+    /// Every source times out.
+    None,
+    /// Every honest mirror offers its head.
+    Honest,
+    /// In addition, a liar shows the highest signed version and withholds it.
+    HonestAndWithheld,
+}
+
+/// Scales version numbers up so that the model's epoch gap corresponds to the servers'.
+pub fn get_position(state: &State, version: VersionIndex) -> Position {
+    let offset = state.get_number(Some(version)) - GENESIS_VERSION;
+    Position { version: GENESIS_VERSION + offset * (tpir_table::EPOCH_GAP / EPOCH_GAP), manifest_hash: [version; 32] }
+}
+
+pub fn create_claims(state: &State, mirror: &Mirror, source_count: usize) -> Box<HeadClaims> {
+    let mut claims = HeadClaims::new(source_count);
+    claims.record_held_version(mirror.lost_mark.map_or(0, |version| get_position(state, version).version));
+    claims.into()
+}
+
+pub fn is_caught_up(state: &State, mirror: &Mirror) -> bool {
+    let Some((claims, stored)) = mirror.claims.as_ref().zip(mirror.stored) else { return false };
+    claims.get_status(get_position(state, stored), mirror.is_intact) != CatchUpStatus::Behind
+}
+
+/// Sorting renames the mirrors, so each round replaces the previous one, and names the sources by rank. The highest
+/// honest offer stands for all of them.
+pub fn collect_mirror_claims(state: &State, own_index: usize, liar_count: usize, offers: Offers) -> Box<HeadClaims> {
+    let mut reports = list_reports(state, liar_count);
+    reports.remove(own_index);
+    let intact_replies = reports.iter().filter(|(reply, _)| reply.status.is_disk_intact);
+    let mut positions: Vec<_> = intact_replies.filter_map(|(reply, _)| reply.position).collect();
+    positions.sort_by_key(|position| position.version);
+    let mut claims = create_claims(state, &state.mirrors[own_index], 2);
+    OperatorId::all().zip(positions).for_each(|(operator, position)| claims.record_intact_mirror(operator, position));
+
+    match reports.iter().filter_map(|(reply, _)| Some(reply.position?.version)).max() {
+        Some(version) if offers != Offers::None => claims.record_offer(0, version, version),
+        _ => claims.record_timeout(0, false),
+    }
+    if offers == Offers::HonestAndWithheld {
+        claims.record_offer(1, get_position(state, state.find_highest_version()).version, u64::MAX);
+    }
+    claims.record_timeout(1, false);
+    claims
+}
+
+/// Returns the tally after each reply, in the order that favours an early quorum: mirrors that prove a newer version
+/// reply last, and before them the intact ones.
+pub fn list_tallies(state: &State, liar_count: usize, do_liars_claim_intact: bool) -> Vec<MirrorTally> {
+    let (publisher, locate) = (state.publisher, |version: Option<_>| version.map(|index| get_position(state, index)));
+    let Some(head) = locate(publisher.head) else { return Vec::new() };
+    let mut tally = MirrorTally::new(head, locate(publisher.committed), 0);
+    tally.add_replica(Evidence { head: Some(head), high_water_mark: locate(publisher.mark) });
+    let mut reports = list_reports(state, liar_count);
+    for (reply, _) in &mut reports[state.mirrors.len()..] {
+        reply.status.is_disk_intact = do_liars_claim_intact;
+    }
+    reports
+        .sort_by_key(|(reply, evidence)| (evidence.get_newest_version() > head.version, reply.status.is_disk_intact));
+    let add_report = |(index, (reply, evidence)): (usize, Report)| {
+        tally.add_mirror(index, &reply, evidence);
+        tally.clone()
+    };
+    reports.into_iter().enumerate().map(add_report).collect()
+}
+
+/// Lists the honest mirrors, then `liar_count` liars that claim an intact disk at version 1.
+fn list_reports(state: &State, liar_count: usize) -> Vec<Report> {
+    let liar = Mirror { stored: Some(0), is_intact: true, ..Mirror::default() };
+    let create_report = |mirror: &Mirror| {
+        let [head, high_water_mark] =
+            [mirror.stored, mirror.lost_mark].map(|version| version.map(|index| get_position(state, index)));
+        let is_disk_intact = mirror.is_intact && mirror.lost_mark.is_none();
+        let status = SourceStatus { is_confirmed_leader: false, is_disk_intact };
+        (HeadReply { position: head, status, token: 0 }, Evidence { head, high_water_mark })
+    };
+    let mut reports = Vec::with_capacity(OPERATOR_COUNT);
+    reports.extend(state.mirrors.iter().chain(std::iter::repeat_n(&liar, liar_count)).map(create_report));
+    reports
+}

@@ -1,0 +1,42 @@
+//! What a signed manifest proves, whoever shows it. No I/O.
+
+use tpir_store::Store;
+use tpir_table::EPOCH_GAP;
+
+use crate::Position;
+
+/// The positions for which a source has shown signed manifests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Evidence {
+    pub head: Option<Position>,
+    pub high_water_mark: Option<Position>,
+}
+
+impl From<&Store> for Evidence {
+    fn from(store: &Store) -> Self {
+        let high_water_mark = store.get_high_water_mark().map(|manifest| manifest.get_unverified().into());
+        Self { head: store.get_position(), high_water_mark }
+    }
+}
+
+impl Evidence {
+    pub fn list_positions(self) -> impl Iterator<Item = Position> {
+        self.head.into_iter().chain(self.high_water_mark)
+    }
+
+    /// Returns 0 if the source has shown no manifest.
+    pub fn get_newest_version(self) -> u64 {
+        self.list_positions().map(|position| position.version).max().unwrap_or(0)
+    }
+}
+
+/// A leader signs at most [`EPOCH_GAP`] beyond a version that has a quorum of receipts. So if `signed_version` exists,
+/// honest mirrors have held the returned version or a higher one, and waiting for it gives a liar no veto.
+pub(crate) fn compute_min_acknowledged_version(signed_version: u64) -> u64 {
+    signed_version.saturating_sub(EPOCH_GAP)
+}
+
+/// Returns whether `claim` is `head` itself or has a lower version.
+pub(crate) fn is_reached(claim: Position, head: Position) -> bool {
+    claim.version < head.version || claim == head
+}

@@ -1,0 +1,76 @@
+use std::fs;
+use std::path::Path;
+
+use tempfile::TempDir;
+use tpir_store::{Store, StoreError};
+use tpir_table::TableId;
+use tpir_testing::files::{copy_directory, flip_bit};
+use tpir_testing::table::{get_signing_key, open_store};
+
+use crate::{Fixture, import_frames};
+
+fn read_mark(data_directory: &Path, mark_path: &Path) -> Option<u64> {
+    let store = open_store(data_directory).unwrap().with_high_water_mark(mark_path).unwrap();
+    store.get_high_water_mark().map(|manifest| manifest.get_unverified().version)
+}
+
+/// Writes a mark whose slots hold versions 4 and 3.
+fn write_mark(mark_path: &Path, backup_directory: &Path) {
+    let fixture = Fixture::new(20);
+    copy_directory(fixture.directory.path(), backup_directory);
+    let mut fixture = Fixture { store: fixture.store.with_high_water_mark(mark_path).unwrap(), ..fixture };
+    assert_eq!(fixture.store.get_high_water_mark(), None);
+    fixture.append_versions(3, 1);
+}
+
+#[test]
+fn mark_outlives_a_restore_and_damage_to_one_slot_loses_one_version() {
+    let directory = TempDir::new().unwrap();
+    let [mark_path, backup_directory] = ["mark", "backup"].map(|name| directory.path().join(name));
+    write_mark(&mark_path, &backup_directory);
+    assert_eq!(read_mark(&backup_directory, &mark_path), Some(4));
+    for (slot_index, expected_version) in [(0, Some(3)), (1, None)] {
+        flip_bit(&mark_path, 8 * (4096 * slot_index + 50));
+        assert_eq!(read_mark(&backup_directory, &mark_path), expected_version);
+    }
+}
+
+#[test]
+fn unsuitable_file_is_refused_and_left_unchanged() {
+    let directory = TempDir::new().unwrap();
+    let get_path = |name| directory.path().join(name);
+    write_mark(&get_path("mark"), &get_path("data"));
+    fs::write(get_path("large"), [1; 10_000]).unwrap();
+    fs::create_dir(get_path("empty")).unwrap();
+    let get_error = |table_id, name| {
+        let store = Store::open(&get_path("empty"), (&get_signing_key()).into(), table_id).unwrap();
+        let Err(StoreError::HighWaterMark { reason, .. }) = store.with_high_water_mark(&get_path(name)) else {
+            panic!("{name}")
+        };
+        reason
+    };
+    let other_id = TableId([9; 16]);
+    assert!(get_error(other_id, "mark").contains("belongs to table"));
+    assert!(get_error(other_id, "empty/mark").contains("inside the data directory"));
+    assert!(get_error(other_id, "large").contains("too large"));
+    let store = open_store(&get_path("data")).unwrap().with_high_water_mark(&get_path("mark")).unwrap();
+    assert!(get_error(other_id, "mark").contains("another node"));
+    assert_eq!(store.get_high_water_mark().unwrap().get_unverified().version, 4);
+}
+
+#[test]
+fn replaced_table_is_kept_only_if_its_replacement_lacks_its_edits() {
+    let (mut source, mut ancestor, mut fork) = (Fixture::new(20), Fixture::new(20), Fixture::new(20));
+    [&mut source, &mut ancestor, &mut fork].into_iter().for_each(|fixture| fixture.append_versions(2, 1));
+    fork.append_versions(1, 1);
+    source.table.start_epoch();
+    source.append_versions(2, 1);
+    for (fixture, expected_count) in [(&ancestor, 0), (&fork, 1)] {
+        assert!(fixture.store.install(import_frames(&fixture.store, &source.export_frames()).unwrap()).unwrap());
+        assert_eq!(fixture.store.count_superseded_tables().unwrap(), expected_count);
+    }
+    let fork = fork.reopen_store();
+    source.table.assert_equals_view(&fork.store.get_view().unwrap());
+    fork.table
+        .assert_equals_view(&open_store(&fork.directory.path().join("superseded-1")).unwrap().get_view().unwrap());
+}
