@@ -38,7 +38,7 @@ pub enum Arguments {
         #[arg(long = "dir", value_name = "DIR")]
         node_directory: PathBuf,
         /// The host of the server's browser URL.
-        #[arg(long = "host", value_name = "NAME", required = true, value_delimiter = ',')]
+        #[arg(long = "host-name", value_name = "HOST", required = true, value_delimiter = ',')]
         host_names: Vec<String>,
     },
 }

@@ -175,11 +175,13 @@ fn browser_mode_refuses_urls_that_are_cheaper_than_public_ones() {
 
     for id in 1..=7 {
         fixture.run_command(&format!(
-            "operator benchmark-chain --keys keys/operator-{id} --dir scan-{id}-r0-s0 --host 127.0.0.1"
+            "operator benchmark-chain --keys keys/operator-{id} --dir scan-{id}-r0-s0 --host-name 127.0.0.1"
         ));
     }
-    fixture
-        .assert_usage_error("operator benchmark-chain --keys keys/operator-1 --dir scan-1-r0-s0 --host a", "already");
+    fixture.assert_usage_error(
+        "operator benchmark-chain --keys keys/operator-1 --dir scan-1-r0-s0 --host-name a",
+        "already",
+    );
     fixture.run_command("cluster down --dir .");
     fixture.start_cluster("");
     assert_eq!(fixture.run_json_command(&bench)["refused"], 0);
