@@ -104,5 +104,4 @@ search. Under Node they took 16 to 27 ms and gave 50 ms; the first call, with co
 ## Left open
 
 - Pages split but never merge. An empty page is deleted, and the height falls only when the last title goes.
-- The rounds of one search may see different versions. A split between two rounds can hide titles from that search.
 - Building holds every entry in memory: 0.65 GB for Places and 2.5 GB for Templated, including the evaluation's own data.

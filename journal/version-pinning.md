@@ -1,0 +1,22 @@
+# One version for a group of lookups
+
+## Problem
+
+A search's pages are named by their lower bounds. When an import split a page between two rounds, the next round asked
+for pages that no longer held the title, or no longer existed, and reported no hits as exhaustive. With an index whose
+leaves move in every version, `search_finds_a_title_while_other_titles_are_imported` fails on the old code.
+
+## Options
+
+All were decided by reasoning about two liars; the tests in `pinning.rs` replay the attacks against the chosen design.
+
+| Option | Why not |
+|---|---|
+| Compare the rounds' versions and restart if they differ | At five versions a second, nearly every search restarts |
+| Pin, and restart when the floor passes the pin | Concurrent lookups starve a search |
+| Pin, and restart from the current floor | Liars answer the first round at a version that only three honest operators serve. That raises the floor; they refuse the second round, and repeat this forever |
+| Expire the pin as soon as a round stalls after a refusal | Two false refusals and one slow honest operator restart the group forever |
+| **Order the group at its start, keep its list of candidates, and double the wait on each restart** | Chosen |
+
+The cost is that a group's version may be below that of a lookup which started later and returned earlier. Search results
+carry no version. A group must also finish within the operators' 30 s lease.
