@@ -12,7 +12,7 @@ use tpir_table::{
     DEFAULT_MAX_VALUE_BYTES, Hash, MAX_VALUE_BYTES, Manifest, Record, SignedManifest, TableState, encode_row,
 };
 
-use crate::Config;
+use crate::config::Config;
 use crate::credentials::Credential;
 use crate::first_start::mark_new_table;
 

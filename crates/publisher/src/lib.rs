@@ -13,9 +13,11 @@ mod raft;
 mod recovery_override;
 mod rejection;
 mod replica;
+mod server;
+mod session;
 
 pub use config::{Config, EditSettings, RaftSettings};
 pub use credentials::generate_editor_token;
 pub use genesis::{TableOptions, create_table, initialize_data_directory};
 pub use recovery_override::request_recovery;
-pub use replica::run;
+pub use server::run;

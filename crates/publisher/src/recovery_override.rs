@@ -17,7 +17,7 @@ use tpir_protocol::replication::{RECOVERY_PATH, RecoveryRequest, StalledRecovery
 use tpir_protocol::{decode, encode};
 use tpir_replication::http::RouteError;
 
-use crate::Config;
+use crate::config::Config;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 1024;

@@ -1,23 +1,21 @@
-//! One publisher process: start-up, shared state and shutdown.
+//! The state that a publisher's tasks and request handlers share.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, ensure};
-use axum::middleware::map_request_with_state;
 use tpir_node::{Node, PeerIdentity};
 use tpir_protocol::edit::ReplicaStatus;
 use tpir_replication::Source;
 use tpir_store::{Store, locate_high_water_mark};
 
 use crate::catch_up::Sources;
-use crate::first_start::{find_unpublished_genesis, hide_unpublished_table, publish_table};
-use crate::leader::{Leadership, run_terms};
+use crate::config::Config;
 use crate::local_table::LocalTable;
 use crate::metrics::Metrics;
 use crate::raft::Member;
 use crate::recovery_override::RecoveryOverride;
-use crate::{Config, api, raft};
+use crate::session::Leadership;
 
 pub(crate) struct Replica {
     pub config: Config,
@@ -33,31 +31,9 @@ pub(crate) struct Replica {
     pub metrics: Metrics,
 }
 
-/// Runs a replica until SIGTERM, SIGINT or a failed disk write.
-pub async fn run(config: Config) -> Result<()> {
-    let node = Node::start("publisher", &config.node).await?;
-    let opening_node = node.clone();
-    let replica = Arc::new(tokio::task::spawn_blocking(move || Replica::open(&opening_node, config)).await??);
-    let monitored_replica = replica.clone();
-    node.set_readiness_check(move || monitored_replica.check_readiness());
-    let source_router =
-        replica.source.build_router().route_layer(map_request_with_state(replica.clone(), hide_unpublished_table));
-    let router = api::build_router(&replica)
-        .merge(raft::build_router(&replica.member))
-        .merge(source_router)
-        .merge(replica.recovery_override.clone().build_router());
-
-    let run_member = async {
-        let result = node.drain_token().run_until_cancelled(replica.run_raft_member()).await.unwrap_or(Ok(()));
-        replica.member.leave_group().await;
-        result
-    };
-    tokio::try_join!(node.serve(router), run_member).map(drop)
-}
-
 impl Replica {
     /// Blocks while the store is verified.
-    fn open(node: &Node, config: Config) -> Result<Self> {
+    pub fn open(node: &Node, config: Config) -> Result<Self> {
         let (deployment, identity) = (node.deployment(), node.own_identity());
         ensure!(
             identity == PeerIdentity::Owner,
@@ -68,7 +44,6 @@ impl Replica {
         let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &config.data_directory)?;
         let store = Store::open(&config.data_directory, deployment.publisher_key, deployment.table_id)?;
         let table = LocalTable::new(store.with_high_water_mark(&mark_path)?);
-        let is_table_published = AtomicBool::new(find_unpublished_genesis(&table.store).is_none());
         table.preload_planner();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
         let member = Arc::new(Member::open(&config, node, sources.clone(), signing_key)?);
@@ -82,27 +57,10 @@ impl Replica {
             member,
             leadership,
             source,
-            is_table_published,
+            is_table_published: AtomicBool::new(false),
             recovery_override: Arc::default(),
             metrics: Metrics::register(node),
         })
-    }
-
-    /// Returns only on a failure.
-    async fn run_raft_member(self: &Arc<Self>) -> Result<()> {
-        let run_group = async {
-            publish_table(self).await?;
-            let raft = self.member.join_group().await?;
-            tokio::select! {
-                error = self.member.run(raft) => Err(error),
-                never = run_terms(self, raft) => match never {},
-            }
-        };
-        tokio::select! {
-            biased;
-            error = self.table.store.wait_for_failure() => Err(error.into()),
-            result = run_group => result,
-        }
     }
 
     /// Completes when `version` is acknowledged.
@@ -126,7 +84,7 @@ impl Replica {
     }
 
     /// Also refreshes the gauges, since it runs before each scrape.
-    fn check_readiness(&self) -> bool {
+    pub fn check_readiness(&self) -> bool {
         let (status, metrics) = (self.get_status(), &self.metrics);
         metrics.is_leader.set(status.can_commit().into());
         metrics.replicas.set(status.replica_count as i64);

@@ -15,9 +15,9 @@ use super::error::ApiResult;
 use super::state::{ApiState, run_blocking};
 use super::validation::discard_small_body;
 use crate::credentials::Credential;
-use crate::leader::Session;
 use crate::local_table::read_record;
 use crate::rejection::{create_unauthorized_error, create_unavailable_error};
+use crate::session::Session;
 
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(1);
 

@@ -20,8 +20,8 @@ use super::error::ApiResult;
 use super::state::{SMALL_BODY_BYTES, run_blocking};
 use super::validation::parse_json;
 use crate::credentials::{Credential, create_credential_key, validate_name};
-use crate::leader::{Change, ConditionalEdit, Request};
 use crate::rejection::{convert_table_error, create_invalid_error};
+use crate::session::{Change, ConditionalEdit, Request};
 
 pub async fn apply_edits(Extension(caller): Extension<Caller>, request: HttpRequest) -> ApiResult<Json<EditReply>> {
     submit_change(caller, request, convert_edits).await

@@ -13,12 +13,11 @@ use tpir_search::{IndexError, TitleChange, update_index};
 use tpir_store::{Position, View};
 use tpir_table::{Hash, Manifest, Record, RequestRecord};
 
-use super::queue::{Outcome, RequestQueue};
-use super::request::{Change, ConditionalEdit, Request, RequestClass};
 use crate::config::EditSettings;
 use crate::local_table::{LocalTable, RowCache};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
+use crate::session::{Change, ConditionalEdit, Outcome, Request, RequestClass, RequestQueue};
 
 /// The limit on the rows that hold the keys of one request, times the row width. Every node holds a version's rows in
 /// memory.

@@ -4,11 +4,6 @@ mod batch;
 mod connectivity;
 mod mirror_comparison;
 mod pacer;
-mod queue;
-mod request;
 mod sequencer;
-mod session;
 
-pub use request::{Change, ConditionalEdit, Request};
 pub use sequencer::run_terms;
-pub use session::{Leadership, Session};

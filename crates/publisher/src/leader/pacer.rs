@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use super::request::RequestClass;
-use crate::EditSettings;
+use crate::config::EditSettings;
+use crate::session::RequestClass;
 
 /// The period whose tokens a bucket holds.
 const BURST_SECONDS: f64 = 0.5;

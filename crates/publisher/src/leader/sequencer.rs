@@ -17,11 +17,10 @@ use super::batch::{Batch, BatchParameters, build_batch};
 use super::connectivity::transfer_leadership_if_impaired;
 use super::mirror_comparison::{Continuation, compare_with_mirrors};
 use super::pacer::Pacer;
-use super::request::RequestClass;
-use super::session::Session;
 use crate::catch_up::RETRY_DELAY;
 use crate::raft::{LeaderId, Proposal, Raft};
 use crate::replica::Replica;
+use crate::session::{RequestClass, Session};
 
 /// The leader signs nothing more while this many of its versions lack receipts.
 const MAX_UNACKNOWLEDGED_VERSION_COUNT: usize = 8;

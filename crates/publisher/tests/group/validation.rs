@@ -138,10 +138,14 @@ fn an_interrupted_reservation_keeps_the_value_limit_and_is_not_reported_as_rejec
 #[test]
 fn a_reservation_without_new_records_reserves_its_bytes() {
     let fixture = Fixture::start();
-    let reservation = ReserveRequest { total_bytes: 500_000, ..ReserveRequest::default() };
+    let get_capacity_bytes = || {
+        let info = get_table_info(&fixture);
+        info.row_count * info.row_bytes
+    };
+    let total_bytes = 2 * get_capacity_bytes();
+    let reservation = ReserveRequest { total_bytes, ..ReserveRequest::default() };
     fixture.run_request(fixture.client.reserve_capacity(reservation)).unwrap();
-    let info = get_table_info(&fixture);
-    assert!(info.row_count * info.row_bytes > 500_000, "{} x {}", info.row_count, info.row_bytes);
+    assert!(get_capacity_bytes() > total_bytes);
 }
 
 #[test]

@@ -44,7 +44,7 @@ impl Leadership {
         SourceStatus { is_confirmed_leader, ..SourceStatus::default() }
     }
 
-    pub(super) fn begin_session(&self, raft: Raft, leader_id: LeaderId) -> SessionGuard<'_> {
+    pub fn begin_session(&self, raft: Raft, leader_id: LeaderId) -> SessionGuard<'_> {
         let (queue, end_token) = Default::default();
         let session = Arc::new(Session { raft, leader_id, queue, end_token });
         *self.0.lock() = Some(session.clone());

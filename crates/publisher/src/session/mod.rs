@@ -1,0 +1,9 @@
+//! What the API's handlers share with the leader's loop: the current session and its queue of requests.
+
+mod leadership;
+mod queue;
+mod request;
+
+pub use leadership::{Leadership, Session};
+pub use queue::{Outcome, RequestQueue};
+pub use request::{Change, ConditionalEdit, Request, RequestClass};
