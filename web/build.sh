@@ -8,12 +8,13 @@ prepare_rust_build
 run_with_wasm_toolchain cargo build --package tpir-wasm --target "$WASM_TARGET" --profile wasm \
   --target-dir "$CARGO_TARGET_DIR/web" \
   --config "target.$WASM_TARGET.rustflags = ['--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo']"
-rm -rf web/lib web/wasm web/dist/site
+rm -rf web/generated web/lib web/wasm web/dist/site
 cargo run --package tpir-wasm-bindings --target-dir "$CARGO_TARGET_DIR/web" --config profile.dev.opt-level=0 -- \
   "$CARGO_TARGET_DIR/web/$WASM_TARGET/wasm/tpir_wasm.wasm" web/wasm
 
 cd web
 [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --include=dev
 cp ../LICENSE .
+node_modules/.bin/tsx scripts/build-worker.ts
 node_modules/.bin/tsc --project tsconfig.package.json
 node_modules/.bin/tsx scripts/build-site.ts

@@ -1,38 +1,68 @@
 // Connects the page's controls to the client. No term, key or title enters the URL, the history or the tab's title.
 
-import { type Client, type ClientConfig, createClient } from "../src/browser.js";
-import { describeError, describeResults } from "./messages.js";
-import { fillGuide, getElement, setGuideVisible, showHits, showMessage } from "./view.js";
+import {
+  type Client,
+  type ClientConfig,
+  createClient,
+  type RefusalCode,
+  RefusalError,
+  type SearchOptions,
+} from "../src/browser.js";
+import { getElement, readMetaJson } from "./dom.js";
+import { clearGuide, showGuide } from "./guide-view.js";
+import { formatMessage, type MessageName } from "./localization.js";
+import { describeResults, showHits } from "./results-view.js";
+import { showMessage, startProgress, updateProgress } from "./status.js";
 
-const config: ClientConfig = JSON.parse(getElement<HTMLMetaElement>("config").content);
-const pendingClient = createClient(config);
+const REFUSAL_MESSAGES: Record<RefusalCode, MessageName> = {
+  invalid_key: "errorInvalidKey",
+  overloaded: "errorOverloaded",
+  unavailable: "errorUnavailable",
+  unverifiable: "errorUnverifiable",
+  no_common_version: "errorNoCommonVersion",
+  timed_out: "errorTimedOut",
+  floor_storage: "errorFloorStorage",
+};
 
-/** Marks the history entry of the guide in memory. Entries from before a reload have another value. */
-const GUIDE_STATE = performance.timeOrigin;
+const config = readMetaJson<ClientConfig>("config");
+const pendingClient = createClient(config, { wasmUrl: getElement<HTMLLinkElement>("module").href });
 
-let latestActionId = 0;
+interface Action {
+  kind: "searching" | "opening";
+  text: string;
+}
+
+/** The action whose outcome the reader is waiting for. */
+let currentAction: Action | undefined;
 
 /** Shows the outcome of `request`, unless the reader has started another action since. */
 async function runAction<T>(
-  progress: string,
-  request: (client: Client) => Promise<T>,
+  action: Action,
+  request: (client: Client, options: SearchOptions) => Promise<T>,
   showResult: (result: T) => void,
 ): Promise<void> {
-  const actionId = ++latestActionId;
-  showMessage("status", progress);
+  // A double tap makes one request.
+  if (currentAction?.kind === action.kind && currentAction.text === action.text) return;
+  currentAction = action;
+  startProgress(action.kind);
   try {
-    const result = await request(await pendingClient);
-    if (actionId === latestActionId) showResult(result);
+    const result = await request(await pendingClient, {
+      onProgress: ({ receivedByteCount }) => currentAction === action && updateProgress(receivedByteCount),
+    });
+    if (currentAction === action) showResult(result);
   } catch (error) {
-    if (actionId === latestActionId) showMessage("alert", describeError(error));
+    const messageName = error instanceof RefusalError ? REFUSAL_MESSAGES[error.code] : undefined;
+    if (currentAction === action) showMessage("alert", formatMessage(messageName ?? "errorUnknown"));
+  } finally {
+    if (currentAction === action) currentAction = undefined;
   }
 }
 
 function searchTitles(term: string): Promise<void> {
   showHits([], openGuide);
   return runAction(
-    "Searching privately…",
-    (client) => client.search(term),
+    { kind: "searching", text: term },
+    (client, options) => client.search(term, options),
     (results) => {
       showMessage("status", describeResults(results));
       showHits(results.hits, openGuide);
@@ -42,31 +72,40 @@ function searchTitles(term: string): Promise<void> {
 
 function openGuide(key: string): Promise<void> {
   return runAction(
-    "Opening privately…",
-    (client) => client.get(key),
+    { kind: "opening", text: key },
+    (client, options) => client.get(key, options),
     (result) => {
-      if (result.status === "not_found") {
-        showMessage("status", `No guide has that key. Verified in version ${result.version}.`);
-        return;
-      }
-      showMessage("status", "");
-      fillGuide(key, result);
-      if (history.state !== GUIDE_STATE) history.pushState(GUIDE_STATE, "");
-      setGuideVisible(true);
+      showMessage("status", result.status === "found" ? "" : formatMessage("notFound", { version: result.version }));
+      if (result.status === "found") showGuide(key, result);
     },
   );
 }
 
-function handleSubmit(formId: string, inputId: string, action: (text: string) => Promise<void>): void {
-  getElement(formId).addEventListener("submit", (event) => {
+function connectForm(formId: string, inputId: string, action: (text: string) => Promise<void>): void {
+  const form = getElement(formId);
+  form.addEventListener("submit", (event) => {
     event.preventDefault();
+    event.stopPropagation();
     void action(getElement<HTMLInputElement>(inputId).value);
   });
+  // inline.ts keeps a submission that preceded this script.
+  const { submittedText } = form.dataset;
+  delete form.dataset.submittedText;
+  if (submittedText !== undefined) void action(submittedText);
 }
 
-handleSubmit("search-form", "term", searchTitles);
-handleSubmit("key-form", "key", openGuide);
-getElement("back").addEventListener("click", () => history.back());
-addEventListener("popstate", (event) => setGuideVisible(event.state === GUIDE_STATE));
-getElement("operators").textContent = config.operators.map((operator) => operator.name).join(", ");
-pendingClient.catch(() => showMessage("alert", "This page could not start. Reload it, or try a newer browser."));
+/** The browser may keep the document in its back/forward cache, for the device's next user. */
+function clearPage(): void {
+  currentAction = undefined;
+  clearGuide();
+  showHits([], openGuide);
+  showMessage("status", "");
+  for (const form of document.forms) form.reset();
+}
+
+connectForm("search-form", "term", searchTitles);
+connectForm("key-form", "key", openGuide);
+addEventListener("pagehide", clearPage);
+const operatorNames = config.operators.map((operator) => operator.name).join(", ");
+getElement("operators").textContent = formatMessage("operators", { names: operatorNames });
+pendingClient.catch(() => showMessage("alert", formatMessage("errorStart")));

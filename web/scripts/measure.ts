@@ -1,10 +1,10 @@
 // Measures the Node.js client and the page against a running cluster.
 // Usage: npm run measure -- CLIENT_CONFIG KEY TERM. TPIR names the executable that serves the page.
 
-import type { Page } from "playwright-core";
-import { createClient, loadConfig } from "../src/node.js";
+import type { Page } from "puppeteer-core";
+import { createClient, loadConfig } from "tpir-client/node";
+import { launchBrowser } from "../test/support/browser.js";
 import { servePage } from "../test/support/cluster.js";
-import { launchChromium, PHONE } from "../test/support/page.js";
 
 const NODE_LOOKUP_COUNT = 100;
 const VISIT_COUNT = 5;
@@ -27,14 +27,14 @@ for (const lookupCount of [1, NODE_LOOKUP_COUNT]) {
 await client.close();
 
 const server = await servePage(configFile);
-const browser = await launchChromium();
+const browser = await launchBrowser("chromium");
 try {
   for (const { name, latency, bytesPerSecond, cpuSlowdown } of PROFILES) {
     const samples = new Map<string, number[]>();
     const addSample = (label: string, value: number) => samples.set(label, [...(samples.get(label) ?? []), value]);
     for (let visit = 0; visit < VISIT_COUNT; visit++) {
-      const page = await browser.newPage(PHONE);
-      const devtools = await page.context().newCDPSession(page);
+      const page = await (await browser.createBrowserContext()).newPage();
+      const devtools = await page.createCDPSession();
       const throughput = { downloadThroughput: bytesPerSecond, uploadThroughput: bytesPerSecond };
       await devtools.send("Network.enable");
       await devtools.send("Network.emulateNetworkConditions", { offline: false, latency, ...throughput });
@@ -44,7 +44,7 @@ try {
         const { metrics } = await devtools.send("Performance.getMetrics");
         return 1000 * (metrics.find((metric) => metric.name === "TaskDuration")?.value ?? Number.NaN);
       };
-      await page.goto(server.url, { waitUntil: "networkidle" });
+      await page.goto(server.url, { waitUntil: "networkidle0" });
       addSample("first paint", await getLatestEndTime(page, "paint"));
       addSample("all assets", await getLatestEndTime(page, "resource"));
       addSample("cold lookup", await timeSubmission(page, "#key", key));
@@ -75,7 +75,7 @@ function getLatestEndTime(page: Page, entryType: string): Promise<number> {
 /** Returns the milliseconds from submitting `text` until the page shows the outcome. */
 function timeSubmission(page: Page, inputSelector: string, text: string): Promise<number> {
   return page.evaluate(
-    ([selector, value]) =>
+    (selector, value) =>
       new Promise<number>((resolve, reject) => {
         const startTime = performance.now();
         Object.assign(document.querySelector(selector) as HTMLInputElement, { value }).form?.requestSubmit();
@@ -85,6 +85,7 @@ function timeSubmission(page: Page, inputSelector: string, text: string): Promis
           else resolve(performance.now() - startTime);
         }).observe(document.querySelector("#status") as Element, { childList: true });
       }),
-    [inputSelector, text] as const,
+    inputSelector,
+    text,
   );
 }

@@ -1,10 +1,9 @@
 // The entry point for browsers and web workers.
 
-import initializeWasm from "../wasm/tpir_wasm.js";
+import WORKER_SOURCE from "../generated/browser-worker-source.js";
 import { Client } from "./client.js";
-import { FetchTransport } from "./fetch-transport.js";
-import { IndexedDbFloorStore } from "./indexeddb-floor-store.js";
 import type { ClientConfig, ClientOptions } from "./types.js";
+import { createWorkerPairCache } from "./worker-pair.js";
 
 export * from "./types.js";
 export type { Client };
@@ -14,17 +13,34 @@ export interface BrowserClientOptions extends ClientOptions {
   wasmUrl?: string | URL;
 }
 
-/** Concurrent calls must share one instance of the module. */
-let initialization: Promise<unknown> | undefined;
+declare const trustedTypes:
+  | { createPolicy(name: string, rules: { createScriptURL(): string }): { createScriptURL(input: string): string } }
+  | undefined;
+
+let workerUrl: string | undefined;
+
+/** A worker with a blob URL needs no support from a bundler, and inherits the page's Content Security Policy. */
+function createWorkerUrl(): string {
+  const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
+  if (typeof trustedTypes === "undefined") return url;
+  return trustedTypes.createPolicy("tpir-worker", { createScriptURL: () => url }).createScriptURL("");
+}
+
+const getWorkerPair = createWorkerPairCache((handleFailure) => {
+  workerUrl ??= createWorkerUrl();
+  return Object.assign(new Worker(workerUrl), { onerror: handleFailure });
+});
+
+async function compileModule(wasmUrl: string | URL | undefined): Promise<WebAssembly.Module> {
+  try {
+    const response = await fetch(wasmUrl ?? new URL("../wasm/tpir_wasm_bg.wasm", import.meta.url));
+    return await WebAssembly.compile(await response.arrayBuffer());
+  } catch (cause) {
+    throw new Error('cannot load tpir_wasm_bg.wasm; set wasmUrl, or import "tpir-client/node" in Node.js', { cause });
+  }
+}
 
 /** Creates a client that contacts each operator's `browser_urls` and keeps its floor in IndexedDB. */
 export async function createClient(config: ClientConfig, options: BrowserClientOptions = {}): Promise<Client> {
-  initialization ??= initializeWasm(options.wasmUrl ? { module_or_path: options.wasmUrl } : undefined);
-  try {
-    await initialization;
-  } catch (cause) {
-    initialization = undefined;
-    throw new Error('cannot load tpir_wasm_bg.wasm; set wasmUrl, or import "tpir-client/node" in Node.js', { cause });
-  }
-  return new Client(config, options, new FetchTransport(), new IndexedDbFloorStore(config?.table_id));
+  return Client.open(await getWorkerPair(() => compileModule(options.wasmUrl)), config, options);
 }

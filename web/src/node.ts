@@ -2,15 +2,29 @@
 
 import { readFile } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
+import { type Transferable, Worker } from "node:worker_threads";
 import { parse } from "smol-toml";
-import { initSync } from "../wasm/tpir_wasm.js";
 import { Client } from "./client.js";
-import { DirectoryFloorStore } from "./directory-floor-store.js";
-import { Http2Transport } from "./http2-transport.js";
+import { DirectoryFloorStore } from "./floor/directory-store.js";
 import type { ClientConfig, ClientOptions } from "./types.js";
+import { createWorkerPairCache } from "./worker-pair.js";
 
 export * from "./types.js";
 export { type Client, DirectoryFloorStore };
+
+const getWorkerPair = createWorkerPairCache((handleFailure) => {
+  // The application's options, such as --input-type and --import, do not apply to the workers.
+  const worker = new Worker(new URL("./workers/node-main.js", import.meta.url), { execArgv: [] });
+  worker.on("error", handleFailure).unref();
+  return {
+    postMessage: (setup, transfer) => worker.postMessage(setup, transfer as unknown as Transferable[]),
+    terminate: () => worker.terminate(),
+  };
+});
+
+async function compileModule(): Promise<WebAssembly.Module> {
+  return WebAssembly.compile(await readFile(new URL("../wasm/tpir_wasm_bg.wasm", import.meta.url)));
+}
 
 /** Reads a `client.toml` file. {@link createClient} validates the result. */
 export async function loadConfig(path: string): Promise<ClientConfig> {
@@ -24,7 +38,5 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
  * or in memory if `config` has no `floor_file`.
  */
 export async function createClient(config: ClientConfig, options: ClientOptions = {}): Promise<Client> {
-  initSync({ module: await readFile(new URL("../wasm/tpir_wasm_bg.wasm", import.meta.url)) });
-  const floorStore = config?.floor_file ? new DirectoryFloorStore(`${config.floor_file}.d`, config.table_id) : null;
-  return new Client(config, options, new Http2Transport(config), floorStore);
+  return Client.open(await getWorkerPair(compileModule), config, options);
 }

@@ -31,7 +31,17 @@ export interface ClientOptions {
   floorStore?: FloorStore | null;
 }
 
-export interface GetOptions {
+export interface Progress {
+  /** The bytes of all replies to one lookup or search so far. */
+  receivedByteCount: number;
+}
+
+export interface SearchOptions {
+  /** Called at most ten times a second while replies arrive. */
+  onProgress?: (progress: Progress) => void;
+}
+
+export interface GetOptions extends SearchOptions {
   /** Waits for this version or a later one, for example to read an acknowledged edit. */
   minVersion?: bigint;
 }

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
-import { readdir, readFile, writeFile } from "node:fs/promises";
+import { mkdtemp, readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { runTpir, TestCluster } from "./support/cluster.js";
+import { runProgram, runTpir, TestCluster, TPIR } from "./support/cluster.js";
 
 let cluster: TestCluster;
 
@@ -38,6 +38,34 @@ describe("the command line", () => {
     const configFile = join(cluster.temporaryDirectory, "malformed.toml");
     await writeFile(configFile, (await readFile(cluster.configFile, "utf8")).replace("http://", "ftp://"));
     await assert.rejects(runExport(configFile, "dist/site"), { code: 2, stderr: /browser URL "ftp:/ });
+  });
+
+  test("web export names the fault in a translation", async () => {
+    for (const [name, content, stderr] of [
+      ["es.json", '{"serchButton": "Buscar"}', /es\.json: "serchButton".*no message of this name/s],
+      ["es.json", '{"verified": "Versión {versión}"}', /"verified".*expected \{"version"\}/s],
+      ["es.json", '{"allResults": {"one": "{count}"}}', /must include "other"/],
+      ["es.json", '{"searchButton": {"other": "Buscar"}}', /only a message with \{count\}/],
+      ["es.json", '{"searchButton": " "}', /the text is empty/],
+      ["es.json", '{"searchButton": "Buscar",}', /es\.json.*trailing comma at line 1/s],
+      ["es.json", Buffer.from('{"searchButton": "Búsqueda"}', "latin1"), /es\.json.*UTF-8/s],
+      ["spanish.json", "{}", /not named after a language/],
+      ["es.txt", "{}", /has no LANGUAGE\.json file/],
+    ] as const) {
+      const directory = await mkdtemp(join(cluster.temporaryDirectory, "translations-"));
+      await writeFile(join(directory, name), content);
+      const options = ["--assets", "dist/site", "--translations", directory, "--output", join(directory, "site")];
+      await assert.rejects(runTpir("web", "export", "--config", cluster.configFile, ...options), { code: 2, stderr });
+    }
+  });
+
+  test("web messages prints a complete translation", async () => {
+    const directory = await mkdtemp(join(cluster.temporaryDirectory, "translations-"));
+    await writeFile(join(directory, "pt_BR.json"), await runTpir("web", "messages", "--assets", "dist/site"));
+    await writeFile(join(directory, "es.json"), '{"searchButton": "Buscar"}');
+    const options = ["--assets", "dist/site", "--translations", directory, "--output", join(directory, "site")];
+    const { stderr } = await runProgram(TPIR, ["web", "export", "--config", cluster.configFile, ...options]);
+    assert.match(stderr, /^warning: \S*es\.json leaves these messages in English: allResults, .*\n$/);
   });
 
   test("search prints hits, and exits with 1 for none and 3 for a refusal", async () => {

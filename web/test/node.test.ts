@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { mkdir, readdir, readFile, writeFile } from "node:fs/promises";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
 import {
@@ -9,8 +9,9 @@ import {
   createClient,
   DirectoryFloorStore,
   loadConfig,
-} from "../src/node.js";
-import { BINARY_VALUE, KIDNEY_GUIDE, runProgram, TestCluster } from "./support/cluster.js";
+} from "tpir-client/node";
+import { runProgram, TestCluster } from "./support/cluster.js";
+import { BINARY_VALUE, KIDNEY_GUIDE } from "./support/records.js";
 
 let cluster: TestCluster;
 let config: ClientConfig;
@@ -48,18 +49,6 @@ describe("the Node.js client", () => {
     assert.equal(await new DirectoryFloorStore(`${config.floor_file}.d`, config.table_id).raiseVersion(0n), version);
   });
 
-  test("lengthens the delay between search rounds on a slow device", async (context) => {
-    const client = await openClient(context);
-    const workloadMs = 500;
-    const startMs = performance.now();
-    let readingCount = 0;
-    const clock = context.mock.method(performance, "now", () => workloadMs * readingCount++);
-    const search = client.search("kidney");
-    clock.mock.restore();
-    assert.equal((await search).hits.length, 1);
-    assert.ok(performance.now() - startMs > 4 * workloadMs);
-  });
-
   test("refuses versions below the stored floor", async (context) => {
     const floorStore = new DirectoryFloorStore(join(cluster.temporaryDirectory, "high-floor"), config.table_id);
     await floorStore.raiseVersion(1n << 60n);
@@ -67,13 +56,16 @@ describe("the Node.js client", () => {
     await assert.rejects(client.get("binary"), { name: "RefusalError", code: "no_common_version" });
   });
 
-  test("keeps the highest of concurrently stored floors", async () => {
-    const directory = join(cluster.temporaryDirectory, "shared-floor");
-    const raiseVersion = (version: bigint) => new DirectoryFloorStore(directory, "table").raiseVersion(version);
-    await Promise.all([9n, 100n, 3n, 10n, 99n].map(raiseVersion));
-    assert.equal(await raiseVersion(5n), 100n);
-    assert.equal(await raiseVersion(101n), 101n);
-    assert.deepEqual(await readdir(directory), ["v1-table-101"]);
+  test("refuses when a custom store returns less than it was given", async (context) => {
+    const client = await openClient(context, { floorStore: { raiseVersion: async () => 0n } });
+    await assert.rejects(client.get("binary"), { code: "floor_storage" });
+  });
+
+  test("reports progress, and survives a listener that throws", async (context) => {
+    const client = await openClient(context);
+    const onProgress = context.mock.fn(({ receivedByteCount }) => assert.fail(String(receivedByteCount)));
+    assert.equal((await client.get("binary", { onProgress })).status, "found");
+    assert.ok(onProgress.mock.calls[0]?.arguments[0].receivedByteCount > 0);
   });
 
   test("refuses when the floor cannot be stored", async (context) => {
@@ -100,12 +92,22 @@ describe("the Node.js client", () => {
     await assert.rejects(client.search("kidney"), /closed/);
   });
 
-  test("packs into 200 KB, and runs with its types outside the checkout", async () => {
+  test("packs into 220 KB, and runs with its types outside the checkout", async () => {
     const cwd = join(cluster.temporaryDirectory, "application");
     await mkdir(cwd);
-    const packing = await runProgram("npm", ["pack", "--ignore-scripts", "--silent", "--pack-destination", cwd]);
-    const archive = join(cwd, packing.stdout.trim());
-    assert.ok((await readFile(archive)).length <= 200_000);
+    const packDirectory = async (directory: string) => {
+      const packing = await runProgram("npm", [
+        "pack",
+        "--ignore-scripts",
+        "--silent",
+        "--pack-destination",
+        cwd,
+        directory,
+      ]);
+      return join(cwd, packing.stdout.trim());
+    };
+    const archive = await packDirectory(".");
+    assert.ok((await readFile(archive)).length <= 220_000);
     await writeFile(join(cwd, "package.json"), '{ "type": "module" }');
     await writeFile(
       join(cwd, "main.ts"),
@@ -114,7 +116,18 @@ describe("the Node.js client", () => {
        const result = await client.get((await client.search("kidney")).hits[0].key);
        if (result.status === "found") console.log(new TextDecoder().decode(result.value));`,
     );
-    await runProgram("npm", ["install", "--prefer-offline", "--no-audit", archive], { cwd });
+    await runProgram(
+      "npm",
+      [
+        "install",
+        "--offline",
+        "--no-audit",
+        "--ignore-scripts",
+        archive,
+        await packDirectory("./node_modules/smol-toml"),
+      ],
+      { cwd },
+    );
     await runProgram(resolve("node_modules/.bin/tsc"), ["--strict", "--module", "nodenext", "main.ts"], { cwd });
     assert.equal((await runProgram(process.execPath, ["main.js"], { cwd })).stdout, `${KIDNEY_GUIDE.value}\n`);
   });

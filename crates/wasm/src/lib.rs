@@ -1,8 +1,12 @@
-//! JavaScript bindings of the lookup and search state machines. Their driver is `web/src/client.ts`.
+//! JavaScript bindings of the lookup and search state machines. Their drivers are in `web/src/workers`.
+//!
+//! The network worker uses [`lookup`]. The decoder worker has another instance of the module, for the work in
+//! [`record`] and [`search`], whose duration depends on the key or term.
 //!
 //! Times are milliseconds on one monotonic clock, and versions are `bigint`.
 
 mod lookup;
+mod record;
 mod search;
 
 use serde::Serialize;

@@ -10,15 +10,16 @@ use wasm_bindgen::prelude::*;
 
 use crate::convert_to_js;
 
+const UNKNOWN_REQUEST_MESSAGE: &str = "request_index does not name an outstanding request";
+
 #[wasm_bindgen(typescript_custom_section)]
 const LOOKUP_STEP_TYPE: &str = r#"
 export type LookupStep =
   | { kind: "send"; requestIndex: number; operator: number; endpoint: string; path: string;
-      body: Uint8Array<ArrayBuffer>; maxReplyBytes: number; timeoutMs: number }
+      body: Uint8Array<ArrayBuffer>; maxReplyBytes: number; idleTimeoutMs: number; timeoutMs: number }
   | { kind: "wait"; untilMs: number }
   | { kind: "persistFloor"; version: bigint }
-  | { kind: "found"; version: bigint; title: string | undefined; value: Uint8Array<ArrayBuffer> }
-  | { kind: "notFound"; version: bigint }
+  | { kind: "fetched"; row: Uint8Array }
   | { kind: "refused"; code: string; message: string };
 "#;
 
@@ -32,6 +33,7 @@ enum LookupStep<'a> {
         path: &'a str,
         body: &'a Bytes,
         max_reply_bytes: u32,
+        idle_timeout_ms: f64,
         timeout_ms: f64,
     },
     Wait {
@@ -40,13 +42,8 @@ enum LookupStep<'a> {
     PersistFloor {
         version: u64,
     },
-    Found {
-        version: u64,
-        title: Option<&'a str>,
-        value: &'a Bytes,
-    },
-    NotFound {
-        version: u64,
+    Fetched {
+        row: &'a Bytes,
     },
     Refused {
         code: &'a str,
@@ -83,12 +80,57 @@ impl Session {
         timeout_ms: Option<f64>,
         now_ms: f64,
     ) -> Result<Lookup, JsError> {
+        Ok(self.wrap_lookup(self.create_lookup(key, min_version, timeout_ms, now_ms)?))
+    }
+
+    #[wasm_bindgen(js_name = startPinnedLookup)]
+    pub fn start_pinned_lookup(
+        &self,
+        key: &[u8],
+        pin: &VersionPin,
+        timeout_ms: Option<f64>,
+        now_ms: f64,
+    ) -> Result<Lookup, JsError> {
+        Ok(self.wrap_lookup(self.create_lookup(key, 0, timeout_ms, now_ms)?.with_pin(pin.0.clone())))
+    }
+}
+
+impl Session {
+    fn create_lookup(
+        &self,
+        key: &[u8],
+        min_version: u64,
+        timeout_ms: Option<f64>,
+        now_ms: f64,
+    ) -> Result<sans_io::Lookup, JsError> {
+        // The module keeps no generator between lookups: each seed comes from `crypto.getRandomValues`.
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let timeout = timeout_ms.map_or(Ok(LookupOptions::default().timeout), parse_milliseconds)?;
         let (options, now) = (LookupOptions { min_version, timeout }, parse_milliseconds(now_ms)?);
-        let inner = sans_io::Lookup::new(self.inner.clone(), self.floor.clone(), key, options, seed, now);
-        Ok(Lookup { inner, session: self.inner.clone(), tickets: Vec::new() })
+        Ok(sans_io::Lookup::new(self.inner.clone(), self.floor.clone(), key, options, seed, now))
+    }
+
+    fn wrap_lookup(&self, inner: sans_io::Lookup) -> Lookup {
+        Lookup { inner, session: self.inner.clone(), request_contexts: Vec::new() }
+    }
+}
+
+/// Keeps the lookups of one search at one version.
+#[wasm_bindgen]
+#[derive(Default)]
+pub struct VersionPin(sans_io::VersionPin);
+
+#[wasm_bindgen]
+impl VersionPin {
+    #[wasm_bindgen(constructor)]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Lets a restarted search choose another version.
+    pub fn renew(&mut self) {
+        self.0 = self.0.renew();
     }
 }
 
@@ -98,7 +140,7 @@ pub struct Lookup {
     inner: sans_io::Lookup,
     session: sans_io::Session,
     /// By request index; `None` once the request has ended.
-    tickets: Vec<Option<RequestContext>>,
+    request_contexts: Vec<Option<RequestContext>>,
 }
 
 #[wasm_bindgen]
@@ -107,8 +149,8 @@ impl Lookup {
     pub fn poll(&mut self, now_ms: f64) -> Result<JsValue, JsValue> {
         match self.inner.poll(parse_milliseconds(now_ms)?) {
             Step::Send(request) => {
-                let request_index = self.tickets.len() as u32;
-                self.tickets.push(Some(request.context));
+                let request_index = self.request_contexts.len() as u32;
+                self.request_contexts.push(Some(request.context));
                 convert_to_js(&LookupStep::Send {
                     request_index,
                     operator: request.operator.get(),
@@ -116,32 +158,34 @@ impl Lookup {
                     path: request.path,
                     body: Bytes::new(&request.body),
                     max_reply_bytes: request.max_reply_bytes as u32,
-                    timeout_ms: request.idle_timeout.as_secs_f64() * 1000.0,
+                    idle_timeout_ms: request.idle_timeout.as_secs_f64() * 1000.0,
+                    timeout_ms: request.timeout.as_secs_f64() * 1000.0,
                 })
             }
             Step::WaitUntil(time) => convert_to_js(&LookupStep::Wait { until_ms: time.as_secs_f64() * 1000.0 }),
             Step::PersistFloor(version) => convert_to_js(&LookupStep::PersistFloor { version }),
-            Step::Done(row) => match row.and_then(sans_io::FetchedRow::find_record) {
-                Ok(outcome) => {
-                    let version = outcome.version();
-                    convert_to_js(&outcome.record().map_or(LookupStep::NotFound { version }, |record| {
-                        LookupStep::Found { version, title: record.title.as_deref(), value: Bytes::new(&record.value) }
-                    }))
-                }
-                Err(refusal) => convert_to_js(&LookupStep::Refused {
-                    code: refusal.reason.get_code(),
-                    message: refusal.to_string(),
-                }),
-            },
+            Step::Done(Ok(row)) => convert_to_js(&LookupStep::Fetched { row: Bytes::new(&row.to_bytes()) }),
+            Step::Done(Err(refusal)) => {
+                convert_to_js(&LookupStep::Refused { code: refusal.reason.get_code(), message: refusal.to_string() })
+            }
         }
+    }
+
+    /// Records that bytes of a reply arrived.
+    #[wasm_bindgen(js_name = handleProgress)]
+    pub fn handle_progress(&self, request_index: usize, now_ms: f64) -> Result<(), JsError> {
+        let context = self.request_contexts.get(request_index).and_then(Option::as_ref);
+        let context = context.ok_or_else(|| JsError::new(UNKNOWN_REQUEST_MESSAGE))?;
+        self.session.handle_progress(context, parse_milliseconds(now_ms)?);
+        Ok(())
     }
 
     /// `body` is absent if the request failed.
     #[wasm_bindgen(js_name = handleReply)]
     pub fn handle_reply(&mut self, request_index: usize, body: Option<Vec<u8>>, now_ms: f64) -> Result<(), JsError> {
-        let ticket = self.tickets.get_mut(request_index).and_then(Option::take);
-        let ticket = ticket.ok_or_else(|| JsError::new("request_index does not name an outstanding request"))?;
-        self.inner.handle_event(self.session.handle_reply(ticket, body.map(Into::into), parse_milliseconds(now_ms)?));
+        let context = self.request_contexts.get_mut(request_index).and_then(Option::take);
+        let context = context.ok_or_else(|| JsError::new(UNKNOWN_REQUEST_MESSAGE))?;
+        self.inner.handle_event(self.session.handle_reply(context, body.map(Into::into), parse_milliseconds(now_ms)?));
         Ok(())
     }
 }

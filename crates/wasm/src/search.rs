@@ -1,13 +1,32 @@
-//! Bindings of [`tpir_search::Search`].
+//! Bindings of [`TitleSearch`].
 
 use std::time::Duration;
 
 use serde::Serialize;
-use serde_bytes::ByteBuf;
-use tpir_search::{SearchStep, measure_round_delay};
+use serde_bytes::{ByteBuf, Bytes};
+use tpir_client::SearchError;
+use tpir_client::sans_io::TitleSearch;
+use tpir_search::measure_round_delay;
 use wasm_bindgen::prelude::*;
 
 use crate::convert_to_js;
+use crate::record::parse_row;
+
+#[wasm_bindgen(typescript_custom_section)]
+const SEARCH_STEP_TYPE: &str = r#"
+export type SearchStep =
+  | { kind: "continue"; keys: Uint8Array[] }
+  | { kind: "done"; results: { hits: { key: string; title: string }[]; isExhaustive: boolean; isApproximate: boolean } }
+  | { kind: "refused"; code: string; message: string };
+"#;
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "camelCase")]
+enum SearchStep<'a> {
+    Continue { keys: Vec<&'a Bytes> },
+    Done { results: SearchResults },
+    Refused { code: &'a str, message: String },
+}
 
 #[derive(Serialize)]
 struct SearchHit {
@@ -15,7 +34,6 @@ struct SearchHit {
     title: String,
 }
 
-/// Declared in `web/src/types.ts`.
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
 struct SearchResults {
@@ -30,16 +48,14 @@ extern "C" {
     fn get_time_ms() -> f64;
 }
 
-const ENDED_MESSAGE: &str = "the search has ended";
-
 #[wasm_bindgen]
-pub struct Search(Option<tpir_search::Search>);
+pub struct Search(Option<TitleSearch>);
 
 #[wasm_bindgen]
 impl Search {
     #[wasm_bindgen(constructor)]
     pub fn new(term: &str) -> Self {
-        Self(Some(tpir_search::Search::new(term)))
+        Self(Some(TitleSearch::new(term)))
     }
 
     #[wasm_bindgen(js_name = measureRoundDelayMs)]
@@ -47,31 +63,40 @@ impl Search {
         measure_round_delay(|| Duration::from_secs_f64(get_time_ms() / 1000.0)).as_millis() as u32
     }
 
-    #[wasm_bindgen(js_name = listKeys, unchecked_return_type = "Uint8Array[]")]
-    pub fn list_keys(&self) -> Result<JsValue, JsValue> {
-        let keys = self.0.as_ref().ok_or_else(|| JsError::new(ENDED_MESSAGE))?.list_keys();
-        convert_to_js(&keys.into_iter().map(ByteBuf::from).collect::<Vec<_>>())
+    /// Returns the keys of the first round, which are the same for every term.
+    #[wasm_bindgen(js_name = listFirstKeys, unchecked_return_type = "Uint8Array[]")]
+    pub fn list_first_keys() -> Result<JsValue, JsValue> {
+        convert_to_js(&list_keys(&TitleSearch::new("")))
     }
 
-    /// Returns the results after the last round, and `undefined` before it.
+    /// Consumes the fetched row of each key of the round, in order.
+    #[wasm_bindgen(unchecked_return_type = "SearchStep")]
     pub fn advance(
         &mut self,
-        #[wasm_bindgen(unchecked_param_type = "(Uint8Array | undefined)[]")] values: JsValue,
+        #[wasm_bindgen(unchecked_param_type = "Uint8Array[]")] rows: JsValue,
     ) -> Result<JsValue, JsValue> {
-        let values: Vec<Option<ByteBuf>> = serde_wasm_bindgen::from_value(values)?;
-        let values: Vec<_> = values.into_iter().map(|value| value.map(ByteBuf::into_vec)).collect();
-        let search = self.0.take().ok_or_else(|| JsError::new(ENDED_MESSAGE))?;
-        match search.advance(&values).map_err(JsError::from)? {
-            SearchStep::Continue(search) => {
-                self.0 = Some(search);
-                Ok(JsValue::UNDEFINED)
-            }
-            SearchStep::Done(tpir_search::SearchResults { hits, is_exhaustive, is_approximate }) => {
+        let rows: Vec<ByteBuf> = serde_wasm_bindgen::from_value(rows)?;
+        let rows = rows.iter().map(|row| parse_row(row)).collect::<Result<Vec<_>, _>>()?;
+        let search = self.0.take().ok_or_else(|| JsError::new("the search has ended"))?;
+        if !search.is_last_round(&rows) {
+            return convert_to_js(&SearchStep::Continue { keys: list_keys(self.0.insert(search.advance(rows))) });
+        }
+        match search.finish(rows) {
+            Ok(tpir_search::SearchResults { hits, is_exhaustive, is_approximate }) => {
                 let hits = hits
                     .into_iter()
                     .map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title });
-                convert_to_js(&SearchResults { hits: hits.collect(), is_exhaustive, is_approximate })
+                let results = SearchResults { hits: hits.collect(), is_exhaustive, is_approximate };
+                convert_to_js(&SearchStep::Done { results })
             }
+            Err(SearchError::Refused(refusal)) => {
+                convert_to_js(&SearchStep::Refused { code: refusal.reason.get_code(), message: refusal.to_string() })
+            }
+            Err(error) => Err(JsError::from(error).into()),
         }
     }
+}
+
+fn list_keys(search: &TitleSearch) -> Vec<&Bytes> {
+    search.keys().iter().map(|key| Bytes::new(key)).collect()
 }

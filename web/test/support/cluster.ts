@@ -1,31 +1,15 @@
 // A real local cluster with a small table.
 
 import { execFile, spawn } from "node:child_process";
-import { createHash } from "node:crypto";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { mkdir, mkdtemp, rm, rmdir, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { RECORDS } from "./records.js";
 
-const TPIR = resolve(process.env.TPIR ?? join(process.env.CARGO_TARGET_DIR ?? "../target", "debug/tpir"));
-
-export const MARKUP = '<img src="x" onerror="document.title = 1"><script>document.title = 2</script>';
-export const BINARY_VALUE = Uint8Array.from({ length: 256 }, (_, index) => index);
-export const KIDNEY_GUIDE = { key: "guide/kidney", title: "Kidney stones", value: "Drink water.\n\nSee a doctor." };
-
-const RECORDS = [
-  KIDNEY_GUIDE,
-  { key: "guide/ménière", title: "Ménière’s disease", value: "A disorder of the inner ear.    It causes vertigo." },
-  { key: "markup", title: `Markup ${MARKUP}`, value: MARKUP },
-  { key: "binary", value_base64: Buffer.from(BINARY_VALUE).toString("base64") },
-  // Enough titles for an index of two levels.
-  ...Array.from({ length: 400 }, (_, index) => ({
-    key: `leaflet/${index}`,
-    title: `Leaflet ${createHash("sha256").update(String(index)).digest("hex")}`,
-    value: "text ".repeat(index),
-  })),
-];
+export const TPIR = resolve(process.env.TPIR ?? join(process.env.CARGO_TARGET_DIR ?? "../target", "debug/tpir"));
 
 export const runProgram = promisify(execFile);
 
@@ -41,6 +25,21 @@ export async function servePage(configFile: string): Promise<{ url: string; stop
     return { url: line.slice(line.indexOf("http://")), stop: () => server.kill() };
   }
   throw new Error("tpir web serve exited before it printed its URL");
+}
+
+/** Clusters that start at once can choose the same free ports. Returns the function that releases the lock. */
+async function acquireStartLock(): Promise<() => Promise<void>> {
+  // The test files of one run have the same parent process.
+  const lockDirectory = join(tmpdir(), `tpir-web-${process.ppid}.lock`);
+  for (;;) {
+    try {
+      await mkdir(lockDirectory);
+      return () => rmdir(lockDirectory);
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== "EEXIST") throw error;
+      await sleep(50);
+    }
+  }
 }
 
 export class TestCluster {
@@ -59,7 +58,10 @@ export class TestCluster {
       tableFile,
       RECORDS.map((record) => `${JSON.stringify(record)}\n`),
     );
-    await runTpir("cluster", "up", "--dir", cluster.#clusterDirectory, "--import", tableFile, "--detach");
+    const release = await acquireStartLock();
+    await runTpir("cluster", "up", "--dir", cluster.#clusterDirectory, "--import", tableFile, "--detach").finally(
+      release,
+    );
     return cluster;
   }
 
@@ -70,6 +72,12 @@ export class TestCluster {
     const editorFile = join(this.#clusterDirectory, "editor.toml");
     const output = await runTpir("put", key, "--title", title, "--file", valueFile, "--config", editorFile, "--json");
     return BigInt(JSON.parse(output).version);
+  }
+
+  /** Also waits until the operators serve the edit. */
+  async putVisibleRecord(key: string, title: string, value: string): Promise<void> {
+    const version = await this.putRecord(key, title, value);
+    await runTpir("get", key, "--min-version", String(version), "--config", this.configFile);
   }
 
   async killOperators(...operators: number[]): Promise<void> {

@@ -1,14 +1,18 @@
 // A proxy in front of one operator, which records what the browser sends and can lie.
 
 import { randomFillSync } from "node:crypto";
-import { once } from "node:events";
-import { createServer, type IncomingHttpHeaders, type IncomingMessage, type ServerResponse } from "node:http";
-import type { AddressInfo } from "node:net";
+import type { IncomingHttpHeaders, IncomingMessage, ServerResponse } from "node:http";
 import { Readable } from "node:stream";
 import { arrayBuffer } from "node:stream/consumers";
 import { pipeline } from "node:stream/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Certificate, startServer, type TestServer } from "./server.js";
 
-export type Behavior = "honest" | "flipped bit" | "random bytes" | "endless reply" | "redirect";
+export type Behavior = "honest" | "flipped bit" | "random bytes" | "endless reply" | "redirect" | "slow reply" | "down";
+
+/** A slow reply takes longer than the client's idle timeout of 10 s. */
+const SLOW_REPLY_CHUNK_COUNT = 24;
+const SLOW_REPLY_INTERVAL_MS = 500;
 
 export interface RecordedRequest {
   method: string;
@@ -24,30 +28,26 @@ export function isQuery(request: RecordedRequest): boolean {
 export class OperatorProxy {
   behavior: Behavior = "honest";
   requests: RecordedRequest[] = [];
+  /** The proxy forwards a request once this has settled. */
+  interceptRequest: ((request: RecordedRequest) => Promise<unknown> | undefined) | undefined;
   /** Resolves to the number of bytes generated for the latest endless reply, once the client abandons it. */
   endlessReplyBytes: Promise<number> | undefined;
-  url = "";
-  readonly #server = createServer((request, response) => {
-    this.#handleRequest(request, response).catch(() => response.destroy());
-  });
+  server!: TestServer;
 
   private constructor(readonly upstreamUrl: string) {}
 
-  static async start(upstreamUrl: string): Promise<OperatorProxy> {
+  static async start(upstreamUrl: string, certificate?: Certificate): Promise<OperatorProxy> {
     const proxy = new OperatorProxy(upstreamUrl);
-    await once(proxy.#server.listen(0, "127.0.0.1"), "listening");
-    proxy.url = `http://127.0.0.1:${(proxy.#server.address() as AddressInfo).port}`;
+    proxy.server = await startServer((request, response) => proxy.#handleRequest(request, response), certificate);
     return proxy;
   }
 
-  stop(): void {
-    this.#server.close().closeAllConnections();
-  }
-
   async #handleRequest(message: IncomingMessage, response: ServerResponse): Promise<void> {
+    if (this.behavior === "down") return void response.destroy();
     const body = Buffer.from(await arrayBuffer(message));
     const request = { method: message.method ?? "", path: message.url ?? "", headers: message.headers, body };
     this.requests.push(request);
+    await this.interceptRequest?.(request);
     response.setHeader("access-control-allow-origin", "*").setHeader("set-cookie", "reader=1");
     const behavior = isQuery(request) ? this.behavior : "honest";
     if (behavior === "redirect") {
@@ -60,9 +60,20 @@ export class OperatorProxy {
       // The answer is the last field of a query's reply.
       if (behavior === "flipped bit") reply.writeUInt8(reply.readUInt8(reply.length - 1) ^ 1, reply.length - 1);
       if (behavior === "random bytes") randomFillSync(reply.subarray(-64));
-      response.writeHead(upstream.status).end(reply);
+      response.writeHead(upstream.status, { "content-type": "application/octet-stream" });
+      if (behavior === "slow reply") await sendSlowReply(response, reply);
+      else response.end(reply);
     }
   }
+}
+
+async function sendSlowReply(response: ServerResponse, reply: Buffer): Promise<void> {
+  const chunkBytes = Math.ceil(reply.length / SLOW_REPLY_CHUNK_COUNT);
+  for (let offset = 0; offset < reply.length; offset += chunkBytes) {
+    await sleep(SLOW_REPLY_INTERVAL_MS);
+    response.write(reply.subarray(offset, offset + chunkBytes));
+  }
+  response.end();
 }
 
 async function sendEndlessReply(response: ServerResponse): Promise<number> {

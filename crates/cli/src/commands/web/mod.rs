@@ -2,12 +2,13 @@
 
 mod server;
 mod site;
+mod translations;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use site::{Site, SiteArguments};
+use site::{AssetArguments, Site, SiteArguments};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,12 +34,15 @@ enum Action {
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
     },
+    /// Print the page's English text as JSON, for translation.
+    Messages(AssetArguments),
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.action {
         Action::Serve { site, listen } => crate::runtime::block_on(server::serve_site(Site::load(site)?, listen))?,
         Action::Export { site, output } => Site::load(site)?.export_files(&output)?,
+        Action::Messages(assets) => print!("{}", assets.read_messages()?),
     }
     Ok(ExitCode::SUCCESS)
 }

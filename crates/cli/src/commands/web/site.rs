@@ -1,5 +1,6 @@
 //! The page for one deployment: the assets that `web/build.sh` produces, with `index.html` filled in.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
@@ -7,7 +8,10 @@ use anyhow::{Context, Result, ensure};
 use tpir_client::sans_io::Session;
 use tpir_client::{ClientConfig, EndpointPolicy};
 
+use super::translations::{load_translations, read_translation};
+
 const INDEX_FILE: &str = "index.html";
+const MESSAGES_FILE: &str = "messages.json";
 const MODULE_FILE: &str = "tpir_wasm_bg.wasm";
 
 #[derive(clap::Args)]
@@ -18,9 +22,26 @@ pub struct SiteArguments {
     /// The heading of the page.
     #[arg(long, default_value = "Private guides")]
     title: String,
+    /// A directory with one translation of `tpir web messages` for each language, such as es.json and pt-BR.json.
+    #[arg(long, value_name = "DIR")]
+    translations: Option<PathBuf>,
+    #[command(flatten)]
+    assets: AssetArguments,
+}
+
+#[derive(clap::Args)]
+pub struct AssetArguments {
     /// The output of web/build.sh. The default is `web` beside this executable, or web/dist/site in its checkout.
     #[arg(long, value_name = "DIR", env = "TPIR_WEB_ASSETS")]
     assets: Option<PathBuf>,
+}
+
+impl AssetArguments {
+    /// Returns the page's English text, as JSON.
+    pub fn read_messages(self) -> Result<String> {
+        let path = find_asset_directory(self.assets)?.join(MESSAGES_FILE);
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    }
 }
 
 pub struct Site {
@@ -33,15 +54,25 @@ impl Site {
         let config = ClientConfig { floor_file: None, ..tpir_net::load_config(&arguments.config)? };
         Session::new(&config, EndpointPolicy::Browser)
             .with_context(|| format!("a browser cannot use {}", arguments.config.display()))?;
-        let asset_directory = find_asset_directory(arguments.assets)?;
+        let asset_directory = find_asset_directory(arguments.assets.assets)?;
+        let translations = match arguments.translations {
+            Some(directory) => load_translations(&directory, &read_translation(&asset_directory.join(MESSAGES_FILE))?)?,
+            None => BTreeMap::new(),
+        };
         let template_path = asset_directory.join(INDEX_FILE);
         let mut index_html =
             fs::read_to_string(&template_path).with_context(|| format!("cannot read {}", template_path.display()))?;
         for (placeholder, text) in [
-            ("%CONTENT_SECURITY_POLICY%", format_security_policy(&config)),
+            ("%OPERATOR_URLS%", format_operator_urls(&config)),
+            ("%TRANSLATIONS%", serde_json::to_string(&translations)?),
             ("%CONFIG%", serde_json::to_string(&config)?),
             ("%TITLE%", arguments.title),
         ] {
+            ensure!(
+                index_html.contains(placeholder),
+                "{} has no {placeholder}; run web/build.sh of this version of tpir",
+                template_path.display()
+            );
             // Escaping `%` keeps an operator's name from forming a later placeholder.
             let html = html_escape::encode_double_quoted_attribute(&text).replace('%', "&#37;");
             index_html = index_html.replace(placeholder, &html);
@@ -65,15 +96,10 @@ impl Site {
     }
 }
 
-/// Allows the page's own assets and requests to the operators, and nothing else.
-fn format_security_policy(config: &ClientConfig) -> String {
+/// Returns the sources of the Content Security Policy's `connect-src` directive.
+fn format_operator_urls(config: &ClientConfig) -> String {
     let urls = config.operators.iter().flat_map(|operator| &operator.browser_urls);
-    format!(
-        "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; \
-         connect-src 'self' {}; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; \
-         trusted-types 'none'",
-        urls.map(|url| format!("{url}/")).collect::<Vec<_>>().join(" ")
-    )
+    urls.map(|url| format!("{url}/")).collect::<Vec<_>>().join(" ")
 }
 
 fn find_asset_directory(explicit_directory: Option<PathBuf>) -> Result<PathBuf> {

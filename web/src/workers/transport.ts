@@ -1,5 +1,7 @@
 // What the client needs from a platform's network.
 
+import { clampTimeout } from "./timers.js";
+
 export interface OperatorRequest {
   /** 1 to 7. */
   operator: number;
@@ -18,20 +20,35 @@ export interface Transport {
   close?(): void;
 }
 
+export interface RequestLimits {
+  maxReplyBytes: number;
+  /** The longest time without a byte of the reply. */
+  idleTimeoutMs: number;
+  timeoutMs: number;
+}
+
 /** Returns the body of the reply, or `undefined` if the request fails or exceeds one of its limits. */
 export async function sendRequest(
   transport: Transport,
-  request: OperatorRequest & { maxReplyBytes: number; timeoutMs: number },
+  request: OperatorRequest & RequestLimits,
+  handleChunk: (byteCount: number) => void,
 ): Promise<Uint8Array | undefined> {
   const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(), request.timeoutMs);
+  const deadlineMs = performance.now() + request.timeoutMs;
+  const startTimer = (): ReturnType<typeof setTimeout> =>
+    setTimeout(() => controller.abort(), clampTimeout(Math.min(request.idleTimeoutMs, deadlineMs - performance.now())));
+  let timer = startTimer();
   try {
     const body = new Uint8Array(request.maxReplyBytes);
     let length = 0;
     for await (const chunk of transport.postRequest(request, controller.signal)) {
+      if (chunk.length === 0) continue;
       // Throws a RangeError once the reply exceeds maxReplyBytes.
       body.set(chunk, length);
       length += chunk.length;
+      clearTimeout(timer);
+      timer = startTimer();
+      handleChunk(chunk.length);
     }
     return body.subarray(0, length);
   } catch {

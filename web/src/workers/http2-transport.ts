@@ -1,8 +1,8 @@
 // The Node.js transport: HTTP/2 over TLS 1.3, trusting only each operator's own CA.
 
 import { type ClientHttp2Session, connect } from "node:http2";
+import type { ClientConfig } from "../types.js";
 import type { OperatorRequest, Transport } from "./transport.js";
-import type { ClientConfig } from "./types.js";
 
 /** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-net` crate. */
 const SERVER_NAME = "tpir.invalid";
@@ -19,7 +19,7 @@ export class Http2Transport implements Transport {
   #connections: { operator: number; endpoint: string; session: ClientHttp2Session }[] = [];
 
   constructor(config: ClientConfig) {
-    this.#config = structuredClone(config);
+    this.#config = config;
   }
 
   async *postRequest(request: OperatorRequest, signal: AbortSignal): AsyncIterable<Uint8Array> {
@@ -62,8 +62,6 @@ export class Http2Transport implements Transport {
     // A session's error also fails each of its streams.
     session.on("error", () => {});
     session.setTimeout(IDLE_TIMEOUT_MS, () => session.destroy());
-    // Each request's timer keeps the process running; an idle connection does not.
-    session.unref();
     this.#connections.push({ operator, endpoint, session });
     return session;
   }

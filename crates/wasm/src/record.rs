@@ -1,0 +1,43 @@
+//! Finds the requested record in a row that the network worker fetched and verified.
+
+use serde::Serialize;
+use serde_bytes::Bytes;
+use tpir_client::sans_io::FetchedRow;
+use wasm_bindgen::prelude::*;
+
+use crate::convert_to_js;
+
+#[wasm_bindgen(typescript_custom_section)]
+const DECODED_RECORD_TYPE: &str = r#"
+export type DecodedRecord =
+  | { status: "found"; version: bigint; title: string | undefined; value: Uint8Array<ArrayBuffer> }
+  | { status: "not_found"; version: bigint }
+  | { status: "refused"; code: string; message: string };
+"#;
+
+#[derive(Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+enum DecodedRecord<'a> {
+    Found { version: u64, title: Option<&'a str>, value: &'a Bytes },
+    NotFound { version: u64 },
+    Refused { code: &'a str, message: String },
+}
+
+#[wasm_bindgen(js_name = decodeRecord, unchecked_return_type = "DecodedRecord")]
+pub fn decode_record(row: &[u8]) -> Result<JsValue, JsValue> {
+    match parse_row(row)?.find_record() {
+        Ok(outcome) => {
+            let version = outcome.version();
+            convert_to_js(&outcome.record().map_or(DecodedRecord::NotFound { version }, |record| {
+                DecodedRecord::Found { version, title: record.title.as_deref(), value: Bytes::new(&record.value) }
+            }))
+        }
+        Err(refusal) => {
+            convert_to_js(&DecodedRecord::Refused { code: refusal.reason.get_code(), message: refusal.to_string() })
+        }
+    }
+}
+
+pub(crate) fn parse_row(row: &[u8]) -> Result<FetchedRow, JsError> {
+    FetchedRow::from_bytes(row).ok_or_else(|| JsError::new("row is not the result of a lookup"))
+}

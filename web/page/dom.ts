@@ -1,0 +1,22 @@
+// Helpers for the document. Strings are only ever inserted as text.
+
+export function getElement<T extends HTMLElement = HTMLElement>(id: string): T {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`the page has no element with id ${id}`);
+  return element as T;
+}
+
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  properties: Partial<HTMLElementTagNameMap[Tag]> = {},
+  children: Iterable<Node | string> = [],
+): HTMLElementTagNameMap[Tag] {
+  const element = Object.assign(document.createElement(tag), properties);
+  for (const child of children) element.append(child);
+  return element;
+}
+
+/** Parses the JSON that `tpir web` wrote into the `meta` element with `id`. */
+export function readMetaJson<T>(id: string): T {
+  return JSON.parse(getElement<HTMLMetaElement>(id).content);
+}

@@ -1,0 +1,69 @@
+// The open guide. Closing it removes its content from the document, so neither Forward nor Back can show it again.
+
+import type { LookupResult } from "../src/browser.js";
+import { renderText } from "./content/text.js";
+import { getElement } from "./dom.js";
+import { closeLinkDialog } from "./link-dialog.js";
+import { formatMessage } from "./localization.js";
+
+/** Longer than the interval of a double tap, whose second tap would reach a control of the other view. */
+const POINTER_BLOCK_MS = 600;
+
+const guide = getElement("guide");
+const downloadLink = getElement<HTMLAnchorElement>("guide-download");
+let focusBeforeGuide: Element | null = null;
+let pointerBlockTimer: ReturnType<typeof setTimeout> | undefined;
+
+export function showGuide(key: string, record: LookupResult & { status: "found" }): void {
+  const text = decodeText(record.value);
+  getElement("guide-title").textContent = record.title || key;
+  getElement("guide-verification").textContent = formatMessage("verified", { version: record.version });
+  getElement("guide-key").textContent = key;
+  getElement("guide-text").replaceChildren(text === undefined ? "" : renderText(text));
+  getElement("guide-binary").hidden = text !== undefined;
+  if (text === undefined) {
+    downloadLink.href = URL.createObjectURL(new Blob([record.value], { type: "application/octet-stream" }));
+  }
+  focusBeforeGuide = document.activeElement;
+  switchView(true);
+  getElement("guide-title").focus();
+  scrollTo(0, 0);
+  if (history.state === null) history.pushState("guide", "");
+}
+
+export function clearGuide(): void {
+  if (guide.hidden) return;
+  closeLinkDialog();
+  for (const id of ["guide-title", "guide-verification", "guide-key", "guide-text"]) getElement(id).replaceChildren();
+  URL.revokeObjectURL(downloadLink.href);
+  downloadLink.href = "./";
+  switchView(false);
+  if (focusBeforeGuide instanceof HTMLElement) focusBeforeGuide.focus();
+  focusBeforeGuide = null;
+}
+
+function switchView(isGuideVisible: boolean): void {
+  guide.hidden = !isGuideVisible;
+  getElement("search-view").hidden = isGuideVisible;
+  document.body.classList.add("pointer-blocked");
+  clearTimeout(pointerBlockTimer);
+  pointerBlockTimer = setTimeout(() => document.body.classList.remove("pointer-blocked"), POINTER_BLOCK_MS);
+}
+
+function decodeText(bytes: Uint8Array): string | undefined {
+  try {
+    return new TextDecoder("utf-8", { fatal: true }).decode(bytes);
+  } catch {
+    return undefined;
+  }
+}
+
+for (const button of guide.querySelectorAll(".back")) {
+  button.addEventListener("click", () => {
+    // A second activation must not leave the page.
+    if (guide.hidden) return;
+    clearGuide();
+    history.back();
+  });
+}
+addEventListener("popstate", clearGuide);

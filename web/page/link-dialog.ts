@@ -1,0 +1,42 @@
+// Links in guides. Browsers resolve and connect to the hosts of anchors speculatively, which would reveal the guide,
+// so a link's URL enters the document only when the reader activates it and sees the warning.
+
+import { createElement, getElement } from "./dom.js";
+
+const ALLOWED_PROTOCOLS = ["https:", "http:", "mailto:", "tel:"];
+
+const dialog = getElement<HTMLDialogElement>("link-dialog");
+const openLink = getElement<HTMLAnchorElement>("link-open");
+
+/** Returns `undefined` unless `destination` is an absolute URL with an allowed protocol. */
+export function createLink(destination: string, children: Iterable<Node | string>): HTMLAnchorElement | undefined {
+  const url = parseUrl(destination);
+  if (!url || !ALLOWED_PROTOCOLS.includes(url.protocol)) return undefined;
+  const link = createElement("a", { href: "./" }, children);
+  link.setAttribute("aria-haspopup", "dialog");
+  link.addEventListener("click", (event) => {
+    event.preventDefault();
+    getElement("link-url").textContent = openLink.href = url.href;
+    dialog.showModal();
+  });
+  return link;
+}
+
+export function closeLinkDialog(): void {
+  dialog.close();
+  openLink.href = "./";
+  getElement("link-url").replaceChildren();
+}
+
+function parseUrl(text: string): URL | undefined {
+  try {
+    return new URL(text);
+  } catch {
+    return undefined;
+  }
+}
+
+getElement("link-cancel").addEventListener("click", closeLinkDialog);
+dialog.addEventListener("cancel", closeLinkDialog);
+// The browser reads `href` after the listeners have run.
+openLink.addEventListener("click", () => setTimeout(closeLinkDialog));

@@ -1,0 +1,1 @@
+export const BROWSER_TARGETS: string[] = ["chrome103", "firefox100", "safari16"];

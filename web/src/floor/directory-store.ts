@@ -1,0 +1,83 @@
+// The Node.js floor.
+
+import { createHash } from "node:crypto";
+import { mkdir, open, readdir, rm, writeFile } from "node:fs/promises";
+import { dirname, join } from "node:path";
+import type { FloorStore } from "../types.js";
+
+/** Other names, such as `.DS_Store`, are not floors. */
+const FLOOR_NAME_PATTERN = /^v\d+-/;
+const FORMAT_1_PATTERN = /^v1-(?<tableId>.+)-(?<version>\d+)$/;
+const FORMAT_2_PATTERN = /^v2-(?<tableId>.+)-(?<version>\d+)-[0-9a-f]{8}$/;
+
+/**
+ * Stores the floor as the highest version in the names of empty files. Node.js has no file locks, and this needs
+ * none: a process creates the file of a higher version before it removes those of lower ones.
+ *
+ * A name ends with a checksum, so a damaged name is an error and never a lower version.
+ */
+export class DirectoryFloorStore implements FloorStore {
+  readonly #directory: string;
+  readonly #tableId: string;
+  #durableName = "";
+
+  constructor(directory: string, tableId: string) {
+    this.#directory = directory;
+    this.#tableId = tableId.toLowerCase();
+  }
+
+  async raiseVersion(version: bigint): Promise<bigint> {
+    if (await mkdir(this.#directory, { recursive: true, mode: 0o700 })) await syncDirectory(dirname(this.#directory));
+    const storedVersions = await this.#readVersions();
+    const floor = findMaximum(version, storedVersions.values());
+    if (floor === 0n) return floor;
+    const floorName = formatName(this.#tableId, floor);
+    // Another process's file may not be durable yet.
+    if (floorName === this.#durableName && storedVersions.has(floorName)) return floor;
+    await writeFile(join(this.#directory, floorName), "");
+    await syncDirectory(this.#directory);
+    this.#durableName = floorName;
+    // Another process may have stored a higher version since the first listing.
+    const currentVersions = await this.#readVersions();
+    for (const [name, storedVersion] of currentVersions) {
+      if (storedVersion <= floor && name !== floorName) await rm(join(this.#directory, name), { force: true });
+    }
+    return findMaximum(floor, currentVersions.values());
+  }
+
+  /** Returns this table's versions by file name. */
+  async #readVersions(): Promise<Map<string, bigint>> {
+    const versions = new Map<string, bigint>();
+    for (const name of await readdir(this.#directory)) {
+      if (!FLOOR_NAME_PATTERN.test(name)) continue;
+      const floor = parseName(name);
+      if (!floor) throw new Error(`${join(this.#directory, name)} has a damaged name or an unsupported format`);
+      if (floor.tableId.toLowerCase() === this.#tableId) versions.set(name, floor.version);
+    }
+    return versions;
+  }
+}
+
+function formatName(tableId: string, version: bigint): string {
+  const stem = `v2-${tableId}-${version}`;
+  return `${stem}-${createHash("sha256").update(stem).digest("hex").slice(0, 8)}`;
+}
+
+function parseName(name: string): { tableId: string; version: bigint } | undefined {
+  const format1Match = FORMAT_1_PATTERN.exec(name);
+  const { tableId, version } = (format1Match ?? FORMAT_2_PATTERN.exec(name))?.groups ?? {};
+  if (tableId === undefined || version === undefined) return undefined;
+  const floor = { tableId, version: BigInt(version) };
+  return format1Match || name === formatName(tableId, floor.version) ? floor : undefined;
+}
+
+function findMaximum(first: bigint, others: Iterable<bigint>): bigint {
+  return [...others].reduce((maximum, version) => (version > maximum ? version : maximum), first);
+}
+
+async function syncDirectory(directory: string): Promise<void> {
+  // Windows cannot fsync a directory.
+  if (process.platform === "win32") return;
+  const handle = await open(directory);
+  await handle.sync().finally(() => handle.close());
+}

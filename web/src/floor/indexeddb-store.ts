@@ -1,0 +1,57 @@
+// The browser's floor. IndexedDB transactions, unlike localStorage updates, are atomic across tabs.
+
+import type { FloorStore } from "../types.js";
+
+const DATABASE_NAME = "tpir";
+const DATABASE_VERSION = 1;
+const STORE_NAME = "floors";
+
+/**
+ * If the browser blocks storage or has no space, the floor stays in the session's memory only. A stored floor that
+ * cannot be interpreted is an error, never a lower version.
+ */
+export class IndexedDbFloorStore implements FloorStore {
+  readonly #tableId: string;
+
+  constructor(tableId: string) {
+    this.#tableId = tableId;
+  }
+
+  async raiseVersion(version: bigint): Promise<bigint> {
+    let database: IDBDatabase;
+    try {
+      // Browsers close idle connections, for example when the user clears site data, so none is kept.
+      database = await openDatabase();
+    } catch (error) {
+      // Browsers report blocked storage under several names. This one means that a later release stored a floor.
+      if ((error as Error | null)?.name === "VersionError") throw error;
+      return version;
+    }
+    return new Promise<bigint>((resolve, reject) => {
+      const transaction = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
+      const store = transaction.objectStore(STORE_NAME);
+      const request: IDBRequest<unknown> = store.get(this.#tableId);
+      transaction.onabort = () => reject(transaction.error);
+      request.onsuccess = () => {
+        const storedVersion = request.result === undefined ? 0n : request.result;
+        if (typeof storedVersion !== "bigint" || BigInt.asUintN(64, storedVersion) !== storedVersion) {
+          reject(new Error(`the stored floor of table ${this.#tableId} is not an unsigned 64-bit integer`));
+          return;
+        }
+        const floor = version > storedVersion ? version : storedVersion;
+        // The read succeeded, so an abort means that only the write failed.
+        transaction.oncomplete = transaction.onabort = () => resolve(floor);
+        if (floor > storedVersion) store.put(floor, this.#tableId);
+      };
+    }).finally(() => database.close());
+  }
+}
+
+function openDatabase(): Promise<IDBDatabase> {
+  return new Promise((resolve, reject) => {
+    const request = indexedDB.open(DATABASE_NAME, DATABASE_VERSION);
+    request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}

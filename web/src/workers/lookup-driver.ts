@@ -1,0 +1,148 @@
+// Drives the WebAssembly state machine, which makes every decision, with a platform's network, clock and storage.
+
+import { type Lookup, Session, type VersionPin } from "../../wasm/tpir_wasm.js";
+import { type ClientConfig, type FloorStore, type RefusalCode, RefusalError } from "../types.js";
+import { clampTimeout, sleep } from "./timers.js";
+import { sendRequest, type Transport } from "./transport.js";
+
+/**
+ * Connections close a whole number of these intervals after the last task. Operators therefore cannot measure shorter
+ * work that the application does with a result before it calls `close` or exits.
+ */
+const CLOSE_INTERVAL_MS = 250;
+/** A timer fires up to this much late, by an amount that depends on when the application last sent a message. */
+const TIMER_ERROR_MS = 2;
+
+/** Receives the length of each chunk of a reply. */
+export type ReportBytes = (byteCount: number) => void;
+
+/** The network state of one client. */
+export class LookupDriver {
+  readonly #session: Session;
+  readonly #transport: Transport;
+  readonly #floorStore: FloorStore | null;
+  readonly #timeoutMs: number | undefined;
+  /** Lookups, searches, and the requests that outlive them. */
+  readonly #pendingTasks = new Set<Promise<unknown>>();
+  readonly #floorLoaded: Promise<void>;
+  #lastTaskEndMs: number | undefined;
+  #pendingCloseTime: Promise<void> | undefined;
+
+  /** Calls `createFloorStore` once `config` has been validated. */
+  constructor(
+    config: ClientConfig,
+    timeoutMs: number | undefined,
+    transport: Transport,
+    createFloorStore: () => FloorStore | null,
+  ) {
+    this.#session = new Session(config, transport.usesBrowserUrls);
+    this.#transport = transport;
+    this.#floorStore = createFloorStore();
+    this.#timeoutMs = timeoutMs;
+    // This only avoids an attempt below the stored floor. Each lookup checks the store, and reports its errors.
+    this.#floorLoaded = this.#persistFloor(0n).catch(() => {});
+  }
+
+  /** Returns the verified row of `key`, serialized for the decoder worker. */
+  async fetchRow(key: Uint8Array, minVersion: bigint, reportBytes: ReportBytes): Promise<Uint8Array> {
+    await this.#floorLoaded;
+    return this.#runLookup(this.#session.startLookup(key, minVersion, this.#timeoutMs, performance.now()), reportBytes);
+  }
+
+  async fetchPinnedRow(key: Uint8Array, pin: VersionPin, reportBytes: ReportBytes): Promise<Uint8Array> {
+    await this.#floorLoaded;
+    return this.#runLookup(this.#session.startPinnedLookup(key, pin, this.#timeoutMs, performance.now()), reportBytes);
+  }
+
+  trackTask<T>(task: Promise<T>): Promise<T> {
+    this.#pendingTasks.add(task);
+    return task.finally(() => {
+      this.#pendingTasks.delete(task);
+      this.#lastTaskEndMs = performance.now();
+    });
+  }
+
+  /** Waits for all tasks, since cancelling a request would reveal when a result verified, and then for the interval. */
+  waitForCloseTime(): Promise<void> {
+    this.#pendingCloseTime ??= this.#waitUntilIdle().finally(() => {
+      this.#pendingCloseTime = undefined;
+    });
+    return this.#pendingCloseTime;
+  }
+
+  async close(): Promise<void> {
+    await this.waitForCloseTime();
+    this.#transport.close?.();
+  }
+
+  async #waitUntilIdle(): Promise<void> {
+    for (;;) {
+      while (this.#pendingTasks.size > 0) await Promise.allSettled(this.#pendingTasks);
+      const endMs = this.#lastTaskEndMs;
+      // A browser closes its connections by itself.
+      if (endMs === undefined || !this.#transport.close) return;
+      const closeMs = endMs + CLOSE_INTERVAL_MS * (1 + Math.floor((performance.now() - endMs) / CLOSE_INTERVAL_MS));
+      await sleep(closeMs - TIMER_ERROR_MS - performance.now());
+      if (this.#pendingTasks.size > 0 || this.#lastTaskEndMs !== endMs) continue;
+      while (performance.now() < closeMs);
+      return;
+    }
+  }
+
+  async #runLookup(lookup: Lookup, reportBytes: ReportBytes): Promise<Uint8Array> {
+    const requests: Promise<void>[] = [];
+    let notifyReply: (() => void) | undefined;
+    try {
+      for (;;) {
+        const step = lookup.poll(performance.now());
+        switch (step.kind) {
+          case "send": {
+            const handleChunk = (byteCount: number): void => {
+              lookup.handleProgress(step.requestIndex, performance.now());
+              reportBytes(byteCount);
+            };
+            requests.push(
+              sendRequest(this.#transport, step, handleChunk).then((body) => {
+                lookup.handleReply(step.requestIndex, body, performance.now());
+                notifyReply?.();
+              }),
+            );
+            break;
+          }
+          case "wait":
+            await new Promise<void>((resolve) => {
+              const timer = setTimeout(resolve, clampTimeout(Math.ceil(step.untilMs - performance.now())));
+              notifyReply = () => {
+                clearTimeout(timer);
+                resolve();
+              };
+            });
+            break;
+          case "persistFloor":
+            await this.#persistFloor(step.version);
+            break;
+          case "fetched":
+            return step.row;
+          case "refused":
+            throw new RefusalError(step.code as RefusalCode, step.message);
+        }
+      }
+    } finally {
+      void this.trackTask(Promise.all(requests).finally(() => lookup.free()));
+    }
+  }
+
+  async #persistFloor(version: bigint): Promise<void> {
+    if (!this.#floorStore) return;
+    try {
+      const floor: unknown = await this.#floorStore.raiseVersion(version);
+      // The bindings would reduce any other value modulo 2^64.
+      if (typeof floor !== "bigint" || floor < version || BigInt.asUintN(64, floor) !== floor) {
+        throw new RangeError(`raiseVersion(${version}) returned ${floor}, expected a 64-bit bigint that is not lower`);
+      }
+      this.#session.raiseFloor(floor);
+    } catch (error) {
+      throw new RefusalError("floor_storage", `cannot persist the version floor: ${error}`);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+// The network worker: runs each client's operations, and hands verified rows to the decoder worker.
+//
+// It collects the decoder's output a fixed time after it handed over the rows. The next round, and
+// whatever the application does with a result, therefore start at a time that does not show how long decoding took.
+
+import { Search, VersionPin } from "../../wasm/tpir_wasm.js";
+import { RpcChannel } from "../rpc.js";
+import { type ClientConfig, type FloorStore, type LookupResult, RefusalError, type SearchResults } from "../types.js";
+import type { ApplicationService } from "../worker-pair.js";
+import type { DecoderService } from "./decoder-service.js";
+import { LookupDriver, type ReportBytes } from "./lookup-driver.js";
+import type { Transport } from "./transport.js";
+
+/** Hides the decoding of one record, which takes microseconds once its code is compiled. */
+const RECORD_DELAY_MS = 5;
+const PROGRESS_INTERVAL_MS = 100;
+
+export interface Platform {
+  createTransport(config: ClientConfig): Transport;
+  createFloorStore(config: ClientConfig): FloorStore | null;
+}
+
+export interface ClientSettings {
+  config: ClientConfig;
+  timeoutMs: number | undefined;
+  floorLocation: "platform" | "application" | "memory";
+}
+
+export class NetworkService {
+  readonly #platform: Platform;
+  readonly #application: RpcChannel<ApplicationService>;
+  readonly #decoder: RpcChannel<DecoderService>;
+  readonly #drivers = new Map<number, LookupDriver>();
+  #lastSearchId = 0;
+
+  constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort) {
+    this.#platform = platform;
+    this.#application = new RpcChannel(applicationPort, this);
+    this.#decoder = new RpcChannel(decoderPort);
+  }
+
+  addClient(clientId: number, { config, timeoutMs, floorLocation }: ClientSettings): void {
+    const createFloorStore = (): FloorStore | null => {
+      if (floorLocation === "memory") return null;
+      if (floorLocation === "platform") return this.#platform.createFloorStore(config);
+      return { raiseVersion: (version) => this.#application.callMethod("raiseFloor", clientId, version) };
+    };
+    const transport = this.#platform.createTransport(config);
+    this.#drivers.set(clientId, new LookupDriver(config, timeoutMs, transport, createFloorStore));
+  }
+
+  removeClient(clientId: number): void {
+    this.#drivers.delete(clientId);
+  }
+
+  async closeClient(clientId: number): Promise<void> {
+    await this.#getDriver(clientId).close();
+    this.removeClient(clientId);
+  }
+
+  waitForCloseTime(clientId: number): Promise<void> {
+    return this.#getDriver(clientId).waitForCloseTime();
+  }
+
+  getRecord(clientId: number, operationId: number | undefined, key: string, minVersion: bigint): Promise<LookupResult> {
+    const driver = this.#getDriver(clientId);
+    const keyBytes = new TextEncoder().encode(key);
+    const pendingRow = driver.fetchRow(keyBytes, minVersion, this.#createProgressReporter(operationId));
+    // The timers and the decoder both finish in order, so results keep the order of their versions.
+    return driver.trackTask(
+      pendingRow.then((row) => this.#decoder.callMethodWithDelay(RECORD_DELAY_MS, "decodeRecord", row)),
+    );
+  }
+
+  searchTitles(clientId: number, operationId: number | undefined, term: string): Promise<SearchResults> {
+    const driver = this.#getDriver(clientId);
+    return driver.trackTask(this.#runSearch(driver, term, this.#createProgressReporter(operationId)));
+  }
+
+  /** Restarts the search whenever its version expires. The pin bounds the restarts. */
+  async #runSearch(driver: LookupDriver, term: string, reportBytes: ReportBytes): Promise<SearchResults> {
+    const pin = new VersionPin();
+    try {
+      for (; ; pin.renew()) {
+        const results = await this.#runRounds(driver, term, pin, reportBytes);
+        if (results) return results;
+      }
+    } finally {
+      pin.free();
+    }
+  }
+
+  /** Returns `undefined` if the pinned version expired. */
+  async #runRounds(
+    driver: LookupDriver,
+    term: string,
+    pin: VersionPin,
+    reportBytes: ReportBytes,
+  ): Promise<SearchResults | undefined> {
+    const searchId = ++this.#lastSearchId;
+    const pendingDelayMs = this.#decoder.callMethod("startSearch", searchId, term);
+    // A refusal of the first round can precede the `await` of this promise.
+    pendingDelayMs.catch(() => {});
+    try {
+      for (let keys = Search.listFirstKeys(); ;) {
+        const outcomes = await Promise.allSettled(keys.map((key) => driver.fetchPinnedRow(key, pin, reportBytes)));
+        const errors: unknown[] = outcomes.flatMap((outcome) =>
+          outcome.status === "rejected" ? [outcome.reason] : [],
+        );
+        if (errors.some(isVersionExpiry)) return undefined;
+        if (errors.length > 0) throw errors[0];
+        const rows = outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? [outcome.value] : []));
+        const step = await this.#decoder.callMethodWithDelay(await pendingDelayMs, "advanceSearch", searchId, rows);
+        if (step.kind === "done") return step.results;
+        keys = step.keys;
+      }
+    } finally {
+      void this.#decoder.callMethod("removeSearch", searchId);
+    }
+  }
+
+  #createProgressReporter(operationId: number | undefined): ReportBytes {
+    let receivedByteCount = 0;
+    let reportedAtMs = -Infinity;
+    return (byteCount) => {
+      receivedByteCount += byteCount;
+      if (operationId === undefined || performance.now() < reportedAtMs + PROGRESS_INTERVAL_MS) return;
+      reportedAtMs = performance.now();
+      // An error in the application's listener does not fail the lookup.
+      this.#application.callMethod("reportProgress", operationId, { receivedByteCount }).catch(() => {});
+    };
+  }
+
+  #getDriver(clientId: number): LookupDriver {
+    const driver = this.#drivers.get(clientId);
+    if (!driver) throw new Error("the client is closed");
+    return driver;
+  }
+}
+
+function isVersionExpiry(error: unknown): boolean {
+  return error instanceof RefusalError && (error.code as string) === "version_expired";
+}

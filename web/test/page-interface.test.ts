@@ -1,0 +1,263 @@
+// What the page shows, and how it responds to the reader.
+
+import assert from "node:assert/strict";
+import { mkdtemp, readdir, readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { servePage, TestCluster } from "./support/cluster.js";
+import { describeInBrowsers } from "./support/deployment.js";
+import type { Reader } from "./support/reader.js";
+import {
+  ARABIC_DOSE,
+  BINARY_VALUE,
+  ENGLISH_DOSE,
+  KIDNEY_GUIDE,
+  LITERAL_PARAGRAPHS,
+  MARKUP,
+} from "./support/records.js";
+import { startServer, waitUntil } from "./support/server.js";
+
+let cluster: TestCluster;
+let server: Awaited<ReturnType<typeof servePage>>;
+
+/** For each occurrence of `sentence` in the guide, returns whether its first character is drawn left of its last. */
+function listLeftToRight(reader: Reader, sentence: string): Promise<unknown> {
+  return reader.page.evaluate(`(() => {
+    const sentence = ${JSON.stringify(sentence)}, results = [], range = new Range();
+    const walker = document.createTreeWalker(document.querySelector("#guide-text"), NodeFilter.SHOW_TEXT);
+    while (walker.nextNode()) {
+      const start = walker.currentNode.data.indexOf(sentence);
+      if (start < 0) continue;
+      const [first, last] = [start, start + sentence.length - 1].map((offset) => {
+        range.setStart(walker.currentNode, offset);
+        range.setEnd(walker.currentNode, offset + 1);
+        return range.getBoundingClientRect().x;
+      });
+      results.push(first < last);
+    }
+    return results;
+  })()`);
+}
+
+describe("the page's interface", () => {
+  before(async () => {
+    cluster = await TestCluster.create();
+    server = await servePage(cluster.configFile);
+  });
+
+  after(async () => {
+    server?.stop();
+    await cluster?.destroy();
+  });
+
+  describeInBrowsers(
+    () => server.url,
+    (getReader, browserName) => {
+      test("finds a guide, shows it as verified, and returns to the results", async () => {
+        const reader = getReader();
+        await reader.checkAppearance("start");
+        await reader.openFirstHit("STONE kidn");
+        assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
+        assert.match(await reader.getText("#guide-verification"), /^Verified .* Version \d+\./);
+        assert.equal(await reader.getText(":focus"), KIDNEY_GUIDE.title);
+        await reader.checkAppearance("guide");
+        await reader.traverseHistory(-1);
+        assert.equal(await reader.getText("#hits :focus"), KIDNEY_GUIDE.title + KIDNEY_GUIDE.key);
+        await reader.searchTitles("leaflet");
+        assert.match(await reader.getText("#status"), /^Showing 50 titles/);
+        await reader.searchTitles("MÉNIERES");
+        assert.deepEqual(await reader.listTexts("#hits .key"), ["guide/ménière"]);
+      });
+
+      test("reports absent titles, absent keys and invalid keys", async () => {
+        const reader = getReader();
+        await reader.searchTitles("xylophone");
+        assert.match(await reader.getText("#status"), /^No titles found/);
+        await reader.openKey("absent");
+        assert.match(await reader.getText("#status"), /^No guide has that key\. Verified in version \d+/);
+        await reader.openKey("k".repeat(257));
+        assert.match(await reader.getText("#alert"), /too long/);
+      });
+
+      test("numbers the results that have equal titles", async () => {
+        const reader = getReader();
+        await reader.searchTitles("memorial hospital");
+        assert.equal((await reader.listTexts("#hits li")).length, 3);
+        assert.deepEqual(await reader.listTexts("#hits .ordinal"), [
+          "1 of 2 with this title",
+          "2 of 2 with this title",
+        ]);
+        await reader.checkAppearance("equal-titles");
+      });
+
+      test("does not show a closed guide again on Forward", async () => {
+        const reader = getReader();
+        await reader.openKey(KIDNEY_GUIDE.key);
+        await reader.clickElement("#guide button");
+        await reader.waitUntil("history.state === null");
+        await reader.traverseHistory(1);
+        assert.deepEqual([await reader.isVisible("#guide"), await reader.isVisible("#term")], [false, true]);
+        assert.doesNotMatch(await reader.getText("body"), /kidney|Drink water/i);
+        await reader.openKey(KIDNEY_GUIDE.key);
+        await reader.traverseHistory(-1);
+        assert.equal(await reader.isVisible("#term"), true);
+      });
+
+      test("clears the guide, the results and the term when the reader leaves", async () => {
+        const reader = getReader();
+        await reader.openFirstHit("kidney");
+        // This listener runs after the page's, so it sees what the back/forward cache would keep.
+        await reader.page.evaluate(`addEventListener("pagehide", () => {
+          localStorage.content = document.body.textContent + document.querySelector("#term").value;
+        })`);
+        await reader.page.goto(`${server.url}?elsewhere`);
+        await reader.waitUntil("localStorage.content");
+        const content = String(await reader.page.evaluate("localStorage.content"));
+        assert.match(content, /Search by title/);
+        assert.doesNotMatch(content, /kidney|Drink water/i);
+      });
+
+      test("treats a double tap on Back to search as one", async () => {
+        const reader = getReader();
+        await reader.openFirstHit("leaflet");
+        await reader.waitUntil('getComputedStyle(document.body).pointerEvents !== "none"');
+        await reader.page.evaluate(`
+          window.clickCount = 0;
+          document.querySelector("main").addEventListener("click", () => clickCount++);
+          document.querySelector("#guide button").addEventListener("click", ({ target }) => target.click());
+        `);
+        await reader.page.click("#guide button", { count: 2, delay: 30 });
+        await reader.waitUntil("history.state === null");
+        // One click of the pointer, and the scripted one, which stands for a repeated key and must not leave the page.
+        assert.equal(await reader.page.evaluate("clickCount"), 2);
+        assert.deepEqual([await reader.isVisible("#guide"), await reader.getText("#status")], [false, ""]);
+      });
+
+      test("gives each line, list item and cell its own direction", async () => {
+        const reader = getReader();
+        await reader.setWidth(700);
+        await reader.openKey("guide/bilingual");
+        assert.deepEqual(await listLeftToRight(reader, ENGLISH_DOSE), [true, true, true]);
+        assert.deepEqual(await listLeftToRight(reader, ARABIC_DOSE), [false, false, false]);
+        await reader.setWidth(360);
+        await reader.checkAppearance("bilingual");
+      });
+
+      test("renders headings, lists and tables, with a way back at the end", async () => {
+        const reader = getReader();
+        await reader.openKey("guide/paracetamol");
+        assert.deepEqual(await reader.listTexts("#guide-text :is(h3, h4)"), ["How to take it", "Steps"]);
+        assert.deepEqual(await reader.listTexts("#guide-text :is(strong, em)"), ["whole", "water"]);
+        assert.deepEqual(await reader.listTexts("tbody tr:last-child td"), [
+          "Adults",
+          "1000 mg",
+          "4000 mg",
+          "never more",
+        ]);
+        assert.match(await reader.getText("#guide-text"), /5 µg of lactose/);
+        assert.deepEqual(await reader.page.$$eval("ol > li", (items) => items.map((item) => item.value)), [1, 3]);
+        assert.deepEqual(await reader.listTexts("ol ul li"), ["Even if the pain returns."]);
+        await reader.checkAppearance("markdown");
+        // Firefox's automation protocol cannot set the color scheme.
+        if (browserName === "chromium") {
+          await reader.page.emulateMediaFeatures([{ name: "prefers-color-scheme", value: "dark" }]);
+          await reader.checkAppearance("markdown-dark");
+        }
+        await reader.clickElement("#guide > button:last-child");
+        assert.equal(await reader.isVisible("#term"), true);
+      });
+
+      test("keeps markup, and syntax that would change a dose, as text", async () => {
+        const reader = getReader();
+        await reader.openFirstHit("markup");
+        assert.equal(await reader.getText("#guide-text"), MARKUP);
+        assert.deepEqual(await reader.listTexts("main img, main script"), []);
+        await reader.openKey("literal");
+        assert.deepEqual(await reader.listTexts("#guide-text p"), LITERAL_PARAGRAPHS);
+        await reader.openKey("guide/ménière");
+        assert.deepEqual(await reader.listTexts("#guide-text p"), [
+          "A disorder of the inner ear.",
+          "It causes vertigo.",
+        ]);
+        for (const key of ["nested-list", "indented-list", "nested-json"]) {
+          await reader.openKey(key);
+          assert.match(await reader.getText("#guide-text"), /end/);
+          assert.ok((await reader.listTexts("#guide-text li")).length <= 20);
+        }
+      });
+
+      test("contacts no linked site until the reader has seen the warning and followed the link", async (context) => {
+        const reader = getReader();
+        const requests: [string | undefined, string | undefined][] = [];
+        const site = await startServer(async (request, response) => {
+          requests.push([request.url, request.headers.referer]);
+          response.end();
+        });
+        context.after(() => site.stop());
+        const value = `[More](${site.url}/more) ![Chart](${site.url}/chart.png) <img src="${site.url}/pixel">`;
+        await cluster.putVisibleRecord(`links/${browserName}`, "Links", value);
+        await reader.openKey(`links/${browserName}`);
+        assert.deepEqual(await reader.listTexts("#guide-text a"), ["More", "Chart"]);
+        await reader.clickElement("#guide-text a");
+        assert.match(await reader.getText("dialog[open]"), /Following a link is not private/);
+        assert.equal(await reader.getText("#link-url"), `${site.url}/more`);
+        await reader.checkAppearance("link");
+        await reader.clickElement("#link-cancel");
+        assert.equal(site.countConnections(), 0);
+        await reader.clickElement("#guide-text a");
+        await reader.clickElement("#link-open");
+        await waitUntil(() => requests.length > 0);
+        assert.deepEqual(requests[0], ["/more", undefined]);
+      });
+
+      test("shows a JSON record as labelled fields, in order and with exact numbers", async () => {
+        const reader = getReader();
+        await reader.openKey("clinic");
+        assert.deepEqual(
+          await reader.listTexts("dt, dd p"),
+          [
+            ["Facility Name", "Riverside Clinic", "Town", "Dothan", "2", "second", "1", "first", "Rating", "4.50"],
+            ["Id", "12345678901234567890", "Open", "Yes", "Note", "—", "Services", "X-ray", "<b>Lab</b>"],
+            ["Hours", "Mon", "9-5"],
+          ].flat(),
+        );
+        await reader.checkAppearance("json");
+      });
+
+      // Firefox's automation protocol cannot set the download directory.
+      test("offers other bytes as a file", { skip: browserName === "firefox" }, async () => {
+        const reader = getReader();
+        const downloadPath = await mkdtemp(join(cluster.temporaryDirectory, "download-"));
+        const session = await reader.page.browser().target().createCDPSession();
+        const browserContextId = reader.page.browserContext().id;
+        await session.send("Browser.setDownloadBehavior", {
+          behavior: "allow",
+          downloadPath,
+          browserContextId,
+          eventsEnabled: true,
+        });
+        let isComplete = false;
+        session.on("Browser.downloadProgress", ({ state }) => {
+          isComplete = state === "completed";
+        });
+        await reader.openKey("binary");
+        await reader.clickElement("#guide-download");
+        await waitUntil(() => isComplete);
+        assert.deepEqual(await readdir(downloadPath), ["record.bin"]);
+        assert.deepEqual(new Uint8Array(await readFile(join(downloadPath, "record.bin"))), BINARY_VALUE);
+      });
+
+      test("is usable at 195 CSS pixels", async () => {
+        const reader = getReader();
+        await reader.setWidth(195);
+        await reader.searchTitles("memorial hospital");
+        assert.ok((await reader.page.$eval("#term", (input) => input.clientWidth)) >= 150);
+        await reader.checkAppearance("narrow-results");
+        await reader.openKey("guide/paracetamol");
+        await reader.checkAppearance("narrow-markdown");
+        await reader.clickElement("#guide-text a");
+        await reader.checkAppearance("narrow-link");
+      });
+    },
+  );
+});

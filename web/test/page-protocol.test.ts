@@ -1,0 +1,200 @@
+// What the page sends, stores and accepts.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { servePage } from "./support/cluster.js";
+import { describeInBrowsers, ProxiedDeployment } from "./support/deployment.js";
+import { type Behavior, isQuery } from "./support/proxy.js";
+import { Reader } from "./support/reader.js";
+import { KIDNEY_GUIDE } from "./support/records.js";
+import { waitUntil } from "./support/server.js";
+
+const QUERIES_PER_SEARCH = 4;
+
+let deployment: ProxiedDeployment;
+let server: Awaited<ReturnType<typeof servePage>>;
+
+/** A lookup returns on five answers, so two of its requests may arrive after it. */
+function waitForQueries(count: number): Promise<void> {
+  return waitUntil(() => deployment.proxies.every((proxy) => proxy.requests.filter(isQuery).length >= count));
+}
+
+/** Returns the stored floor as text, and replaces it with the value of `newFloorExpression` if that is given. */
+function exchangeStoredFloor(reader: Reader, newFloorExpression?: string): Promise<unknown> {
+  const tableId = JSON.stringify(deployment.config.table_id);
+  return reader.page.evaluate(`new Promise((resolve) => {
+    indexedDB.open("tpir").onsuccess = ({ target: { result: database } }) => {
+      const store = database.transaction("floors", "readwrite").objectStore("floors");
+      const request = store.get(${tableId});
+      ${newFloorExpression ? `store.put(${newFloorExpression}, ${tableId});` : ""}
+      store.transaction.oncomplete = () => resolve(String(request.result));
+    };
+  })`);
+}
+
+async function assertGuideCanBeFoundAndRead(reader: Reader): Promise<void> {
+  await reader.openFirstHit("STONE kidn");
+  assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
+}
+
+describe("the page's protocol", () => {
+  before(async () => {
+    deployment = await ProxiedDeployment.create();
+    server = await servePage(deployment.configFile);
+  });
+
+  after(async () => {
+    server?.stop();
+    await deployment?.destroy();
+  });
+
+  const prepare = () => {
+    deployment.setBehaviors();
+    return server.url;
+  };
+
+  describeInBrowsers(prepare, (getReader, browserName) => {
+    test("sends no cookie, referrer, preflight or key", async () => {
+      const reader = getReader();
+      await reader.page.evaluate('document.cookie = "session=1"');
+      await assertGuideCanBeFoundAndRead(reader);
+      await waitForQueries(QUERIES_PER_SEARCH + 1);
+      for (const { method, path, headers, body } of deployment.proxies.flatMap((proxy) => proxy.requests)) {
+        assert.deepEqual([method, headers.cookie, headers.referer], ["POST", undefined, undefined]);
+        assert.match(path, /^\/v1\/(head|directory|query)$/);
+        assert.ok(!body.includes("kidn"));
+      }
+      assert.equal(await reader.page.evaluate("document.cookie"), "session=1");
+      assert.deepEqual([reader.page.url(), await reader.page.title()], [server.url, "Private guides"]);
+    });
+
+    test("sends every operator the same number and size of queries for any term", async () => {
+      const querySizes = new Set<number>();
+      for (const term of ["kidney", "leaflet", "xylophone", " ", "one two three four five six seven"]) {
+        deployment.setBehaviors();
+        await getReader().searchTitles(term);
+        await waitForQueries(QUERIES_PER_SEARCH);
+        for (const proxy of deployment.proxies) {
+          const queries = proxy.requests.filter(isQuery);
+          assert.equal(queries.length, QUERIES_PER_SEARCH, `term "${term}"`);
+          for (const query of queries) querySizes.add(query.body.length);
+        }
+      }
+      assert.equal(querySizes.size, 1);
+    });
+
+    test("runs all rounds of a search while the page's thread is blocked", async () => {
+      const reader = getReader();
+      await reader.openKey("absent");
+      await waitForQueries(1);
+      deployment.setBehaviors();
+      const proxy = deployment.proxies[0] ?? assert.fail();
+      proxy.interceptRequest = ({ path }) => (path === "/block" ? waitForQueries(QUERIES_PER_SEARCH) : undefined);
+      // The synchronous request blocks the thread until the last query has arrived, and throws if it does not.
+      await reader.page.evaluate(`(async () => {
+        Object.assign(document.querySelector("#term"), { value: "kidney" }).form.requestSubmit();
+        await new Promise((resolve) => setTimeout(resolve));
+        const request = new XMLHttpRequest();
+        request.open("GET", "${proxy.server.url}/block", false);
+        request.send();
+      })()`);
+      await reader.waitForOutcome();
+      assert.deepEqual(await reader.listTexts("#hits .key"), [KIDNEY_GUIDE.key]);
+    });
+
+    test("reads every round of a search from one version", async () => {
+      const reader = getReader();
+      const [key, title] = [`guide/${browserName}`, browserName];
+      // The edit lands after the search has chosen its version, and before the first round's replies report it.
+      let edit: Promise<unknown> | undefined;
+      for (const proxy of deployment.proxies) {
+        proxy.interceptRequest = (request) => {
+          if (isQuery(request)) edit ??= deployment.cluster.putVisibleRecord(key, title, "text");
+          return edit;
+        };
+      }
+      await reader.searchTitles(title);
+      assert.match(await reader.getText("#status"), /^No titles found/);
+      await reader.searchTitles(title);
+      assert.deepEqual(await reader.listTexts("#hits .key"), [key]);
+    });
+
+    test("succeeds with two liars, and shows nothing with three", async () => {
+      const reader = getReader();
+      deployment.setBehaviors("flipped bit", "random bytes");
+      await assertGuideCanBeFoundAndRead(reader);
+      deployment.setBehaviors("flipped bit", "random bytes", "random bytes");
+      await reader.openKey(KIDNEY_GUIDE.key);
+      assert.match(await reader.getText("#alert"), /could not be verified/);
+      assert.equal(await reader.getText("#guide-text"), "");
+      await reader.checkAppearance("three-liars");
+    });
+
+    test("succeeds with two operators down, and refuses plainly with three", async () => {
+      const reader = getReader();
+      deployment.setBehaviors("down", "down");
+      await assertGuideCanBeFoundAndRead(reader);
+      deployment.setBehaviors("down", "down", "down");
+      await reader.searchTitles("kidney");
+      assert.match(await reader.getText("#alert"), /^Too few servers can be reached/);
+      assert.deepEqual(await reader.listTexts("#hits li"), []);
+    });
+
+    test("abandons an endless reply and follows no redirect", async () => {
+      deployment.setBehaviors("endless reply", "redirect");
+      await assertGuideCanBeFoundAndRead(getReader());
+      await waitForQueries(QUERIES_PER_SEARCH + 1);
+      // The bound allows for socket and browser buffers.
+      assert.ok(((await deployment.proxies[0]?.endlessReplyBytes) ?? Infinity) < 64 << 20);
+      assert.ok(deployment.proxies[1]?.requests.every((request) => request.path !== "/redirected"));
+    });
+
+    test("waits for slow replies that keep arriving, and shows its progress", async () => {
+      const reader = getReader();
+      deployment.setBehaviors(...Array<Behavior>(7).fill("slow reply"));
+      await reader.submitText("#key", KIDNEY_GUIDE.key);
+      await reader.waitUntil('document.querySelector("progress").checkVisibility({ visibilityProperty: true })');
+      const firstText = await reader.getText("#progress-text");
+      await reader.checkAppearance("progress");
+      await reader.waitUntil(`document.querySelector("#progress-text").textContent !== ${JSON.stringify(firstText)}`);
+      assert.match(await reader.getText("#progress-text"), /^Still working\. [1-9]\d* kB received\.$/);
+      await reader.waitForOutcome();
+      assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
+      await reader.traverseHistory(-1);
+      assert.equal(await reader.isVisible("progress"), false);
+    });
+
+    test("stores its floor, and obeys one stored by another tab or before a reload", async () => {
+      const reader = getReader();
+      const otherReader = await Reader.openTab(reader.page.browserContext());
+      await otherReader.page.goto(server.url);
+      await otherReader.openKey(KIDNEY_GUIDE.key);
+      const version = /Version (\d+)/.exec(await otherReader.getText("#guide"))?.[1];
+      // No operator serves the next version yet, so both tabs must wait for the edit that creates it.
+      assert.equal(await exchangeStoredFloor(reader, `${version}n + 1n`), version);
+      await reader.page.reload();
+      const readers = [otherReader, reader];
+      for (const tab of readers) {
+        await tab.page.bringToFront();
+        deployment.setBehaviors();
+        await tab.submitText("#key", "guide/gout");
+        await waitUntil(() => deployment.proxies.every((proxy) => proxy.requests.length > 1));
+      }
+      await deployment.cluster.putRecord("guide/gout", "Gout", browserName);
+      for (const tab of readers) {
+        await tab.waitForOutcome();
+        assert.equal(await tab.getText("#guide-text"), browserName);
+      }
+    });
+
+    test("refuses a damaged floor instead of reading it as a lower version", async () => {
+      const reader = getReader();
+      await reader.openKey("absent");
+      for (const floorExpression of ["null", '""', "-1n", "0"]) {
+        await exchangeStoredFloor(reader, floorExpression);
+        await reader.openKey(KIDNEY_GUIDE.key);
+        assert.match(await reader.getText("#alert"), /Clear this site’s data/, floorExpression);
+      }
+    });
+  });
+});

@@ -1,0 +1,79 @@
+// A cluster whose operators browsers reach through proxies, and the hooks that the page's test suites share.
+
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, afterEach, before, beforeEach, describe } from "node:test";
+import type { Browser } from "puppeteer-core";
+import { stringify } from "smol-toml";
+import { type ClientConfig, loadConfig } from "tpir-client/node";
+import { BROWSER_NAMES, type BrowserName, launchBrowser } from "./browser.js";
+import { TestCluster } from "./cluster.js";
+import { type Behavior, OperatorProxy } from "./proxy.js";
+import { Reader } from "./reader.js";
+import { type Certificate, createCertificate } from "./server.js";
+
+export class ProxiedDeployment {
+  readonly proxies: OperatorProxy[] = [];
+  readonly configFile: string;
+  certificate: Certificate | undefined;
+
+  private constructor(
+    readonly cluster: TestCluster,
+    readonly config: ClientConfig,
+  ) {
+    this.configFile = join(cluster.temporaryDirectory, "proxied.toml");
+  }
+
+  static async create(scheme: "http" | "https" = "http"): Promise<ProxiedDeployment> {
+    const cluster = await TestCluster.create();
+    const deployment = new ProxiedDeployment(cluster, await loadConfig(cluster.configFile));
+    if (scheme === "https") deployment.certificate = await createCertificate(cluster.temporaryDirectory);
+    for (const operator of deployment.config.operators) {
+      const upstreamUrl = operator.browser_urls?.[0] ?? assert.fail("browser_urls is empty");
+      const proxy = await OperatorProxy.start(upstreamUrl, deployment.certificate);
+      deployment.proxies.push(proxy);
+      operator.browser_urls = [proxy.server.url];
+    }
+    await writeFile(deployment.configFile, stringify(deployment.config));
+    return deployment;
+  }
+
+  /** Sets the behavior of the first operators, makes the others honest, and clears the recorded requests. */
+  setBehaviors(...behaviors: Behavior[]): void {
+    for (const [index, proxy] of this.proxies.entries()) {
+      Object.assign(proxy, { behavior: behaviors[index] ?? "honest", requests: [], interceptRequest: undefined });
+    }
+  }
+
+  async destroy(): Promise<void> {
+    for (const proxy of this.proxies) proxy.server.stop();
+    await this.cluster.destroy();
+  }
+}
+
+/** Defines one suite for each browser. Each test gets a tab with empty storage, at the URL that `prepare` returns. */
+export function describeInBrowsers(
+  prepare: () => string,
+  defineTests: (getReader: () => Reader, browserName: BrowserName) => void,
+): void {
+  for (const browserName of BROWSER_NAMES) {
+    describe(`in ${browserName}`, () => {
+      let browser: Browser;
+      let reader: Reader;
+      before(async () => {
+        browser = await launchBrowser(browserName);
+      });
+      after(() => browser?.close());
+      beforeEach(async () => {
+        reader = await Reader.openTab(await browser.createBrowserContext());
+        await reader.page.goto(prepare());
+      });
+      afterEach(async () => {
+        await reader.page.browserContext().close();
+        assert.deepEqual(reader.errors, []);
+      });
+      defineTests(() => reader, browserName);
+    });
+  }
+}

@@ -1,0 +1,113 @@
+// Operates the page in one tab, as a reader does.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import axe from "axe-core";
+import type { BrowserContext, Page } from "puppeteer-core";
+
+const PHONE_VIEWPORT = { width: 360, height: 720, deviceScaleFactor: 2 };
+
+export class Reader {
+  /** Uncaught exceptions and violations of the Content Security Policy. */
+  readonly errors: string[] = [];
+
+  private constructor(readonly page: Page) {}
+
+  static async openTab(context: BrowserContext): Promise<Reader> {
+    const reader = new Reader(await context.newPage());
+    reader.page.setDefaultTimeout(60_000);
+    reader.page.on("pageerror", (error) => reader.errors.push(String(error)));
+    reader.page.on("console", (message) => {
+      if (/Security.Policy/.test(message.text())) reader.errors.push(message.text());
+    });
+    await reader.page.setViewport(PHONE_VIEWPORT);
+    return reader;
+  }
+
+  async setWidth(width: number): Promise<void> {
+    await this.page.setViewport({ ...PHONE_VIEWPORT, width });
+  }
+
+  /** Polls on a timer, because a background tab gets no animation frames. */
+  async waitUntil(expression: string): Promise<void> {
+    await this.page.waitForFunction(expression, { polling: 20 }).catch((cause: unknown) => {
+      throw new Error(`timed out waiting for ${expression}`, { cause });
+    });
+  }
+
+  getText(selector: string): Promise<string> {
+    return this.page.$eval(selector, (element) => element.textContent ?? "");
+  }
+
+  listTexts(selector: string): Promise<string[]> {
+    return this.page.$$eval(selector, (elements) => elements.map((element) => element.textContent ?? ""));
+  }
+
+  isVisible(selector: string): Promise<boolean> {
+    return this.page.$eval(selector, (element) => element.checkVisibility({ visibilityProperty: true }));
+  }
+
+  /** The page ignores the pointer for a moment after it changes its view. */
+  async clickElement(selector: string): Promise<void> {
+    await this.waitUntil('getComputedStyle(document.body).pointerEvents !== "none"');
+    await this.page.click(selector);
+  }
+
+  /** Moves through the history. `Page.goBack` would wait for a load event. */
+  async traverseHistory(delta: number): Promise<void> {
+    await this.page.evaluate(
+      `new Promise((resolve) => { addEventListener("popstate", () => resolve(), { once: true }); history.go(${delta}) })`,
+    );
+  }
+
+  async submitText(inputSelector: "#term" | "#key", text: string): Promise<void> {
+    if (await this.isVisible("#guide")) await this.traverseHistory(-1);
+    await this.page.$eval(
+      inputSelector,
+      (element, value) => {
+        element.closest("details")?.setAttribute("open", "");
+        Object.assign(element as HTMLInputElement, { value }).focus();
+      },
+      text,
+    );
+    await this.page.keyboard.press("Enter");
+  }
+
+  async waitForOutcome(): Promise<void> {
+    await this.waitUntil('!document.querySelector("#status").textContent.endsWith("…")');
+  }
+
+  async searchTitles(term: string): Promise<void> {
+    await this.submitText("#term", term);
+    await this.waitForOutcome();
+  }
+
+  async openKey(key: string): Promise<void> {
+    await this.submitText("#key", key);
+    await this.waitForOutcome();
+  }
+
+  async openFirstHit(term: string): Promise<void> {
+    await this.searchTitles(term);
+    await this.clickElement("#hits button");
+    await this.waitForOutcome();
+  }
+
+  /** Checks accessibility and width. Also saves a screenshot if SCREENSHOT_DIRECTORY is set. */
+  async checkAppearance(name: string): Promise<void> {
+    const directory = process.env.SCREENSHOT_DIRECTORY;
+    if (directory) {
+      const browserName = (await this.page.browser().version()).split("/")[0]?.toLowerCase();
+      await this.page.screenshot({ path: `${join(directory, `${browserName}-${name}`)}.png` });
+    }
+    await this.page.evaluate(`${axe.source}; undefined`);
+    const violations = await this.page.evaluate(
+      'axe.run({ preload: false }).then(({ violations }) => violations.map(({ id, nodes }) => id + ": " + nodes[0].html))',
+    );
+    assert.deepEqual(violations, []);
+    assert.equal(
+      await this.page.evaluate("document.documentElement.scrollWidth - document.documentElement.clientWidth"),
+      0,
+    );
+  }
+}

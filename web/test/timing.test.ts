@@ -1,0 +1,146 @@
+// What operators can learn from the timing and the randomness of the client's traffic.
+
+import assert from "node:assert/strict";
+import { existsSync, readdirSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, type TestContext, test } from "node:test";
+import { type ClientConfig, createClient, loadConfig } from "tpir-client/node";
+import { RpcChannel } from "../src/rpc.js";
+import { DecoderService } from "../src/workers/decoder-service.js";
+import { Http2Transport } from "../src/workers/http2-transport.js";
+import { NetworkService } from "../src/workers/network-service.js";
+import { initSync } from "../wasm/tpir_wasm.js";
+import { runProgram, TestCluster } from "./support/cluster.js";
+import { waitUntil } from "./support/server.js";
+
+/** The close interval, less a margin for the delivery of the result. */
+const MIN_CLOSE_DELAY_MS = 245;
+
+let cluster: TestCluster;
+let config: ClientConfig;
+
+/** Runs both workers' services on this thread, and records the time of each query to operator 1 and of the close. */
+function startServices(context: TestContext, decoder = new DecoderService()) {
+  const [applicationChannel, decoderChannel] = [new MessageChannel(), new MessageChannel()];
+  const record = { queryTimes: [] as number[], lastReplyTime: 0, closeTime: 0 };
+  const transport = new Http2Transport(config);
+  const platform = {
+    createFloorStore: () => null,
+    createTransport: () => ({
+      usesBrowserUrls: false,
+      async *postRequest(...parameters: Parameters<Http2Transport["postRequest"]>) {
+        if (parameters[0].operator === 1 && parameters[0].path.endsWith("/query"))
+          record.queryTimes.push(performance.now());
+        yield* transport.postRequest(...parameters);
+        record.lastReplyTime = performance.now();
+      },
+      close() {
+        record.closeTime = performance.now();
+      },
+    }),
+  };
+  new RpcChannel(decoderChannel.port2, decoder);
+  const network = new NetworkService(platform, applicationChannel.port1, decoderChannel.port1);
+  network.addClient(1, { config, timeoutMs: undefined, floorLocation: "memory" });
+  context.after(() => {
+    transport.close();
+    for (const channel of [applicationChannel, decoderChannel]) channel.port1.close();
+  });
+  return { network, record };
+}
+
+describe("the client's traffic", () => {
+  before(async () => {
+    cluster = await TestCluster.create();
+    config = await loadConfig(cluster.configFile);
+    initSync({ module: await readFile("wasm/tpir_wasm_bg.wasm") });
+  });
+
+  after(() => cluster?.destroy());
+
+  test("continues while the application's thread is blocked", async (context) => {
+    const floorFile = join(cluster.temporaryDirectory, "blocked-floor");
+    const client = await createClient({ ...config, floor_file: floorFile });
+    context.after(() => client.close());
+    const lookup = client.get("binary");
+    // The client stores its floor after the answers have verified.
+    const hasVerified = () => existsSync(`${floorFile}.d`) && readdirSync(`${floorFile}.d`).length > 0;
+    const deadlineMs = performance.now() + 20_000;
+    while (!hasVerified() && performance.now() < deadlineMs)
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10);
+    assert.ok(hasVerified());
+    assert.equal((await lookup).status, "found");
+  });
+
+  test("continues while the decoder is blocked", async (context) => {
+    let isDecoding = false;
+    const decoder = new DecoderService();
+    context.mock.method(decoder, "decodeRecord", () => {
+      isDecoding = true;
+      return new Promise(() => {});
+    });
+    const { network, record } = startServices(context, decoder);
+    void network.getRecord(1, undefined, "binary", 0n);
+    await waitUntil(() => isDecoding);
+    void network.getRecord(1, undefined, "absent", 0n);
+    await waitUntil(() => record.queryTimes.length === 2);
+  });
+
+  test("waits for the round delay of a slow device after every round, also the last", async (context) => {
+    const workloadMs = 100;
+    const decoder = new DecoderService();
+    const handoverTimes: number[] = [];
+    const [startSearch, advanceSearch] = [decoder.startSearch.bind(decoder), decoder.advanceSearch.bind(decoder)];
+    decoder.startSearch = (...parameters) => {
+      let readingCount = 0;
+      const clock = context.mock.method(performance, "now", () => workloadMs * readingCount++);
+      const roundDelayMs = startSearch(...parameters);
+      clock.mock.restore();
+      assert.ok(roundDelayMs > 4 * workloadMs);
+      return roundDelayMs;
+    };
+    decoder.advanceSearch = (...parameters) => {
+      handoverTimes.push(performance.now());
+      return advanceSearch(...parameters);
+    };
+    const { network, record } = startServices(context, decoder);
+    assert.equal((await network.searchTitles(1, undefined, "kidney")).hits.length, 1);
+    const [firstQueryTime = NaN, lastQueryTime = NaN] = [record.queryTimes[0], record.queryTimes.at(-1)];
+    assert.equal(handoverTimes.length, 2);
+    assert.ok(lastQueryTime - firstQueryTime > 4 * workloadMs);
+    assert.ok(performance.now() - lastQueryTime > 4 * workloadMs);
+  });
+
+  test("ends one close interval or more after the last reply", async (context) => {
+    const { network, record } = startServices(context);
+    await network.getRecord(1, undefined, "binary", 0n);
+    await network.closeClient(1);
+    assert.ok(record.closeTime - record.lastReplyTime >= MIN_CLOSE_DELAY_MS);
+  });
+
+  test("ends equally late in a process that exits without closing", async () => {
+    const program = `import { createClient, loadConfig } from "tpir-client/node";
+      const client = await createClient(await loadConfig(${JSON.stringify(cluster.configFile)}));
+      await client.get("binary");
+      const startMs = performance.now();
+      await client.get("binary");
+      process.on("exit", () => console.log(performance.now() - startMs));`;
+    const { stdout } = await runProgram(process.execPath, ["--input-type=module", "--eval", program]);
+    assert.ok(Number(stdout) >= MIN_CLOSE_DELAY_MS, stdout);
+  });
+
+  test("uses a new seed from the platform for each lookup, and no other randomness if that fails", async (context) => {
+    const { network, record } = startServices(context);
+    const generator = context.mock.method(crypto, "getRandomValues");
+    for (let index = 0; index < 3; index++) await network.getRecord(1, undefined, "binary", 0n);
+    const seeds = generator.mock.calls.map((call) => Buffer.from(call.arguments[0] as Uint8Array));
+    assert.deepEqual(
+      seeds.map((seed) => seed.length),
+      [32, 32, 32],
+    );
+    generator.mock.mockImplementation(() => assert.fail("the generator is unavailable"));
+    await assert.rejects(network.getRecord(1, undefined, "binary", 0n));
+    assert.equal(record.queryTimes.length, 3);
+  });
+});
