@@ -34,6 +34,8 @@ failover times in `publisher-rejoin.md` include it.
 
 ## The remaining exception
 
+`old-disks.md` replaces the marker that this section describes.
+
 Mirrors become intact only through a leader, so a new table's first leader must count empty mirrors. It also begins no
 epoch, so that the first edit is version 2. The exception needs a marker that only `create_table` writes. A backup from
 before the first edit has that marker, and restoring one signed version 2 again.

@@ -73,6 +73,12 @@ groups:
         annotations:
           summary: The stored table was damaged. Suspect the disk.
 
+      - alert: TpirTableSuperseded
+        expr: tpir_mirror_superseded_tables > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The mirror has kept a table with edits that a publisher recovery discarded. Tell the owner.
+
       - alert: TpirPublisherHasNoLeader
         # A replica that is down exports nothing, and an operator's Prometheus has no publisher targets at all.
         expr: >-
