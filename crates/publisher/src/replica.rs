@@ -1,19 +1,21 @@
-//! One publisher process: start-up, shared state and shutdown.
+//! The state that a publisher's tasks and request handlers share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, ensure};
 use tpir_node::{Node, PeerIdentity};
 use tpir_protocol::edit::ReplicaStatus;
 use tpir_replication::Source;
-use tpir_store::Store;
+use tpir_store::{Store, locate_high_water_mark};
 
 use crate::catch_up::Sources;
-use crate::leader::{Leadership, run_terms};
+use crate::config::Config;
 use crate::local_table::LocalTable;
 use crate::metrics::Metrics;
 use crate::raft::Member;
-use crate::{Config, api, raft};
+use crate::recovery_override::RecoveryOverride;
+use crate::session::Leadership;
 
 pub(crate) struct Replica {
     pub config: Config,
@@ -23,30 +25,15 @@ pub(crate) struct Replica {
     pub leadership: Arc<Leadership>,
     /// Serves the table to mirrors and collects their receipts.
     pub source: Source,
+    /// False while the table is a version 1 that no other node may copy yet.
+    pub is_table_published: AtomicBool,
+    pub recovery_override: Arc<RecoveryOverride>,
     pub metrics: Metrics,
-}
-
-/// Runs a replica until SIGTERM, SIGINT or a failed disk write.
-pub async fn run(config: Config) -> Result<()> {
-    let node = Node::start("publisher", &config.node).await?;
-    let opening_node = node.clone();
-    let replica = Arc::new(tokio::task::spawn_blocking(move || Replica::open(&opening_node, config)).await??);
-    let monitored_replica = replica.clone();
-    node.set_readiness_check(move || monitored_replica.check_readiness());
-    let router =
-        api::build_router(&replica).merge(raft::build_router(&replica.member)).merge(replica.source.build_router());
-
-    let participate = async {
-        let result = node.drain_token().run_until_cancelled(replica.participate()).await.unwrap_or(Ok(()));
-        replica.member.leave_group().await;
-        result
-    };
-    tokio::try_join!(node.serve(router), participate).map(drop)
 }
 
 impl Replica {
     /// Blocks while the store is verified.
-    fn open(node: &Node, config: Config) -> Result<Self> {
+    pub fn open(node: &Node, config: Config) -> Result<Self> {
         let (deployment, identity) = (node.deployment(), node.own_identity());
         ensure!(
             identity == PeerIdentity::Owner,
@@ -54,31 +41,26 @@ impl Replica {
         );
         config.validate(deployment)?;
         let signing_key = config.load_signing_key(deployment)?;
-        let table =
-            LocalTable::new(Store::open(&config.data_directory, deployment.publisher_key, deployment.table_id)?);
+        let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &config.data_directory)?;
+        let store = Store::open(&config.data_directory, deployment.publisher_key, deployment.table_id)?;
+        let table = LocalTable::new(store.with_high_water_mark(&mark_path)?);
         table.preload_planner();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
         let member = Arc::new(Member::open(&config, node, sources.clone(), signing_key)?);
         let leadership = Arc::new(Leadership::default());
         let source_leadership = leadership.clone();
         let source = Source::new(table.store.clone(), move || source_leadership.clone().get_source_status());
-        Ok(Self { config, table, sources, member, leadership, source, metrics: Metrics::register(node) })
-    }
-
-    /// Returns only on a failure.
-    async fn participate(self: &Arc<Self>) -> Result<()> {
-        let run_group = async {
-            let raft = self.member.join_group().await?;
-            tokio::select! {
-                error = self.member.run(raft) => Err(error),
-                never = run_terms(self, raft) => match never {},
-            }
-        };
-        tokio::select! {
-            biased;
-            error = self.table.store.wait_for_failure() => Err(error.into()),
-            result = run_group => result,
-        }
+        Ok(Self {
+            config,
+            table,
+            sources,
+            member,
+            leadership,
+            source,
+            is_table_published: AtomicBool::new(false),
+            recovery_override: Arc::default(),
+            metrics: Metrics::register(node),
+        })
     }
 
     /// Completes when `version` is acknowledged.
@@ -102,7 +84,7 @@ impl Replica {
     }
 
     /// Also refreshes the gauges, since it runs before each scrape.
-    fn check_readiness(&self) -> bool {
+    pub fn check_readiness(&self) -> bool {
         let (status, metrics) = (self.get_status(), &self.metrics);
         metrics.is_leader.set(status.can_commit().into());
         metrics.replicas.set(status.replica_count as i64);
