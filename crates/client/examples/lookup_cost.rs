@@ -24,35 +24,39 @@ use tpir_pir::OperatorId;
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_protocol::encode;
 use tpir_protocol::lookup::{
-    DIRECTORY_PATH, DirectoryContent, DirectoryReply, DirectoryUpdate, HEAD_PATH, HeadReply, QUERY_PATH, QueryOutcome,
+    DirectoryContent, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataUpdate, QUERY_PATH, QueryOutcome,
     QueryReply, ServedRange, ServerStatus,
 };
-use tpir_table::{Directory, Geometry, OPEN_SEPARATOR, SignedManifest, SigningKey, TableId, TableSize, TableState};
+use tpir_table::SigningKey;
 use tpir_testing::PortRange;
+
+use crate::empty_table::{TABLE_ID, create_empty_table};
+
+#[path = "common/empty_table.rs"]
+mod empty_table;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const TABLE_ID: TableId = TableId([1; 16]);
 const LOOKUP_COUNT: u32 = 1600;
 
 fn create_router(signing_key: &SigningKey, operator: OperatorId, is_liar: bool) -> Result<Router> {
-    let size = TableSize::from_uniform_records(1_000_000, 10, 1024);
-    let geometry = Geometry::choose(size, None)?;
-    let directory = Directory::new([0; 32], vec![OPEN_SEPARATOR; geometry.row_count()])?;
-    let state = TableState::create_genesis(TABLE_ID, geometry, size, directory.clone(), &[])?;
-    let manifest = SignedManifest::sign(state.manifest().clone(), signing_key);
-    let status =
-        ServerStatus { range: Some(ServedRange { oldest_version: 1, newest: manifest.clone() }), is_draining: false };
-    let mut answer = vec![0; geometry.answer_bytes()];
+    let (manifest, metadata) = create_empty_table(signing_key, 1_000_000, 1024)?;
+    let create_status = |newest| ServerStatus {
+        range: Some(ServedRange { oldest_version: 1, newest }),
+        is_draining: false,
+        reports_fallbacks: false,
+    };
+    let mut answer = vec![0; manifest.matrices.records.geometry.full_answer_bytes()];
     answer[operator.index()] = is_liar.into();
+    let (manifest, directory) = (manifest.signed().clone(), DirectoryContent::Whole(metadata.directory.pack()));
     let replies = [
-        (HEAD_PATH, encode(&HeadReply { status: status.clone(), endpoints: Vec::new() })),
+        (HEAD_PATH, encode(&HeadReply { status: create_status(Some(manifest.clone())), endpoints: Vec::new() })),
         (
-            DIRECTORY_PATH,
-            encode(&DirectoryReply::Ok(DirectoryUpdate { manifest, content: DirectoryContent::Whole(directory) })),
+            METADATA_PATH,
+            encode(&MetadataReply::Ok(MetadataUpdate { manifest, directory, dictionary: None, public_page: None })),
         ),
-        (QUERY_PATH, encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) })),
+        (QUERY_PATH, encode(&QueryReply { status: create_status(None), outcome: QueryOutcome::Answer(&answer) })),
     ];
     Ok(replies.into_iter().fold(Router::new(), |router, (path, reply)| {
         let reply = Bytes::from(reply);

@@ -9,13 +9,24 @@ use crate::{
     ZERO_HASH, find_record, hash_row,
 };
 
-/// A row that matches a signed manifest. Only [`verify_row`] and [`verify_half`] construct one.
+/// A row that matches a signed manifest. Only [`verify_row`] and [`verify_half`] accept one from the network.
+#[derive(Clone)]
 pub struct VerifiedRow {
     /// The Merkle path, then the row.
     answer: Vec<u8>,
 }
 
 impl VerifiedRow {
+    /// Returns the Merkle path, then the padded row.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.answer
+    }
+
+    /// Restores a row that another thread of this program has verified, from [`Self::as_bytes`].
+    pub fn from_trusted_bytes(bytes: &[u8]) -> Option<Self> {
+        (bytes.len() >= PROOF_BYTES).then(|| Self { answer: bytes.to_vec() })
+    }
+
     /// Returns the record with `key`. `None` proves absence if the directory maps `key` to this row.
     ///
     /// `dictionary` is the one that the manifest commits to. The running time depends on the row and on `key`.

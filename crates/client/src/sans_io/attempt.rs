@@ -4,10 +4,10 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tpir_pir::{QUORUM_SIZE, Quorum, decode_answers, generate_shares};
 use tpir_protocol::encode;
-use tpir_protocol::lookup::QueryRequest;
-use tpir_table::verify_answer;
+use tpir_protocol::lookup::{QueryKind, QueryRequest};
+use tpir_table::{VerifiedRow, verify_half};
 
-use super::directory_cache::Snapshot;
+use super::metadata_cache::Snapshot;
 use super::request::{Request, RequestContext};
 use super::round::Round;
 
@@ -26,14 +26,18 @@ impl Attempt {
         contexts: Vec<RequestContext>,
         rng: &mut StdRng,
     ) -> (Self, Vec<Request>) {
-        let Snapshot { manifest, directory } = &snapshot;
+        let Snapshot { manifest, matrix, metadata } = &snapshot;
         let mut round = Round::new(&contexts);
-        let row_index = directory.locate(key);
-        let (priority, version, manifest_hash) = (rng.random(), manifest.version(), manifest.hash());
-        let shares = generate_shares(manifest.get().geometry.pair_count, row_index, rng);
+        let row_index = metadata.directory.locate(key);
+        let (priority, version, manifest_hash) = (rng.random(), manifest.version, manifest.hash());
+        let shares = generate_shares(snapshot.geometry().group_count, row_index, rng);
         let create_request = |context: RequestContext| {
             let share = shares[context.operator.index()].as_bytes();
-            Request::new(context, encode(&QueryRequest { priority, version, manifest_hash, share }).into())
+            let kind = QueryKind::Full { is_fallback: false };
+            Request::new(
+                context,
+                encode(&QueryRequest { priority, version, manifest_hash, matrix: *matrix, kind, share }).into(),
+            )
         };
         let requests: Vec<_> = contexts.into_iter().map(create_request).collect();
         round.idle_timeout = requests[0].idle_timeout;
@@ -41,11 +45,11 @@ impl Attempt {
     }
 
     pub(super) fn version(&self) -> u64 {
-        self.snapshot.manifest.version()
+        self.snapshot.manifest.version
     }
 
-    /// Decodes each untried quorum of the answers so far, and returns the first decoded answer that verifies.
-    pub(super) fn find_verified_answer(&mut self) -> Option<Vec<u8>> {
+    /// Decodes each untried quorum of the answers so far, and returns the first row that verifies.
+    pub(super) fn find_verified_row(&mut self) -> Option<VerifiedRow> {
         if self.round.count_successes() < QUORUM_SIZE {
             return None;
         }
@@ -55,8 +59,8 @@ impl Attempt {
                 continue;
             }
             let decoded = decode_answers(quorum, answers.map(Option::unwrap_or_default), self.row_index);
-            if verify_answer(self.snapshot.manifest.get(), self.row_index, &decoded).is_some() {
-                return Some(decoded);
+            if let Some(row) = verify_half(&self.snapshot.manifest, self.snapshot.matrix, self.row_index, &decoded) {
+                return Some(row);
             }
             self.rejected_quorums.push(quorum);
         }

@@ -2,22 +2,34 @@
 
 use std::fmt;
 
+use serde_bytes::Bytes;
 use tpir_protocol::{decode, encode};
-use tpir_table::{PROOF_BYTES, find_record};
+use tpir_table::{Blob, Dictionary, INDEX_KEY_PREFIX, Record, VerifiedRow};
 
 use crate::{Outcome, Refusal, RefusalReason};
 
+/// The lookup of this key sends no query. Its record's value is the public page of the index matrix.
+pub const PUBLIC_PAGE_KEY: [u8; 1] = [INDEX_KEY_PREFIX];
+
 /// The verified row that holds the requested key if any row does. Nothing has parsed it yet.
 ///
-/// Its size, and all work that produced it, are the same for every key.
+/// Its size, and all work that produced it, are the same for every key of a matrix.
 #[derive(Clone)]
 pub struct FetchedRow {
     pub(super) version: u64,
     pub(super) attempt_count: u32,
     pub(super) key: Vec<u8>,
-    /// The Merkle path and the padded row, as verified.
-    pub(super) answer: Vec<u8>,
+    pub(super) content: Content,
 }
+
+#[derive(Clone)]
+pub(super) enum Content {
+    Row(VerifiedRow, Dictionary),
+    PublicPage(Blob),
+}
+
+/// The version, attempt count and key, then a row with its dictionary or else a public page.
+type Encoding<'a> = (u64, u32, &'a Bytes, Result<(&'a Bytes, Dictionary), Blob>);
 
 impl FetchedRow {
     pub fn version(&self) -> u64 {
@@ -29,27 +41,37 @@ impl FetchedRow {
         self.attempt_count
     }
 
-    /// Finds the requested key in the row. The running time depends on the key, so do not call this on a thread that
-    /// serves connections, and let no request or close wait for it.
+    /// Finds the requested key in the row and decompresses its record. The running time depends on the key, so do not
+    /// call this on a thread that serves connections, and let no request or close wait for it.
     ///
     /// An error means that the publisher signed a malformed row. Do not retry: only that row's keys fail.
     pub fn find_record(self) -> Result<Outcome, Refusal> {
-        let Self { version, attempt_count, key, answer } = self;
-        let record = find_record(&answer[PROOF_BYTES..], &key)
-            .map_err(|_| Refusal { reason: RefusalReason::Unverifiable, attempt_count })?;
-        Ok(Outcome { version, record: record.map(|record| record.to_record()), attempt_count })
+        let Self { version, attempt_count, key, content } = self;
+        let record = match content {
+            Content::Row(row, dictionary) => row.find_record(&key, &dictionary),
+            Content::PublicPage(page) => page.unpack().map(|page| (!page.is_empty()).then(|| Record::new(key, page))),
+        };
+        let record = record.map_err(|_| Refusal { reason: RefusalReason::Unverifiable, attempt_count })?;
+        Ok(Outcome { version, record, attempt_count })
     }
 
     /// Serialises the row with its key, for a thread that shares no memory with this one, such as a Web Worker.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let [key, answer] = [&self.key, &self.answer].map(|bytes| serde_bytes::Bytes::new(bytes));
-        encode(&(self.version, self.attempt_count, key, answer))
+        let content = match &self.content {
+            Content::Row(row, dictionary) => Ok((Bytes::new(row.as_bytes()), dictionary.clone())),
+            Content::PublicPage(page) => Err(page.clone()),
+        };
+        encode::<Encoding>(&(self.version, self.attempt_count, Bytes::new(&self.key), content))
     }
 
     /// Restores the output of [`Self::to_bytes`]. It does not verify the row again, so `bytes` must be trusted.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (version, attempt_count, key, answer): (u64, u32, &[u8], &[u8]) = decode(bytes).ok()?;
-        (answer.len() >= PROOF_BYTES).then(|| Self { version, attempt_count, key: key.into(), answer: answer.into() })
+        let (version, attempt_count, key, content) = decode::<Encoding>(bytes).ok()?;
+        let content = match content {
+            Ok((row, dictionary)) => Content::Row(VerifiedRow::from_trusted_bytes(row)?, dictionary),
+            Err(page) => Content::PublicPage(page),
+        };
+        Some(Self { version, attempt_count, key: key.to_vec(), content })
     }
 }
 

@@ -1,22 +1,20 @@
-//! The state machine of one lookup: heads, version choice, directory, attempts and ordered return.
+//! The state machine of one lookup: heads, version choice, metadata, attempts and ordered return.
 
 use std::collections::VecDeque;
 use std::mem;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tpir_pir::{MAX_FAULT_COUNT, QUORUM_SIZE};
-use tpir_table::validate_key;
+use tpir_table::{INDEX_KEY_PREFIX, MatrixId, VerifiedManifest, validate_key};
 
 use super::attempt::Attempt;
-use super::directory_cache::Snapshot;
-use super::directory_fetch::DirectoryFetch;
-use super::fetched_row::FetchedRow;
+use super::fetched_row::{Content, FetchedRow, PUBLIC_PAGE_KEY};
 use super::floor::{Floor, Registration};
-use super::manifests::VerifiedManifest;
+use super::metadata_cache::Snapshot;
+use super::metadata_fetch::MetadataFetch;
 use super::request::{Event, Request, RequestKind};
 use super::retry::RetryPolicy;
 use super::round::Round;
@@ -72,6 +70,7 @@ pub struct Lookup {
     session: Session,
     floor: Floor,
     key: Vec<u8>,
+    matrix: MatrixId,
     min_version: u64,
     pin: Option<VersionPin>,
     /// Whether the driver must read the stored floor before the lookup starts.
@@ -82,7 +81,7 @@ pub struct Lookup {
     phase: Phase,
     outbox: VecDeque<Request>,
     candidates: Candidates,
-    directory_fetch: DirectoryFetch,
+    metadata_fetch: MetadataFetch,
     retry_policy: RetryPolicy,
     /// Attempts that can still succeed. A retry does not abandon the earlier ones.
     attempts: Vec<Attempt>,
@@ -95,7 +94,7 @@ pub struct Lookup {
 enum Phase {
     ChoosingVersion,
     AwaitingHeads(Box<Round>),
-    AwaitingDirectory(Arc<VerifiedManifest>),
+    AwaitingMetadata(VerifiedManifest),
     AwaitingAnswers {
         round_id: u64,
     },
@@ -116,6 +115,8 @@ enum Phase {
 type Transition = (Phase, Option<Step>);
 
 impl Lookup {
+    /// A `key` that starts with [`INDEX_KEY_PREFIX`] is read from the index matrix, which operators can tell.
+    ///
     /// `seed` must come from the operating system's generator. One in the process's memory repeats its output after
     /// a `fork`, and an operator that sees two lookups with the same seed learns both rows.
     pub fn new(
@@ -130,6 +131,7 @@ impl Lookup {
             session,
             floor,
             key: key.to_vec(),
+            matrix: if key.first() == Some(&INDEX_KEY_PREFIX) { MatrixId::Index } else { MatrixId::Records },
             min_version: options.min_version,
             pin: None,
             needs_stored_floor: false,
@@ -139,7 +141,7 @@ impl Lookup {
             phase: validate_key(key).map_or(Phase::Refused(RefusalReason::InvalidKey), |()| Phase::ChoosingVersion),
             outbox: VecDeque::new(),
             candidates: Candidates::default(),
-            directory_fetch: DirectoryFetch::default(),
+            metadata_fetch: MetadataFetch::default(),
             retry_policy: RetryPolicy::new(),
             attempts: Vec::new(),
             attempt_count: 0,
@@ -176,7 +178,7 @@ impl Lookup {
         let mut rounds = self.attempts.iter_mut().map(|attempt| &mut attempt.round).chain(head_round);
         match rounds.find(|round| round.id() == event.round_id) {
             Some(round) => round.handle_event(event),
-            None => self.directory_fetch.handle_event(&event),
+            None => self.metadata_fetch.handle_event(&event),
         }
     }
 
@@ -216,7 +218,7 @@ impl Lookup {
                 (self.choose_version(now)?.unwrap_or_else(|| self.start_head_round(now)), None)
             }
             Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
-            Phase::AwaitingDirectory(manifest) => self.await_directory(manifest, now),
+            Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
             Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
             Phase::Holding { ref row, until } if now < until && self.floor.would_overtake_lookup(row.version) => {
                 (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
@@ -270,40 +272,48 @@ impl Lookup {
         let min_version = self.get_min_version();
         self.attempts.retain(|attempt| attempt.version() >= min_version);
         for attempt in &mut self.attempts {
-            let Some(answer) = attempt.find_verified_answer() else { continue };
-            let (version, latency) = (attempt.version(), now.saturating_sub(attempt.round.started_at()));
-            let is_accepted =
-                self.pin.as_ref().is_none_or(|pin| pin.try_pin(&attempt.snapshot, latency, &self.candidates));
-            self.attempts.clear();
-            if !is_accepted {
-                return Ok(Some(Phase::ChoosingVersion));
-            }
-            self.register_version(version);
-            let row = FetchedRow { version, attempt_count: self.attempt_count, key: self.key.clone(), answer };
-            let until = self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR));
-            return Ok(Some(Phase::Holding { row, until }));
+            let Some(row) = attempt.find_verified_row() else { continue };
+            let (snapshot, latency) = (attempt.snapshot.clone(), now.saturating_sub(attempt.round.started_at()));
+            let content = Content::Row(row, snapshot.metadata.dictionary.clone());
+            return Ok(Some(self.accept_content(&snapshot.manifest, content, latency, now)));
         }
         self.attempts.iter().try_for_each(|attempt| RetryPolicy::check_final_refusal(&attempt.round))?;
         Ok(None)
     }
 
+    /// Returns the holding phase, unless a concurrent lookup has pinned another version than that of `manifest`.
+    fn accept_content(
+        &mut self,
+        manifest: &VerifiedManifest,
+        content: Content,
+        latency: Duration,
+        now: Duration,
+    ) -> Phase {
+        self.attempts.clear();
+        if self.pin.as_ref().is_some_and(|pin| !pin.try_pin(manifest, latency, &self.candidates)) {
+            return Phase::ChoosingVersion;
+        }
+        self.register_version(manifest.version);
+        let row =
+            FetchedRow { version: manifest.version, attempt_count: self.attempt_count, key: self.key.clone(), content };
+        Phase::Holding { row, until: self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR)) }
+    }
+
     /// Returns `None` if the statuses offer no version.
     fn choose_version(&mut self, now: Duration) -> Result<Option<Phase>, RefusalReason> {
         let min_version = self.get_min_version();
-        let phase = match self.pin.as_ref().and_then(VersionPin::get_snapshot) {
-            Some(snapshot) if snapshot.manifest.version() < min_version => {
+        let manifest = match self.pin.as_ref().and_then(VersionPin::get_manifest) {
+            Some(manifest) if manifest.version < min_version => {
                 return Err(RefusalReason::NoCommonVersion { min_version });
             }
-            Some(snapshot) => Some(self.start_attempt(snapshot, now)),
+            Some(manifest) => Some(manifest),
             None => {
                 let session = &mut *self.session.lock();
-                let manifest =
-                    self.candidates.choose_version(&session.statuses, &mut session.verifier, min_version, now);
-                manifest.map(Phase::AwaitingDirectory)
+                self.candidates.choose_version(&session.statuses, &mut session.verifier, min_version, now)
             }
         };
-        self.lacks_common_version &= phase.is_none();
-        Ok(phase)
+        self.lacks_common_version &= manifest.is_none();
+        Ok(manifest.map(Phase::AwaitingMetadata))
     }
 
     fn start_head_round(&mut self, now: Duration) -> Phase {
@@ -314,10 +324,17 @@ impl Lookup {
         // Later rounds wait as long as the lookup has run, so that a slow link does not restart them forever.
         round.idle_timeout = self.get_age(now).clamp(MIN_HEAD_TIMEOUT, round.idle_timeout);
         self.outbox.extend(contexts.into_iter().map(|context| Request::new(context, Bytes::new())));
-        // Saves a cold client one round trip: this directory is the chosen version's, or a small diff from it.
-        if session.directories.get_latest().is_none() {
-            self.directory_fetch = DirectoryFetch::default();
-            self.outbox.extend(self.directory_fetch.create_request(&mut session, None, timeout, &mut self.rng, now));
+        // Saves a cold client one round trip: this metadata is the chosen version's, or a small diff from it.
+        if session.matrices[self.matrix].cache.get_latest().is_none() {
+            self.metadata_fetch = MetadataFetch::default();
+            self.outbox.extend(self.metadata_fetch.create_request(
+                &mut session,
+                self.matrix,
+                None,
+                timeout,
+                &mut self.rng,
+                now,
+            ));
         }
         Phase::AwaitingHeads(round)
     }
@@ -339,37 +356,56 @@ impl Lookup {
         Ok((handle_failed_round(&round, &self.session, &mut self.retry_policy, now)?, None))
     }
 
-    fn await_directory(&mut self, manifest: Arc<VerifiedManifest>, now: Duration) -> Transition {
+    fn await_metadata(&mut self, manifest: VerifiedManifest, now: Duration) -> Result<Transition, RefusalReason> {
         let (min_version, timeout) = (self.get_min_version(), self.get_timeout());
-        if manifest.version() < min_version {
-            return self.restart_above_floor();
+        if manifest.version < min_version {
+            return Ok(self.restart_above_floor());
         }
         let mut session = self.session.lock();
-        let mut snapshot = session.select_snapshot(&manifest, now);
+        let mut snapshot = session.select_snapshot(self.matrix, &manifest, now);
         if snapshot.is_none() {
-            if self.directory_fetch.has_failed() {
-                self.directory_fetch = DirectoryFetch::default();
+            if self.metadata_fetch.has_failed() {
+                let is_refused = mem::take(&mut self.metadata_fetch).has_version_refusal;
+                if let Some(pin) = self.pin.as_ref().filter(|pin| is_refused && pin.get_manifest().is_some()) {
+                    return Err(pin.select_expiry_refusal(timeout, now));
+                }
                 self.candidates.reject_version(&manifest);
-                return (Phase::BackingOff { until: now + self.retry_policy.take_backoff(), needs_heads: true }, None);
+                return Ok((
+                    Phase::BackingOff { until: now + self.retry_policy.take_backoff(), needs_heads: true },
+                    None,
+                ));
             }
-            let request =
-                self.directory_fetch.create_request(&mut session, Some(&manifest), timeout, &mut self.rng, now);
+            let request = self.metadata_fetch.create_request(
+                &mut session,
+                self.matrix,
+                Some(&manifest),
+                timeout,
+                &mut self.rng,
+                now,
+            );
             self.outbox.extend(request);
             // The previous choice may be the version that a pinned group has just given up.
             if self.attempt_count == 0 && self.pin.is_none() {
-                snapshot = session.find_fallback(manifest.version(), min_version, now);
+                snapshot = session.find_fallback(self.matrix, manifest.version, min_version, now);
             }
         }
         drop(session);
-        match snapshot {
+        Ok(match snapshot {
+            Some(snapshot) if self.matrix == MatrixId::Index && self.key == PUBLIC_PAGE_KEY => {
+                let content = Content::PublicPage(snapshot.metadata.public_page.clone());
+                (self.accept_content(&snapshot.manifest, content, Duration::ZERO, now), None)
+            }
             Some(snapshot) => (self.start_attempt(snapshot, now), None),
-            None => (Phase::AwaitingDirectory(manifest), Some(Step::WaitUntil(self.compute_recheck_time(now)))),
-        }
+            None => (Phase::AwaitingMetadata(manifest), Some(Step::WaitUntil(self.compute_recheck_time(now)))),
+        })
     }
 
     fn start_attempt(&mut self, snapshot: Snapshot, now: Duration) -> Phase {
-        self.register_version(snapshot.manifest.version());
-        let kind = RequestKind::Query { answer_bytes: snapshot.manifest.get().geometry.answer_bytes() };
+        self.register_version(snapshot.manifest.version);
+        let kind = RequestKind::Query {
+            manifest: snapshot.manifest.clone(),
+            answer_bytes: snapshot.geometry().full_answer_bytes(),
+        };
         let mut session = self.session.lock();
         self.outbox.extend(session.create_refresh_requests(&mut self.rng, now));
         let contexts = session.create_round_contexts(kind, &mut self.rng, now);
@@ -381,7 +417,7 @@ impl Lookup {
         self.attempts.retain(|attempt| attempt.round.can_progress());
         self.attempts.push(attempt);
         self.attempt_count += 1;
-        self.directory_fetch = DirectoryFetch::default();
+        self.metadata_fetch = MetadataFetch::default();
         Phase::AwaitingAnswers { round_id }
     }
 
@@ -390,9 +426,11 @@ impl Lookup {
             return Ok(self.restart_above_floor());
         };
         let stall_deadline = attempt.round.compute_stall_deadline(&self.session.lock().statuses);
-        let expiry = (self.pin.as_ref().filter(|_| attempt.round.has_version_refusal()))
-            .and_then(|pin| Some((pin, attempt.round.started_at() + pin.compute_expiry_timeout(attempt.version())?)));
-        let deadline = expiry.map_or(stall_deadline, |(_, expires_at)| stall_deadline.max(expires_at));
+        let started_at = attempt.round.started_at();
+        let expiry = (self.pin.as_ref().filter(|_| attempt.round.has_version_refusal())).and_then(|pin| {
+            Some((pin, started_at + pin.compute_expiry_timeout(attempt.version(), stall_deadline - started_at)?))
+        });
+        let deadline = expiry.map_or(stall_deadline, |(_, expires_at)| expires_at);
         if attempt.round.can_progress() && now < deadline {
             return Ok((Phase::AwaitingAnswers { round_id }, Some(Step::WaitUntil(deadline))));
         }

@@ -8,13 +8,13 @@
 //! A lookup ends with a [`FetchedRow`], in which the driver finds the key off its I/O thread.
 
 mod attempt;
-mod directory_cache;
-mod directory_fetch;
 mod endpoints;
 mod fetched_row;
 mod floor;
 mod lookup;
 mod manifests;
+mod metadata_cache;
+mod metadata_fetch;
 mod request;
 mod retry;
 mod round;
@@ -25,7 +25,7 @@ mod version_choice;
 mod version_pin;
 
 pub use endpoints::EndpointPolicy;
-pub use fetched_row::FetchedRow;
+pub use fetched_row::{FetchedRow, PUBLIC_PAGE_KEY};
 pub use floor::Floor;
 pub use lookup::{Lookup, LookupOptions, Step};
 pub use request::{Event, Request, RequestContext};

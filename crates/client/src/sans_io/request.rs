@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
-use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH, MAX_ENVELOPE_BYTES, MAX_HEAD_REPLY_BYTES, QUERY_PATH, Refusal};
-use tpir_table::{Directory, Hash, MAX_ROW_COUNT};
+use tpir_protocol::lookup::{HEAD_PATH, MAX_ENVELOPE_BYTES, MAX_HEAD_REPLY_BYTES, METADATA_PATH, QUERY_PATH, Refusal};
+use tpir_table::{Hash, MAX_BLOB_BYTES, MAX_ROW_COUNT, MatrixId, MatrixMetadata, VerifiedManifest};
 
+/// A directory, a dictionary and a public page, with room for packing that expands them.
+const MAX_METADATA_BYTES: usize = (MAX_ROW_COUNT as usize + 2 * MAX_BLOB_BYTES) / 64 * 65;
 /// A request fails after this long without a byte of its reply, unless its upload may take longer.
 pub(super) const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A driver cannot observe the progress of an upload, so a round gets the time that it needs at 100 kbit/s.
@@ -52,8 +54,8 @@ pub struct Event {
 #[derive(Clone)]
 pub(super) enum RequestKind {
     Head,
-    Directory { manifest_hash: Option<Hash>, base: Option<Arc<Directory>> },
-    Query { answer_bytes: usize },
+    Metadata { matrix: MatrixId, manifest_hash: Option<Hash>, base: Option<Arc<MatrixMetadata>> },
+    Query { manifest: VerifiedManifest, answer_bytes: usize },
 }
 
 pub(super) enum Reply {
@@ -69,8 +71,8 @@ impl Request {
     pub(super) fn new(context: RequestContext, body: Bytes) -> Self {
         let (path, max_reply_bytes) = match context.kind {
             RequestKind::Head => (HEAD_PATH, MAX_HEAD_REPLY_BYTES),
-            RequestKind::Directory { .. } => (DIRECTORY_PATH, MAX_ENVELOPE_BYTES + MAX_ROW_COUNT as usize),
-            RequestKind::Query { answer_bytes } => (QUERY_PATH, MAX_ENVELOPE_BYTES + answer_bytes),
+            RequestKind::Metadata { .. } => (METADATA_PATH, MAX_ENVELOPE_BYTES + MAX_METADATA_BYTES),
+            RequestKind::Query { answer_bytes, .. } => (QUERY_PATH, MAX_ENVELOPE_BYTES + answer_bytes),
         };
         let (operator, endpoint) = (context.operator, context.endpoint.clone());
         let upload_seconds = (OPERATOR_COUNT * body.len()) as f64 / MIN_UPLOAD_BYTES_PER_SECOND;

@@ -10,25 +10,25 @@ use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId};
 use tpir_protocol::browser_url::{BrowserUrlError, validate_browser_urls};
 use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::lookup::{
-    DirectoryContent, DirectoryReply, DirectoryUpdate, HeadReply, QueryOutcome, QueryReply, ServerStatus,
+    DirectoryContent, HeadReply, MetadataReply, MetadataUpdate, QueryOutcome, QueryReply, ServerStatus,
 };
 use tpir_protocol::{decode, encode};
-use tpir_table::Directory;
+use tpir_table::{Hash, ManifestVerifier, MatrixId, MatrixMetadata, PerMatrix, VerifiedManifest};
 
-use super::directory_cache::{DirectoryCache, Snapshot};
-use super::directory_fetch::PendingDownload;
 use super::endpoints::{EndpointPolicy, EndpointPool, Health};
-use super::manifests::{ManifestVerifier, VerifiedManifest};
+use super::manifests::ManifestCache;
+use super::metadata_cache::{MetadataCache, Snapshot};
+use super::metadata_fetch::PendingDownload;
 use super::request::{Event, Reply, Request, RequestContext, RequestKind};
 use super::round::Round;
-use super::statuses::Statuses;
+use super::statuses::{ClaimedRange, Statuses};
 
 /// A busy client sends heads this often, to learn of added, drained and recovered endpoints.
 const HEAD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// While a newer directory downloads, lookups use the previous choice of version for at most this long.
+/// While newer metadata downloads, lookups use the previous choice of version for at most this long.
 const MAX_FALLBACK_AGE: Duration = Duration::from_secs(1);
 
-/// Operator statuses, endpoints, manifests and directories. Clones share them.
+/// Operator statuses, endpoints, manifests and metadata. Clones share them.
 #[derive(Clone)]
 pub struct Session(Arc<Mutex<SessionState>>);
 
@@ -44,16 +44,21 @@ pub enum InvalidConfig {
 
 pub(super) struct SessionState {
     pub(super) statuses: Statuses,
-    pub(super) verifier: ManifestVerifier,
-    pub(super) directories: DirectoryCache,
-    pub(super) pending_download: Option<PendingDownload>,
-    /// The latest directory sources that were too slow, newest first. Others are preferred.
+    pub(super) verifier: ManifestCache,
+    pub(super) matrices: PerMatrix<MatrixKnowledge>,
+    /// The latest metadata sources that were too slow, newest first. Others are preferred.
     pub(super) slow_sources: [Option<OperatorId>; MAX_FAULT_COUNT],
     endpoint_pools: Vec<EndpointPool>,
-    /// The latest chosen version whose directory was cached, and the time of that choice.
-    previous_choice: Option<(Snapshot, Duration)>,
     next_refresh_at: Duration,
     last_round_id: u64,
+}
+
+#[derive(Default)]
+pub(super) struct MatrixKnowledge {
+    pub(super) cache: MetadataCache,
+    pub(super) pending_download: Option<PendingDownload>,
+    /// The latest chosen version whose metadata was cached, and the time of that choice.
+    previous_choice: Option<(Snapshot, Duration)>,
 }
 
 impl Session {
@@ -73,12 +78,13 @@ impl Session {
         };
         Ok(Self(Arc::new(Mutex::new(SessionState {
             statuses: Statuses::default(),
-            verifier: ManifestVerifier::new(config.table_id, config.publisher_key),
-            directories: DirectoryCache::default(),
-            pending_download: None,
+            verifier: ManifestCache::new(ManifestVerifier {
+                table_id: config.table_id,
+                publisher_key: config.publisher_key,
+            }),
+            matrices: PerMatrix::default(),
             slow_sources: Default::default(),
             endpoint_pools: config.operators.iter().map(create_pool).collect::<Result<_, _>>()?,
-            previous_choice: None,
             next_refresh_at: Duration::ZERO,
             last_round_id: 0,
         }))))
@@ -97,12 +103,14 @@ impl Session {
             (_, None) => None,
         };
         state.endpoint_pools[context.operator.index()].record_reply(&context.endpoint, health, context.sent_at, now);
-        if let Some(range) = status.and_then(|status| status.range) {
+        if let Some(range) = status.and_then(|status| resolve_range(status, &context.kind)) {
             state.statuses.record_range(context.operator, range, context.sent_at, now);
         }
-        if matches!(context.kind, RequestKind::Directory { .. }) {
+        if let RequestKind::Metadata { matrix, .. } = context.kind {
             let is_success = matches!(reply, Reply::Success(_));
-            state.pending_download.take_if(|pending| is_success || pending.round_id == context.round_id);
+            state.matrices[matrix]
+                .pending_download
+                .take_if(|pending| is_success || pending.round_id == context.round_id);
         }
         Event { operator: context.operator, round_id: context.round_id, received_at: now, reply }
     }
@@ -112,16 +120,24 @@ impl Session {
         self.lock().statuses.record_transfer(context.operator, now);
     }
 
-    /// Serialises the latest directory with its manifest. Both are public and independent of any key.
+    /// Serialises the records' latest directory with its dictionary and manifest. All are public and independent of
+    /// any key.
     pub fn export_directory(&self) -> Option<Vec<u8>> {
-        let snapshot = self.lock().directories.get_latest()?.clone();
-        let content = DirectoryContent::Whole(Directory::clone(&snapshot.directory));
-        Some(encode(&DirectoryUpdate { manifest: snapshot.manifest.signed().clone(), content }))
+        let Snapshot { manifest, metadata, .. } = self.lock().matrices.records.cache.get_latest()?.clone();
+        Some(encode(&MetadataUpdate {
+            manifest: manifest.signed().clone(),
+            directory: DirectoryContent::Whole(metadata.directory.pack()),
+            dictionary: Some(metadata.dictionary.clone()),
+            public_page: Some(metadata.public_page.clone()),
+        }))
     }
 
     /// Caches the output of [`Self::export_directory`]. Returns `false` if `bytes` does not verify.
     pub fn import_directory(&self, bytes: &[u8]) -> bool {
-        decode(bytes).ok().and_then(|update| self.lock().insert_directory(update, None)).is_some()
+        decode(bytes)
+            .ok()
+            .and_then(|update| self.lock().insert_metadata(MatrixId::Records, None, update, None))
+            .is_some()
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, SessionState> {
@@ -187,17 +203,28 @@ impl SessionState {
         }
     }
 
-    /// Returns the snapshot of the chosen `manifest` if its directory is cached, and remembers it as the fallback.
-    pub(super) fn select_snapshot(&mut self, manifest: &Arc<VerifiedManifest>, now: Duration) -> Option<Snapshot> {
-        let snapshot = self.directories.find_snapshot(manifest)?;
-        self.previous_choice = Some((snapshot.clone(), now));
+    /// Returns the snapshot of the chosen `manifest` if its metadata is cached, and remembers it as the fallback.
+    pub(super) fn select_snapshot(
+        &mut self,
+        matrix: MatrixId,
+        manifest: &VerifiedManifest,
+        now: Duration,
+    ) -> Option<Snapshot> {
+        let snapshot = self.matrices[matrix].cache.find_snapshot(manifest)?;
+        self.matrices[matrix].previous_choice = Some((snapshot.clone(), now));
         Some(snapshot)
     }
 
     /// Returns the previous choice if it is recent and as many operators serve it as serve `chosen_version`.
-    pub(super) fn find_fallback(&self, chosen_version: u64, min_version: u64, now: Duration) -> Option<Snapshot> {
-        let (snapshot, chosen_at) = self.previous_choice.as_ref()?;
-        let version = snapshot.manifest.version();
+    pub(super) fn find_fallback(
+        &self,
+        matrix: MatrixId,
+        chosen_version: u64,
+        min_version: u64,
+        now: Duration,
+    ) -> Option<Snapshot> {
+        let (snapshot, chosen_at) = self.matrices[matrix].previous_choice.as_ref()?;
+        let version = snapshot.manifest.version;
         let is_usable = now < *chosen_at + MAX_FALLBACK_AGE
             && version >= min_version
             && self.statuses.count_support(version, now) >= self.statuses.count_support(chosen_version, now);
@@ -216,17 +243,20 @@ impl SessionState {
                 let HeadReply { status, endpoints } = decode(body).ok()?;
                 self.endpoint_pools[context.operator.index()].set_advertised(&endpoints);
                 self.statuses.record_head_latency(context.operator, now.saturating_sub(context.sent_at));
-                status.range.is_some().then_some((Reply::Success(Bytes::new()), Some(status)))
+                status
+                    .range
+                    .as_ref()
+                    .is_some_and(|range| range.newest.is_some())
+                    .then_some((Reply::Success(Bytes::new()), Some(status)))
             }
-            RequestKind::Directory { manifest_hash, base } => match decode::<DirectoryReply>(body).ok()? {
-                Ok(update) if manifest_hash.is_some_and(|hash| hash != update.manifest.compute_hash()) => None,
+            RequestKind::Metadata { matrix, manifest_hash, base } => match decode::<MetadataReply>(body).ok()? {
                 Ok(update) => {
-                    self.insert_directory(update, base.as_deref())?;
+                    self.insert_metadata(*matrix, *manifest_hash, update, base.as_deref())?;
                     Some((Reply::Success(Bytes::new()), None))
                 }
                 Err(refusal) => Some((refusal.into(), None)),
             },
-            RequestKind::Query { answer_bytes } => {
+            RequestKind::Query { answer_bytes, .. } => {
                 let QueryReply { status, outcome } = decode(body).ok()?;
                 match outcome {
                     QueryOutcome::Answer(answer) if answer.len() != *answer_bytes => None,
@@ -237,9 +267,29 @@ impl SessionState {
         }
     }
 
-    fn insert_directory(&mut self, update: DirectoryUpdate, base: Option<&Directory>) -> Option<()> {
+    fn insert_metadata(
+        &mut self,
+        matrix: MatrixId,
+        expected_hash: Option<Hash>,
+        update: MetadataUpdate,
+        base: Option<&MatrixMetadata>,
+    ) -> Option<()> {
         let manifest = self.verifier.verify(&update.manifest)?;
-        self.directories.insert(Snapshot::verify(manifest, update.content, base)?);
+        if expected_hash.is_some_and(|hash| hash != manifest.hash()) {
+            return None;
+        }
+        self.matrices[matrix].cache.insert(Snapshot::verify(manifest, matrix, update, base)?);
         Some(())
     }
+}
+
+/// The reply to a query omits the newest manifest if it is the one that the query named.
+fn resolve_range(status: ServerStatus, kind: &RequestKind) -> Option<ClaimedRange> {
+    let range = status.range?;
+    let newest = match (range.newest, kind) {
+        (Some(newest), _) => newest,
+        (None, RequestKind::Query { manifest, .. }) => manifest.signed().clone(),
+        (None, _) => return None,
+    };
+    Some(ClaimedRange { oldest_version: range.oldest_version, newest_version: newest.get_claimed_version(), newest })
 }

@@ -1,10 +1,9 @@
 //! What each operator last claimed to serve, which is unverified, and when it last sent something.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId};
-use tpir_protocol::lookup::ServedRange;
+use tpir_table::SignedManifest;
 
 /// An older claim is ignored, so a client that has been idle for this long starts with a head round.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(3);
@@ -17,18 +16,26 @@ pub(super) struct Statuses {
     transfer_times: [Option<Duration>; OPERATOR_COUNT],
 }
 
+/// The versions that an operator claims to serve, and its manifest of the newest.
+#[derive(Clone)]
+pub(super) struct ClaimedRange {
+    pub(super) oldest_version: u64,
+    pub(super) newest_version: u64,
+    pub(super) newest: SignedManifest,
+}
+
 struct Status {
-    range: Arc<ServedRange>,
+    range: ClaimedRange,
     sent_at: Duration,
     received_at: Duration,
 }
 
 impl Statuses {
     /// Records the reply to a request sent at `sent_at`, unless a later request has been answered.
-    pub(super) fn record_range(&mut self, operator: OperatorId, range: ServedRange, sent_at: Duration, now: Duration) {
+    pub(super) fn record_range(&mut self, operator: OperatorId, range: ClaimedRange, sent_at: Duration, now: Duration) {
         let latest = &mut self.latest[operator.index()];
         if latest.as_ref().is_none_or(|status| status.sent_at <= sent_at) {
-            *latest = Some(Status { range: Arc::new(range), sent_at, received_at: now });
+            *latest = Some(Status { range, sent_at, received_at: now });
         }
     }
 
@@ -50,14 +57,14 @@ impl Statuses {
         select_third_latest(self.transfer_times)
     }
 
-    pub(super) fn get_range(&self, operator: OperatorId, now: Duration) -> Option<&Arc<ServedRange>> {
+    pub(super) fn get_range(&self, operator: OperatorId, now: Duration) -> Option<&ClaimedRange> {
         let status = self.latest[operator.index()].as_ref()?;
         (now < status.received_at + MAX_STATUS_AGE).then_some(&status.range)
     }
 
     pub(super) fn is_served_by(&self, operator: OperatorId, version: u64, now: Duration) -> bool {
         self.get_range(operator, now)
-            .is_some_and(|range| (range.oldest_version..=range.newest.get_unverified().version).contains(&version))
+            .is_some_and(|range| (range.oldest_version..=range.newest_version).contains(&version))
     }
 
     /// Returns the number of operators that claim to serve `version`.

@@ -4,14 +4,13 @@
 //! operator is among them, and every honest operator serves it. Liars can make another candidate look better, so
 //! the candidates stay fixed until each has been tried: new claims cannot postpone the one that succeeds.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
-use tpir_protocol::lookup::ServedRange;
+use tpir_table::VerifiedManifest;
 
-use super::manifests::{ManifestVerifier, VerifiedManifest};
-use super::statuses::Statuses;
+use super::manifests::ManifestCache;
+use super::statuses::{ClaimedRange, Statuses};
 
 /// The candidate versions of one lookup.
 #[derive(Clone, Default)]
@@ -21,7 +20,7 @@ pub(super) struct Candidates([Candidate; OPERATOR_COUNT]);
 enum Candidate {
     #[default]
     Unknown,
-    Untried(Arc<ServedRange>),
+    Untried(ClaimedRange),
     Rejected,
 }
 
@@ -31,10 +30,10 @@ impl Candidates {
     pub(super) fn choose_version(
         &mut self,
         statuses: &Statuses,
-        verifier: &mut ManifestVerifier,
+        verifier: &mut ManifestCache,
         min_version: u64,
         now: Duration,
-    ) -> Option<Arc<VerifiedManifest>> {
+    ) -> Option<VerifiedManifest> {
         self.find_best(statuses, verifier, min_version, now).or_else(|| {
             *self = Self::default();
             self.find_best(statuses, verifier, min_version, now)
@@ -43,7 +42,7 @@ impl Candidates {
 
     pub(super) fn reject_version(&mut self, manifest: &VerifiedManifest) {
         for candidate in &mut self.0 {
-            if matches!(candidate, Candidate::Untried(range) if range.newest.get_unverified() == manifest.get()) {
+            if matches!(candidate, Candidate::Untried(range) if range.newest == *manifest.signed()) {
                 *candidate = Candidate::Rejected;
             }
         }
@@ -52,10 +51,10 @@ impl Candidates {
     fn find_best(
         &mut self,
         statuses: &Statuses,
-        verifier: &mut ManifestVerifier,
+        verifier: &mut ManifestCache,
         min_version: u64,
         now: Duration,
-    ) -> Option<Arc<VerifiedManifest>> {
+    ) -> Option<VerifiedManifest> {
         for (operator, candidate) in OperatorId::all().zip(&mut self.0) {
             if let (Candidate::Unknown, Some(range)) = (&candidate, statuses.get_range(operator, now)) {
                 *candidate = Candidate::Untried(range.clone());
@@ -64,7 +63,7 @@ impl Candidates {
         loop {
             let eligible = self.0.iter().enumerate().filter_map(|(index, candidate)| {
                 let Candidate::Untried(range) = candidate else { return None };
-                let version = range.newest.get_unverified().version;
+                let version = range.newest_version;
                 let support = statuses.count_support(version, now);
                 (version >= min_version && support >= QUORUM_SIZE).then_some(((support, version), index, range))
             });

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tpir_pir::OPERATOR_COUNT;
+use tpir_table::VerifiedManifest;
 
-use super::directory_cache::Snapshot;
 use super::version_choice::Candidates;
 use crate::RefusalReason;
 
@@ -30,8 +30,8 @@ struct PinState {
     /// Later values of the floor do not apply. Liars could otherwise raise it, through the group's own first lookup,
     /// to one version after another that too few honest operators serve.
     initial_floor: Option<u64>,
-    /// The pinned version, and the latency of the attempt that verified at it.
-    pinned: Option<(Snapshot, Duration)>,
+    /// The pinned version, and the highest latency of an attempt that verified at it.
+    pinned: Option<(VerifiedManifest, Duration)>,
     candidates: Candidates,
     renewal_count: u32,
 }
@@ -41,8 +41,8 @@ impl VersionPin {
     #[must_use]
     pub fn renew(&self) -> Self {
         let mut state = self.0.lock().clone();
-        if let Some((snapshot, _)) = state.pinned.take() {
-            state.candidates.reject_version(&snapshot.manifest);
+        if let Some((manifest, _)) = state.pinned.take() {
+            state.candidates.reject_version(&manifest);
         }
         state.renewal_count += 1;
         Self(Arc::new(Mutex::new(state)))
@@ -64,29 +64,29 @@ impl VersionPin {
         *self.0.lock().initial_floor.get_or_insert(floor)
     }
 
-    pub(super) fn get_snapshot(&self) -> Option<Snapshot> {
-        self.0.lock().pinned.as_ref().map(|(snapshot, _)| snapshot.clone())
+    pub(super) fn get_manifest(&self) -> Option<VerifiedManifest> {
+        self.0.lock().pinned.as_ref().map(|(manifest, _)| manifest.clone())
     }
 
-    /// Pins `snapshot`, at which an attempt verified after `latency`. Returns `false` if another version is pinned.
-    pub(super) fn try_pin(&self, snapshot: &Snapshot, latency: Duration, candidates: &Candidates) -> bool {
-        let mut state = self.0.lock();
-        if let Some((pinned, _)) = &state.pinned {
-            return pinned.manifest.hash() == snapshot.manifest.hash();
-        }
-        state.pinned = Some((snapshot.clone(), latency));
-        state.candidates = candidates.clone();
-        true
+    /// Pins `manifest`, at which a lookup succeeded after `latency`. Returns `false` if another version is pinned.
+    pub(super) fn try_pin(&self, manifest: &VerifiedManifest, latency: Duration, candidates: &Candidates) -> bool {
+        let state = &mut *self.0.lock();
+        let (pinned, max_latency) = state.pinned.get_or_insert_with(|| {
+            state.candidates = candidates.clone();
+            (manifest.clone(), latency)
+        });
+        *max_latency = latency.max(*max_latency);
+        pinned.hash() == manifest.hash()
     }
 
     /// If `version` is pinned, returns how long an attempt awaits outstanding replies once an operator has refused it.
     ///
     /// Either the refusal is honest and liars withhold those replies, or it is false and honest operators are slow.
     /// The timeout doubles with each renewal, so the group completes in both cases.
-    pub(super) fn compute_expiry_timeout(&self, version: u64) -> Option<Duration> {
+    pub(super) fn compute_expiry_timeout(&self, version: u64, stall_timeout: Duration) -> Option<Duration> {
         let state = self.0.lock();
-        let (_, latency) = state.pinned.as_ref().filter(|(snapshot, _)| snapshot.manifest.version() == version)?;
-        Some(latency.saturating_mul(2 << state.renewal_count.min(MIN_RENEWAL_COUNT)))
+        let (_, latency) = state.pinned.as_ref().filter(|(manifest, _)| manifest.version == version)?;
+        Some(stall_timeout.max(2 * *latency).saturating_mul(1 << state.renewal_count.min(MIN_RENEWAL_COUNT)))
     }
 
     /// Returns the refusal of a lookup with `timeout` that has found the pinned version expired.

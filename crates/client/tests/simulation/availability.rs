@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
 use tpir_pir::{OperatorId, Quorum};
-use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH, QUERY_PATH, Refusal};
+use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH, Refusal};
 
 use crate::driver::{Response, START_TIME, Simulation};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
@@ -17,14 +17,14 @@ fn cold_lookup_takes_two_round_trips_and_warm_lookup_takes_one() {
     let mut simulation = Simulation::new(1, respond_honestly);
     assert_eq!(simulation.run_lookup("key-1").latency, ROUND_TRIP + QUERY_LATENCY);
     assert_eq!(simulation.run_lookup("absent").latency, QUERY_LATENCY);
-    assert_eq!([HEAD_PATH, DIRECTORY_PATH, QUERY_PATH].map(|path| simulation.count_requests(path)), [7, 1, 14]);
+    assert_eq!([HEAD_PATH, METADATA_PATH, QUERY_PATH].map(|path| simulation.count_requests(path)), [7, 1, 14]);
 }
 
 #[test]
 fn concurrent_cold_lookups_share_one_directory_download() {
     let mut simulation = Simulation::new(1, respond_honestly);
     assert!(simulation.run_lookups(8, Duration::ZERO).iter().all(|completion| completion.result.is_ok()));
-    assert_eq!(simulation.count_requests(DIRECTORY_PATH), 1);
+    assert_eq!(simulation.count_requests(METADATA_PATH), 1);
 }
 
 #[test]
@@ -35,8 +35,9 @@ fn imported_directory_is_verified_and_replaces_the_download() {
     let mut second = Simulation::new(2, respond_honestly);
     assert!(second.session.import_directory(&exported));
     assert!(second.run_lookup("key-1").result.is_ok());
-    assert_eq!(second.count_requests(DIRECTORY_PATH), 0);
-    *exported.last_mut().unwrap() ^= 1;
+    assert_eq!(second.count_requests(METADATA_PATH), 0);
+    let byte_index = exported.len() - 10;
+    exported[byte_index] ^= 1;
     assert!(!second.session.import_directory(&exported));
 }
 
@@ -129,13 +130,13 @@ fn slow_link_causes_no_retry_and_no_second_download() {
     let mut simulation = Simulation::new(1, |request| {
         let delay_ms = match request.path.as_str() {
             HEAD_PATH => 450,
-            DIRECTORY_PATH => 1800,
+            METADATA_PATH => 1800,
             _ => 2000 + 400 * u64::from(request.operator.get()),
         };
         respond_honestly(request).with_delay(Duration::from_millis(delay_ms))
     });
     assert_eq!(simulation.run_lookup("key-1").get_outcome().attempt_count(), 1);
-    assert_eq!(simulation.count_requests(DIRECTORY_PATH), 1);
+    assert_eq!(simulation.count_requests(METADATA_PATH), 1);
 }
 
 #[test]

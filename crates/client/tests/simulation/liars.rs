@@ -9,13 +9,13 @@ use tpir_client::{EndpointPolicy, RefusalReason};
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::encode;
 use tpir_protocol::lookup::{
-    DIRECTORY_PATH, DirectoryContent, DirectoryReply, DirectoryUpdate, Endpoint, HEAD_PATH, Refusal, ServedRange,
+    DirectoryContent, Endpoint, HEAD_PATH, METADATA_PATH, MetadataReply, MetadataUpdate, Refusal, ServedRange,
 };
-use tpir_table::{Manifest, SignedManifest, SigningKey, TableId};
+use tpir_table::{Manifest, ManifestSigner, SigningKey, TableId};
 
 use crate::driver::{Completion, Response, SentRequest, Simulation};
 use crate::operator::{QUERY_LATENCY, Server, alter_answer, create_range, respond_honestly};
-use crate::table::{SIGNING_KEY, get_version, get_version_at};
+use crate::table::{SIGNER, get_version, get_version_at};
 
 #[derive(Clone, Copy, Debug)]
 enum Claim {
@@ -113,17 +113,19 @@ impl<'a> Scenario<'a> {
             server.unwrap_or_default().get_served_versions(now)
         };
         let claim_only = |version| create_range(version..=version);
-        let manifest = get_version(*get_honest_versions(4).end()).manifest.get_unverified().clone();
-        let claim_signed =
-            |manifest, key| ServedRange { oldest_version: 0, newest: SignedManifest::sign(manifest, key) };
-        let forged_key = SigningKey::from_bytes(&[9; 32]);
+        let manifest = Manifest::clone(&get_version(*get_honest_versions(4).end()).manifest);
+        let claim_signed = |manifest, signer: &ManifestSigner| ServedRange {
+            oldest_version: 0,
+            newest: Some(signer.sign(manifest).unwrap().signed().clone()),
+        };
+        let forger = ManifestSigner::new(SigningKey::from_bytes(&[9; 32]));
         match *self.claims.choose(&mut self.rng).unwrap() {
             Claim::OnlyHeadOfRank(rank) => claim_only(*get_honest_versions(rank).end()),
             Claim::OnlyExpiring => claim_only(*get_honest_versions(0).start()),
             Claim::OnlyUnpublished => claim_only(get_version_at(now) + 5),
             Claim::Everything => create_range(0..=get_version_at(now)),
-            Claim::ForgedSignature => claim_signed(Manifest { roots: [[9; 32]; 2], ..manifest }, &forged_key),
-            Claim::OtherTable => claim_signed(Manifest { table_id: TableId([9; 16]), ..manifest }, &SIGNING_KEY),
+            Claim::ForgedSignature => claim_signed(Manifest { previous_hash: [9; 32], ..manifest }, &forger),
+            Claim::OtherTable => claim_signed(Manifest { table_id: TableId([9; 16]), ..manifest }, &SIGNER),
         }
     }
 
@@ -151,15 +153,24 @@ impl<'a> Scenario<'a> {
             Behavior::FlipFirstBit => return alter_answer(request, response, |answer| answer[0] ^= 1),
             Behavior::RandomAnswer => return alter_answer(request, response, |answer| rng.fill_bytes(answer)),
             Behavior::ShortAnswer => return alter_answer(request, response, |answer| answer.truncate(192)),
-            Behavior::StaleData if request.path == DIRECTORY_PATH => {
-                let content = DirectoryContent::Whole(get_version(1).directory.clone());
-                let manifest = get_version(*[1, get_version_at(request.time)].choose(rng).unwrap()).manifest.clone();
-                *body = encode(&DirectoryReply::Ok(DirectoryUpdate { manifest, content }));
+            Behavior::StaleData if request.path == METADATA_PATH => {
+                let directory = DirectoryContent::Whole(get_version(1).matrices.records.metadata.directory.pack());
+                let manifest =
+                    get_version(*[1, get_version_at(request.time)].choose(rng).unwrap()).manifest.signed().clone();
+                *body = encode(&MetadataReply::Ok(MetadataUpdate {
+                    manifest,
+                    directory,
+                    dictionary: None,
+                    public_page: None,
+                }));
             }
             Behavior::StaleData => {
                 return alter_answer(request, response, |answer| {
-                    *answer =
-                        get_version(1).matrix.compute_answer(request.operator, request.decode_query().unwrap().share);
+                    *answer = get_version(1)
+                        .matrices
+                        .records
+                        .rows
+                        .compute_answer(request.operator, request.decode_query().unwrap().share);
                 });
             }
             Behavior::FlipReplyBit => flip_bit(body),

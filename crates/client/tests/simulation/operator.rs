@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tpir_protocol::lookup::{
-    DIRECTORY_PATH, DirectoryContent, DirectoryReply, DirectoryRequest, DirectoryUpdate, Endpoint, HEAD_PATH,
-    HeadReply, QUERY_PATH, QueryOutcome, QueryReply, Refusal, ServedRange, ServerStatus,
+    DirectoryContent, Endpoint, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataRequest, MetadataUpdate,
+    QUERY_PATH, QueryOutcome, QueryReply, Refusal, ServedRange, ServerStatus,
 };
 use tpir_protocol::{decode, encode};
+use tpir_table::Hash;
 
 use crate::driver::{Response, SentRequest};
 use crate::table::{Table, Version, get_version, get_version_at};
@@ -21,6 +22,7 @@ pub struct Server {
     pub table: Table,
     pub lag: Duration,
     pub is_draining: bool,
+    pub reports_fallbacks: bool,
     pub endpoints: Vec<Endpoint>,
     /// Reported in place of the true range.
     pub claimed_range: Option<ServedRange>,
@@ -45,23 +47,28 @@ impl Server {
         let versions = self.get_served_versions(request.time);
         let range = self.claimed_range.clone().unwrap_or_else(|| ServedRange {
             oldest_version: *versions.start(),
-            newest: self.table.get_version(*versions.end()).manifest.clone(),
+            newest: Some(self.table.get_version(*versions.end()).manifest.signed().clone()),
         });
-        let status = ServerStatus { range: Some(range), is_draining: self.is_draining };
+        let mut status = ServerStatus {
+            range: Some(range),
+            is_draining: self.is_draining,
+            reports_fallbacks: self.reports_fallbacks,
+        };
         let (delay, body) = match request.path.as_str() {
             HEAD_PATH => (ROUND_TRIP, encode(&HeadReply { status, endpoints: self.endpoints.clone() })),
-            DIRECTORY_PATH => {
-                (ROUND_TRIP, encode(&create_directory_reply(self.table, decode(&request.body).unwrap(), versions)))
+            METADATA_PATH => {
+                (ROUND_TRIP, encode(&create_metadata_reply(self.table, decode(&request.body).unwrap(), versions)))
             }
             QUERY_PATH => {
                 let query = request.decode_query().unwrap();
                 let version = self.table.get_version(query.version);
-                assert_eq!(query.manifest_hash, version.manifest.compute_hash(), "query names a forged manifest");
+                assert_eq!(query.manifest_hash, version.manifest.hash(), "query names a forged manifest");
+                status.range.as_mut().unwrap().newest.take_if(|newest| newest == version.manifest.signed());
                 let version_refusal = (!versions.contains(&query.version)).then_some(Refusal::VersionUnknown);
                 if let Some(refusal) = self.refusal.or(version_refusal) {
                     (ROUND_TRIP, encode(&QueryReply { status, outcome: QueryOutcome::Refused(refusal) }))
                 } else {
-                    let answer = version.matrix.compute_answer(request.operator, query.share);
+                    let answer = version.matrices[query.matrix].rows.compute_answer(request.operator, query.share);
                     (QUERY_LATENCY, encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) }))
                 }
             }
@@ -76,7 +83,10 @@ pub fn respond_honestly(request: &SentRequest) -> Response {
 }
 
 pub fn create_range(versions: RangeInclusive<u64>) -> ServedRange {
-    ServedRange { oldest_version: *versions.start(), newest: get_version(*versions.end()).manifest.clone() }
+    ServedRange {
+        oldest_version: *versions.start(),
+        newest: Some(get_version(*versions.end()).manifest.signed().clone()),
+    }
 }
 
 /// Applies `alter` to the answer if `response` answers a query.
@@ -88,18 +98,25 @@ pub fn alter_answer(request: &SentRequest, response: Response, alter: impl FnOnc
     Response { body: Some(encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) })), ..response }
 }
 
-fn create_directory_reply(table: Table, request: DirectoryRequest, versions: RangeInclusive<u64>) -> DirectoryReply {
+fn create_metadata_reply(table: Table, request: MetadataRequest, versions: RangeInclusive<u64>) -> MetadataReply {
     let find_version = |is_match: &dyn Fn(&Version) -> bool| {
-        versions.clone().rev().map(|version| table.get_version(version)).find(|v| is_match(v))
+        versions.clone().rev().map(|version| table.get_version(version)).find(|version| is_match(version))
     };
-    let target =
-        find_version(&|version| request.manifest_hash.is_none_or(|hash| hash == version.manifest.compute_hash()));
+    let target = find_version(&|version| request.manifest_hash.is_none_or(|hash| hash == version.manifest.hash()));
     let target = target.ok_or(Refusal::VersionUnknown)?;
-    let base = (request.base_directory_hash)
-        .and_then(|hash| find_version(&|version| version.manifest.get_unverified().directory_hash == hash));
-    let content = match base {
-        Some(base) => DirectoryContent::Diffs(vec![base.directory.diff(&target.directory)]),
-        None => DirectoryContent::Whole(target.directory.clone()),
+    let (hashes, metadata) = (&target.manifest.matrices[request.matrix], &target.matrices[request.matrix].metadata);
+    let find_base =
+        |hash: Hash| find_version(&|version| version.manifest.matrices[request.matrix].directory_hash == hash);
+    let directory = match request.directory_hash.and_then(find_base) {
+        Some(base) => {
+            DirectoryContent::Diffs(vec![base.matrices[request.matrix].metadata.directory.diff(&metadata.directory)])
+        }
+        None => DirectoryContent::Whole(metadata.directory.pack()),
     };
-    Ok(DirectoryUpdate { manifest: target.manifest.clone(), content })
+    Ok(MetadataUpdate {
+        manifest: target.manifest.signed().clone(),
+        directory,
+        dictionary: (request.dictionary_hash != hashes.dictionary_hash).then(|| metadata.dictionary.clone()),
+        public_page: (request.public_page_hash != hashes.public_page_hash).then(|| metadata.public_page.clone()),
+    })
 }

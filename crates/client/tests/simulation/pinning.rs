@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use tokio::time::sleep;
+use tpir_client::sans_io::PUBLIC_PAGE_KEY;
 use tpir_client::{Client, ClientOptions, FetchedRow, Refusal, RefusalReason};
 use tpir_protocol::lookup::{self, QUERY_PATH};
 
 use crate::driver::{Response, START_TIME, SentRequest};
 use crate::liars::create_share_independent_liars;
 use crate::operator::{Server, create_range, respond_honestly};
-use crate::table::{get_expected_record, get_version_at};
+use crate::table::{format_public_page, get_expected_record, get_version_at};
 use crate::transport::SimulatedTransport;
 
 /// Reads `first_key_count` keys and, after longer than the interval between versions, the rest of four.
@@ -122,4 +123,25 @@ async fn group_respects_and_raises_a_floor_file_that_another_client_shares() {
     let version = read_two_rounds(&lagging_client, 1).await.unwrap();
     assert!(version >= first_version);
     assert_eq!(create_current_client().get_floor(), version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn public_page_takes_one_round_trip_and_pins_both_matrices() {
+    let transport = SimulatedTransport::new(respond_honestly);
+    let client = transport.create_client(Default::default());
+    let read = client.read_at_one_version(|reader| {
+        let transport = &transport;
+        async move {
+            let page = reader.fetch_rows(&[PUBLIC_PAGE_KEY]).await?.remove(0);
+            assert!(transport.get_age() < Duration::from_millis(20) && transport.count_requests(QUERY_PATH) == 0);
+            sleep(Duration::from_secs(1)).await;
+            Ok((page, reader.fetch_rows(&[&b"key-1"[..], b"\xFFabsent"]).await?))
+        }
+    });
+    let (page, rows) = read.await.unwrap();
+    let version = get_version_at(START_TIME);
+    let page = FetchedRow::from_bytes(&page.to_bytes()).unwrap().find_record().unwrap();
+    assert_eq!(page.record().unwrap().value, format_public_page(version));
+    let records: Vec<_> = rows.into_iter().map(|row| row.find_record().unwrap().into_record()).collect();
+    assert_eq!(records, [get_expected_record("key-1", version), None]);
 }

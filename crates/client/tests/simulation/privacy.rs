@@ -15,7 +15,7 @@ use tpir_table::synthetic::generate_key;
 use crate::driver::{Response, START_TIME, SentRequest, Simulation};
 use crate::liars::create_share_independent_liars;
 use crate::operator::{alter_answer, respond_honestly};
-use crate::table::{GEOMETRY, LARGE_VALUE_INDEX, Matrix, RECORD_COUNT, get_version, get_version_at};
+use crate::table::{GEOMETRY, LARGE_VALUE_INDEX, RECORD_COUNT, Rows, get_version, get_version_at};
 
 /// Four samples for each of the 512 views that a coalition can have of one pair.
 const SAMPLE_COUNT: usize = 2048;
@@ -27,12 +27,12 @@ type Trace = Vec<(Duration, u8, String, String, usize, Vec<u8>)>;
 
 /// Returns a present and an absent key in the first and last row of each half, an empty value and the largest one.
 fn list_test_keys() -> Vec<String> {
-    let directory = &get_version(get_version_at(START_TIME)).directory;
+    let directory = &get_version(get_version_at(START_TIME)).matrices.records.metadata.directory;
     let find_key = |indices: Range<u64>, row_index| {
         indices.map(generate_key).find(|key| directory.locate(key.as_bytes()) == row_index).unwrap()
     };
     let last_row_index = GEOMETRY.row_count() as u32 - 1;
-    ([0, 1, last_row_index - 1, last_row_index].into_iter())
+    ([0, 1, 3, last_row_index - 3, last_row_index].into_iter())
         .flat_map(|row_index| [find_key(0..RECORD_COUNT, row_index), find_key(RECORD_COUNT..u64::MAX, row_index)])
         .chain([0, LARGE_VALUE_INDEX].map(generate_key))
         .collect()
@@ -59,7 +59,7 @@ fn compute_max_chi_square(requests: &[SentRequest]) -> f64 {
     let coalitions = (0..7)
         .flat_map(|first| (0..first).flat_map(move |second| (0..second).map(move |third| [first, second, third])));
     let mut maximum = 0.0f64;
-    for pair_index in 0..GEOMETRY.pair_count as usize {
+    for pair_index in 0..GEOMETRY.group_count as usize {
         let get_bit =
             |share: &[u8], plane: usize| usize::from(share[8 * plane + pair_index / 8] >> (pair_index % 8) & 1);
         let symbols: Vec<usize> =
@@ -120,9 +120,9 @@ fn share_checks_detect_a_driver_that_uses_each_seed_twice() {
 /// is down, so the coalition sees a retry whenever verification fails. The errors are a function of the coalition's
 /// shares. Asserts that those shares are uniform and that the traffic is a function of the errors alone.
 fn assert_corruption_reveals_nothing(row_indices: impl Iterator<Item = usize>, columns: Range<usize>) {
-    let mut delta = Matrix([0, 1].map(|_| vec![0; GEOMETRY.pair_count as usize * GEOMETRY.answer_bytes()]));
+    let mut delta = Rows(vec![vec![0; GEOMETRY.answer_bytes()]; GEOMETRY.row_count()]);
     for row_index in row_indices {
-        delta.0[row_index % 2][row_index / 2 * GEOMETRY.answer_bytes()..][columns.clone()].fill(0xFF);
+        delta.0[row_index][columns.clone()].fill(0xFF);
     }
     let mut observations_by_errors = HashMap::new();
     for (seed, key) in (0..).zip(list_test_keys()) {
@@ -168,8 +168,8 @@ fn corrupting_one_column_range_reveals_nothing() {
 
 #[test]
 fn corrupting_one_proof_node_reveals_nothing() {
-    // Node 1 of level 2 of the even rows' tree is the third sibling on the paths of pairs 0 to 3.
-    assert_corruption_reveals_nothing((0..8).step_by(2), 64..96);
+    // Node 1 of level 2 of position 0's tree is the third sibling on the paths of groups 0 to 3.
+    assert_corruption_reveals_nothing((0..24).step_by(6), 64..96);
 }
 
 #[test]
@@ -184,7 +184,7 @@ fn error_in_any_byte_fails_verification_for_every_key() {
                 }
             })
         });
-        for index in 0..GEOMETRY.answer_bytes() {
+        for index in 0..GEOMETRY.full_answer_bytes() {
             byte_index.set(index);
             let reason = simulation.run_lookup(&key).result.err().map(|refusal| refusal.reason);
             assert_eq!(reason, Some(RefusalReason::Unverifiable), "{key}, byte_index {index}");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tpir_client::{ClientOptions, RefusalReason};
-use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH};
+use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH};
 
 use crate::driver::{Response, START_TIME};
 use crate::operator::respond_honestly;
@@ -22,14 +22,14 @@ async fn slow_replies_that_progress_are_neither_abandoned_nor_repeated() {
         |request| {
             let delay_ms = match request.path.as_str() {
                 HEAD_PATH => 2200,
-                DIRECTORY_PATH => 12_000,
+                METADATA_PATH => 12_000,
                 _ => 20_000 + 400 * u64::from(request.operator.get()),
             };
             respond_honestly(request).with_delay(Duration::from_millis(delay_ms))
         },
     );
     assert_eq!(transport.create_client(create_options(120)).get("key-1").await.unwrap().attempt_count(), 1);
-    assert_eq!(transport.count_requests(DIRECTORY_PATH), 1);
+    assert_eq!(transport.count_requests(METADATA_PATH), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -37,13 +37,13 @@ async fn at_most_three_directory_downloads_progress_at_once() {
     let transport = SimulatedTransport::with_byte_rates(
         |_| SLOW_BYTES_PER_SECOND,
         |request| match request.path.as_str() {
-            DIRECTORY_PATH => respond_honestly(request).with_delay(Duration::from_secs(20)),
+            METADATA_PATH => respond_honestly(request).with_delay(Duration::from_secs(20)),
             HEAD_PATH => respond_honestly(request).with_delay(Duration::from_millis(300)),
             _ => respond_honestly(request),
         },
     );
     transport.create_client(create_options(120)).get("key-1").await.unwrap();
-    assert_eq!(transport.count_requests(DIRECTORY_PATH), 3);
+    assert_eq!(transport.count_requests(METADATA_PATH), 3);
 }
 
 #[tokio::test(start_paused = true)]

@@ -144,7 +144,7 @@ async fn debug_output_is_identical_for_different_keys_and_terms() {
         let search = client.fetch_search(&format_title(index)).await.unwrap();
         let fetched_output = format!("{row:?} {search:?}");
         let (record, results) = (row.find_record().unwrap().into_record().unwrap(), search.rank_titles().unwrap());
-        outputs.insert(format!("{fetched_output} {record:?} {:?} {results:?} {:?}", record.to_ref(), results.hits[0]));
+        outputs.insert(format!("{fetched_output} {record:?} {results:?} {:?}", results.hits[0]));
     }
     assert_eq!(outputs.len(), 1, "{outputs:?}");
 }

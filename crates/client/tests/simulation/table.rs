@@ -1,27 +1,29 @@
-//! A small table with five versions per second. Every version changes the directory and every value.
+//! A small table with five versions per second. Every version changes the directories and every value.
 
 use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use tpir_client::ClientConfig;
-use tpir_pir::{OperatorId, add_half, compute_reference_answer};
+use tpir_pir::{GROUP_ROW_COUNT, OperatorId, PLANE_COUNT, add_row, compute_reference_answer};
 use tpir_protocol::deployment::OperatorDescriptor;
-use tpir_search::{INDEX_KEY_PREFIX, ROOT_KEY, build_index};
+use tpir_search::{ROOT_KEY, build_index};
 use tpir_table::synthetic::{generate_key, generate_value, parse_key};
 use tpir_table::{
-    Directory, FORMAT_VERSION, Geometry, Manifest, MerkleTree, OPEN_SEPARATOR, Record, SignedManifest, SigningKey,
-    TableId, ZERO_HASH, encode_row, hash_row,
+    Blob, DEFAULT_MAX_VALUE_BYTES, Dictionary, Directory, Geometry, LEVELS_PER_TIER, LayoutId, Manifest,
+    ManifestSigner, MatrixManifest, MatrixMetadata, MatrixState, OPEN_SEPARATOR, PerMatrix, Record, SigningKey,
+    StoredRecord, TIER_COUNT, TableId, VerifiedManifest, encode_row, hash_row,
 };
 
-pub const GEOMETRY: Geometry = Geometry { pair_count: 64, row_block_count: 6 };
-pub const RECORD_COUNT: u64 = 600;
+pub const GEOMETRY: Geometry = Geometry { group_count: 64, row_block_count: 10 };
+pub const RECORD_COUNT: u64 = 1500;
 pub const LARGE_VALUE_INDEX: u64 = 7;
 pub const VERSION_INTERVAL: Duration = Duration::from_millis(200);
 
 const TABLE_ID: TableId = TableId([1; 16]);
-const MAX_VALUE_BYTES: u32 = 370;
+const LARGE_VALUE_BYTES: usize = 200;
+const TITLE_COUNT: u64 = 600;
 const MAX_VERSION_COUNT: usize = 2048;
-pub static SIGNING_KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_bytes(&[2; 32]));
+pub static SIGNER: LazyLock<ManifestSigner> = LazyLock::new(|| ManifestSigner::new(SigningKey::from_bytes(&[2; 32])));
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Table {
@@ -29,7 +31,7 @@ pub enum Table {
     Untitled,
     /// Has a search index of two levels. Every version adds titles, which moves the boundaries of its leaves.
     Titled,
-    /// The row of one leaf is signed but does not parse.
+    /// The rows of four leaves are signed but do not parse.
     TitledWithMalformedRow,
 }
 
@@ -42,21 +44,37 @@ impl Table {
 }
 
 pub struct Version {
-    pub manifest: SignedManifest,
-    pub directory: Directory,
-    pub matrix: Matrix,
+    pub manifest: VerifiedManifest,
+    pub matrices: PerMatrix<Matrix>,
 }
 
-/// For each half, every row preceded by its Merkle path. By linearity, this answers as the folded tiers do.
-pub struct Matrix(pub [Vec<u8>; 2]);
+pub struct Matrix {
+    pub metadata: MatrixMetadata,
+    pub rows: Rows,
+}
 
-impl Matrix {
+/// Every row preceded by its Merkle path. By linearity, this answers as the folded tiers do.
+pub struct Rows(pub Vec<Vec<u8>>);
+
+impl Rows {
     pub fn compute_answer(&self, operator: OperatorId, share: &[u8]) -> Vec<u8> {
-        let mut answer = vec![0; self.0[0].len() / GEOMETRY.pair_count as usize];
-        for (half, rows) in self.0.iter().enumerate() {
-            add_half(operator, half, &compute_reference_answer(share, rows, answer.len()), &mut answer);
+        // Groups with equal symbols are summed first, into the group whose index is that symbol. This is much faster.
+        let mut sums = vec![vec![0; self.0[0].len()]; 8 * GROUP_ROW_COUNT];
+        for (group_index, rows) in self.0.chunks(GROUP_ROW_COUNT).enumerate() {
+            let get_bit = |plane: usize| usize::from(share[8 * plane + group_index / 8] >> (group_index % 8) & 1);
+            let symbol: usize = (0..PLANE_COUNT).map(|plane| get_bit(plane) << plane).sum();
+            for (sum, row) in sums[symbol * GROUP_ROW_COUNT..].iter_mut().zip(rows) {
+                sum.iter_mut().zip(row).for_each(|(target, byte)| *target ^= byte);
+            }
         }
-        answer
+        let group_bytes = PLANE_COUNT * self.0[0].len();
+        let mut groups = vec![0; 8 * group_bytes];
+        for (row_index, row) in sums.iter().enumerate() {
+            let group = &mut groups[row_index / GROUP_ROW_COUNT * group_bytes..][..group_bytes];
+            add_row(operator, row_index % GROUP_ROW_COUNT, row, group);
+        }
+        let symbols = [0xAA_u64, 0xCC, 0xF0].map(u64::to_le_bytes);
+        compute_reference_answer(symbols.as_flattened(), &groups, group_bytes)
     }
 }
 
@@ -72,16 +90,14 @@ pub fn format_title(index: u64) -> String {
     generate_value(index, 16).iter().map(|byte| char::from(b'a' + byte % 25)).collect()
 }
 
-fn list_index_records(version: u64) -> Vec<Record> {
-    let titles = (0..RECORD_COUNT + 7 * version).map(|index| (generate_key(index).into_bytes(), format_title(index)));
-    let records = build_index(titles).unwrap().into_iter();
-    records.map(|record| Record { key: record.key, title: None, value: record.value }).collect()
+pub fn format_public_page(version: u64) -> Vec<u8> {
+    format!("public page of version {version}").into_bytes()
 }
 
 pub fn get_expected_record(key: &str, version: u64) -> Option<Record> {
     let index = parse_key(key).filter(|&index| index < RECORD_COUNT)?;
-    let value_bytes = if index == LARGE_VALUE_INDEX { MAX_VALUE_BYTES as usize } else { index as usize % 5 * 8 };
-    Some(Record { key: key.into(), title: None, value: generate_value(version * RECORD_COUNT + index, value_bytes) })
+    let value_bytes = if index == LARGE_VALUE_INDEX { LARGE_VALUE_BYTES } else { index as usize % 5 * 8 };
+    Some(Record::new(key, generate_value(version * RECORD_COUNT + index, value_bytes)))
 }
 
 pub fn format_address(operator: OperatorId, replica_index: usize) -> String {
@@ -99,55 +115,57 @@ pub fn create_config() -> ClientConfig {
         ca_certificate_pem: String::new(),
     };
     let operators = OperatorId::all().map(describe_operator).collect();
-    ClientConfig { table_id: TABLE_ID, publisher_key: (&*SIGNING_KEY).into(), floor_file: None, operators }
+    ClientConfig { table_id: TABLE_ID, publisher_key: SIGNER.get_publisher_key(), floor_file: None, operators }
 }
 
 fn build_version(table: Table, version: u64) -> Version {
-    let (geometry, index_records) = match table {
-        Table::Untitled => (GEOMETRY, Vec::new()),
-        _ => (Geometry { row_block_count: 96, ..GEOMETRY }, list_index_records(version)),
-    };
     let mut separators = vec![OPEN_SEPARATOR; GEOMETRY.row_count()];
     separators[1 + version as usize % 100] = (version / 100) as u8;
     let directory = Directory::new([3; 32], separators).unwrap();
-    let mut records_by_row = vec![Vec::new(); GEOMETRY.row_count()];
-    for record in
-        (0..RECORD_COUNT).filter_map(|index| get_expected_record(&generate_key(index), version)).chain(index_records)
-    {
-        records_by_row[directory.locate_variable_time(&record.key) as usize].push(record);
-    }
-    records_by_row.iter_mut().for_each(|records| records.sort_by(|left: &Record, right| left.key.cmp(&right.key)));
-    let mut rows: Vec<_> =
-        records_by_row.iter().map(|records| encode_row(records.iter().map(Record::to_ref))).collect();
+    let records = (0..RECORD_COUNT).filter_map(|index| get_expected_record(&generate_key(index), version));
+    let record_rows = place_records(&directory, records);
+
+    let title_count = if table == Table::Untitled { 0 } else { TITLE_COUNT + 7 * version };
+    let pages = build_index((0..title_count).map(|index| (generate_key(index).into_bytes(), format_title(index))));
+    let mut index_rows =
+        place_records(&directory, pages.unwrap().into_iter().map(|page| Record::new(page.key, page.value)));
     if table == Table::TitledWithMalformedRow {
         let root_row_index = directory.locate_variable_time(&ROOT_KEY) as usize;
-        let has_leaf = |&index: &usize| {
-            index != root_row_index && records_by_row[index].iter().any(|record| record.key[0] == INDEX_KEY_PREFIX)
-        };
-        rows[(0..GEOMETRY.row_count()).find(has_leaf).unwrap()].fill(0xFF);
+        let rows = index_rows.iter_mut().enumerate().filter(|(index, row)| *index != root_row_index && !row.is_empty());
+        rows.take(4).for_each(|(_, row)| row.fill(0xFF));
     }
-    let trees = MerkleTree::from_row_leaves(&rows.iter().map(|row| hash_row(row)).collect::<Vec<_>>());
-    let mut halves = [Vec::new(), Vec::new()];
-    for (row_index, row) in rows.iter().enumerate() {
-        let (pair_index, half) = (row_index as u32 / 2, row_index % 2);
-        halves[half].extend((0..3).flat_map(|tier| trees[half].get_tier_block(tier, pair_index >> (6 * tier))));
-        halves[half].extend(row);
-        halves[half].extend(std::iter::repeat_n(0, geometry.row_bytes() - row.len()));
+    let index_block_count = index_rows.iter().map(Vec::len).max().unwrap().div_ceil(64).max(1) as u32;
+
+    let create_metadata =
+        |public_page| MatrixMetadata { directory: directory.clone(), dictionary: Dictionary::default(), public_page };
+    let (records_manifest, records) = build_matrix(GEOMETRY, create_metadata(Blob::default()), record_rows);
+    let index_geometry = Geometry { row_block_count: index_block_count, ..GEOMETRY };
+    let public_page = Blob::pack(&format_public_page(version)).unwrap();
+    let (index_manifest, index) = build_matrix(index_geometry, create_metadata(public_page), index_rows);
+    let matrices = PerMatrix { records: records_manifest, index: index_manifest };
+    let genesis = Manifest::create_genesis(TABLE_ID, LayoutId([4; 16]), DEFAULT_MAX_VALUE_BYTES, matrices);
+    Version { manifest: SIGNER.sign(Manifest { version, ..genesis }).unwrap(), matrices: PerMatrix { records, index } }
+}
+
+fn place_records(directory: &Directory, records: impl Iterator<Item = Record>) -> Vec<Vec<u8>> {
+    let mut records_by_row = vec![Vec::new(); GEOMETRY.row_count()];
+    for record in records {
+        let stored_record = Dictionary::default().encode_record(&record).unwrap();
+        records_by_row[directory.locate_variable_time(&record.key) as usize].push(stored_record);
     }
-    let manifest = Manifest {
-        format_version: FORMAT_VERSION,
-        table_id: TABLE_ID,
-        version,
-        previous_hash: ZERO_HASH,
-        geometry,
-        max_value_bytes: MAX_VALUE_BYTES,
-        record_count: RECORD_COUNT,
-        record_bytes: rows.iter().map(|row| row.len() as u64).sum(),
-        directory_hash: directory.compute_hash(),
-        roots: trees.each_ref().map(MerkleTree::root),
-        changes_hash: ZERO_HASH,
-        request_count: 0,
-        requests_hash: ZERO_HASH,
+    records_by_row.iter().map(|records| encode_row(records.iter().map(StoredRecord::to_ref))).collect()
+}
+
+fn build_matrix(geometry: Geometry, metadata: MatrixMetadata, rows: Vec<Vec<u8>>) -> (MatrixManifest, Matrix) {
+    let leaves: Vec<_> = rows.iter().map(|row| hash_row(row)).collect();
+    let state = MatrixState::create(geometry, 0, 0, metadata.clone(), &leaves).unwrap();
+    let add_path = |(row_index, row): (usize, Vec<u8>)| {
+        let (tree, group_index) = (&state.forest().trees[row_index % GROUP_ROW_COUNT], row_index / GROUP_ROW_COUNT);
+        let path = (0..TIER_COUNT).map(|tier| tree.get_tier_row(tier, group_index as u32 >> (LEVELS_PER_TIER * tier)));
+        let mut answer = [path.collect::<Vec<_>>().as_flattened(), &row].concat();
+        assert!(answer.len() <= geometry.answer_bytes());
+        answer.resize(geometry.answer_bytes(), 0);
+        answer
     };
-    Version { manifest: SignedManifest::sign(manifest, &SIGNING_KEY), directory, matrix: Matrix(halves) }
+    (state.manifest().clone(), Matrix { metadata, rows: Rows(rows.into_iter().enumerate().map(add_path).collect()) })
 }

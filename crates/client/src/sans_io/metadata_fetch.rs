@@ -1,5 +1,5 @@
-//! Directory downloads. A directory comes from one operator, since it is large and the manifest authenticates it.
-//! A session runs one download at a time, and hedges to another operator when the source is slow.
+//! Metadata downloads. They come from one operator, since they are large and the manifest authenticates them.
+//! A session runs one download at a time for each matrix, and hedges to another operator when the source is slow.
 
 use std::time::Duration;
 
@@ -7,9 +7,9 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
 use tpir_protocol::encode;
-use tpir_protocol::lookup::DirectoryRequest;
+use tpir_protocol::lookup::MetadataRequest;
+use tpir_table::{MatrixId, VerifiedManifest};
 
-use super::manifests::VerifiedManifest;
 use super::request::{Event, Reply, Request, RequestKind};
 use super::session::SessionState;
 
@@ -23,7 +23,7 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
 /// of the lookup's timeout, so two liars leave half of it.
 const SENDING_SOURCE_TIMEOUT_DIVISOR: u32 = 4;
 
-/// The latest directory request of a session, while it is outstanding.
+/// The latest metadata request of a session for one matrix, while it is outstanding.
 #[derive(Clone, Copy)]
 pub(super) struct PendingDownload {
     pub(super) round_id: u64,
@@ -32,25 +32,27 @@ pub(super) struct PendingDownload {
     hedge_count: u32,
 }
 
-/// The directory requests of one lookup for one version.
+/// The metadata requests of one lookup for one version.
 #[derive(Default)]
-pub(super) struct DirectoryFetch {
+pub(super) struct MetadataFetch {
     requests: Vec<(u64, OperatorId)>,
     failure_count: usize,
+    pub(super) has_version_refusal: bool,
 }
 
-impl DirectoryFetch {
-    /// Requests the directory of `target`, or the source's newest. Returns `None` while the session's download is
+impl MetadataFetch {
+    /// Requests the metadata of `matrix` at `target`, or the source's newest. Returns `None` while the session's download is
     /// within its hedge delay, while three sources are sending, and after every operator has been asked.
     pub(super) fn create_request(
         &mut self,
         session: &mut SessionState,
+        matrix: MatrixId,
         target: Option<&VerifiedManifest>,
         lookup_timeout: Duration,
         rng: &mut StdRng,
         now: Duration,
     ) -> Option<Request> {
-        let pending = session.pending_download;
+        let pending = session.matrices[matrix].pending_download;
         if pending
             .is_some_and(|pending| now < pending.sent_at + pending.compute_hedge_delay(session, lookup_timeout, now))
         {
@@ -62,12 +64,12 @@ impl DirectoryFetch {
         if sending_sources.count() > MAX_FAULT_COUNT + self.failure_count {
             return None;
         }
-        let base = session.directories.get_latest().cloned();
+        let base = session.matrices[matrix].cache.get_latest().cloned();
         let is_served_by = |operator, manifest: Option<&VerifiedManifest>| {
-            manifest.is_some_and(|manifest| session.statuses.is_served_by(operator, manifest.version(), now))
+            manifest.is_some_and(|manifest| session.statuses.is_served_by(operator, manifest.version, now))
         };
         // An operator that also serves the base's version can send diffs.
-        let base_manifest = base.as_ref().map(|base| &*base.manifest);
+        let base_manifest = base.as_ref().map(|base| &base.manifest);
         let source = OperatorId::all()
             .filter(|&operator| self.requests.iter().all(|&(_, source)| source != operator))
             .max_by_key(|&operator| {
@@ -88,17 +90,25 @@ impl DirectoryFetch {
         }
         let round_id = session.allocate_round_id();
         let hedge_count = pending.map_or(0, |pending| pending.hedge_count.saturating_add(1));
-        session.pending_download = Some(PendingDownload { round_id, source, sent_at: now, hedge_count });
+        session.matrices[matrix].pending_download =
+            Some(PendingDownload { round_id, source, sent_at: now, hedge_count });
         self.requests.push((round_id, source));
         let manifest_hash = target.map(VerifiedManifest::hash);
-        let base_directory_hash = base_manifest.map(|manifest| manifest.get().directory_hash);
-        let body = encode(&DirectoryRequest { manifest_hash, base_directory_hash });
-        let kind = RequestKind::Directory { manifest_hash, base: base.map(|base| base.directory) };
+        let base_hashes = base_manifest.map(|manifest| &manifest.matrices[matrix]);
+        let body = encode(&MetadataRequest {
+            matrix,
+            manifest_hash,
+            directory_hash: base_hashes.map(|base| base.directory_hash),
+            dictionary_hash: base_hashes.and_then(|base| base.dictionary_hash),
+            public_page_hash: base_hashes.and_then(|base| base.public_page_hash),
+        });
+        let kind = RequestKind::Metadata { matrix, manifest_hash, base: base.map(|base| base.metadata) };
         Some(Request::new(session.create_context(source, round_id, kind, rng, now), body.into()))
     }
 
     pub(super) fn handle_event(&mut self, event: &Event) {
         if self.requests.contains(&(event.round_id, event.operator)) {
+            self.has_version_refusal |= matches!(event.reply, Reply::VersionRefused);
             match event.reply {
                 Reply::Success(_) => *self = Self::default(),
                 _ => self.failure_count += 1,
