@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rustix::time::{ClockId, clock_gettime};
 use tpir_kernel::{BAND_ROW_COUNT, Kernel, Matrix, Scratch};
-use tpir_pir::{BLOCK_BYTES, GROUP_BYTES, GROUP_PAIR_COUNT};
+use tpir_pir::{BLOCK_BYTES, SPAN_BYTES, SPAN_GROUP_COUNT};
 
 /// The matrix and batch of one measurement.
 #[derive(Clone, Copy, Debug)]
@@ -22,11 +22,11 @@ pub fn measure_scan_rate(kernel: Kernel, shape: ScanShape, duration: Duration) -
         rand::rng().fill_bytes(&mut bytes);
         bytes
     };
-    let (row_bytes, share_bytes) = (shape.block_count * BLOCK_BYTES, BAND_ROW_COUNT / GROUP_PAIR_COUNT * GROUP_BYTES);
-    let rows = generate_bytes(GROUP_PAIR_COUNT * row_bytes);
+    let (row_bytes, share_bytes) = (shape.block_count * BLOCK_BYTES, BAND_ROW_COUNT / SPAN_GROUP_COUNT * SPAN_BYTES);
+    let rows = generate_bytes(SPAN_GROUP_COUNT * row_bytes);
     let create_band = |_| {
         let mut band = Matrix::new(kernel, BAND_ROW_COUNT, shape.block_count);
-        (0..BAND_ROW_COUNT).step_by(GROUP_PAIR_COUNT).for_each(|row_index| band.xor_rows(row_index, &rows));
+        (0..BAND_ROW_COUNT).step_by(SPAN_GROUP_COUNT).for_each(|row_index| band.xor_rows(row_index, &rows));
         band
     };
     let bands: Vec<_> = (0..shape.band_count).map(create_band).collect();

@@ -120,7 +120,7 @@ mod tests {
 
     /// An operator scans 4.9152 GB.
     const REQUIREMENTS: Requirements = Requirements {
-        geometry: Geometry { pair_count: 64_000, row_block_count: 400 },
+        geometry: Geometry { group_count: 64_000, row_block_count: 400 },
         lookups_per_second: 10_000.0,
         host_core_count: 8,
         host_memory_bytes: 32e9,

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
 use tpir_pir::OperatorId;
 
 use crate::matrix::ScanMatrix;
@@ -36,13 +35,9 @@ impl Engine {
         Ok(engine)
     }
 
-    pub fn settings(&self) -> &EngineSettings {
-        &self.settings
-    }
-
     /// Adds a matrix, which the returned loader fills with `operator`'s rows at `version`.
-    pub async fn create_matrix(&self, operator: OperatorId, version: MatrixVersion) -> Result<MatrixLoader> {
-        MatrixLoader::new(ScanMatrix::new(self.settings, self.pool.clone()), operator, version).await
+    pub fn create_matrix(&self, operator: OperatorId, version: MatrixVersion) -> MatrixLoader {
+        MatrixLoader::new(ScanMatrix::new(self.settings, self.pool.clone()), operator, version)
     }
 }
 

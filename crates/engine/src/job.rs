@@ -6,16 +6,14 @@ use tokio::sync::oneshot;
 use tpir_protocol::feed::Shard;
 
 use crate::count_guard::CountGuard;
-use crate::part::scatter_blocks;
+use crate::part::PartLayout;
 
 /// A job that some stripe drops without submitting its part closes the reply channel, which withholds the answer.
 pub(crate) struct Job {
     pub version: u64,
     pub share: Bytes,
-    /// Length of the proof blocks in this shard's answer; they precede the row blocks.
-    pub proof_bytes: usize,
-    /// Length of the row blocks in this shard's answer, at `version`.
-    pub row_bytes: usize,
+    /// The geometry is that of `version`.
+    pub layout: PartLayout,
     pub progress: Mutex<Progress>,
 }
 
@@ -27,11 +25,11 @@ pub(crate) struct Progress {
 
 impl Job {
     /// Records one stripe's `columns` of the row and, from one of the stripes, the `proof`.
-    pub fn submit_part(&self, columns: Shard, row_blocks: &[u8], proof: &[u8]) {
+    pub fn submit_part(&self, columns: Shard, items: &[u8], proof: &[u8]) {
         let mut progress = self.progress.lock();
-        progress.answer.resize(self.proof_bytes + self.row_bytes, 0);
+        progress.answer.resize(self.layout.byte_count(), 0);
         progress.answer[..proof.len()].copy_from_slice(proof);
-        scatter_blocks(columns, row_blocks, &mut progress.answer[self.proof_bytes..]);
+        self.layout.product.scatter_items(columns, items, &mut progress.answer[self.layout.proof_bytes()..]);
         progress.missing_part_count -= 1;
         if progress.missing_part_count == 0
             && let Some((sender, _)) = progress.reply.take()

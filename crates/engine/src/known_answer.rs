@@ -4,17 +4,19 @@ use std::array;
 use std::sync::LazyLock;
 
 use rand::{Rng, RngExt};
-use tpir_feed::Checksum;
+use tpir_feed::compute_checksum;
 use tpir_kernel::BAND_ROW_COUNT;
-use tpir_pir::{BLOCK_BYTES, GROUP_BYTES, GROUP_PAIR_COUNT};
-use tpir_protocol::feed::CHECKSUM_BYTES;
+use tpir_pir::{PLANE_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
+use tpir_protocol::feed::{BLOCK_CHECKSUM_BYTES, CHECKSUM_BYTES};
+
+use crate::update::Target;
 
 pub(crate) const CHECK_QUERY_COUNT: usize = 8;
 
-/// Each byte of a share holds one plane of eight rows' symbols. The bytes at one offset in the eight shares are
+/// Each byte of a mask selects one plane of eight rows. The bytes at one offset in the eight masks are
 /// linearly independent, so no error in one plane of those rows cancels in all answers. The GFNI kernels store
 /// eight rows in each byte of the matrix.
-pub(crate) static CHECK_SHARES: LazyLock<[Vec<u8>; CHECK_QUERY_COUNT]> = LazyLock::new(|| {
+pub(crate) static CHECK_MASKS: LazyLock<[Vec<u8>; CHECK_QUERY_COUNT]> = LazyLock::new(|| {
     let bases = Vec::from_iter((0..get_share_bytes(BAND_ROW_COUNT)).map(|_| generate_basis(&mut rand::rng())));
     array::from_fn(|query_index| bases.iter().map(|basis| basis[query_index]).collect())
 });
@@ -25,7 +27,7 @@ pub(crate) struct CheckFailure;
 
 /// Returns the length of a share over `row_count` rows.
 pub(crate) fn get_share_bytes(row_count: usize) -> usize {
-    row_count.div_ceil(GROUP_PAIR_COUNT) * GROUP_BYTES
+    row_count.div_ceil(SPAN_GROUP_COUNT) * SPAN_BYTES
 }
 
 /// Returns a uniformly random basis of GF(2)^8.
@@ -43,10 +45,10 @@ fn generate_basis(rng: &mut impl Rng) -> [u8; CHECK_QUERY_COUNT] {
     })
 }
 
-/// The checksums of a matrix's answers to [`CHECK_SHARES`], by block, plane and query. They accumulate from the rows'
+/// The checksums of a matrix's answers to [`CHECK_MASKS`], by block and query. They accumulate from the rows'
 /// checksums, and never from the blocks that the matrix receives.
 #[derive(Clone, Default)]
-pub(crate) struct KnownAnswers(Vec<[[u32; CHECK_QUERY_COUNT]; 3]>);
+pub(crate) struct KnownAnswers(Vec<[u32; CHECK_QUERY_COUNT]>);
 
 impl KnownAnswers {
     pub fn block_count(&self) -> usize {
@@ -57,33 +59,49 @@ impl KnownAnswers {
         self.0.resize(block_count, Default::default());
     }
 
-    /// Records a change to one row. `checksums` are those of the blocks after the first `skipped_block_count`.
-    pub fn add_checksums(&mut self, row_index: usize, skipped_block_count: usize, checksums: &[u8]) {
-        let offset = row_index / GROUP_PAIR_COUNT * GROUP_BYTES + row_index % GROUP_PAIR_COUNT / 8;
-        let symbol_bits: [[u32; CHECK_QUERY_COUNT]; 3] = array::from_fn(|bit| {
-            CHECK_SHARES
-                .each_ref()
-                .map(|share| u32::from(share[offset + 8 * bit] >> (row_index % 8) & 1).wrapping_neg())
-        });
-        let checksums = checksums.as_chunks::<CHECKSUM_BYTES>().0;
-        for (planes, checksum) in self.0[skipped_block_count..][..checksums.len()].iter_mut().zip(checksums) {
-            for (Checksum(multiple), masks) in
-                Checksum::from_bytes(checksum).compute_multiples().iter().zip(&symbol_bits)
-            {
-                for (sums, word) in planes.iter_mut().zip(multiple) {
-                    *sums = array::from_fn(|query_index| sums[query_index] ^ word & masks[query_index]);
-                }
+    /// Records a change to a whole row, given the checksums of each block's planes.
+    pub fn add_row(&mut self, row_index: usize, checksums: &[u8]) {
+        let selectors: [_; PLANE_COUNT] = array::from_fn(|plane| get_selectors(Target::new(row_index, 1, 1 << plane)));
+        for (sums, checksums) in self.0.iter_mut().zip(checksums.as_chunks::<BLOCK_CHECKSUM_BYTES>().0) {
+            for (checksum, selectors) in checksums.as_chunks().0.iter().zip(&selectors) {
+                add_checksum(sums, checksum, selectors);
             }
         }
     }
 
-    /// `answers` holds the answers to [`CHECK_SHARES`] in order.
+    /// Records a change to `target`, given one checksum for each block after the first `skipped_block_count`.
+    pub fn add_pieces(&mut self, target: Target, skipped_block_count: usize, checksums: &[u8]) {
+        let (selectors, checksums) = (get_selectors(target), checksums.as_chunks().0);
+        for (sums, checksum) in self.0[skipped_block_count..][..checksums.len()].iter_mut().zip(checksums) {
+            add_checksum(sums, checksum, &selectors);
+        }
+    }
+
+    /// `answers` holds the answers to [`CHECK_MASKS`] in order.
     pub fn verify_answers(&self, answers: &[u8]) -> Result<(), CheckFailure> {
-        let actual = answers.as_chunks::<BLOCK_BYTES>().0.iter().map(Checksum::compute);
-        let expected = (0..CHECK_QUERY_COUNT)
-            .flat_map(|index| self.0.iter().map(move |planes| Checksum(planes.each_ref().map(|sums| sums[index]))));
+        let actual = answers.as_chunks().0.iter().map(compute_checksum);
+        let expected = (0..CHECK_QUERY_COUNT).flat_map(|index| self.0.iter().map(move |sums| sums[index]));
         if actual.eq(expected) { Ok(()) } else { Err(CheckFailure) }
     }
+}
+
+/// Returns all ones for each mask that selects an odd number of the planes in `target`. Every band uses the same masks.
+fn get_selectors(target: Target) -> [u32; CHECK_QUERY_COUNT] {
+    CHECK_MASKS.each_ref().map(|mask| {
+        let spans = mask.as_chunks::<SPAN_BYTES>().0;
+        let planes = spans[target.span_index as usize % spans.len()].as_chunks().0.iter().enumerate();
+        let planes = planes.filter(|(plane, _)| target.plane_mask >> plane & 1 == 1);
+        let word = planes.fold(0, |sum, (_, word)| sum ^ u64::from_le_bytes(*word));
+        ((word & target.row_mask).count_ones() & 1).wrapping_neg()
+    })
+}
+
+fn add_checksum(
+    sums: &mut [u32; CHECK_QUERY_COUNT],
+    checksum: &[u8; CHECKSUM_BYTES],
+    selectors: &[u32; CHECK_QUERY_COUNT],
+) {
+    *sums = array::from_fn(|index| sums[index] ^ u32::from_le_bytes(*checksum) & selectors[index]);
 }
 
 #[cfg(test)]
@@ -94,7 +112,7 @@ mod tests {
     fn no_set_of_eight_adjacent_rows_cancels_in_every_query() {
         for offset in 0..get_share_bytes(BAND_ROW_COUNT) {
             for rows in 1..=u8::MAX {
-                assert!(CHECK_SHARES.iter().any(|share| (share[offset] & rows).count_ones() % 2 == 1));
+                assert!(CHECK_MASKS.iter().any(|share| (share[offset] & rows).count_ones() % 2 == 1));
             }
         }
     }

@@ -9,6 +9,7 @@
 
 mod checked;
 mod count_guard;
+mod delta_chunk;
 mod delta_log;
 mod engine;
 mod job;
@@ -30,7 +31,7 @@ mod writer;
 pub use count_guard::CountGuard;
 pub use engine::Engine;
 pub use matrix::ScanMatrix;
-pub use part::PartLayout;
+pub use part::{PartLayout, Product};
 pub use settings::EngineSettings;
 pub use version::MatrixVersion;
 pub use writer::{MatrixLoader, MatrixWriter};

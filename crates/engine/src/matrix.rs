@@ -12,7 +12,7 @@ use tpir_protocol::peer::Backlog;
 
 use crate::count_guard::CountGuard;
 use crate::job::{Job, Progress};
-use crate::part::{PartLayout, has_proof};
+use crate::part::{PartLayout, Product, has_proof};
 use crate::pool::{MatrixKey, Pool};
 use crate::settings::EngineSettings;
 use crate::stripe::{Command, Stripe, StripeStatistics};
@@ -46,20 +46,15 @@ impl ScanMatrix {
     pub fn submit_query(
         &self,
         MatrixVersion { version, geometry, .. }: MatrixVersion,
+        product: Product,
         share: Bytes,
         max_query_count: usize,
     ) -> Option<oneshot::Receiver<Vec<u8>>> {
         let (sender, receiver) = oneshot::channel();
         let reply = Some((sender, CountGuard::try_new(&self.query_count, max_query_count)?));
-        let layout = PartLayout { shard: self.shard, geometry };
+        let layout = PartLayout { shard: self.shard, geometry, product };
         let progress = Progress { answer: Vec::new(), missing_part_count: self.stripe_statistics.len(), reply };
-        self.send_command(&Command::Query(Arc::new(Job {
-            version,
-            share,
-            proof_bytes: layout.proof_bytes(),
-            row_bytes: layout.row_bytes(),
-            progress: Mutex::new(progress),
-        })));
+        self.send_command(&Command::Query(Arc::new(Job { version, share, layout, progress: Mutex::new(progress) })));
         Some(receiver)
     }
 

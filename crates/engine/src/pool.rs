@@ -83,8 +83,9 @@ impl Pool {
         let (removed_tasks, tasks) = state.runnable_tasks.drain(..).partition(|task| task.key == key);
         state.runnable_tasks = tasks;
         matrix.idle_tasks.extend::<VecDeque<_>>(removed_tasks);
-        // Unmapping the bands takes long.
         drop(state);
+        // Unmapping the bands takes long, and the caller may be an I/O thread. A failed spawn frees them here.
+        let _ = std::thread::Builder::new().name("scan-free".into()).spawn(move || drop(matrix.idle_tasks));
         Some(matrix.failure_token)
     }
 

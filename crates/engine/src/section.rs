@@ -1,16 +1,16 @@
 //! One stripe's columns of one versioned matrix: bands at the newest version, and the recent deltas.
 
 use std::borrow::Cow;
-use std::ops::Range;
 
 use tpir_kernel::{BAND_ROW_COUNT, Kernel, Scratch};
 use tpir_pir::BLOCK_BYTES;
-use tpir_protocol::feed::{CHECKSUM_BYTES, Shard};
+use tpir_protocol::feed::{BLOCK_CHECKSUM_BYTES, Shard};
 
 use crate::checked::CheckedMatrix;
-use crate::delta_log::{DeltaLog, Query};
+use crate::delta_chunk::Query;
+use crate::delta_log::DeltaLog;
 use crate::known_answer::{CheckFailure, get_share_bytes};
-use crate::update::{InitialRows, MatrixUpdate};
+use crate::update::{Delta, InitialRows, MatrixUpdate};
 
 pub(crate) struct Section {
     kernel: Kernel,
@@ -35,61 +35,60 @@ impl Section {
     }
 
     pub fn get_band_fraction(&self, band_index: usize) -> f64 {
-        self.bands[band_index].row_count() as f64
-            / self.bands.iter().map(CheckedMatrix::row_count).sum::<usize>() as f64
+        self.bands[band_index].content.byte_count() as f64 / self.byte_count() as f64
     }
 
-    pub fn row_bytes(&self) -> usize {
-        self.columns.get_block_indices(self.matrix_block_count).len() * BLOCK_BYTES
+    pub fn block_count(&self) -> usize {
+        self.columns.get_block_indices(self.matrix_block_count).len()
     }
 
     pub fn byte_count(&self) -> usize {
-        self.bands.iter().map(CheckedMatrix::byte_count).sum()
+        self.bands.iter().map(|band| band.content.byte_count()).sum()
     }
 
     /// Writes this section's columns of `rows`, without logging a delta.
     pub fn load_rows(&mut self, rows: &InitialRows) {
-        let block_count = self.row_bytes() / BLOCK_BYTES;
+        let block_count = self.block_count();
         if block_count == 0 {
             return;
         }
-        self.xor_blocks(rows.blocks.0, 0..block_count, &self.gather_columns::<BLOCK_BYTES>(&rows.blocks.1));
-        let checksums = self.gather_columns::<CHECKSUM_BYTES>(&rows.checksums.1);
-        for (row_index, checksums) in (rows.checksums.0..).zip(checksums.chunks_exact(block_count * CHECKSUM_BYTES)) {
-            self.add_checksums(row_index, 0, checksums);
+        let blocks = self.columns.gather_items::<BLOCK_BYTES>(&rows.blocks.1, self.matrix_block_count);
+        let (band, first_row_index) = self.locate_row(rows.blocks.0);
+        band.content.xor_rows(first_row_index, &blocks);
+        let checksums = self.columns.gather_items::<BLOCK_CHECKSUM_BYTES>(&rows.checksums.1, self.matrix_block_count);
+        let (band, first_row_index) = self.locate_row(rows.checksums.0);
+        for (row_index, checksums) in (first_row_index..).zip(checksums.chunks(block_count * BLOCK_CHECKSUM_BYTES)) {
+            band.known_answers.add_row(row_index, checksums);
         }
     }
 
     /// Advances the bands to `version` and logs the deltas.
     pub fn apply_update(&mut self, version: u64, update: &MatrixUpdate) {
         self.matrix_block_count = update.block_count;
-        let row_bytes = self.row_bytes();
-        if row_bytes == 0 {
+        let block_count = self.block_count();
+        if block_count == 0 {
             return;
         }
         for (band_index, first_row_index) in (0..update.row_count).step_by(BAND_ROW_COUNT).enumerate() {
             let row_count = BAND_ROW_COUNT.min(update.row_count - first_row_index);
             match self.bands.get_mut(band_index) {
-                Some(band) => band.grow(row_count, row_bytes / BLOCK_BYTES),
-                None => self.bands.push(CheckedMatrix::new(self.kernel, row_count, row_bytes / BLOCK_BYTES)),
+                Some(band) => band.grow(row_count, block_count),
+                None => self.bands.push(CheckedMatrix::new(self.kernel, row_count, block_count)),
             }
         }
-        let blocks = Vec::from_iter(update.blocks.iter().map(|delta| delta.select_columns(self.columns)));
-        for delta in &blocks {
-            let row_indices = delta.rows.get_row_indices();
-            let rows = match row_indices.len() {
-                1 => Cow::from(&delta.items),
-                row_count => delta.items.repeat(row_count).into(),
-            };
-            self.xor_blocks(row_indices.start, delta.get_block_indices(), &rows);
+        let pieces = Vec::from_iter(update.pieces.iter().map(|delta| delta.select_columns(self.columns)));
+        for Delta { target, skipped_block_count, items } in pieces.iter().filter(|delta| !delta.items.is_empty()) {
+            let row_indices = target.get_row_indices();
+            let (band, first_row_index) = self.locate_row(row_indices.start);
+            let row_indices = first_row_index..first_row_index + row_indices.len();
+            band.content.xor_pieces(row_indices, target.plane_mask, *skipped_block_count, items);
         }
         let checksums = Vec::from_iter(update.checksums.iter().map(|delta| delta.select_columns(self.columns)));
-        for delta in checksums.iter().filter(|delta| !delta.items.is_empty()) {
-            for row_index in delta.rows.get_row_indices() {
-                self.add_checksums(row_index, delta.skipped_block_count, &delta.items);
-            }
+        for Delta { target, skipped_block_count, items } in checksums.iter().filter(|delta| !delta.items.is_empty()) {
+            let (band, _) = self.locate_row(target.get_row_indices().start);
+            band.known_answers.add_pieces(*target, *skipped_block_count, items);
         }
-        self.delta_log.append_deltas(version, row_bytes / BLOCK_BYTES, blocks.into_iter().zip(checksums));
+        self.delta_log.append_deltas(version, block_count, pieces.into_iter().zip(checksums));
     }
 
     pub fn scan_band(
@@ -99,33 +98,15 @@ impl Section {
         scratch: &mut Scratch,
     ) -> Result<(), CheckFailure> {
         let band = &self.bands[band_index];
-        let (start, length) = (get_share_bytes(band_index * BAND_ROW_COUNT), get_share_bytes(band.row_count()));
+        let (start, length) = (get_share_bytes(band_index * BAND_ROW_COUNT), get_share_bytes(band.content.row_count()));
         let shares: Vec<_> = queries.iter().map(|query| slice_zero_extended(query.share, start, length)).collect();
-        band.accumulate(shares.iter().zip(queries).map(|(share, query)| (&**share, &mut *query.answer)), scratch)
+        let queries = shares.iter().zip(queries).map(|(share, query)| (query.product, &**share, &mut *query.answer));
+        band.accumulate(queries, scratch)
     }
 
-    /// Returns this section's columns of whole matrix `rows`, which have one item for each block.
-    fn gather_columns<'a, const ITEM_BYTES: usize>(&self, rows: &'a [u8]) -> Cow<'a, [u8]> {
-        if self.columns == Shard::WHOLE {
-            return rows.into();
-        }
-        let mut items = Vec::new();
-        for row in rows.as_chunks::<ITEM_BYTES>().0.chunks_exact(self.matrix_block_count) {
-            items.extend(self.columns.get_block_indices(self.matrix_block_count).map(|index| row[index]));
-        }
-        items.into_flattened().into()
-    }
-
-    fn add_checksums(&mut self, row_index: usize, skipped_block_count: usize, checksums: &[u8]) {
-        let known_answers = &mut self.bands[row_index / BAND_ROW_COUNT].known_answers;
-        known_answers.add_checksums(row_index % BAND_ROW_COUNT, skipped_block_count, checksums);
-    }
-
-    fn xor_blocks(&mut self, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {
-        if !rows.is_empty() {
-            let band = &mut self.bands[first_row_index / BAND_ROW_COUNT];
-            band.xor_blocks(first_row_index % BAND_ROW_COUNT, block_indices, rows);
-        }
+    /// Returns the band that holds `row_index`, and the row's index in it.
+    fn locate_row(&mut self, row_index: usize) -> (&mut CheckedMatrix, usize) {
+        (&mut self.bands[row_index / BAND_ROW_COUNT], row_index % BAND_ROW_COUNT)
     }
 }
 

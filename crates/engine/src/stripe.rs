@@ -10,20 +10,22 @@ use std::time::Instant;
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
 use tpir_kernel::{BAND_ROW_COUNT, Scratch};
-use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT, fold_share};
+use tpir_pir::{PLANE_BYTES, SPAN_GROUP_COUNT, fold_share};
 use tpir_protocol::feed::Shard;
 use tpir_table::TIER_COUNT;
 
-use crate::delta_log::Query;
+use crate::delta_chunk::Query;
 use crate::job::Job;
 use crate::known_answer::CheckFailure;
+use crate::part::Product;
+use crate::proof::TIER_BLOCK_COUNT;
 use crate::section::Section;
 use crate::settings::EngineSettings;
 use crate::update::{InitialRows, MatrixUpdate};
 
 /// Allocations of one size start at equal offsets in their pages, so the kernel would update the same block of every
-/// answer in the same few cache sets. Answers therefore start after a varying number of blocks, below this count.
-const ANSWER_OFFSET_COUNT: usize = 16;
+/// answer in the same few cache sets. Answers therefore start after a varying number of pieces, below this count.
+const ANSWER_OFFSET_COUNT: usize = 32;
 
 /// A version's changes to the row matrix and, in the shard that holds them, to each proof tier's matrix.
 pub(crate) struct VersionUpdate {
@@ -59,6 +61,7 @@ pub(crate) struct StripeStatistics {
 struct ActiveQuery {
     job: Arc<Job>,
     /// Copies of the job's fields, which save a cache miss in every step.
+    product: Product,
     version: u64,
     share: Bytes,
     first_step: usize,
@@ -69,12 +72,14 @@ struct ActiveQuery {
 }
 
 impl ActiveQuery {
-    fn borrow_row_query(&mut self, row_bytes: usize) -> Query<'_> {
-        self.row_buffer.resize(self.row_offset + row_bytes, 0);
+    fn borrow_row_query(&mut self, block_count: usize) -> Query<'_> {
+        self.row_buffer.resize(self.row_offset + block_count * self.product.item_bytes(), 0);
         let first_band_index = self.first_step.checked_sub(1);
         Query {
+            product: self.product,
             version: self.version,
-            first_group_index: first_band_index.map_or(usize::MAX, |index| index * BAND_ROW_COUNT / GROUP_PAIR_COUNT),
+            first_span_index: first_band_index
+                .map_or(u32::MAX, |index| (index * BAND_ROW_COUNT / SPAN_GROUP_COUNT) as u32),
             share: &self.share,
             answer: &mut self.row_buffer[self.row_offset..],
         }
@@ -143,7 +148,7 @@ impl Stripe {
         match command {
             Command::Update(update) => self.pending_updates.push(update),
             Command::Load { tier, rows } => {
-                // Loading precedes every query, and the first update sets the dimensions.
+                // Loading precedes every query, and an update precedes each band to set the dimensions.
                 self.apply_updates();
                 if let Some(section) = tier.map_or(Some(&mut self.rows), |tier| self.tiers.get_mut(tier)) {
                     section.load_rows(&rows.0);
@@ -151,12 +156,13 @@ impl Stripe {
             }
             Command::Prune(oldest_version) => self.oldest_version = oldest_version,
             Command::Query(job) => self.queries.push(ActiveQuery {
+                product: job.layout.product,
                 version: job.version,
                 share: job.share.clone(),
                 job,
                 first_step: self.next_step,
                 row_buffer: Vec::new(),
-                row_offset: rand::random_range(..ANSWER_OFFSET_COUNT) * BLOCK_BYTES,
+                row_offset: rand::random_range(..ANSWER_OFFSET_COUNT) * PLANE_BYTES,
                 proof: Vec::new(),
             }),
         }
@@ -202,9 +208,10 @@ impl Stripe {
             };
             let mut queries = Vec::with_capacity(shares.len());
             for (query, share) in self.queries.iter_mut().zip(&shares) {
-                query.proof.resize(query.job.proof_bytes, 0);
-                let answer = &mut query.proof[tier_index * BLOCK_BYTES..];
-                queries.push(Query { version: query.version, first_group_index: usize::MAX, share, answer });
+                query.proof.resize(query.job.layout.proof_bytes(), 0);
+                let (product, tier_bytes) = (query.product, TIER_BLOCK_COUNT * query.product.item_bytes());
+                let answer = &mut query.proof[tier_index * tier_bytes..][..tier_bytes];
+                queries.push(Query { product, version: query.version, first_span_index: u32::MAX, share, answer });
             }
             for band_index in 0..tier.band_count() {
                 tier.scan_band(band_index, &mut queries, scratch)?;
@@ -259,7 +266,7 @@ impl Stripe {
 }
 
 fn collect_row_queries<'a>(queries: &'a mut [ActiveQuery], rows: &Section) -> Vec<Query<'a>> {
-    queries.iter_mut().map(|query| query.borrow_row_query(rows.row_bytes())).collect()
+    queries.iter_mut().map(|query| query.borrow_row_query(rows.block_count())).collect()
 }
 
 #[cfg(test)]

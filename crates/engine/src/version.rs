@@ -1,17 +1,18 @@
 //! What the engine needs of a manifest.
 
-use tpir_table::{Geometry, Hash, Manifest};
+use tpir_table::{GROUP_ROW_COUNT, Geometry, Hash, MatrixId, MatrixManifest, VerifiedManifest};
 
-/// One version of one matrix. The caller has verified the manifest that it comes from.
+/// One version of one matrix.
 #[derive(Clone, Copy, Debug)]
 pub struct MatrixVersion {
-    pub version: u64,
-    pub geometry: Geometry,
-    pub roots: [Hash; 2],
+    pub(crate) version: u64,
+    pub(crate) geometry: Geometry,
+    pub(crate) roots: [Hash; GROUP_ROW_COUNT],
 }
 
-impl From<&Manifest> for MatrixVersion {
-    fn from(&Manifest { version, geometry, roots, .. }: &Manifest) -> Self {
-        Self { version, geometry, roots }
+impl MatrixVersion {
+    pub fn new(manifest: &VerifiedManifest, matrix: MatrixId) -> Self {
+        let MatrixManifest { geometry, roots, .. } = manifest.matrices[matrix];
+        Self { version: manifest.version, geometry, roots }
     }
 }

@@ -2,19 +2,21 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tpir_pir::{BLOCK_BYTES, GROUP_PAIR_COUNT, OperatorId};
+use tpir_feed::get_plane_mask;
+use tpir_kernel::BAND_ROW_COUNT;
+use tpir_pir::{BLOCK_BYTES, GROUP_ROW_COUNT, OperatorId, SPAN_GROUP_COUNT};
 use tpir_protocol::decode;
-use tpir_protocol::feed::{CHECKSUM_BYTES, CHUNK_PAIR_COUNT, LeafChange, LoadChunk, PairDelta};
+use tpir_protocol::feed::{BLOCK_CHECKSUM_BYTES, CHUNK_GROUP_COUNT, LoadChunk, MatrixDelta, RowDelta};
 use tpir_table::{Geometry, Hash};
 
 use crate::matrix::ScanMatrix;
-use crate::part::{PartLayout, has_proof};
+use crate::part::{Product, count_blocks, has_proof};
 use crate::proof::{ProofTrees, create_empty_updates};
 use crate::stripe::{Command, VersionUpdate};
-use crate::update::{InitialRows, MatrixUpdate, RowDelta, RowSet};
+use crate::update::{Delta, InitialRows, MatrixUpdate, Target};
 use crate::version::MatrixVersion;
 
 const MAX_QUEUED_COMMAND_COUNT: usize = 16;
@@ -31,8 +33,7 @@ impl CommandQueue {
 
     /// Returns the dimensions of this shard's row matrix.
     fn create_empty_update(&self, geometry: Geometry) -> MatrixUpdate {
-        let block_count = PartLayout { shard: self.matrix.shard, geometry }.block_count();
-        MatrixUpdate::create_empty(geometry.pair_count as usize, block_count)
+        MatrixUpdate::create_empty(geometry.group_count as usize, count_blocks(self.matrix.shard, geometry))
     }
 
     async fn send_update(&self, update: VersionUpdate) -> Result<()> {
@@ -55,12 +56,10 @@ pub struct MatrixLoader {
 }
 
 impl MatrixLoader {
-    pub(crate) async fn new(matrix: ScanMatrix, operator: OperatorId, target: MatrixVersion) -> Result<Self> {
+    pub(crate) fn new(matrix: ScanMatrix, operator: OperatorId, target: MatrixVersion) -> Self {
         let queue =
             CommandQueue { matrix: Arc::new(matrix), permits: Arc::new(Semaphore::new(MAX_QUEUED_COMMAND_COUNT)) };
-        let (rows, tiers) = (queue.create_empty_update(target.geometry), create_empty_updates(target.geometry));
-        queue.send_update(VersionUpdate { version: target.version, rows, tiers }).await?;
-        Ok(Self { queue, operator, target, leaf_hashes: Vec::new() })
+        Self { queue, operator, target, leaf_hashes: Vec::new() }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -70,40 +69,55 @@ impl MatrixLoader {
     /// Loads the next [`LoadChunk`], which `frame` encodes.
     pub async fn load_chunk(&mut self, frame: Bytes) -> Result<()> {
         let LoadChunk { leaf_hashes, blocks, checksums } = decode(&frame)?;
-        let first_row_index = self.leaf_hashes.len() / 2;
-        let block_count = CHUNK_PAIR_COUNT * self.queue.create_empty_update(self.target.geometry).block_count;
+        let first_row_index = self.leaf_hashes.len() / GROUP_ROW_COUNT;
+        let block_count = CHUNK_GROUP_COUNT * self.queue.create_empty_update(self.target.geometry).block_count;
         ensure!(
             !self.is_complete()
-                && leaf_hashes.len() == 2 * CHUNK_PAIR_COUNT
+                && leaf_hashes.len() == GROUP_ROW_COUNT * CHUNK_GROUP_COUNT
                 && blocks.len() == block_count * BLOCK_BYTES
-                && checksums.len() == block_count * CHECKSUM_BYTES,
-            "the chunk at pair_index {first_row_index} does not fit the geometry"
+                && checksums.len() == block_count * BLOCK_CHECKSUM_BYTES,
+            "the chunk at group_index {first_row_index} does not fit the geometry"
         );
+        // Allocating all bands in one step would stall the other matrices' queries.
+        if first_row_index.is_multiple_of(BAND_ROW_COUNT) {
+            let MatrixVersion { version, geometry, .. } = self.target;
+            let mut rows = self.queue.create_empty_update(geometry);
+            rows.row_count = rows.row_count.min(first_row_index + BAND_ROW_COUNT);
+            self.queue.send_update(VersionUpdate { version, rows, tiers: create_empty_updates(geometry) }).await?;
+        }
         self.leaf_hashes.extend(leaf_hashes);
         let (blocks, checksums) = (frame.slice_ref(blocks), frame.slice_ref(checksums));
         self.queue.send_rows(None, InitialRows::new(first_row_index, blocks, checksums)).await
     }
 
+    /// Completes the proof, and scans the matrix once so that a corrupt load is never reported as ready.
     pub async fn finish(self) -> Result<MatrixWriter> {
         let Self { queue, operator, target, leaf_hashes } = self;
         let trees = ProofTrees::new(operator, &target, &leaf_hashes)?;
         if has_proof(queue.matrix.shard) {
             let checksum_trees = ProofTrees::new(operator, &target, &leaf_hashes)?;
             for (tier, dimensions) in create_empty_updates(target.geometry).iter().enumerate() {
-                for row_index in (0..dimensions.row_count).step_by(GROUP_PAIR_COUNT) {
+                for row_index in (0..dimensions.row_count).step_by(SPAN_GROUP_COUNT) {
                     let blocks = trees.compute_blocks(tier, row_index).into();
                     let checksums = checksum_trees.compute_checksums(tier, row_index).into();
                     queue.send_rows(Some(tier), InitialRows::new(row_index, blocks, checksums)).await?;
                 }
             }
         }
-        Ok(MatrixWriter { queue, trees })
+        let reply =
+            queue.matrix.submit_query(target, Product::Binary, vec![0; target.geometry.share_bytes()].into(), 1);
+        reply
+            .expect("no other query is in progress")
+            .await
+            .context("the loaded matrix failed its known-answer check")?;
+        Ok(MatrixWriter { queue, operator, trees })
     }
 }
 
 /// Advances a loaded matrix. After an error, the matrix must be replaced.
 pub struct MatrixWriter {
     queue: CommandQueue,
+    operator: OperatorId,
     pub(crate) trees: ProofTrees,
 }
 
@@ -113,34 +127,37 @@ impl MatrixWriter {
     }
 
     /// On return, the matrix accepts queries at `target.version`.
-    pub async fn apply_version(
-        &mut self,
-        target: MatrixVersion,
-        leaves: &[LeafChange],
-        pairs: Vec<PairDelta<BLOCK_BYTES>>,
-        checksums: Vec<PairDelta<CHECKSUM_BYTES>>,
-    ) -> Result<()> {
-        ensure!(pairs.len() == checksums.len(), "got {} pairs but {} checksum deltas", pairs.len(), checksums.len());
-        let tiers = self.trees.update_leaves(&target, leaves)?;
+    pub async fn apply_version(&mut self, target: MatrixVersion, delta: MatrixDelta) -> Result<()> {
+        let MatrixDelta { leaves, pieces, checksums, .. } = delta;
+        ensure!(
+            pieces.len() == checksums.len(),
+            "got {} row deltas but {} checksum deltas",
+            pieces.len(),
+            checksums.len()
+        );
+        let tiers = self.trees.update_leaves(&target, &leaves, has_proof(self.queue.matrix.shard))?;
         let mut rows = self.queue.create_empty_update(target.geometry);
-        (rows.blocks, rows.checksums) = (convert_deltas(pairs, &rows)?, convert_deltas(checksums, &rows)?);
+        (rows.pieces, rows.checksums) = (self.convert_deltas(pieces, &rows)?, self.convert_deltas(checksums, &rows)?);
         self.queue.send_update(VersionUpdate { version: target.version, rows, tiers }).await
     }
-}
 
-fn convert_deltas<const ITEM_BYTES: usize>(
-    deltas: Vec<PairDelta<ITEM_BYTES>>,
-    dimensions: &MatrixUpdate,
-) -> Result<Vec<RowDelta<ITEM_BYTES>>> {
-    let convert_delta = |PairDelta { pair_index, skipped_block_count, items }| {
-        let (pair_index, skipped_block_count) = (pair_index as usize, skipped_block_count as usize);
-        ensure!(
-            pair_index < dimensions.row_count
-                && items.len().is_multiple_of(ITEM_BYTES)
-                && skipped_block_count + items.len() / ITEM_BYTES <= dimensions.block_count,
-            "the delta of pair_index {pair_index} does not fit the geometry"
-        );
-        Ok(RowDelta { rows: RowSet::from_range(pair_index, 1), skipped_block_count, items })
-    };
-    deltas.into_iter().map(convert_delta).collect()
+    fn convert_deltas<const ITEM_BYTES: usize>(
+        &self,
+        deltas: Vec<RowDelta<ITEM_BYTES>>,
+        dimensions: &MatrixUpdate,
+    ) -> Result<Vec<Delta<ITEM_BYTES>>> {
+        let convert_delta = |RowDelta { row_index, skipped_block_count, items }| {
+            let (group_index, position) = (row_index as usize / GROUP_ROW_COUNT, row_index as usize % GROUP_ROW_COUNT);
+            let skipped_block_count = skipped_block_count as usize;
+            ensure!(
+                group_index < dimensions.row_count
+                    && items.len().is_multiple_of(ITEM_BYTES)
+                    && skipped_block_count + items.len() / ITEM_BYTES <= dimensions.block_count,
+                "the delta of row_index {row_index} does not fit the geometry"
+            );
+            let target = Target::new(group_index, 1, get_plane_mask(self.operator, position));
+            Ok(Delta { target, skipped_block_count, items })
+        };
+        deltas.into_iter().map(convert_delta).collect()
+    }
 }

@@ -1,11 +1,15 @@
 //! One shard of an operator's whole matrix, in chunks.
 
-use tpir_pir::{BLOCK_BYTES, OperatorId, add_half};
+use std::borrow::Cow;
+
+use tpir_pir::{BLOCK_BYTES, GROUP_ROW_COUNT, OperatorId, PLANE_BYTES, add_row};
 use tpir_protocol::encode;
-use tpir_protocol::feed::{CHECKSUM_BYTES, CHUNK_PAIR_COUNT, LoadChunk, Shard};
+use tpir_protocol::feed::{BLOCK_CHECKSUM_BYTES, CHUNK_GROUP_COUNT, LoadChunk, Shard};
 use tpir_table::{Geometry, hash_row};
 
-use crate::add_half_checksums;
+use crate::checksum::add_row_checksums;
+
+const CHUNK_ROW_COUNT: usize = CHUNK_GROUP_COUNT * GROUP_ROW_COUNT;
 
 /// Returns the encoded [`LoadChunk`] with `chunk_index`. `read_row` returns a row, with or without padding.
 pub fn encode_chunk<E>(
@@ -15,24 +19,23 @@ pub fn encode_chunk<E>(
     chunk_index: usize,
     mut read_row: impl FnMut(u32) -> Result<Vec<u8>, E>,
 ) -> Result<Vec<u8>, E> {
-    let block_indices = shard.get_block_indices(geometry.row_block_count as usize);
-    let block_count = block_indices.len();
-    let mut blocks = vec![0; CHUNK_PAIR_COUNT * block_count * BLOCK_BYTES];
-    let mut checksums = vec![0; CHUNK_PAIR_COUNT * block_count * CHECKSUM_BYTES];
-    let mut leaf_hashes = Vec::with_capacity(2 * CHUNK_PAIR_COUNT);
-    for offset in 0..2 * CHUNK_PAIR_COUNT {
-        let mut row = read_row((chunk_index * 2 * CHUNK_PAIR_COUNT + offset) as u32)?;
-        row.resize(row.len().next_multiple_of(BLOCK_BYTES), 0);
-        // Each of the shard's blocks, with its index in the chunk.
-        let row_blocks = block_indices.clone().map_while(|index| row.as_chunks::<BLOCK_BYTES>().0.get(index));
-        let row_blocks = row_blocks.zip(offset / 2 * block_count..);
-        for (block, index) in row_blocks.clone() {
-            add_half_checksums(operator, offset % 2, block, &mut checksums[index * CHECKSUM_BYTES..]);
-        }
+    let block_count = shard.get_block_indices(geometry.row_block_count as usize).len();
+    let mut blocks = vec![0; CHUNK_GROUP_COUNT * block_count * BLOCK_BYTES];
+    let mut checksums = vec![0; CHUNK_GROUP_COUNT * block_count * BLOCK_CHECKSUM_BYTES];
+    let mut leaf_hashes = Vec::with_capacity(CHUNK_ROW_COUNT);
+    for offset in 0..CHUNK_ROW_COUNT {
+        let mut row = read_row((chunk_index * CHUNK_ROW_COUNT + offset) as u32)?;
+        row.resize(row.len().next_multiple_of(PLANE_BYTES).min(geometry.row_bytes()), 0);
+        let (first_block_index, position) = (offset / GROUP_ROW_COUNT * block_count, offset % GROUP_ROW_COUNT);
+        let group_checksums = &mut checksums[first_block_index * BLOCK_CHECKSUM_BYTES..];
+        add_row_checksums(operator, position, &gather_pieces(shard, &row), group_checksums);
         leaf_hashes.push(hash_row(&row));
-        for (block, index) in row_blocks {
-            add_half(operator, offset % 2, block, &mut blocks[index * BLOCK_BYTES..]);
-        }
+        let group = &mut blocks[first_block_index * BLOCK_BYTES..][..block_count * BLOCK_BYTES];
+        add_row(operator, position, &gather_pieces(shard, &row), group);
     }
     Ok(encode(&LoadChunk { leaf_hashes, blocks: &blocks, checksums: &checksums }))
+}
+
+fn gather_pieces(shard: Shard, row: &[u8]) -> Cow<'_, [u8]> {
+    shard.gather_items::<PLANE_BYTES>(row, row.len() / PLANE_BYTES)
 }

@@ -33,7 +33,7 @@ mod prefetch;
 
 pub use algorithm::Scratch;
 pub use kernel::{Kernel, ParseKernelError};
-pub use matrix::Matrix;
+pub use matrix::{Batch, Matrix};
 
 /// The `row_count` at which [`Matrix::accumulate`] is most efficient. A taller matrix is stored as several bands.
 pub const BAND_ROW_COUNT: usize = 2048;

@@ -3,12 +3,20 @@
 use std::ops::Range;
 
 use crate::{
-    BAND_ROW_COUNT, BLOCK_BYTES, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT, algorithm::Scratch, band::Band,
-    kernel::Kernel,
+    BAND_ROW_COUNT, BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT,
+    algorithm::Scratch, band::Band, kernel::Kernel,
 };
 
 /// Batches are split at multiples of this size, so that only the last part can need padding.
 const BATCH_ALIGNMENT: usize = 8;
+
+/// Shares or masks, with an answer for each.
+pub struct Batch<'a, 'b> {
+    /// The shares or masks.
+    pub shares: &'a [&'a [u8]],
+    /// The sums to which their products are added.
+    pub answers: &'a mut [&'b mut [u8]],
+}
 
 /// A matrix over GF(8) with `row_count` rows of `block_count` 192-byte blocks, in its kernel's layout.
 pub struct Matrix {
@@ -96,6 +104,49 @@ impl Matrix {
                 band_rows,
             );
             (row_index, rows) = (row_index + row_count, remaining_rows);
+        }
+    }
+
+    /// XORs `pieces`, 64 bytes for each block from `first_block_index` on, into the planes that the bits of
+    /// `plane_mask` name, in each of `row_indices`.
+    ///
+    /// # Panics
+    /// If `pieces` extends past the last block, or `row_indices` past the last row.
+    pub fn xor_pieces(&mut self, row_indices: Range<usize>, plane_mask: u8, first_block_index: usize, pieces: &[u8]) {
+        let pieces = pieces.as_chunks::<PLANE_BYTES>().0;
+        let row = Vec::from_iter(pieces.iter().flat_map(|piece| {
+            (0..PLANE_COUNT).map(|plane| if plane_mask >> plane & 1 == 1 { *piece } else { [0; PLANE_BYTES] })
+        }));
+        let block_indices = first_block_index..first_block_index + pieces.len();
+        self.xor_blocks(row_indices.start, block_indices, &row.as_flattened().repeat(row_indices.len()));
+    }
+
+    /// Adds to `answers[q]` the XOR of the planes that `masks[q]` names. A mask has a share's layout: its bit for
+    /// plane `p` of symbol `i` names plane `p` of row `i`. An answer has 64 bytes for each block.
+    ///
+    /// # Panics
+    /// Like [`Self::accumulate`].
+    pub fn accumulate_masks(&self, masks: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch) {
+        self.accumulate_mixed(Batch { shares: masks, answers }, Batch { shares: &[], answers: &mut [] }, scratch);
+    }
+
+    /// Computes [`Self::accumulate_masks`] for `masks` and [`Self::accumulate`] for `shares`, and reads the matrix once.
+    pub fn accumulate_mixed(&self, masks: Batch, shares: Batch, scratch: &mut Scratch) {
+        assert_eq!(masks.shares.len(), masks.answers.len(), "each mask needs an answer");
+        // Plane 0 of a product is s0 m0 + s2 m1 + s1 m2, so a mask is a share with two planes exchanged.
+        let mut converted_masks = Vec::from_iter(masks.shares.iter().map(|mask| mask.to_vec()));
+        for planes in converted_masks.iter_mut().flat_map(|mask| mask.as_chunks_mut::<SHARE_GROUP_BYTES>().0) {
+            planes.as_chunks_mut::<8>().0.swap(1, 2);
+        }
+        let mut products = Vec::from_iter(masks.answers.iter().map(|answer| vec![0; PLANE_COUNT * answer.len()]));
+        let all_shares = Vec::from_iter(converted_masks.iter().map(Vec::as_slice).chain(shares.shares.iter().copied()));
+        let share_answers = shares.answers.iter_mut().map(|answer| &mut **answer);
+        let mut all_answers = Vec::from_iter(products.iter_mut().map(Vec::as_mut_slice).chain(share_answers));
+        self.accumulate(&all_shares, &mut all_answers, scratch);
+        for (answer, product) in masks.answers.iter_mut().zip(&products) {
+            for (piece, block) in answer.chunks_mut(PLANE_BYTES).zip(product.chunks(BLOCK_BYTES)) {
+                piece.iter_mut().zip(block).for_each(|(target, byte)| *target ^= byte);
+            }
         }
     }
 

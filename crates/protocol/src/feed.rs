@@ -1,21 +1,25 @@
 //! Messages from a mirror to its own operator's scan servers, which authenticate with mutual TLS.
 //!
-//! Row data in the feed is already combined for the operator: `a + x_j b` for each pair. The checksums
-//! beside it come from the rows whose hashes the same message carries. `tpir-feed` computes both.
+//! The checksums in a message come from the rows whose hashes it carries. `tpir-feed` computes both.
+
+use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tpir_table::{BLOCK_BYTES, Directory, DirectoryDiff, Hash, SignedManifest};
+use tpir_pir::PLANE_COUNT;
+use tpir_table::{Hash, MatrixMetadata, MetadataDiff, PLANE_BYTES, PerMatrix, SignedManifest};
 
 /// `POST` [`LoadRequest`], answered with a stream of length-delimited frames from one consistent view: one
-/// [`LoadHeader`], then [`LoadChunk`]s in pair order until every pair is covered. Status 503 without a table.
+/// [`LoadHeader`], then each matrix's [`LoadChunk`]s in group order. Status 503 without the table or draft.
 pub const LOAD_PATH: &str = "/v1/feed/load";
 /// `POST` [`PollRequest`], answered with [`PollReply`].
 pub const POLL_PATH: &str = "/v1/feed/poll";
 
-/// Pairs in each [`LoadChunk`].
-pub const CHUNK_PAIR_COUNT: usize = 64;
-/// Size of the checksum of one block.
-pub const CHECKSUM_BYTES: usize = 12;
+/// Groups in each [`LoadChunk`].
+pub const CHUNK_GROUP_COUNT: usize = 32;
+/// Size of the checksum of one piece, which is 64 bytes of a row or one plane of a block.
+pub const CHECKSUM_BYTES: usize = 4;
+/// Size of the checksums of one block's planes.
+pub const BLOCK_CHECKSUM_BYTES: usize = PLANE_COUNT * CHECKSUM_BYTES;
 
 /// The columns of one shard: the row blocks whose index is congruent to `index` modulo `count`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +42,18 @@ impl Shard {
         (self.index as usize..row_block_count).step_by(self.count as usize)
     }
 
+    /// Returns this shard's columns of `rows`, each of which has one item for each of `row_block_count` blocks.
+    pub fn gather_items<const ITEM_BYTES: usize>(self, rows: &[u8], row_block_count: usize) -> Cow<'_, [u8]> {
+        if self == Self::WHOLE || rows.is_empty() {
+            return rows.into();
+        }
+        let mut items = Vec::new();
+        for row in rows.as_chunks::<ITEM_BYTES>().0.chunks_exact(row_block_count) {
+            items.extend(self.get_block_indices(row_block_count).map(|index| row[index]));
+        }
+        items.into_flattened().into()
+    }
+
     /// Given `items`, one for each block of a row after the first `skipped_block_count`, returns the same two values
     /// for this shard's part of the row, without leading and trailing zero items.
     pub fn select_items<const ITEM_BYTES: usize>(self, skipped_block_count: usize, items: &[u8]) -> (usize, Vec<u8>) {
@@ -55,23 +71,25 @@ impl Shard {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LoadRequest {
     pub shard: Shard,
+    /// The draft to load; `None` for the newest version.
+    pub draft_hash: Option<Hash>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LoadHeader {
     pub manifest: SignedManifest,
-    pub directory: Directory,
+    pub metadata: PerMatrix<MatrixMetadata>,
 }
 
-/// The next [`CHUNK_PAIR_COUNT`] pairs.
+/// The next [`CHUNK_GROUP_COUNT`] groups.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LoadChunk<'a> {
-    /// The leaf hashes of the chunk's rows in row order, two per pair.
+    /// The leaf hashes of the chunk's rows in row order.
     pub leaf_hashes: Vec<Hash>,
-    /// For each pair in order, the shard's blocks.
+    /// For each group in order, the shard's blocks of the operator's combination `a + x_j b`.
     #[serde(with = "serde_bytes")]
     pub blocks: &'a [u8],
-    /// The checksum of each of `blocks`.
+    /// The checksum of each plane of `blocks`.
     #[serde(with = "serde_bytes")]
     pub checksums: &'a [u8],
 }
@@ -84,6 +102,10 @@ pub struct PollRequest {
     pub version: u64,
     pub manifest_hash: Hash,
     pub wait_ms: u32,
+    /// Random for each run of a scan server, so that the mirror can tell which of them have loaded a draft.
+    pub instance_id: u64,
+    /// The draft whose matrices the scan server holds.
+    pub loaded_draft_hash: Option<Hash>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -91,6 +113,8 @@ pub struct PollReply {
     /// The newest fsynced version, read after the request arrived and no older than any version for which
     /// the mirror has sent a receipt. `None` while the mirror may report no head. Grants the freshness lease.
     pub head_version: Option<u64>,
+    /// The draft that the mirror held before it collected the deltas. The scan server should load it.
+    pub draft_hash: Option<Hash>,
     pub outcome: PollOutcome,
 }
 
@@ -105,16 +129,21 @@ pub enum PollOutcome {
     DeltasAfterStaleHead(Vec<VersionDelta>),
 }
 
-/// The difference between a version and its predecessor.
+/// The difference between a version and its predecessor or, if it is the first of its layout, that layout's draft.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct VersionDelta {
     pub manifest: SignedManifest,
-    pub directory_diff: DirectoryDiff,
+    pub matrices: PerMatrix<MatrixDelta>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MatrixDelta {
+    pub metadata_diff: MetadataDiff,
     pub leaves: Vec<LeafChange>,
-    /// One for each changed pair, in pair order.
-    pub pairs: Vec<PairDelta<BLOCK_BYTES>>,
-    /// One for each of `pairs`. It repeats the position, so that a corrupt position is detected too.
-    pub checksums: Vec<PairDelta<CHECKSUM_BYTES>>,
+    /// One for each changed row.
+    pub pieces: Vec<RowDelta<PLANE_BYTES>>,
+    /// One for each of `pieces`. It repeats the position, so that a corrupt position is detected too.
+    pub checksums: Vec<RowDelta<CHECKSUM_BYTES>>,
 }
 
 /// The hashes of a changed row, computed from the bytes that yielded its checksums.
@@ -125,11 +154,11 @@ pub struct LeafChange {
     pub new_hash: Hash,
 }
 
-/// The XOR of a pair's old and new combined row, in the shard's columns, without leading and trailing zero items.
-/// An item is a block or its checksum.
+/// The XOR of a row's old and new content, in the shard's columns, without leading and trailing zero items.
+/// An item is a piece or its checksum.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PairDelta<const ITEM_BYTES: usize> {
-    pub pair_index: u32,
+pub struct RowDelta<const ITEM_BYTES: usize> {
+    pub row_index: u32,
     /// Number of the shard's blocks that precede `items`.
     pub skipped_block_count: u32,
     #[serde(with = "serde_bytes")]
@@ -142,10 +171,10 @@ mod tests {
 
     #[test]
     fn selected_blocks_are_the_shards_own_without_zeros_at_either_end() {
-        let create_blocks = |values: &[u8]| Vec::from_iter(values.iter().flat_map(|&value| [value; BLOCK_BYTES]));
+        let create_blocks = |values: &[u8]| Vec::from_iter(values.iter().flat_map(|&value| [value; PLANE_BYTES]));
         // Blocks 4 to 14 of a row.
         let blocks = create_blocks(&[0, 5, 0, 7, 0, 0, 10, 11, 0, 0, 14]);
-        let select_blocks = |index| Shard { index, count: 3 }.select_items::<BLOCK_BYTES>(4, &blocks);
+        let select_blocks = |index| Shard { index, count: 3 }.select_items::<PLANE_BYTES>(4, &blocks);
         assert_eq!(select_blocks(0), (0, Vec::new()));
         assert_eq!(select_blocks(1), (2, create_blocks(&[7, 10])));
         assert_eq!(select_blocks(2), (1, create_blocks(&[5, 0, 11, 14])));

@@ -41,7 +41,7 @@ mod tests {
     #[test]
     fn the_lowest_priorities_are_shed_as_the_backlog_grows() {
         let policy = AdmissionPolicy { max_backlog: Duration::from_millis(400), max_memory_bytes: 1 << 30 };
-        let geometry = Geometry { pair_count: 64, row_block_count: 100 };
+        let geometry = Geometry { group_count: 64, row_block_count: 300 };
         for (query_count, expected_threshold) in [(0, 0), (400, 0), (800, 192), (1600, 240)] {
             let backlog = Backlog { query_count, query_cost_ns: 1_000_000, pass_overhead_ns: 0 };
             for priority in 0..=u8::MAX {

@@ -2,21 +2,25 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use tpir_engine::{CountGuard, PartLayout};
+use parking_lot::Mutex;
+use tpir_engine::CountGuard;
 use tpir_protocol::feed::Shard;
-use tpir_protocol::lookup::Refusal;
+use tpir_protocol::lookup::{QueryKind, Refusal};
 use tpir_protocol::peer::Backlog;
 
+use crate::fallback_monitor::FallbackMonitor;
 use crate::local::LocalShard;
 use crate::membership::{Membership, Peer, PeerHealth};
 use crate::metrics::Metrics;
-use crate::window::Version;
+use crate::query::Query;
+use crate::resend_budget::ResendBudget;
+use crate::version::Version;
 
 /// Forwarding costs CPU and bandwidth, so a query leaves this replica only if the local queries need this much scan
 /// time and a peer is faster by `FORWARD_LATENCY_RATIO`.
@@ -43,6 +47,8 @@ pub(crate) struct Dispatcher {
     pub local: Arc<LocalShard>,
     pub membership: Arc<Membership>,
     pub metrics: Metrics,
+    pub resend_budget: Mutex<ResendBudget>,
+    pub fallback_monitor: Mutex<FallbackMonitor>,
     pub request_count: Arc<AtomicUsize>,
 }
 
@@ -57,28 +63,33 @@ impl Dispatcher {
 
     /// Reserves memory for one client request, which may wait for a version or for other shards.
     pub fn reserve_request(&self) -> Result<CountGuard, Refusal> {
-        let geometry = self.local.read_table(|table| table.window.newest().manifest().geometry);
+        let geometry = self.local.read_table(|table| table.window.newest().manifest.matrices.records.geometry);
         let max_count = self.local.policy.get_max_query_count(geometry.ok_or(Refusal::Unavailable)?);
         CountGuard::try_new(&self.request_count, max_count).ok_or(Refusal::Overloaded)
     }
 
-    pub async fn compute_answer(&self, version: &Arc<Version>, priority: u8, share: Bytes) -> Result<Bytes, Refusal> {
-        let geometry = version.manifest().geometry;
+    pub async fn compute_answer(&self, query: &Query, priority: u8) -> Result<Bytes, Refusal> {
+        self.fallback_monitor.lock().record_query(query.kind, Instant::now());
         let mut part_futures = Vec::with_capacity(self.shard.count as usize);
         for shard in self.list_shards() {
-            let (peer, backlog) = self.select_replica(shard, version)?;
-            if !self.local.policy.is_admitted(priority, backlog, geometry) {
+            let (peer, backlog) = self.select_replica(shard, &query.version)?;
+            if !self.local.policy.is_admitted(priority, backlog, query.geometry()) {
                 return Err(Refusal::Overloaded);
             }
-            part_futures.push(self.compute_part(shard, peer, version, &share));
+            part_futures.push(self.compute_part(shard, peer, query));
+        }
+        if query.kind != (QueryKind::Quorum { is_resend: true }) {
+            self.resend_budget.lock().record_first_attempt();
+        } else if !self.resend_budget.lock().try_take_token(Instant::now()) {
+            return Err(Refusal::Overloaded);
         }
         let mut parts = try_join_all(part_futures).await?;
         if self.shard == Shard::WHOLE {
             return Ok(parts.swap_remove(0));
         }
-        let mut answer = vec![0; geometry.answer_bytes()];
+        let mut answer = vec![0; query.get_answer_bytes()];
         for (shard, part) in self.list_shards().zip(parts) {
-            PartLayout { shard, geometry }.copy_to_answer(&part, &mut answer);
+            query.get_part_layout(shard).copy_to_answer(&part, &mut answer);
         }
         Ok(answer.into())
     }
@@ -125,32 +136,20 @@ impl Dispatcher {
         Some(Candidate { peer: peer.clone(), backlog: health.backlog, is_preferred: is_preferred(&health, version) })
     }
 
-    async fn compute_part(
-        &self,
-        shard: Shard,
-        peer: Option<Arc<Peer>>,
-        version: &Arc<Version>,
-        share: &Bytes,
-    ) -> Result<Bytes, Refusal> {
+    async fn compute_part(&self, shard: Shard, peer: Option<Arc<Peer>>, query: &Query) -> Result<Bytes, Refusal> {
         if let Some(peer) = peer {
-            let result = self.request_part(shard, peer, version, share).await;
+            let result = self.request_part(shard, peer, query).await;
             if result.is_ok() || shard != self.shard {
                 return result;
             }
         }
-        self.local.compute_part(version, share.clone()).await
+        self.local.compute_part(query).await
     }
 
     /// Asks `first_peer`, and another replica whenever the last one asked fails or stalls. For this process's own
     /// shard it returns an error instead, and the caller computes the part.
-    async fn request_part(
-        &self,
-        shard: Shard,
-        first_peer: Arc<Peer>,
-        version: &Arc<Version>,
-        share: &Bytes,
-    ) -> Result<Bytes, Refusal> {
-        let part_bytes = PartLayout { shard, geometry: version.manifest().geometry }.byte_count();
+    async fn request_part(&self, shard: Shard, first_peer: Arc<Peer>, query: &Query) -> Result<Bytes, Refusal> {
+        let part_bytes = query.get_part_layout(shard).byte_count();
         let mut requests = FuturesUnordered::new();
         let mut asked_peers = Vec::new();
         let mut next_peer = Some(first_peer);
@@ -158,7 +157,7 @@ impl Dispatcher {
         loop {
             if let Some(peer) = next_peer.take() {
                 self.metrics.forwarded_queries.inc();
-                requests.push(peer.forwarder.request_part(version.clone(), share.clone()));
+                requests.push(peer.forwarder.request_part(query.clone()));
                 asked_peers.push(peer);
             }
             let is_responsive = |peer: &Arc<Peer>| peer.get_health().is_some_and(|health| !health.is_stalled);
@@ -172,7 +171,7 @@ impl Dispatcher {
             if shard == self.shard {
                 return Err(refusal);
             }
-            next_peer = self.select_peer(shard, version, &asked_peers).map(|candidate| candidate.peer);
+            next_peer = self.select_peer(shard, &query.version, &asked_peers).map(|candidate| candidate.peer);
         }
     }
 }
@@ -180,5 +179,5 @@ impl Dispatcher {
 /// Heartbeats trail the versions, so a peer counts as current if it was within a few versions.
 fn is_preferred(health: &PeerHealth, version: &Version) -> bool {
     const MAX_VERSION_LAG: u64 = 3;
-    !health.is_stalled && !health.is_draining && health.newest_version + MAX_VERSION_LAG >= version.manifest().version
+    !health.is_stalled && !health.is_draining && health.newest_version + MAX_VERSION_LAG >= version.manifest.version
 }

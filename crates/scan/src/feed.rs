@@ -1,37 +1,29 @@
-//! Loads the matrix from the mirror, applies each new version and renews the freshness lease.
+//! Loads the matrices from the mirror, applies each new version and renews the freshness lease.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::TryStreamExt;
+use anyhow::{Result, bail, ensure};
+use futures::future::select_all;
 use tokio::time::{sleep, timeout};
-use tpir_engine::{Engine, MatrixWriter};
-use tpir_net::HttpClient;
-use tpir_pir::OperatorId;
-use tpir_protocol::feed::{
-    LOAD_PATH, LoadHeader, LoadRequest, POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta,
-};
+use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta};
 use tpir_protocol::{decode, encode};
-use tpir_table::{PublisherKey, TableId};
+use tpir_table::Hash;
 
+use crate::draft::DraftSlot;
+use crate::layout::{LayoutLoader, LayoutWriter, MAX_MESSAGE_BYTES, MESSAGE_TIMEOUT};
 use crate::lease::Timestamp;
 use crate::local::{LoadedTable, LocalShard};
 use crate::metrics::Metrics;
-use crate::window::{Version, VersionWindow};
+use crate::window::VersionWindow;
 
-const MAX_MESSAGE_BYTES: usize = 1 << 30;
 const POLL_WAIT_MS: u32 = 1000;
-const MESSAGE_TIMEOUT: Duration = Duration::from_secs(25);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Feed {
-    pub mirror: HttpClient,
-    pub operator: OperatorId,
-    pub table_id: TableId,
-    pub publisher_key: PublisherKey,
-    pub engine: Engine,
+    pub loader: Arc<LayoutLoader>,
+    pub instance_id: u64,
     pub local: Arc<LocalShard>,
     pub metrics: Metrics,
 }
@@ -54,7 +46,7 @@ impl Feed {
     pub async fn run(self) -> Infallible {
         let mut warnings = WarningLog::default();
         loop {
-            let Err(error) = self.serve_matrix().await;
+            let Err(error) = self.serve_table().await;
             if self.local.table.send_replace(None).is_some() {
                 warnings = WarningLog::default();
             }
@@ -63,100 +55,98 @@ impl Feed {
         }
     }
 
-    /// Loads one matrix and keeps it current until it must be rebuilt.
-    async fn serve_matrix(&self) -> Result<Infallible> {
-        let (table, writer) = self.load_table().await?;
-        let failure_token = table.matrix.get_failure_token();
-        self.local.table.send_replace(Some(table));
-        failure_token.run_until_cancelled(self.follow_mirror(writer)).await.unwrap_or_else(|| {
-            self.metrics.check_failures.inc();
-            bail!("a known-answer check failed")
-        })
-    }
-
-    async fn load_table(&self) -> Result<(LoadedTable, MatrixWriter)> {
-        let started_at = Instant::now();
-        let request = encode(&LoadRequest { shard: self.engine.settings().shard }).into();
-        let mut frames =
-            timeout(MESSAGE_TIMEOUT, self.mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES)).await??;
-        let mut read_frame =
-            async || timeout(MESSAGE_TIMEOUT, frames.try_next()).await??.context("the load stream ended early");
-
-        let header: LoadHeader = decode(&read_frame().await?)?;
-        let version = Version::verify(header.manifest, Arc::new(header.directory), &self.publisher_key)?;
-        let manifest = version.manifest();
-        ensure!(manifest.table_id == self.table_id, "the mirror's table_id differs from the deployment file's");
-        let mut loader = self.engine.create_matrix(self.operator, manifest.into()).await?;
-        while !loader.is_complete() {
-            loader.load_chunk(read_frame().await?).await?;
-        }
-        let writer = loader.finish().await?;
+    /// Loads the table and keeps it current until it must be rebuilt.
+    async fn serve_table(&self) -> Result<Infallible> {
+        let mut writer = self.loader.load_layout(None).await?;
         self.metrics.matrix_loads.inc();
-        tracing::info!(
-            version = manifest.version,
-            elapsed_ms = started_at.elapsed().as_millis() as u64,
-            "matrix loaded"
-        );
-        Ok((LoadedTable { matrix: writer.matrix().clone(), window: VersionWindow::new(version) }, writer))
-    }
-
-    async fn follow_mirror(&self, mut writer: MatrixWriter) -> Result<Infallible> {
-        let mut warnings = WarningLog::default();
+        let window = VersionWindow::new(writer.newest.clone());
+        self.local.table.send_replace(Some(LoadedTable { window, layouts: [writer.get_layout()].into() }));
+        let (mut draft, mut warnings) = (DraftSlot::default(), WarningLog::default());
         loop {
-            let sent_at = Timestamp::now();
-            let reply = match self.poll_mirror().await {
-                Ok(reply) => reply,
-                Err(error) => {
-                    warnings.log_error("cannot renew the freshness lease", &error);
-                    sleep(RETRY_DELAY).await;
-                    continue;
+            tokio::select! {
+                biased;
+                () = self.wait_for_check_failure() => {
+                    self.metrics.check_failures.inc();
+                    bail!("a known-answer check failed")
                 }
-            };
-            warnings = WarningLog::default();
-            let deltas = match reply.outcome {
-                PollOutcome::Deltas(deltas) => deltas,
-                PollOutcome::DeltasAfterStaleHead(deltas) => {
-                    self.modify_table(|table| table.window.revoke_lease());
-                    deltas
-                }
-                PollOutcome::ReloadRequired => bail!("the mirror has no deltas for this version"),
-            };
-            let is_unchanged = deltas.is_empty();
-            for delta in deltas {
-                self.apply_delta(&mut writer, delta).await?;
-            }
-            self.modify_table(|table| {
-                table.matrix.prune_versions(table.window.record_poll(sent_at, reply.head_version))
-            });
-            if is_unchanged && self.local.get_newest_served_version().is_none() {
-                sleep(RETRY_DELAY).await;
+                result = self.follow_mirror(&mut writer, &mut draft, &mut warnings) => result?,
             }
         }
     }
 
-    async fn poll_mirror(&self) -> Result<PollReply> {
-        let newest = self.get_newest_version()?;
-        let request = PollRequest {
-            shard: self.engine.settings().shard,
-            version: newest.manifest().version,
-            manifest_hash: newest.manifest_hash,
-            // Without a lease, the head is needed at once.
-            wait_ms: self.local.get_newest_served_version().map_or(0, |_| POLL_WAIT_MS),
-        };
-        let reply = self.mirror.post(POLL_PATH, encode(&request).into(), MAX_MESSAGE_BYTES);
-        Ok(decode(&timeout(MESSAGE_TIMEOUT, reply).await??)?)
+    /// Watches the matrices that are loaded now.
+    async fn wait_for_check_failure(&self) {
+        let futures = self.local.read_table(|table| {
+            Vec::from_iter(
+                table.iterate_matrices().map(|matrix| Box::pin(matrix.get_failure_token().cancelled_owned())),
+            )
+        });
+        select_all(futures.expect("only the feed unloads the table")).await;
     }
 
-    async fn apply_delta(&self, writer: &mut MatrixWriter, delta: VersionDelta) -> Result<()> {
-        let VersionDelta { manifest, directory_diff, leaves, pairs, checksums } = delta;
-        let version = self.get_newest_version()?.verify_successor(manifest, &directory_diff, &self.publisher_key)?;
-        writer.apply_version(version.manifest().into(), &leaves, pairs, checksums).await?;
-        self.modify_table(|table| table.window.push_version(version, directory_diff));
+    /// Polls the mirror once and applies its reply.
+    async fn follow_mirror(
+        &self,
+        writer: &mut LayoutWriter,
+        draft: &mut DraftSlot,
+        warnings: &mut WarningLog,
+    ) -> Result<()> {
+        let sent_at = Timestamp::now();
+        let reply = match self.poll_mirror(writer, draft.get_loaded_hash()).await {
+            Ok(reply) => reply,
+            Err(error) => {
+                warnings.log_error("cannot renew the freshness lease", &error);
+                sleep(RETRY_DELAY).await;
+                return Ok(());
+            }
+        };
+        *warnings = WarningLog::default();
+        let PollOutcome::Deltas(deltas) = reply.outcome else { bail!("the mirror has no deltas for this version") };
+        let (is_unchanged, layout_id) = (deltas.is_empty(), writer.newest.manifest.layout_id);
+        for delta in deltas {
+            self.apply_delta(writer, draft, delta).await?;
+        }
+        if writer.newest.manifest.layout_id == layout_id {
+            draft.follow_announcement(&self.loader, reply.draft_hash);
+        }
+        self.modify_table(|table| table.record_poll(sent_at, reply.head_version));
+        if is_unchanged && self.local.get_newest_served_version().is_none() {
+            sleep(RETRY_DELAY).await;
+        }
         Ok(())
     }
 
-    fn get_newest_version(&self) -> Result<Arc<Version>> {
-        self.local.read_table(|table| table.window.newest().clone()).context("no table is loaded")
+    async fn poll_mirror(&self, writer: &LayoutWriter, loaded_draft_hash: Option<Hash>) -> Result<PollReply> {
+        let manifest = &writer.newest.manifest;
+        let request = PollRequest {
+            shard: self.loader.shard,
+            version: manifest.version,
+            manifest_hash: manifest.hash(),
+            instance_id: self.instance_id,
+            loaded_draft_hash,
+            // Without a lease, the head is needed at once.
+            wait_ms: self.local.get_newest_served_version().map_or(0, |_| POLL_WAIT_MS),
+        };
+        let reply = self.loader.mirror.post(POLL_PATH, encode(&request).into(), MAX_MESSAGE_BYTES);
+        Ok(decode(&timeout(MESSAGE_TIMEOUT, reply).await??)?)
+    }
+
+    async fn apply_delta(&self, writer: &mut LayoutWriter, draft: &mut DraftSlot, delta: VersionDelta) -> Result<()> {
+        let manifest = self.loader.verifier.verify(&delta.manifest)?;
+        let (version, previous) = (manifest.version, writer.newest.manifest.clone());
+        ensure!(version > previous.version, "version {version} does not follow version {}", previous.version);
+        let is_relayout = manifest.layout_id != previous.layout_id;
+        if is_relayout {
+            *writer = draft.take_layout(manifest.layout_id).await?;
+            tracing::info!(version, "switching to a new layout");
+        }
+        let diffs = delta.matrices.each_ref().map(|delta| delta.metadata_diff.directory_diff.clone());
+        writer.apply_version(manifest, delta.matrices).await?;
+        self.modify_table(|table| {
+            table.layouts.extend(is_relayout.then(|| writer.get_layout()));
+            table.window.push_version(writer.newest.clone(), diffs);
+        });
+        Ok(())
     }
 
     fn modify_table(&self, modify: impl FnOnce(&mut LoadedTable)) {

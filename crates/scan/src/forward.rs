@@ -14,14 +14,13 @@ use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QueryOutcome, QueryRequest, Refu
 use tpir_protocol::peer::FORWARD_PATH;
 use tpir_protocol::{decode, encode};
 
-use crate::window::Version;
+use crate::query::Query;
 
 pub(crate) const MAX_BATCH_QUERY_COUNT: usize = 64;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct ForwardedQuery {
-    version: Arc<Version>,
-    share: Bytes,
+    query: Query,
     reply: oneshot::Sender<Result<Bytes, Refusal>>,
 }
 
@@ -44,14 +43,10 @@ impl Forwarder {
     }
 
     /// Returns the peer's part of the answer.
-    pub fn request_part(
-        &self,
-        version: Arc<Version>,
-        share: Bytes,
-    ) -> impl Future<Output = Result<Bytes, Refusal>> + use<> {
+    pub fn request_part(&self, query: Query) -> impl Future<Output = Result<Bytes, Refusal>> + use<> {
         let (reply, receiver) = oneshot::channel();
         // A failed send drops `reply`, which `receiver` reports.
-        let _ = self.sender.send(ForwardedQuery { version, share, reply });
+        let _ = self.sender.send(ForwardedQuery { query, reply });
         let count_guard = CountGuard::try_new(&self.query_count, usize::MAX);
         async move {
             let _count_guard = count_guard;
@@ -80,11 +75,13 @@ async fn send_batches(client: HttpClient, mut receiver: mpsc::UnboundedReceiver<
 async fn send_batch(client: &HttpClient, queries: Vec<ForwardedQuery>) -> Result<()> {
     let mut requests = Vec::with_capacity(queries.len());
     let mut max_reply_bytes = 0;
-    for ForwardedQuery { version, share, .. } in &queries {
-        let (manifest, manifest_hash) = (version.manifest(), version.manifest_hash);
+    for ForwardedQuery { query, .. } in &queries {
+        let Query { matrix, kind, ref share, .. } = *query;
+        let manifest = &query.version.manifest;
+        let (version, manifest_hash) = (manifest.version, manifest.hash());
         // The sender has already admitted the query for every shard.
-        requests.push(QueryRequest { priority: u8::MAX, version: manifest.version, manifest_hash, share });
-        max_reply_bytes += manifest.geometry.answer_bytes() + MAX_ENVELOPE_BYTES;
+        requests.push(QueryRequest { priority: u8::MAX, version, manifest_hash, matrix, kind, share });
+        max_reply_bytes += query.get_answer_bytes() + MAX_ENVELOPE_BYTES;
     }
     let reply = client.post(FORWARD_PATH, encode(&requests).into(), max_reply_bytes);
     let reply = tokio::time::timeout(FORWARD_TIMEOUT, reply).await??;

@@ -1,20 +1,27 @@
-//! The scan server: holds one shard of an operator's matrix in memory and answers queries at any leased version.
+//! The scan server: holds one shard of an operator's matrices in memory and answers queries at any leased version.
 //!
 //! It has no durable state. `docs/scan-server.md` describes the design.
 
 mod admission;
 mod config;
+mod directory_history;
 mod dispatch;
+mod draft;
+mod fallback_monitor;
 mod feed;
 mod forward;
 mod io_runtime;
+mod layout;
 pub mod lease;
 mod local;
 mod membership;
 mod metrics;
+mod query;
 mod rate;
+mod resend_budget;
 mod routes;
 mod server;
+mod version;
 mod window;
 
 pub use config::{Config, ScanSettings};

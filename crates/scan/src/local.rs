@@ -1,32 +1,57 @@
-//! This process's shard: the matrix together with the versions that it may answer at.
+//! This process's shard: the matrices together with the versions that they may answer at.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use tpir_engine::ScanMatrix;
+use tpir_engine::{MatrixVersion, ScanMatrix};
 use tpir_protocol::lookup::Refusal;
 use tpir_protocol::peer::Backlog;
-use tpir_table::Hash;
+use tpir_table::{Hash, LayoutId, PerMatrix};
 
 use crate::admission::AdmissionPolicy;
+use crate::lease::Timestamp;
+use crate::query::Query;
 use crate::rate::RateMeter;
-use crate::window::{Version, VersionWindow};
+use crate::version::Version;
+use crate::window::VersionWindow;
 
 /// How long a request waits for a version that is newer than this server's newest.
 const VERSION_TIMEOUT: Duration = Duration::from_millis(200);
 
+pub(crate) struct Layout {
+    pub id: LayoutId,
+    pub matrices: PerMatrix<Arc<ScanMatrix>>,
+}
+
 pub(crate) struct LoadedTable {
-    pub matrix: Arc<ScanMatrix>,
     pub window: VersionWindow,
+    /// The layouts of the window's versions, oldest first.
+    pub layouts: VecDeque<Layout>,
+}
+
+impl LoadedTable {
+    pub fn iterate_matrices(&self) -> impl Iterator<Item = &Arc<ScanMatrix>> {
+        self.layouts.iter().flat_map(|layout| layout.matrices.values())
+    }
+
+    /// Renews the lease, and frees the deltas and layouts that only expired versions need.
+    pub fn record_poll(&mut self, sent_at: Timestamp, head_version: Option<u64>) {
+        self.window.record_poll(sent_at, head_version);
+        let oldest = &self.window.oldest().manifest;
+        while self.layouts.pop_front_if(|layout| layout.id != oldest.layout_id).is_some() {}
+        self.iterate_matrices().for_each(|matrix| matrix.prune_versions(oldest.version));
+    }
 }
 
 pub(crate) struct LocalShard {
     /// `None` while the matrix is being loaded. Only the feed writes it.
     pub table: watch::Sender<Option<LoadedTable>>,
     pub policy: AdmissionPolicy,
-    pub query_rate: RateMeter,
+    pub query_rate: Mutex<RateMeter>,
 }
 
 impl LocalShard {
@@ -35,7 +60,9 @@ impl LocalShard {
     }
 
     pub fn get_backlog(&self) -> Backlog {
-        self.read_table(|table| table.matrix.get_backlog()).unwrap_or_default()
+        self.read_table(|table| Some(table.layouts.back()?.matrices.records.get_backlog()))
+            .flatten()
+            .unwrap_or_default()
     }
 
     /// Returns the weight that this server advertises. Under load it follows the rate of queries scanned here,
@@ -45,13 +72,13 @@ impl LocalShard {
         /// Below this scan cost, the cost of the request dominates.
         const MIN_QUERY_COST_NS: u64 = 10_000;
         let capacity = 1e9 / self.get_backlog().query_cost_ns.max(MIN_QUERY_COST_NS) as f64;
-        (self.query_rate.get_rate() + CAPACITY_FRACTION * capacity).ceil() as u32
+        (self.query_rate.lock().get_rate(Instant::now()) + CAPACITY_FRACTION * capacity).ceil() as u32
     }
 
     /// Returns `None` if no version is served.
     pub fn get_newest_served_version(&self) -> Option<u64> {
         self.read_table(|LoadedTable { window, .. }| {
-            window.get_oldest_served_version().map(|_| window.newest().manifest().version)
+            window.get_oldest_served_version().map(|_| window.newest().manifest.version)
         })?
     }
 
@@ -65,20 +92,25 @@ impl LocalShard {
 
     /// Returns the served version with `manifest_hash`, after a short wait if `version` is newer than the newest.
     pub async fn resolve_version(&self, manifest_hash: &Hash, version: u64) -> Result<Arc<Version>, Refusal> {
-        self.wait_until(|window| window.newest().manifest().version >= version).await;
+        self.wait_until(|window| window.newest().manifest.version >= version).await;
         self.read_table(|table| table.window.find_served_version(manifest_hash, version).cloned())
             .ok_or(Refusal::Unavailable)?
     }
 
-    /// Returns this shard's part of the answer. `share` must have the length that `version` requires.
-    pub async fn compute_part(&self, version: &Version, share: Bytes) -> Result<Bytes, Refusal> {
-        let manifest = version.manifest();
-        self.query_rate.record_event();
+    /// Returns this shard's part of the answer.
+    pub async fn compute_part(&self, query: &Query) -> Result<Bytes, Refusal> {
+        let manifest = &query.version.manifest;
+        self.query_rate.lock().record_event(Instant::now());
         // The feed prunes under the write lock, so a version that is served here outlives the submission.
         let submission = self.read_table(|table| {
-            table.window.find_served_version(&version.manifest_hash, manifest.version)?;
-            let max_query_count = self.policy.get_max_query_count(manifest.geometry);
-            table.matrix.submit_query(manifest.into(), share, max_query_count).ok_or(Refusal::Overloaded)
+            table.window.find_served_version(&manifest.hash(), manifest.version)?;
+            let layout =
+                table.layouts.iter().rfind(|layout| layout.id == manifest.layout_id).ok_or(Refusal::VersionExpired)?;
+            let (version, max_query_count) =
+                (MatrixVersion::new(manifest, query.matrix), self.policy.get_max_query_count(query.geometry()));
+            layout.matrices[query.matrix]
+                .submit_query(version, query.kind.into(), query.share.clone(), max_query_count)
+                .ok_or(Refusal::Overloaded)
         });
         submission.ok_or(Refusal::Unavailable)??.await.map(Bytes::from).map_err(|_| Refusal::Unavailable)
     }

@@ -13,21 +13,21 @@ use futures::future::try_join_all;
 use serde::Deserialize;
 use tpir_net::{NetError, read_body};
 use tpir_node::PeerIdentity;
-use tpir_pir::{GROUP_BYTES, GROUP_PAIR_COUNT};
+use tpir_pir::{SPAN_BYTES, SPAN_GROUP_COUNT};
 use tpir_protocol::lookup::{
-    DIRECTORY_PATH, DirectoryReply, DirectoryRequest, HEAD_PATH, HeadReply, MAX_ENVELOPE_BYTES, QUERY_PATH,
-    QueryOutcome, QueryReply, QueryRequest, Refusal, ServerStatus,
+    HEAD_PATH, HeadReply, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest, QUERY_PATH, QueryOutcome,
+    QueryReply, QueryRequest, Refusal, ServerStatus,
 };
 use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
 use tpir_protocol::{decode, encode};
-use tpir_table::MAX_PAIR_COUNT;
+use tpir_table::{Hash, MAX_GROUP_COUNT};
 
 use crate::dispatch::Dispatcher;
 use crate::forward::MAX_BATCH_QUERY_COUNT;
 use crate::local::LoadedTable;
-use crate::window::Version;
+use crate::query::Query;
 
-const MAX_QUERY_BYTES: usize = MAX_PAIR_COUNT as usize / GROUP_PAIR_COUNT * GROUP_BYTES + MAX_ENVELOPE_BYTES;
+const MAX_QUERY_BYTES: usize = MAX_GROUP_COUNT as usize / SPAN_GROUP_COUNT * SPAN_BYTES + MAX_ENVELOPE_BYTES;
 const MAX_PEER_REQUEST_BYTES: usize = MAX_BATCH_QUERY_COUNT * MAX_QUERY_BYTES;
 
 /// A status and its plain-text reason.
@@ -38,31 +38,33 @@ pub(crate) fn create_router(dispatcher: Arc<Dispatcher>) -> Router {
     Router::new()
         .route(QUERY_PATH, post(handle_query))
         .route(HEAD_PATH, post(handle_head))
-        .route(DIRECTORY_PATH, post(handle_directory))
+        .route(METADATA_PATH, post(handle_metadata))
         .route(HEARTBEAT_PATH, post(handle_heartbeat))
         .route(FORWARD_PATH, post(handle_forward))
         .with_state(dispatcher)
 }
 
-pub(crate) fn get_status(dispatcher: &Dispatcher) -> ServerStatus {
-    let range = dispatcher.local.read_table(|table| table.window.get_range()).flatten();
+/// Omits the newest manifest if it has `known_hash`.
+pub(crate) fn get_status(dispatcher: &Dispatcher, known_hash: Option<&Hash>) -> ServerStatus {
+    let range = dispatcher.local.read_table(|table| table.window.get_range(known_hash)).flatten();
     let is_draining = dispatcher.membership.drain_token.is_cancelled();
-    ServerStatus { range: range.filter(|_| dispatcher.has_every_shard()), is_draining }
+    let reports_fallbacks = dispatcher.fallback_monitor.lock().has_many_fallbacks(Instant::now());
+    ServerStatus { range: range.filter(|_| dispatcher.has_every_shard()), is_draining, reports_fallbacks }
 }
 
 async fn handle_head(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
     read_request(body, 0).await?;
-    Ok(encode(&HeadReply { status: get_status(&dispatcher), endpoints: dispatcher.membership.list_endpoints() }))
+    Ok(encode(&HeadReply { status: get_status(&dispatcher, None), endpoints: dispatcher.membership.list_endpoints() }))
 }
 
-async fn handle_directory(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
-    let request: DirectoryRequest = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
+async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
+    let request: MetadataRequest = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
     if let Some(manifest_hash) = &request.manifest_hash {
         dispatcher.local.wait_until(|window| window.find_version(manifest_hash).is_some()).await;
     }
-    let reply: Option<DirectoryReply> = dispatcher.local.read_table(|LoadedTable { window, .. }| {
+    let reply: Option<MetadataReply> = dispatcher.local.read_table(|LoadedTable { window, .. }| {
         let version = request.manifest_hash.map_or(Some(window.newest()), |hash| window.find_version(&hash));
-        Ok(window.create_directory_update(version.ok_or(Refusal::VersionUnknown)?, request.base_directory_hash))
+        Ok(window.create_metadata_update(version.ok_or(Refusal::VersionUnknown)?, &request))
     });
     Ok(encode(&reply.unwrap_or(Err(Refusal::Unavailable))))
 }
@@ -72,8 +74,8 @@ async fn handle_query(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> 
     let request: QueryRequest = decode_request(&body)?;
     let received_at = Instant::now();
     let outcome = match dispatcher.reserve_request() {
-        Ok(_reservation) => match resolve_version(&dispatcher, &request).await? {
-            Ok(version) => dispatcher.compute_answer(&version, request.priority, body.slice_ref(request.share)).await,
+        Ok(_reservation) => match resolve_query(&dispatcher, &request, &body).await? {
+            Ok(query) => dispatcher.compute_answer(&query, request.priority).await,
             Err(refusal) => Err(refusal),
         },
         Err(refusal) => Err(refusal),
@@ -82,7 +84,10 @@ async fn handle_query(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> 
     if outcome.is_ok() {
         dispatcher.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
     }
-    Ok(encode(&QueryReply { status: get_status(&dispatcher), outcome: to_wire_outcome(&outcome) }))
+    Ok(encode(&QueryReply {
+        status: get_status(&dispatcher, Some(&request.manifest_hash)),
+        outcome: to_wire_outcome(&outcome),
+    }))
 }
 
 async fn handle_heartbeat(
@@ -104,8 +109,8 @@ async fn handle_forward(
     let mut outcome_futures = Vec::with_capacity(requests.len());
     for request in &requests {
         outcome_futures.push(async {
-            Ok::<Outcome, Rejection>(match resolve_version(&dispatcher, request).await? {
-                Ok(version) => dispatcher.local.compute_part(&version, body.slice_ref(request.share)).await,
+            Ok::<Outcome, Rejection>(match resolve_query(&dispatcher, request, &body).await? {
+                Ok(query) => dispatcher.local.compute_part(&query).await,
                 Err(refusal) => Err(refusal),
             })
         });
@@ -114,14 +119,17 @@ async fn handle_forward(
     Ok(encode(&outcomes.iter().map(to_wire_outcome).collect::<Vec<_>>()))
 }
 
-/// Returns the version that `request` names, or a refusal. Rejects a share whose length is not that version's.
-async fn resolve_version(
+/// Resolves the version of `request`, which borrows from `body`. Rejects a share whose length is not that version's.
+async fn resolve_query(
     dispatcher: &Dispatcher,
     request: &QueryRequest<'_>,
-) -> Result<Result<Arc<Version>, Refusal>, Rejection> {
+    body: &Bytes,
+) -> Result<Result<Query, Refusal>, Rejection> {
+    let QueryRequest { matrix, kind, share, .. } = *request;
     let result = dispatcher.local.resolve_version(&request.manifest_hash, request.version).await;
-    let share_bytes = request.share.len();
-    match result.as_ref().map(|version| version.manifest().geometry.share_bytes()) {
+    let result = result.map(|version| Query { version, matrix, kind, share: body.slice_ref(share) });
+    let share_bytes = share.len();
+    match result.as_ref().map(|query| query.geometry().share_bytes()) {
         Ok(expected_bytes) if share_bytes != expected_bytes => {
             Err((StatusCode::BAD_REQUEST, format!("share has {share_bytes} bytes, expected {expected_bytes}")))
         }

@@ -1,10 +1,10 @@
 //! Assembles a scan server from its configuration.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tpir_capacity::{ScanShape, measure_scan_rate};
 use tpir_engine::{Engine, EngineSettings};
@@ -12,16 +12,20 @@ use tpir_kernel::Kernel;
 use tpir_node::Node;
 use tpir_protocol::deployment::split_address;
 use tpir_protocol::peer::{Backlog, Heartbeat};
+use tpir_table::ManifestVerifier;
 
 use crate::admission::AdmissionPolicy;
 use crate::config::{Config, ScanSettings};
 use crate::dispatch::Dispatcher;
+use crate::fallback_monitor::FallbackMonitor;
 use crate::feed::Feed;
 use crate::io_runtime::create_io_runtime;
+use crate::layout::LayoutLoader;
 use crate::local::LocalShard;
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::rate::RateMeter;
+use crate::resend_budget::ResendBudget;
 use crate::routes::{create_router, get_status};
 
 const CALIBRATION_SHAPE: ScanShape = ScanShape { band_count: 1, block_count: 16, batch_size: 256 };
@@ -38,7 +42,11 @@ pub fn run(config: Config) -> Result<()> {
     let settings = create_engine_settings(scan)?;
     let max_memory_bytes = (scan.max_query_memory_mib.get() as usize) << 20;
     let policy = AdmissionPolicy { max_backlog: settings.max_backlog, max_memory_bytes };
-    let local = Arc::new(LocalShard { table: watch::Sender::new(None), policy, query_rate: RateMeter::new() });
+    let local = Arc::new(LocalShard {
+        table: watch::Sender::new(None),
+        policy,
+        query_rate: Mutex::new(RateMeter::new(Instant::now())),
+    });
     create_io_runtime(settings.thread_count, local.clone())?.block_on(serve(config, settings, local))
 }
 
@@ -56,20 +64,20 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>)
     );
 
     let metrics = Metrics::register(&node);
-    let feed = Feed {
+    let loader = LayoutLoader {
         mirror: node
             .create_operator_client(operator, scan.mirror_address.as_ref().unwrap_or(&descriptor.mirror_address)),
         operator,
-        table_id: deployment.table_id,
-        publisher_key: deployment.publisher_key,
+        shard: scan.shard,
+        verifier: ManifestVerifier { table_id: deployment.table_id, publisher_key: deployment.publisher_key },
         engine: Engine::start(settings).context("cannot start the scan threads")?,
-        local: local.clone(),
-        metrics: metrics.clone(),
     };
+    let instance_id = rand::random();
+    let feed = Feed { loader: Arc::new(loader), instance_id, local: local.clone(), metrics: metrics.clone() };
     tokio::spawn(node.shutdown_token().run_until_cancelled_owned(feed.run()));
 
     let identity = Heartbeat {
-        instance_id: rand::random(),
+        instance_id,
         peer_address: scan.peer_address.or_else(|| scan.public_address.clone()),
         public_address: scan.public_address,
         shard: scan.shard,
@@ -93,12 +101,14 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>)
         local,
         membership,
         metrics,
+        resend_budget: Mutex::new(ResendBudget::new(Instant::now())),
+        fallback_monitor: Mutex::new(FallbackMonitor::new(Instant::now())),
         request_count: Arc::default(),
     });
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {
         update_gauges(&dispatcher);
-        get_status(&dispatcher).range.is_some()
+        get_status(&dispatcher, None).range.is_some()
     });
     node.serve(router).await
 }
@@ -122,9 +132,11 @@ fn create_engine_settings(scan: &ScanSettings) -> Result<EngineSettings> {
 
 fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {
     local.read_table(|table| {
-        metrics.version.set(table.window.newest().manifest().version as i64);
-        metrics.queries_in_progress.set(table.matrix.get_backlog().query_count.into());
-        metrics.matrix_bytes.set(table.matrix.get_matrix_bytes() as i64);
-        metrics.delta_bytes.set(table.matrix.get_delta_bytes() as i64);
+        metrics.version.set(table.window.newest().manifest.version as i64);
+        metrics
+            .queries_in_progress
+            .set(table.iterate_matrices().map(|matrix| i64::from(matrix.get_backlog().query_count)).sum());
+        metrics.matrix_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_matrix_bytes() as i64).sum());
+        metrics.delta_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_delta_bytes() as i64).sum());
     });
 }

@@ -7,14 +7,16 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use tokio::sync::{Semaphore, oneshot};
 use tpir_kernel::Kernel;
-use tpir_pir::compute_reference_answer;
+use tpir_pir::{BLOCK_BYTES, compute_reference_answer};
+use tpir_table::Geometry;
 
 use super::*;
 use crate::count_guard::CountGuard;
 use crate::job::Progress;
 use crate::known_answer::get_share_bytes;
-use crate::update::tests::create_checksum_delta;
-use crate::update::{RowDelta, RowSet};
+use crate::part::PartLayout;
+use crate::tests::compute_binary_answer;
+use crate::update::{Delta, Target, create_checksum_delta};
 
 fn generate_bytes(rng: &mut StdRng, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
@@ -29,16 +31,23 @@ fn generate_update(rng: &mut StdRng, version: u64, rows: &mut Vec<Vec<u8>>) -> C
     rows.resize(row_count, Vec::new());
     rows.iter_mut().for_each(|row| row.resize(block_count * BLOCK_BYTES, 0));
     let mut deltas = Vec::new();
-    for _ in 0..rng.random_range(0..70) {
+    for _ in 0..rng.random_range(0..250) {
         let (row_index, skipped_block_count) = (rng.random_range(0..row_count), rng.random_range(0..block_count));
-        let length = rng.random_range(1..=block_count - skipped_block_count) * BLOCK_BYTES;
-        let blocks = generate_bytes(rng, length);
-        let target = &mut rows[row_index][skipped_block_count * BLOCK_BYTES..];
-        target.iter_mut().zip(&blocks).for_each(|(byte, delta)| *byte ^= delta);
-        deltas.push(RowDelta { rows: RowSet::from_range(row_index, 1), skipped_block_count, items: blocks });
+        let length = rng.random_range(1..=block_count - skipped_block_count) * PLANE_BYTES;
+        let (items, plane_mask) = (generate_bytes(rng, length), rng.random_range(1..8));
+        for (block, piece) in
+            rows[row_index].chunks_mut(BLOCK_BYTES).skip(skipped_block_count).zip(items.chunks(PLANE_BYTES))
+        {
+            for (_, plane) in
+                block.chunks_mut(PLANE_BYTES).enumerate().filter(|(index, _)| plane_mask >> index & 1 == 1)
+            {
+                plane.iter_mut().zip(piece).for_each(|(byte, delta)| *byte ^= delta);
+            }
+        }
+        deltas.push(Delta { target: Target::new(row_index, 1, plane_mask), skipped_block_count, items });
     }
     let checksums = deltas.iter().map(create_checksum_delta).collect();
-    let rows = MatrixUpdate { row_count, block_count, blocks: deltas, checksums };
+    let rows = MatrixUpdate { row_count, block_count, pieces: deltas, checksums };
     let update = VersionUpdate { version, rows, tiers: Vec::new() };
     Command::Update(Arc::new((update, Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap())))
 }
@@ -71,10 +80,17 @@ fn queries_that_join_at_any_step_get_their_own_version_while_the_matrix_changes_
                 let (matrix, row_bytes) = &versions[version as usize - 1];
                 let share = generate_bytes(&mut rng, get_share_bytes(matrix.len() / row_bytes));
                 let (sender, receiver) = oneshot::channel();
-                replies.push((receiver, compute_reference_answer(&share, matrix, *row_bytes)));
+                let (product, expected) = match rng.random() {
+                    true => (Product::Binary, compute_binary_answer(&share, matrix, *row_bytes)),
+                    false => (Product::Full, compute_reference_answer(&share, matrix, *row_bytes)),
+                };
+                replies.push((receiver, expected));
+                // The first of two shards has no proof.
+                let geometry = Geometry { group_count: 0, row_block_count: 2 * (row_bytes / BLOCK_BYTES) as u32 };
+                let layout = PartLayout { shard: Shard { index: 0, count: 2 }, geometry, product };
                 let reply = Some((sender, CountGuard::try_new(&Arc::default(), 1).unwrap()));
                 let progress = Mutex::new(Progress { answer: Vec::new(), missing_part_count: 1, reply });
-                let job = Job { version, share: share.into(), proof_bytes: 0, row_bytes: *row_bytes, progress };
+                let job = Job { version, share: share.into(), layout, progress };
                 stripe.execute_command(Command::Query(Arc::new(job)));
             }
             if rng.random_bool(0.2) {
