@@ -101,7 +101,14 @@ impl Feed {
             }
         };
         *warnings = WarningLog::default();
-        let PollOutcome::Deltas(deltas) = reply.outcome else { bail!("the mirror has no deltas for this version") };
+        let deltas = match reply.outcome {
+            PollOutcome::Deltas(deltas) => deltas,
+            PollOutcome::DeltasAfterStaleHead(deltas) => {
+                self.modify_table(|table| table.window.revoke_lease());
+                deltas
+            }
+            PollOutcome::ReloadRequired => bail!("the mirror has no deltas for this version"),
+        };
         let (is_unchanged, layout_id) = (deltas.is_empty(), writer.newest.manifest.layout_id);
         for delta in deltas {
             self.apply_delta(writer, draft, delta).await?;

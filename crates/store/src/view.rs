@@ -95,6 +95,12 @@ impl View {
         Ok(position == self.get_position() || self.find_successor(position)?.is_some())
     }
 
+    /// Returns a position whose successor is the oldest version in the log. Its number may be that of no version.
+    pub fn find_log_start(&self) -> Result<Option<Position>> {
+        let entry = self.detect_damage(|| self.log().read_entries(..)?.next().transpose())?;
+        Ok(entry.map(|entry| Position { version: entry.version - 1, manifest_hash: entry.previous_hash }))
+    }
+
     /// Returns the successors of `position` until they exceed `max_bytes`, or `None` if the log does not contain it.
     pub fn read_versions_after(&self, mut position: Position, max_bytes: u64) -> Result<Option<Vec<EncodedVersion>>> {
         let (mut records, mut byte_count) = (Vec::new(), 0);

@@ -1,4 +1,4 @@
-//! Streaming one shard of the operator's whole matrix.
+//! Streaming one shard of the operator's whole matrices.
 
 use std::sync::Arc;
 
@@ -9,10 +9,12 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tpir_feed::encode_chunk;
 use tpir_node::PeerIdentity;
-use tpir_protocol::feed::{CHUNK_PAIR_COUNT, LoadHeader, LoadRequest};
+use tpir_protocol::feed::{CHUNK_GROUP_COUNT, LoadHeader, LoadRequest};
 use tpir_protocol::{decode, encode};
 use tpir_replication::http::{RouteError, create_table_body};
 use tpir_replication::run_blocking;
+use tpir_store::StoreError;
+use tpir_table::MatrixId;
 
 use super::Feed;
 
@@ -23,16 +25,28 @@ pub(super) async fn serve_load(
     Extension(identity): Extension<PeerIdentity>,
     body: Bytes,
 ) -> Result<Body, RouteError> {
-    let LoadRequest { shard } = decode(&body)?;
+    let LoadRequest { shard, draft_hash } = decode(&body)?;
     feed.validate_request(identity, shard)?;
     let (store, operator) = (feed.replica.store.clone(), feed.operator);
-    let view = run_blocking(move || store.get_view()).await?;
-    let geometry = view.get_manifest().get_unverified().geometry;
-    let header = encode(&LoadHeader { manifest: view.get_manifest().clone(), directory: view.get_directory().clone() });
-    let chunks = stream::iter(0..geometry.pair_count as usize / CHUNK_PAIR_COUNT).map(move |chunk_index| {
-        let view = view.clone();
-        run_blocking(move || encode_chunk(operator, shard, geometry, chunk_index, |row_index| view.read_row(row_index)))
+    let draft = store.get_draft().filter(|draft| Some(draft.get_view().get_manifest().hash()) == draft_hash);
+    let view = match draft_hash {
+        Some(_) => draft.as_ref().ok_or(StoreError::NoTable)?.get_view().clone(),
+        None => store.get_view()?,
+    };
+    let manifest = view.get_manifest().clone();
+    let header = encode(&LoadHeader { manifest: manifest.signed().clone(), metadata: view.get_metadata().clone() });
+    let geometries = manifest.matrices.each_ref().map(|matrix| matrix.geometry);
+    let chunk_ids = MatrixId::ALL.into_iter().flat_map(move |matrix| {
+        (0..geometries[matrix].group_count as usize / CHUNK_GROUP_COUNT).map(move |chunk_index| (matrix, chunk_index))
+    });
+    let chunks = stream::iter(chunk_ids).map(move |(matrix, chunk_index)| {
+        // A draft's files exist as long as a clone of it does.
+        let (view, draft) = (view.clone(), draft.clone());
+        run_blocking(move || {
+            let _draft = draft;
+            encode_chunk(operator, shard, geometries[matrix], chunk_index, |row_index| view.read_row(matrix, row_index))
+        })
     });
     let frames = stream::iter([Ok(header)]).chain(chunks.buffered(PARALLEL_CHUNK_COUNT));
-    Ok(create_table_body(frames, geometry, Default::default()))
+    Ok(create_table_body(frames, geometries.records, Default::default()))
 }

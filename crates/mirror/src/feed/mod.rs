@@ -3,6 +3,7 @@
 mod deltas;
 mod load;
 mod poll;
+mod scan_servers;
 
 use std::sync::Arc;
 
@@ -16,19 +17,21 @@ use tpir_protocol::feed::{LOAD_PATH, POLL_PATH, Shard};
 use tpir_replication::http::{MAX_REQUEST_BYTES, RouteError};
 
 use self::deltas::DeltaCache;
+pub(crate) use self::scan_servers::ScanServers;
 use crate::replica::Replica;
 
-pub(crate) fn build_router(operator: OperatorId, replica: Arc<Replica>) -> Router {
+pub(crate) fn build_router(operator: OperatorId, replica: Arc<Replica>, scan_servers: Arc<ScanServers>) -> Router {
     Router::new()
         .route(LOAD_PATH, post(load::serve_load))
         .route(POLL_PATH, post(poll::serve_poll))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .with_state(Arc::new(Feed { operator, replica, deltas: Mutex::default() }))
+        .with_state(Arc::new(Feed { operator, replica, scan_servers, deltas: Mutex::default() }))
 }
 
 struct Feed {
     operator: OperatorId,
     replica: Arc<Replica>,
+    scan_servers: Arc<ScanServers>,
     deltas: Mutex<DeltaCache>,
 }
 

@@ -1,7 +1,7 @@
 //! The long poll that carries the head and new versions to a scan server.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::extract::State;
@@ -28,6 +28,7 @@ pub(super) async fn serve_poll(
     let request: PollRequest = decode(&body)?;
     feed.validate_request(identity, request.shard)?;
     feed.replica.record_scan_server_version(request.version);
+    feed.scan_servers.record_poll(request.instance_id, request.loaded_draft_hash, Instant::now());
     let (mut positions, mut catch_ups) = (feed.replica.store.subscribe(), feed.replica.subscribe_to_catch_up());
     tokio::select! {
         _ = positions.wait_for(|head| head.is_some_and(|head| head.version > request.version)) => {}
@@ -38,13 +39,14 @@ pub(super) async fn serve_poll(
         // Read before the deltas, so that they reach the head whenever they fit in one reply.
         let grant = feed.replica.grant_lease(request.version);
         let head_version = grant.head_version;
+        let draft_hash = feed.replica.store.get_draft().map(|draft| draft.get_view().get_manifest().hash());
         match collect_deltas(&feed, &request) {
             Ok(PollOutcome::Deltas(deltas)) if grant.revokes_earlier_grants(!deltas.is_empty()) => {
-                Ok(encode(&PollReply { head_version, outcome: PollOutcome::DeltasAfterStaleHead(deltas) }))
+                Ok(encode(&PollReply { head_version, draft_hash, outcome: PollOutcome::DeltasAfterStaleHead(deltas) }))
             }
-            Ok(outcome) => Ok(encode(&PollReply { head_version, outcome })),
+            Ok(outcome) => Ok(encode(&PollReply { head_version, draft_hash, outcome })),
             Err(StoreError::NoTable) => {
-                Ok(encode(&PollReply { head_version: None, outcome: PollOutcome::Deltas(Vec::new()) }))
+                Ok(encode(&PollReply { head_version: None, draft_hash, outcome: PollOutcome::Deltas(Vec::new()) }))
             }
             Err(error) => Err(error),
         }
@@ -56,15 +58,19 @@ fn collect_deltas(feed: &Feed, request: &PollRequest) -> Result<PollOutcome, Sto
     let view = feed.replica.store.get_view()?;
     let head = view.get_position();
     let mut position = Position { version: request.version, manifest_hash: request.manifest_hash };
+    // A relayout deletes the old layout's log. A scan server that lagged then skips to the draft's first version, and
+    // verifies for itself that the log starts there.
+    if request.loaded_draft_hash.is_some() && !view.contains_position(position)? {
+        position = view.find_log_start()?.filter(|start| start.version > position.version).unwrap_or(position);
+    }
     let (mut deltas, mut byte_count) = (Vec::new(), 0);
     while position != head && position.version <= head.version && byte_count <= BATCH_BYTES {
-        let Some(delta) = feed.deltas.lock().get_delta_after(&view, feed.operator, position)? else {
+        let Some(delta) = feed.deltas.lock().get_delta_after(&view, position)? else {
             return Ok(PollOutcome::ReloadRequired);
         };
-        let shard_delta = delta.select_shard(request.shard);
-        position = shard_delta.manifest.get_unverified().into();
+        position = delta.position;
         byte_count += delta.byte_count;
-        deltas.push(shard_delta);
+        deltas.push(delta.select_shard(request.shard));
     }
     Ok(PollOutcome::Deltas(deltas))
 }

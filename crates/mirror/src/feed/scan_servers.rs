@@ -42,7 +42,8 @@ mod tests {
         assert!(!servers.have_loaded_draft(draft_hash, start));
         servers.record_poll(1, Some([2; 32]), start);
         servers.record_poll(2, Some(draft_hash), start + POLL_TIMEOUT / 2);
-        let are_loaded = [1, 2, 3].map(|halves| servers.have_loaded_draft(draft_hash, start + POLL_TIMEOUT / 2 * halves));
+        let are_loaded =
+            [1, 2, 3].map(|halves| servers.have_loaded_draft(draft_hash, start + POLL_TIMEOUT / 2 * halves));
         assert_eq!(are_loaded, [false, true, false]);
     }
 }
