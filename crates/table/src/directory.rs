@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use subtle::{Choice, ConditionallySelectable};
 
-use crate::compression::{pack_bytes, unpack_bytes};
+use crate::compression::{Effort, pack_bytes, unpack_bytes};
 use crate::probe::is_less;
 use crate::{Hash, KeyHash, MAX_ROW_COUNT, OPEN_SEPARATOR, PROBE_COUNT, Probe, TableError};
 
@@ -65,7 +65,7 @@ impl Directory {
     }
 
     pub fn pack(&self) -> PackedDirectory {
-        PackedDirectory(pack_bytes(&self.to_bytes(), crate::compression::Effort::EntropyOnly).into())
+        PackedDirectory(pack_bytes(&self.to_bytes(), Effort::Fast).into())
     }
 
     pub fn compute_hash(&self) -> Hash {

@@ -18,7 +18,7 @@ pub fn create_verifier() -> ManifestVerifier {
 }
 
 pub fn store_record(index: u64, value_bytes: usize) -> StoredRecord {
-    Dictionary::default().encode_record(&synthetic::generate_record(index, value_bytes)).unwrap()
+    StoredRecord::from_uncompressed(&synthetic::generate_record(index, value_bytes))
 }
 
 /// Creates a table of synthetic records in which record `index` has a value of `index` bytes.

@@ -1,5 +1,6 @@
 //! Tests of the table formats through the public API.
 
+mod compression;
 mod directory;
 mod fixture;
 mod geometry;
