@@ -69,7 +69,7 @@ async fn expired_version_restarts_the_search_in_the_same_way_for_every_term() {
 #[tokio::test(start_paused = true)]
 async fn malformed_row_does_not_shorten_a_search() {
     let mut refusal_count = 0;
-    for index in (0..600).step_by(40) {
+    for index in (0..600).step_by(10) {
         let transport = SimulatedTransport::new(|request| {
             respond_from(Table::TitledWithMalformedRow, &SentRequest { time: START_TIME, ..request.clone() })
         });
@@ -81,7 +81,7 @@ async fn malformed_row_does_not_shorten_a_search() {
             refusal_count += 1;
         }
     }
-    assert!((1..15).contains(&refusal_count), "{refusal_count}");
+    assert!((1..60).contains(&refusal_count), "{refusal_count}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -31,7 +31,7 @@ pub enum Table {
     Untitled,
     /// Has a search index of two levels. Every version adds titles, which moves the boundaries of its leaves.
     Titled,
-    /// The rows of four leaves are signed but do not parse.
+    /// The row of one leaf is signed but does not parse.
     TitledWithMalformedRow,
 }
 
@@ -132,7 +132,7 @@ fn build_version(table: Table, version: u64) -> Version {
     if table == Table::TitledWithMalformedRow {
         let root_row_index = directory.locate_variable_time(&ROOT_KEY) as usize;
         let rows = index_rows.iter_mut().enumerate().filter(|(index, row)| *index != root_row_index && !row.is_empty());
-        rows.take(4).for_each(|(_, row)| row.fill(0xFF));
+        rows.take(1).for_each(|(_, row)| row.fill(0xFF));
     }
     let index_block_count = index_rows.iter().map(Vec::len).max().unwrap().div_ceil(64).max(1) as u32;
 
