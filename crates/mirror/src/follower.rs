@@ -12,7 +12,9 @@ use tokio::time::{sleep, timeout};
 use tpir_net::HttpClient;
 use tpir_node::{Node, PeerIdentity};
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
-use tpir_replication::{Evidence, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking};
+use tpir_replication::{
+    DraftFollower, Evidence, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking,
+};
 
 use crate::metrics::Metrics;
 use crate::replica::{ClaimContext, Replica, SourceId};
@@ -46,8 +48,14 @@ pub(crate) fn spawn_followers(
     replica: Arc<Replica>,
     metrics: Metrics,
 ) -> JoinSet<()> {
-    let shared =
-        Arc::new(Shared { replica, metrics, locks: PullLocks::default(), snapshot_demands: Default::default() });
+    let drafts = DraftFollower::new(replica.store.clone());
+    let shared = Arc::new(Shared {
+        replica,
+        drafts,
+        metrics,
+        locks: PullLocks::default(),
+        snapshot_demands: Default::default(),
+    });
     let followers = sources.into_iter().enumerate().map(|(index, (identity, http))| {
         let source = SourceId { index, identity };
         Follower {
@@ -58,11 +66,14 @@ pub(crate) fn spawn_followers(
             snapshot_demand: None,
         }
     });
-    followers.map(Follower::run).collect()
+    let mut tasks: JoinSet<()> = followers.map(Follower::run).collect();
+    tasks.spawn(async move { match shared.drafts.run().await {} });
+    tasks
 }
 
 struct Shared {
     replica: Arc<Replica>,
+    drafts: DraftFollower,
     metrics: Metrics,
     locks: PullLocks,
     snapshot_demands: parking_lot::Mutex<HashSet<PeerIdentity>>,
@@ -123,7 +134,9 @@ impl Follower {
             self.record_reply(context, reply.as_ref().ok()).await?;
         }
         let reply = reply?;
-        if !self.source.is_publisher() {
+        if self.source.is_publisher() {
+            self.shared.drafts.record_reply(&self.client, &reply);
+        } else {
             sleep(PEER_DELAY).await;
         }
         let Some(position) = reply.position.filter(|position| !self.has_version(position.version)) else {

@@ -32,12 +32,11 @@ pub fn initialize_data_directory(config: &Config) -> Result<()> {
 pub async fn run(config: Config) -> Result<()> {
     let node = Node::start("mirror", &config.node).await?;
     let operator = node.get_operator_id()?;
-    let (publisher_key, table_id) = (node.deployment().publisher_key, node.deployment().table_id);
+    let verifier = node.deployment().create_verifier();
     let (path, options) =
         (config.data_directory.clone(), StoreOptions { history_version_count: config.history_version_count });
     let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &path)?;
-    let open_store =
-        move || Store::open_with_options(&path, publisher_key, table_id, options)?.with_high_water_mark(&mark_path);
+    let open_store = move || Store::open_with_options(&path, verifier, options)?.with_high_water_mark(&mark_path);
     let store = run_blocking(open_store)
         .await
         .with_context(|| format!("cannot open the store in {}", config.data_directory.display()))?;
@@ -50,9 +49,7 @@ pub async fn run(config: Config) -> Result<()> {
     let metrics = Metrics::register(&node, replica.clone());
     let source = Source::new(store.clone(), {
         let replica = replica.clone();
-        move || {
-            std::future::ready(SourceStatus { is_confirmed_leader: false, is_disk_intact: replica.is_disk_intact() })
-        }
+        move || std::future::ready(SourceStatus { is_disk_intact: replica.is_disk_intact(), ..SourceStatus::default() })
     });
     let _followers = follower::spawn_followers(sources, replica.clone(), metrics);
     tokio::select! {

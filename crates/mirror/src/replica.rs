@@ -68,7 +68,7 @@ impl LeaseGrant {
 impl CatchUp {
     fn new(store: &Store, damage_count: u64, source_count: usize) -> Self {
         let (mut claims, started_at) = (HeadClaims::new(source_count), Instant::now());
-        claims.record_held_version(store.get_high_water_mark().map_or(0, |mark| mark.get_unverified().version));
+        claims.record_held_version(store.get_high_water_mark().map_or(0, |mark| mark.version));
         Self {
             damage_count,
             started_at,

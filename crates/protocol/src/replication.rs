@@ -15,6 +15,8 @@ pub const VERSIONS_PATH: &str = "/v1/replication/versions";
 /// [`SnapshotRows`] until every row of each matrix in turn is covered, then vectors of [`RequestBatch`], newest first, until they hold
 /// [`RETAINED_REQUEST_COUNT`] requests or all of them.
 pub const SNAPSHOT_PATH: &str = "/v1/replication/snapshot";
+/// `POST` [`DraftRequest`], answered like [`SNAPSHOT_PATH`] without the requests. Status 503 without that draft.
+pub const DRAFT_PATH: &str = "/v1/replication/draft";
 /// `POST` an empty body, answered with [`EvidenceReply`].
 pub const EVIDENCE_PATH: &str = "/v1/replication/evidence";
 /// `POST` [`RecoveryRequest`] from the owner to a publisher, answered with an optional [`StalledRecovery`].
@@ -57,12 +59,14 @@ pub struct HeadRequest {
     pub needs_status: bool,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct HeadReply {
     /// An unverified claim. `None` if the source has no table.
     pub position: Option<Position>,
     /// Determined after the request arrived and before `position` was read. All false unless requested.
     pub status: SourceStatus,
+    /// `None` unless the source is a publisher that accepts edits. Determined before `position` was read.
+    pub draft_order: Option<DraftOrder>,
     /// A reading of the source's clock, which bounds the age of the next receipt.
     pub token: u64,
 }
@@ -73,6 +77,21 @@ pub struct SourceStatus {
     pub is_confirmed_leader: bool,
     /// The source is a mirror that has caught up since its disk was last empty, damaged or found to be old.
     pub is_disk_intact: bool,
+    /// The draft that the source holds. A mirror names it only once its scan servers have loaded it.
+    pub ready_draft_hash: Option<Hash>,
+}
+
+/// What the leader asks of the other nodes' drafts, once they have reached its head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DraftOrder {
+    Discard,
+    /// Download the draft with this manifest hash from the leader.
+    Load(Hash),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DraftRequest {
+    pub draft_hash: Hash,
 }
 
 /// Proves that versions exist, though not that they were acknowledged.
@@ -123,7 +142,7 @@ pub enum VersionsReply {
     /// Consecutive successors of the requested version, possibly ending before the head. Empty if none is newer.
     Versions(Vec<EncodedVersion>),
     /// The requested version is superseded, or precedes the source's log. `head` proves that a newer one exists.
-    SnapshotRequired { head: Box<SignedManifest> },
+    SnapshotRequired { head: SignedManifest },
 }
 
 /// The input of [`tpir_table::VersionRecord::decode`].

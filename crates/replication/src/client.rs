@@ -10,12 +10,12 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 use tpir_net::{FrameStream, HttpClient, NetError};
 use tpir_protocol::replication::{
-    EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES,
-    MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    DRAFT_PATH, DraftRequest, EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest,
+    MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{DecodeError, decode, encode};
-use tpir_store::{StagedTable, Store, StoreError};
-use tpir_table::{GENESIS_VERSION, TableError, Transition, VersionRecord};
+use tpir_store::{SnapshotImport, StagedTable, Store, StoreError};
+use tpir_table::{GENESIS_VERSION, Hash, TableError, Transition, VersionRecord};
 
 use crate::source::MAX_HEAD_WAIT;
 use crate::{Evidence, HeadReply, Position, VersionsReply, run_blocking};
@@ -36,6 +36,8 @@ pub enum PullError {
     InvalidVersion(#[from] TableError),
     #[error("the source offered version {version}; expected at least {min_version}")]
     TooOld { version: u64, min_version: u64 },
+    #[error("the source sent another draft than the requested one")]
+    WrongDraft,
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -108,8 +110,11 @@ impl SourceClient {
         let body =
             timeout(HEAD_TIMEOUT, self.http.post(EVIDENCE_PATH, Bytes::new(), MAX_EVIDENCE_REPLY_BYTES)).await??;
         let EvidenceReply { head, high_water_mark } = decode(&body)?;
-        let verify_manifest =
-            |manifest: Option<_>| manifest.map(|manifest| store.verify_manifest(&manifest)).transpose();
+        let verify_manifest = |manifest: Option<_>| {
+            manifest
+                .map(|manifest| store.get_verifier().verify(&manifest).map(|manifest| Position::from(&manifest)))
+                .transpose()
+        };
         Ok(Evidence { head: verify_manifest(head)?, high_water_mark: verify_manifest(high_water_mark)? })
     }
 
@@ -157,21 +162,31 @@ impl SourceClient {
 
     /// Stages the source's table in `store`.
     pub async fn download_snapshot(&self, store: &Store, min_version: u64) -> Result<StagedTable, PullError> {
-        let budget = self.tolerance.get_timeout();
-        let frames =
-            timeout(budget, self.http.post_streaming(SNAPSHOT_PATH, Bytes::new(), MAX_SNAPSHOT_FRAME_BYTES)).await??;
-        let mut frames = TimedFrames { frames, tolerance: self.tolerance, budget };
+        let mut frames = self.request_frames(SNAPSHOT_PATH, Bytes::new()).await?;
         let (store, header) = (store.clone(), frames.read_frame().await?);
-        let mut import = run_blocking(move || store.import_snapshot(&header)).await?;
+        let import = run_blocking(move || store.import_snapshot(&header)).await?;
         let version = import.get_position().version;
         if version < min_version {
             return Err(PullError::TooOld { version, min_version });
         }
-        while !import.is_complete() {
-            let frame = frames.read_frame().await?;
-            import = run_blocking(move || import.push_frame(&frame)).await?;
+        frames.complete_import(import).await
+    }
+
+    /// Stages the source's draft with `draft_hash` in `store`.
+    pub async fn download_draft(&self, store: &Store, draft_hash: Hash) -> Result<StagedTable, PullError> {
+        let mut frames = self.request_frames(DRAFT_PATH, encode(&DraftRequest { draft_hash }).into()).await?;
+        let (store, header) = (store.clone(), frames.read_frame().await?);
+        let import = run_blocking(move || store.import_draft(&header)).await?;
+        if import.get_position().manifest_hash != draft_hash {
+            return Err(PullError::WrongDraft);
         }
-        Ok(run_blocking(move || import.finish()).await?)
+        frames.complete_import(import).await
+    }
+
+    async fn request_frames(&self, path: &str, body: Bytes) -> Result<TimedFrames, PullError> {
+        let budget = self.tolerance.get_timeout();
+        let frames = timeout(budget, self.http.post_streaming(path, body, MAX_SNAPSHOT_FRAME_BYTES)).await??;
+        Ok(TimedFrames { frames, tolerance: self.tolerance, budget })
     }
 
     async fn send_head_request(&self, request: HeadRequest) -> Result<HeadReply, PullError> {
@@ -199,7 +214,7 @@ impl FetchedVersions {
         };
         run_blocking(move || match decode(&body)? {
             VersionsReply::Versions(versions) => append_versions(&store, after, versions, on_append),
-            VersionsReply::SnapshotRequired { head } => match head.verify(store.get_publisher_key())?.version {
+            VersionsReply::SnapshotRequired { head } => match store.get_verifier().verify(&head)?.version {
                 min_version if min_version > after.version => Ok(PullOutcome::SnapshotRequired { min_version }),
                 version => Err(PullError::TooOld { version, min_version: after.version + 1 }),
             },
@@ -217,13 +232,17 @@ fn append_versions(
     let outcome = if versions.is_empty() { PullOutcome::NothingNewer } else { PullOutcome::Advanced };
     let mut min_version = after.version + 1;
     for EncodedVersion { manifest, changes } in versions {
-        let version = manifest.get_unverified().version;
+        let manifest = store.get_verifier().verify(&manifest)?;
+        let version = manifest.version;
         if version < min_version {
             return Err(PullError::TooOld { version, min_version });
         }
-        match store.append(&VersionRecord::decode(manifest, &changes, store.get_publisher_key())?) {
+        match store.append(&VersionRecord::decode(manifest, &changes)?) {
             Ok(transition) => on_append(&transition),
             Err(StoreError::Invalid(_)) if store.get_position().is_some_and(|head| head.version >= version) => {}
+            Err(StoreError::Invalid(TableError::LayoutRequired { .. })) => {
+                return Ok(PullOutcome::SnapshotRequired { min_version: version });
+            }
             Err(error) => return Err(error.into()),
         }
         min_version = version + 1;
@@ -239,6 +258,14 @@ struct TimedFrames {
 }
 
 impl TimedFrames {
+    async fn complete_import(mut self, mut import: SnapshotImport) -> Result<StagedTable, PullError> {
+        while !import.is_complete() {
+            let frame = self.read_frame().await?;
+            import = run_blocking(move || import.push_frame(&frame)).await?;
+        }
+        Ok(run_blocking(move || import.finish()).await?)
+    }
+
     async fn read_frame(&mut self) -> Result<Bytes, PullError> {
         let started_at = Instant::now();
         let frame = timeout(self.budget, self.frames.try_next()).await??;

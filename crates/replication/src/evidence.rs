@@ -14,7 +14,7 @@ pub struct Evidence {
 
 impl From<&Store> for Evidence {
     fn from(store: &Store) -> Self {
-        let high_water_mark = store.get_high_water_mark().map(|manifest| manifest.get_unverified().into());
+        let high_water_mark = store.get_high_water_mark().map(|manifest| Position::from(&manifest));
         Self { head: store.get_position(), high_water_mark }
     }
 }

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tpir_protocol::DecodeError;
 use tpir_store::StoreError;
-use tpir_table::Geometry;
+use tpir_table::Manifest;
 
 /// The limit on the request body of every replication and feed route.
 pub const MAX_REQUEST_BYTES: usize = 1024;
@@ -25,6 +25,8 @@ pub enum RouteError {
     Forbidden,
     #[error("invalid request: {0}")]
     InvalidRequest(String),
+    #[error("this node does not hold the requested draft")]
+    UnknownDraft,
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -40,19 +42,19 @@ impl IntoResponse for RouteError {
         let status = match self {
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::InvalidRequest(_) => StatusCode::BAD_REQUEST,
-            Self::Store(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::UnknownDraft | Self::Store(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, self.to_string()).into_response()
     }
 }
 
-/// Returns a body of `frames`, which are read from a view of a table of `geometry`.
+/// Returns a body of `frames`, which are read from the view that `manifest` describes.
 ///
 /// A view keeps disk space from being reused. So a separate task drives `frames`, and drops them when the reader is
 /// too slow or `cancellation` fires. The body then ends in an error.
 pub fn create_table_body(
     frames: impl Stream<Item = Result<Vec<u8>, StoreError>> + Send + 'static,
-    geometry: Geometry,
+    manifest: &Manifest,
     cancellation: CancellationToken,
 ) -> Body {
     let (sender, receiver) = mpsc::channel(1);
@@ -62,8 +64,8 @@ pub fn create_table_body(
             && sender.send_timeout(item, STALLED_READER_TIMEOUT).await.is_ok()
         {}
     };
-    let timeout =
-        10 * STALLED_READER_TIMEOUT + Duration::from_secs(geometry.matrix_bytes() / MIN_READER_BYTES_PER_SECOND);
+    let table_bytes: u64 = manifest.matrices.values().map(|matrix| matrix.geometry.matrix_bytes()).sum();
+    let timeout = 10 * STALLED_READER_TIMEOUT + Duration::from_secs(table_bytes / MIN_READER_BYTES_PER_SECOND);
     tokio::spawn(cancellation.run_until_cancelled_owned(tokio::time::timeout(timeout, send_frames)));
     let frames = stream::try_unfold(receiver, async |mut receiver| match receiver.recv().await {
         Some(Some(frame)) => Ok(Some((Bytes::from(frame.map_err(io::Error::other)?), receiver))),

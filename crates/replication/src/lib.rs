@@ -1,6 +1,7 @@
 //! Both ends of [`tpir_protocol::replication`], shared by publishers and mirrors.
 
 mod client;
+mod draft_follower;
 mod evidence;
 mod head_claims;
 pub mod http;
@@ -9,6 +10,7 @@ mod receipts;
 mod source;
 
 pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance};
+pub use draft_follower::DraftFollower;
 pub use evidence::Evidence;
 pub use head_claims::{CatchUpStatus, HeadClaims};
 pub use mirror_tally::{MirrorTally, PublisherHistory};

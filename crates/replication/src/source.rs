@@ -17,10 +17,11 @@ use tokio_util::sync::CancellationToken;
 use tpir_node::PeerIdentity;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::replication::{
-    EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    DRAFT_PATH, DraftOrder, DraftRequest, EVIDENCE_PATH, EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH,
+    VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{decode, encode};
-use tpir_store::{Store, StoreError, View};
+use tpir_store::{SnapshotExport, Store, StoreError, View};
 
 use crate::http::{MAX_REQUEST_BYTES, RouteError, create_table_body};
 use crate::receipts::{Receipt, Receipts, TokenClock};
@@ -37,6 +38,7 @@ pub struct Source(Arc<Shared>);
 struct Shared {
     store: Store,
     get_status: Box<dyn Fn() -> BoxFuture<'static, SourceStatus> + Send + Sync>,
+    draft_order: Mutex<Option<DraftOrder>>,
     clock: TokenClock,
     receipts: watch::Sender<Receipts>,
     /// Has every organisation, and no entry for anonymous clients.
@@ -48,6 +50,7 @@ struct Shared {
 struct Peer {
     read_lock: Arc<tokio::sync::Mutex<()>>,
     snapshot_cancellation: Mutex<CancellationToken>,
+    draft_cancellation: Mutex<CancellationToken>,
 }
 
 impl Source {
@@ -60,6 +63,7 @@ impl Source {
         Self(Arc::new(Shared {
             store,
             get_status: Box::new(move || get_status().boxed()),
+            draft_order: Mutex::default(),
             clock: TokenClock::new(),
             receipts: watch::Sender::default(),
             peers: identities.map(|identity| (identity, Peer::default())).collect(),
@@ -73,8 +77,14 @@ impl Source {
             .route(EVIDENCE_PATH, post(serve_evidence))
             .route(VERSIONS_PATH, post(serve_versions))
             .route(SNAPSHOT_PATH, post(serve_snapshot))
+            .route(DRAFT_PATH, post(serve_draft))
             .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
             .with_state(self.clone())
+    }
+
+    /// Sets [`HeadReply::draft_order`].
+    pub fn set_draft_order(&self, order: Option<DraftOrder>) {
+        *self.0.draft_order.lock() = order;
     }
 
     /// Returns the version of each operator's current receipt, in operator order.
@@ -129,7 +139,8 @@ async fn serve_head(
         }
     }
     let status = if request.needs_status { get_status().await } else { SourceStatus::default() };
-    Ok(encode(&HeadReply { position: store.get_position(), status, token: clock.issue_token() }))
+    let draft_order = *source.0.draft_order.lock();
+    Ok(encode(&HeadReply { position: store.get_position(), status, draft_order, token: clock.issue_token() }))
 }
 
 async fn serve_evidence(
@@ -138,8 +149,8 @@ async fn serve_evidence(
 ) -> Result<Vec<u8>, RouteError> {
     source.authorize_peer(identity)?;
     let store = &source.0.store;
-    let head = store.get_view().ok().map(|view| view.get_manifest().clone());
-    Ok(encode(&EvidenceReply { head, high_water_mark: store.get_high_water_mark() }))
+    let head = store.get_view().ok().map(|view| view.get_manifest().signed().clone());
+    Ok(encode(&EvidenceReply { head, high_water_mark: store.get_high_water_mark().map(|mark| mark.signed().clone()) }))
 }
 
 async fn serve_versions(
@@ -162,13 +173,10 @@ fn read_versions(view: &View, after: Position) -> Result<VersionsReply, StoreErr
     if after.version >= view.get_position().version {
         return Ok(VersionsReply::Versions(Vec::new()));
     }
-    let Some(records) = view.read_versions_after(after, VERSIONS_BATCH_BYTES)? else {
-        return Ok(VersionsReply::SnapshotRequired { head: Box::new(view.get_manifest().clone()) });
-    };
-    let versions = records
-        .into_iter()
-        .map(|record| EncodedVersion { changes: record.encode_changes(), manifest: record.manifest });
-    Ok(VersionsReply::Versions(versions.collect()))
+    Ok(match view.read_versions_after(after, VERSIONS_BATCH_BYTES)? {
+        Some(versions) => VersionsReply::Versions(versions),
+        None => VersionsReply::SnapshotRequired { head: view.get_manifest().signed().clone() },
+    })
 }
 
 async fn serve_snapshot(
@@ -179,12 +187,30 @@ async fn serve_snapshot(
     let store = source.0.store.clone();
     let guard = peer.read_lock.clone().lock_owned().await;
     let (export, _) = run_blocking(move || (store.export_snapshot(), guard)).await;
-    let (export, cancellation) = (export?, CancellationToken::new());
+    Ok(create_snapshot_body(export?, identity, &peer.snapshot_cancellation))
+}
+
+async fn serve_draft(
+    State(source): State<Source>,
+    Extension(identity): Extension<PeerIdentity>,
+    body: Bytes,
+) -> Result<Body, RouteError> {
+    let peer = source.authorize_peer(identity)?;
+    let DraftRequest { draft_hash } = decode(&body)?;
+    let draft =
+        source.0.store.get_draft().filter(|draft| draft.get_hash() == draft_hash).ok_or(RouteError::UnknownDraft)?;
+    let guard = peer.read_lock.clone().lock_owned().await;
+    let (export, _) = run_blocking(move || (draft.export_snapshot(), guard)).await;
+    Ok(create_snapshot_body(export, identity, &peer.draft_cancellation))
+}
+
+fn create_snapshot_body(export: SnapshotExport, identity: PeerIdentity, previous: &Mutex<CancellationToken>) -> Body {
+    let cancellation = CancellationToken::new();
     if identity != PeerIdentity::Owner {
         // An operator has one mirror, so its new stream replaces its previous one.
-        std::mem::replace(&mut *peer.snapshot_cancellation.lock(), cancellation.clone()).cancel();
+        std::mem::replace(&mut *previous.lock(), cancellation.clone()).cancel();
     }
-    let geometry = export.get_view().get_manifest().get_unverified().geometry;
+    let manifest = export.get_view().get_manifest().clone();
     let frames = stream::unfold(export, |mut export| run_blocking(move || Some((export.next()?, export))));
-    Ok(create_table_body(frames, geometry, cancellation))
+    create_table_body(frames, &manifest, cancellation)
 }

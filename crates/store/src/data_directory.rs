@@ -1,5 +1,6 @@
 //! The data directory holds one `table-<generation>` directory. A replacement is built beside it and renamed.
 //! A replaced table with edits that its replacement lacks is kept in `superseded-<generation>`, itself a data directory.
+//! A draft waits in `draft-<generation>`, named after the table whose requests it has copied.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -11,6 +12,7 @@ use crate::{Result, StoreError};
 
 const TABLE_PREFIX: &str = "table-";
 const STAGING_PREFIX: &str = "staging-";
+const DRAFT_PREFIX: &str = "draft-";
 const SUPERSEDED_PREFIX: &str = "superseded-";
 /// A file in a table directory that must be kept when it is replaced.
 const KEEP_MARKER: &str = "keep";
@@ -64,16 +66,44 @@ impl DataDirectory {
         tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(&self.path)
     }
 
-    /// Durably makes `staging`, whose files are fsynced, the current table. Returns its new path.
-    pub fn promote_table(&self, staging: TempDir) -> io::Result<PathBuf> {
+    /// The directory may not exist.
+    pub fn get_draft_path(&self) -> io::Result<PathBuf> {
+        Ok(self.path.join(format!("{DRAFT_PREFIX}{}", self.list_generations()?.last().unwrap_or(&0))))
+    }
+
+    /// Durably makes `staging`, whose files are fsynced, the current table's draft.
+    pub fn replace_draft(&self, staging: TempDir) -> io::Result<()> {
+        self.remove_draft()?;
+        sync_directory(staging.path())?;
+        fs::rename(staging.keep(), self.get_draft_path()?)?;
+        self.handle.sync_all()
+    }
+
+    /// A crash may leave a part of the draft, which then fails verification.
+    pub fn remove_draft(&self) -> io::Result<()> {
+        match fs::remove_dir_all(self.get_draft_path()?) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Durably makes the directory `source_path`, whose files are fsynced, the current table. Returns its new path.
+    pub fn promote_table(&self, source_path: &Path) -> io::Result<PathBuf> {
         let table_path = self.get_table_path(self.list_generations()?.last().map_or(1, |newest| newest + 1));
-        fs::rename(staging.keep(), &table_path)?;
+        fs::rename(source_path, &table_path)?;
         self.handle.sync_all()?;
         Ok(table_path)
     }
 
+    /// Also removes their drafts.
     pub fn remove_replaced_tables(&self) -> io::Result<()> {
-        let generations = self.list_generations()?;
+        let (generations, draft_path) = (self.list_generations()?, self.get_draft_path()?);
+        for suffix in self.list_suffixes(DRAFT_PREFIX)? {
+            let path = self.path.join(format!("{DRAFT_PREFIX}{suffix}"));
+            if path != draft_path {
+                fs::remove_dir_all(path)?;
+            }
+        }
         for &generation in generations.iter().rev().skip(1) {
             let table_path = self.get_table_path(generation);
             if !table_path.join(KEEP_MARKER).try_exists()? {

@@ -3,7 +3,6 @@
 use std::ops::Bound;
 use std::sync::{Arc, Weak};
 
-use parking_lot::Mutex;
 use tempfile::TempDir;
 use tpir_table::{Hash, ManifestVerifier, MatrixState, PerMatrix, TableState};
 
@@ -11,21 +10,25 @@ use crate::log::LogWriter;
 use crate::recovery::open_table;
 use crate::{Result, SnapshotExport, StagedTable, View};
 
-/// Its files are in a staging directory, so a restart deletes them. Clones are cheap.
+/// It survives a restart: once Raft has committed the switch, only a replica with the draft can apply it. Clones are
+/// cheap.
 #[derive(Clone)]
 pub struct Draft(Arc<Inner>);
 
 struct Inner {
     view: View,
     state: TableState,
-    /// The store takes it at the switch.
-    staging: Mutex<Option<TempDir>>,
 }
 
 impl Draft {
     /// The draft's rows, which never change.
     pub fn get_view(&self) -> &View {
         &self.0.view
+    }
+
+    /// The hash of the draft's manifest.
+    pub fn get_hash(&self) -> Hash {
+        self.0.view.get_manifest().hash()
     }
 
     pub fn get_state(&self) -> &TableState {
@@ -41,24 +44,24 @@ impl Draft {
         SnapshotExport::new(self.0.view.clone(), self.list_leaves())
     }
 
-    /// Copies the requests of `current` now, so that the switch has few to copy.
-    pub(crate) fn open(table: StagedTable, current: &View, verifier: &ManifestVerifier) -> Result<Self> {
+    pub(crate) fn new(view: View, state: TableState) -> Self {
+        Self(Arc::new(Inner { view, state }))
+    }
+
+    /// Copies the requests of `current` now, so that the switch has few to copy. Also returns the draft's files.
+    pub(crate) fn open(table: StagedTable, current: &View, verifier: &ManifestVerifier) -> Result<(Self, TempDir)> {
         let StagedTable { state, log, staging, .. } = table;
         let log_writer = log.begin_write()?;
         copy_request_batches(current, 0, &log_writer)?;
         log_writer.commit()?;
         let (view, _) = open_table(staging.path().into(), log, Weak::new(), |signed| verifier.verify_draft(signed))?;
-        Ok(Self(Arc::new(Inner { view, state, staging: Some(staging).into() })))
+        Ok((Self::new(view, state), staging))
     }
 
     /// Adds the requests of `current` that [`Self::open`] did not copy.
     pub(crate) fn complete_requests(&self, current: &View, log_writer: &LogWriter) -> Result<()> {
         let newest_batch = self.0.view.log().read_request_batches(..)?.next_back().transpose()?;
         copy_request_batches(current, newest_batch.map_or(0, |(request_count, _)| request_count), log_writer)
-    }
-
-    pub(crate) fn take_staging_directory(&self) -> Option<TempDir> {
-        self.0.staging.lock().take()
     }
 }
 

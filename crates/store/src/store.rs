@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
@@ -14,7 +14,6 @@ use tpir_table::{
 };
 
 use crate::data_directory::DataDirectory;
-use crate::data_directory::sync_directory;
 use crate::entry::Entry;
 use crate::entry_sizes::EntrySizes;
 use crate::head::Head;
@@ -93,6 +92,7 @@ impl Store {
                 result => result?,
             }
         }
+        shared.load_draft()?;
         Ok(Self { _maintenance_thread: Arc::new(MaintenanceThread::spawn(shared.clone())?), shared })
     }
 
@@ -200,12 +200,16 @@ impl Store {
     /// Keeps the draft `table` beside the current table, in place of any other draft.
     pub fn set_draft(&self, table: StagedTable) -> Result<Draft> {
         let view = self.get_view()?;
-        let draft = Draft::open(table, &view, &self.shared.verifier)?;
+        let (draft, staging) = Draft::open(table, &view, &self.shared.verifier)?;
         self.shared.with_writer(|current, _| {
             // The copied requests may not be those of a replacement.
             if !Arc::ptr_eq(current.files(), view.files()) {
                 return Err(StoreError::NoTable);
             }
+            if draft.get_state().manifest().layout_id == current.get_manifest().layout_id {
+                return Err(StoreError::InvalidSnapshot("the table has already switched to this draft".into()));
+            }
+            self.shared.directory.replace_draft(staging)?;
             Ok(self.shared.draft.lock().replace(draft.clone()))
         })?;
         Ok(draft)
@@ -216,10 +220,11 @@ impl Store {
         self.shared.draft.lock().clone()
     }
 
-    /// The draft's files are deleted once its last clone is dropped.
-    pub fn discard_draft(&self) {
+    /// Clones of the draft stay readable.
+    pub fn discard_draft(&self) -> Result<()> {
         let _writer_guard = self.shared.writer.lock();
         let _draft = self.shared.draft.lock().take();
+        self.shared.record_failure(|| Ok(self.shared.directory.remove_draft()?))
     }
 
     /// A crash leaves the old table at its version, or the new one at that of `record`.
@@ -244,10 +249,13 @@ impl Store {
             write_version(&log, base, current.get_manifest(), record, &transition)?;
             log.set_intact_flag(current.is_intact())?;
             log.commit()?;
-            sync_directory(&base.files().path)?;
             state.commit(&transition);
-            let staging = draft.take_staging_directory().ok_or_else(layout_error)?;
-            self.shared.promote_table(writer, staging, base.files().log.clone(), state)?;
+            self.shared.promote_table(
+                writer,
+                &self.shared.directory.get_draft_path()?,
+                base.files().log.clone(),
+                state,
+            )?;
             self.shared.raise_high_water_mark(&record.manifest)
         })?;
         Ok(transition)
@@ -290,7 +298,7 @@ impl Store {
                 self.shared.directory.keep_table(&view.files().path)?;
             }
             table.finalize_table(current.is_some_and(|view| view.is_intact()))?;
-            self.shared.promote_table(writer, table.staging, table.log, table.state)?;
+            self.shared.promote_table(writer, &table.staging.keep(), table.log, table.state)?;
             Ok(true)
         })
     }
@@ -349,15 +357,41 @@ impl Shared {
         Ok(self.high_water_mark.get().map_or(Ok(()), |mark| mark.raise_to(manifest))?)
     }
 
-    /// Makes `staging`, whose files are durable, the current table, and discards the draft.
+    /// Opens the draft that an earlier process left, or completes a switch that it had committed to the draft's log.
+    fn load_draft(&self) -> Result<()> {
+        let path = self.directory.get_draft_path()?;
+        let open_draft = |current: View| {
+            let verify_manifest =
+                |signed: &_| self.verifier.verify_draft(signed).or_else(|_| self.verifier.verify(signed));
+            let (view, _) = open_table(path.clone(), Log::open(&path)?, Weak::new(), verify_manifest)?;
+            let state = verify_table(&view)?;
+            if view.get_manifest().is_draft {
+                *self.draft.lock() = Some(Draft::new(view, state));
+                Ok(())
+            } else if view.get_manifest().previous_hash == current.get_manifest().hash() {
+                self.promote_table(self.writer.lock(), &path, view.files().log.clone(), state)
+            } else {
+                Err(StoreError::from_damage("the draft has switched from another version"))
+            }
+        };
+        if path.try_exists()? {
+            match self.head.get_view().and_then(open_draft) {
+                Err(StoreError::Damaged(_) | StoreError::NoTable) => self.directory.remove_draft()?,
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `source_path`, whose files are durable, the current table, and discards the draft.
     fn promote_table(
         &self,
         writer: MutexGuard<Option<Writer>>,
-        staging: tempfile::TempDir,
+        source_path: &Path,
         log: Log,
         state: TableState,
     ) -> Result<()> {
-        let table_path = self.directory.promote_table(staging)?;
+        let table_path = self.directory.promote_table(source_path)?;
         let _draft = self.draft.lock().take();
         self.load_table(writer, table_path, log, |_| Ok(state)).map_err(std::io::Error::other)?;
         Ok(self.directory.remove_replaced_tables()?)

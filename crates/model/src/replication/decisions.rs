@@ -86,8 +86,8 @@ fn list_reports(state: &State, liar_count: usize) -> Vec<Report> {
         let [head, high_water_mark] =
             [mirror.stored, mirror.lost_mark].map(|version| version.map(|index| get_position(state, index)));
         let is_disk_intact = mirror.is_intact && mirror.lost_mark.is_none();
-        let status = SourceStatus { is_confirmed_leader: false, is_disk_intact };
-        (HeadReply { position: head, status, token: 0 }, Evidence { head, high_water_mark })
+        let status = SourceStatus { is_disk_intact, ..SourceStatus::default() };
+        (HeadReply { position: head, status, ..HeadReply::default() }, Evidence { head, high_water_mark })
     };
     let mut reports = Vec::with_capacity(OPERATOR_COUNT);
     reports.extend(state.mirrors.iter().chain(std::iter::repeat_n(&liar, liar_count)).map(create_report));

@@ -1,7 +1,7 @@
 use tempfile::TempDir;
 use tpir_store::StoreError;
 use tpir_table::{Dictionary, TableError};
-use tpir_testing::files::copy_directory;
+use tpir_testing::files::{copy_directory, flip_bit};
 use tpir_testing::table::{create_request, open_store};
 
 use crate::{Fixture, import_frames};
@@ -39,9 +39,19 @@ fn a_store_with_the_draft_switches_and_keeps_every_request() {
     assert!(view.is_intact());
     assert!((2..=13).all(|version| view.find_request(&create_request(version).id).unwrap().is_some()));
 
-    // A restart before the switch loses the draft, and nothing else.
+    // A crash before the rename at the end of the switch.
+    let switched_image = TempDir::new().unwrap();
+    copy_directory(image.path(), switched_image.path());
+    open_store(switched_image.path()).unwrap().append(&switch).unwrap();
+    std::fs::rename(switched_image.path().join("table-2"), switched_image.path().join("draft-1")).unwrap();
+    copy_directory(&image.path().join("table-1"), &switched_image.path().join("table-1"));
+    assert_eq!(open_store(switched_image.path()).unwrap().get_position(), Some((&switch.manifest).into()));
+
+    // A damaged draft is discarded, and nothing else.
+    flip_bit(&image.path().join("draft-1/records-000.segment"), 1000);
     let restarted = open_store(image.path()).unwrap();
     old_table.assert_equals_view(&restarted.get_view().unwrap());
+    assert!(!image.path().join("draft-1").exists());
     assert!(matches!(restarted.append(&switch), Err(StoreError::Invalid(TableError::LayoutRequired { .. }))));
     assert!(restarted.install(import_frames(&restarted, &follower.export_frames()).unwrap()).unwrap());
     assert_eq!(restarted.count_superseded_tables().unwrap(), 0);
