@@ -8,6 +8,7 @@ mod metrics;
 mod replica;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tpir_node::Node;
@@ -47,13 +48,21 @@ pub async fn run(config: Config) -> Result<()> {
     let sources = follower::list_sources(&node, operator);
     let replica = Arc::new(Replica::new(store.clone(), sources.len()));
     let metrics = Metrics::register(&node, replica.clone());
+    let scan_servers = Arc::<feed::ScanServers>::default();
     let source = Source::new(store.clone(), {
-        let replica = replica.clone();
-        move || std::future::ready(SourceStatus { is_disk_intact: replica.is_disk_intact(), ..SourceStatus::default() })
+        let (replica, scan_servers) = (replica.clone(), scan_servers.clone());
+        move || {
+            let draft_hash = replica.store.get_draft().map(|draft| draft.get_hash());
+            std::future::ready(SourceStatus {
+                is_confirmed_leader: false,
+                is_disk_intact: replica.is_disk_intact(),
+                ready_draft_hash: draft_hash.filter(|&hash| scan_servers.have_loaded_draft(hash, Instant::now())),
+            })
+        }
     });
     let _followers = follower::spawn_followers(sources, replica.clone(), metrics);
     tokio::select! {
-        result = node.serve(source.build_router().merge(feed::build_router(operator, replica))) => result,
+        result = node.serve(source.build_router().merge(feed::build_router(operator, replica, scan_servers))) => result,
         error = store.wait_for_failure() => Err(error.into()),
     }
 }

@@ -40,13 +40,11 @@ pub(super) async fn serve_load(
         (0..geometries[matrix].group_count as usize / CHUNK_GROUP_COUNT).map(move |chunk_index| (matrix, chunk_index))
     });
     let chunks = stream::iter(chunk_ids).map(move |(matrix, chunk_index)| {
-        // A draft's files exist as long as a clone of it does.
-        let (view, draft) = (view.clone(), draft.clone());
+        let view = view.clone();
         run_blocking(move || {
-            let _draft = draft;
             encode_chunk(operator, shard, geometries[matrix], chunk_index, |row_index| view.read_row(matrix, row_index))
         })
     });
     let frames = stream::iter([Ok(header)]).chain(chunks.buffered(PARALLEL_CHUNK_COUNT));
-    Ok(create_table_body(frames, geometries.records, Default::default()))
+    Ok(create_table_body(frames, &manifest, Default::default()))
 }

@@ -90,7 +90,7 @@ fn receipt_of_a_lost_disk_has_expired_when_the_mirror_reports_a_head() {
 fn running_mirror_repairs_a_flipped_bit_and_reports_no_head_meanwhile() {
     let mut cluster = Cluster::start([1]);
     cluster.start_publisher(false);
-    flip_bit(&cluster.get_data_directory(1).join("table-1/rows-000.segment"), 100_000);
+    flip_bit(&cluster.get_data_directory(1).join("table-1/records-000.segment"), 100_000);
     wait_until("the table is replaced", || cluster.fetch_metric(1, SNAPSHOTS_METRIC) == Some(2));
     assert_eq!(cluster.fetch_metric(1, "tpir_mirror_damaged_tables"), Some(1));
     cluster.wait_for_pull_failures(1, 2, 5);

@@ -95,8 +95,14 @@ impl Cluster {
 
     /// Polls the feed as a scan server would. Returns `None` if the mirror is not listening.
     pub fn poll_feed(&self, index: usize, shard: Shard, position: Position) -> Option<PollReply> {
-        let request =
-            PollRequest { shard, version: position.version, manifest_hash: position.manifest_hash, wait_ms: 0 };
+        let request = PollRequest {
+            shard,
+            version: position.version,
+            manifest_hash: position.manifest_hash,
+            wait_ms: 0,
+            instance_id: 0,
+            loaded_draft_hash: None,
+        };
         let client = self.deployment.connect_to_node(index, Some(index));
         let body = self.runtime.block_on(client.post(POLL_PATH, encode(&request).into(), 64 << 20)).ok()?;
         Some(decode(&body).unwrap())
@@ -147,7 +153,7 @@ impl Cluster {
 }
 
 pub fn create_source(store: &Store, is_confirmed_leader: bool) -> Source {
-    Source::new(store.clone(), move || async move { SourceStatus { is_confirmed_leader, is_disk_intact: false } })
+    Source::new(store.clone(), move || async move { SourceStatus { is_confirmed_leader, ..SourceStatus::default() } })
 }
 
 fn create_data_directory(deployment: &TestDeployment, name: &str) -> PathBuf {

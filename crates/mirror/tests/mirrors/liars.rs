@@ -27,17 +27,18 @@ enum Behaviour {
 fn create_liar(cluster: &Cluster, behaviour: Behaviour) -> Router {
     let head = encode(&HeadReply {
         position: Some(Position { version: u64::MAX, manifest_hash: [7; 32] }),
-        status: SourceStatus { is_confirmed_leader: true, is_disk_intact: true },
-        token: 0,
+        status: SourceStatus { is_confirmed_leader: true, is_disk_intact: true, ready_draft_hash: None },
+        ..HeadReply::default()
     });
     let versions = encode(&match behaviour {
         Behaviour::FlipBits => {
-            let record = cluster.table.clone().apply_random_edits(10);
-            let mut changes = record.encode_changes();
-            changes[1000] ^= 1;
-            VersionsReply::Versions(vec![EncodedVersion { manifest: record.manifest, changes }])
+            let mut version = EncodedVersion::from(&cluster.table.clone().apply_random_edits(10));
+            version.changes[1000] ^= 1;
+            VersionsReply::Versions(vec![version])
         }
-        _ => VersionsReply::SnapshotRequired { head: cluster.store.get_view().unwrap().get_manifest().clone().into() },
+        _ => {
+            VersionsReply::SnapshotRequired { head: cluster.store.get_view().unwrap().get_manifest().signed().clone() }
+        }
     });
     let send_versions = async move || match behaviour {
         Behaviour::Stall => std::future::pending().await,
@@ -54,7 +55,7 @@ fn create_liar(cluster: &Cluster, behaviour: Behaviour) -> Router {
         };
         Body::new(tpir_net::create_frame_body(frames.map(|frame| Ok::<_, Infallible>(Bytes::from(frame)))))
     };
-    let manifest = cluster.store.get_view().unwrap().get_manifest().clone();
+    let manifest = cluster.store.get_view().unwrap().get_manifest().signed().clone();
     Router::new()
         .route(EVIDENCE_PATH, post(encode(&EvidenceReply { head: Some(manifest), high_water_mark: None })))
         .route(HEAD_PATH, post(async move || head))

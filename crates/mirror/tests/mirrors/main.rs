@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod cluster;
+mod drafts;
 mod feed;
 mod liars;
 mod old_disks;
