@@ -34,6 +34,21 @@ Not solved: liars that answer correctly can raise a client's floor above two lag
 answering. The next lookup waits out the lag. The client cannot tell those liars from honest operators, so the default
 timeout is 30 s.
 
+## A stopped mirror
+
+Its scan servers keep their last version for the 30 s of their lease, and the other six still serve that version. "Most
+claims" therefore chose it, and every edit stayed invisible for 30 s.
+
+| Rule | Worst case against two liars |
+|---|---|
+| Count at most six claims | 12.5 s, 16 attempts |
+| The same, until an attempt fails | 11.5 s, 15 attempts |
+| **A scan server reports that its feed has stalled, and then counts only towards the five** | Unchanged, since no honest server reports it |
+
+I first wanted a rule that needs no new field. But version numbers cannot tell a stopped operator from a lagging one,
+and passing over a lagging one lets liars raise the floor above it. A server reports a stall when a poll fails, when no
+reply has come for 2.5 s, and when its mirror has no head or has heard from no source for 2.5 s.
+
 ## Concurrent lookups and the floor
 
 A result at version v + 1 raises the floor, and every lookup still running at v must repeat.

@@ -43,7 +43,7 @@ const LOOKUP_COUNT: u32 = 1600;
 fn create_router(signing_key: &SigningKey, operator: OperatorId, is_liar: bool) -> Result<Router> {
     let (manifest, metadata) = create_empty_table(signing_key, 1_000_000, 1024)?;
     let create_status = |newest| ServerStatus {
-        range: Some(ServedRange { oldest_version: 1, newest }),
+        range: Some(ServedRange { oldest_version: 1, newest, is_feed_stalled: false }),
         is_draining: false,
         reports_fallbacks: false,
     };

@@ -134,6 +134,7 @@ impl Follower {
             self.record_reply(context, reply.as_ref().ok()).await?;
         }
         let reply = reply?;
+        replica.record_source_reply();
         if self.source.is_publisher() {
             self.shared.drafts.record_reply(&self.client, &reply);
         } else {

@@ -10,12 +10,15 @@ use tpir_store::{Store, StoreError, View};
 
 /// How long a source that fails is still awaited.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A source replies at least once a second.
+const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Replica {
     pub store: Store,
     source_count: usize,
     catch_up: Mutex<CatchUp>,
     head_changes: watch::Sender<()>,
+    last_reply_at: Mutex<Instant>,
 }
 
 /// What the mirror has heard since it started or last found damage.
@@ -98,7 +101,13 @@ impl SourceId {
 impl Replica {
     pub fn new(store: Store, source_count: usize) -> Self {
         let catch_up = Mutex::new(CatchUp::new(&store, store.get_damage_count(), source_count));
-        Self { store, source_count, catch_up, head_changes: watch::Sender::default() }
+        Self {
+            store,
+            source_count,
+            catch_up,
+            head_changes: watch::Sender::default(),
+            last_reply_at: Instant::now().into(),
+        }
     }
 
     pub fn get_stored_version(&self) -> Option<u64> {
@@ -118,6 +127,15 @@ impl Replica {
     pub fn is_disk_intact(&self) -> bool {
         let (catch_up, view) = self.lock_catch_up();
         view.is_some_and(|view| view.is_intact() && !catch_up.claims.is_rolled_back(view.get_position().version))
+    }
+
+    pub fn record_source_reply(&self) {
+        *self.last_reply_at.lock() = Instant::now();
+    }
+
+    /// Returns whether no source has replied recently.
+    pub fn is_isolated(&self) -> bool {
+        self.last_reply_at.lock().elapsed() > ISOLATION_TIMEOUT
     }
 
     /// Signals when the mirror starts or stops reporting a head.

@@ -113,6 +113,8 @@ pub struct PollReply {
     /// The newest fsynced version, read after the request arrived and no older than any version for which
     /// the mirror has sent a receipt. `None` while the mirror may report no head. Grants the freshness lease.
     pub head_version: Option<u64>,
+    /// No publisher or other mirror has replied recently, so the head may not advance.
+    pub is_isolated: bool,
     /// The draft that the mirror held before it collected the deltas. The scan server should load it.
     pub draft_hash: Option<Hash>,
     pub outcome: PollOutcome,

@@ -28,6 +28,8 @@ pub struct ServedRange {
     pub oldest_version: u64,
     /// `None` only in a [`QueryReply`], where it stands for the manifest that the query named.
     pub newest: Option<SignedManifest>,
+    /// The server receives no versions, so the client should not stay at an older version for its sake.
+    pub is_feed_stalled: bool,
 }
 
 /// State that accompanies every head and query reply.

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures::future::select_all;
@@ -19,6 +19,8 @@ use crate::metrics::Metrics;
 use crate::window::VersionWindow;
 
 const POLL_WAIT_MS: u32 = 1000;
+/// A mirror that has not replied for this long hangs, and clients stop preferring this server's versions.
+const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Feed {
@@ -96,6 +98,7 @@ impl Feed {
             Ok(reply) => reply,
             Err(error) => {
                 warnings.log_error("cannot renew the freshness lease", &error);
+                self.modify_table(|table| table.window.feed_deadline = None);
                 sleep(RETRY_DELAY).await;
                 return Ok(());
             }
@@ -116,7 +119,11 @@ impl Feed {
         if writer.newest.manifest.layout_id == layout_id {
             draft.follow_announcement(&self.loader, reply.draft_hash);
         }
-        self.modify_table(|table| table.record_poll(sent_at, reply.head_version));
+        let is_advancing = reply.head_version.is_some() && !reply.is_isolated;
+        self.modify_table(|table| {
+            table.record_poll(sent_at, reply.head_version);
+            table.window.feed_deadline = is_advancing.then(|| Instant::now() + STALL_TIMEOUT);
+        });
         if is_unchanged && self.local.get_newest_served_version().is_none() {
             sleep(RETRY_DELAY).await;
         }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
 use tpir_protocol::lookup::{DirectoryContent, MetadataRequest, MetadataUpdate, Refusal, ServedRange};
 use tpir_table::{DirectoryDiff, Hash, MatrixId, PerMatrix};
@@ -15,6 +16,8 @@ pub(crate) struct VersionWindow {
     older_versions: VecDeque<Arc<Version>>,
     newest: Arc<Version>,
     lease: Lease,
+    /// When the feed counts as stalled unless the mirror replies again. `None` if it is stalled already.
+    pub feed_deadline: Option<Instant>,
     directory_histories: PerMatrix<DirectoryHistory>,
 }
 
@@ -24,6 +27,7 @@ impl VersionWindow {
             older_versions: VecDeque::new(),
             newest,
             lease: Lease::default(),
+            feed_deadline: None,
             directory_histories: PerMatrix::default(),
         }
     }
@@ -81,7 +85,8 @@ impl VersionWindow {
     pub fn get_range(&self, known_hash: Option<&Hash>) -> Option<ServedRange> {
         let manifest = &self.newest.manifest;
         let newest = (known_hash != Some(&manifest.hash())).then(|| manifest.signed().clone());
-        Some(ServedRange { oldest_version: self.get_oldest_served_version()?, newest })
+        let is_feed_stalled = self.feed_deadline.is_none_or(|deadline| deadline < Instant::now());
+        Some(ServedRange { oldest_version: self.get_oldest_served_version()?, newest, is_feed_stalled })
     }
 
     /// Returns the held version with `manifest_hash`, whether or not it is leased.

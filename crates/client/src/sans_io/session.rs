@@ -291,5 +291,10 @@ fn resolve_range(status: ServerStatus, kind: &RequestKind) -> Option<ClaimedRang
         (None, RequestKind::Query { manifest, .. }) => manifest.signed().clone(),
         (None, _) => return None,
     };
-    Some(ClaimedRange { oldest_version: range.oldest_version, newest_version: newest.get_claimed_version(), newest })
+    Some(ClaimedRange {
+        oldest_version: range.oldest_version,
+        newest_version: newest.get_claimed_version(),
+        newest,
+        is_feed_stalled: range.is_feed_stalled,
+    })
 }

@@ -22,6 +22,7 @@ pub(super) struct ClaimedRange {
     pub(super) oldest_version: u64,
     pub(super) newest_version: u64,
     pub(super) newest: SignedManifest,
+    pub(super) is_feed_stalled: bool,
 }
 
 struct Status {
@@ -70,6 +71,15 @@ impl Statuses {
     /// Returns the number of operators that claim to serve `version`.
     pub(super) fn count_support(&self, version: u64, now: Duration) -> usize {
         OperatorId::all().filter(|&operator| self.is_served_by(operator, version, now)).count()
+    }
+
+    /// Like [`Self::count_support`], without the operators whose feed has stalled. They would otherwise hold every
+    /// lookup at their last version until their leases expire.
+    pub(super) fn count_advancing_support(&self, version: u64, now: Duration) -> usize {
+        let is_advancing = |operator| self.get_range(operator, now).is_some_and(|range| !range.is_feed_stalled);
+        OperatorId::all()
+            .filter(|&operator| is_advancing(operator) && self.is_served_by(operator, version, now))
+            .count()
     }
 
     /// Returns the latest time such that three operators, so one honest one, have answered a request sent since.

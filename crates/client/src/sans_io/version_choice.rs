@@ -25,8 +25,8 @@ enum Candidate {
 }
 
 impl Candidates {
-    /// Returns the untried candidate at or above `min_version` that the most operators serve, five at least, and
-    /// the newest among those. If none remains, starts again from the current claims.
+    /// Returns the untried candidate at or above `min_version` that five operators serve, the most of them with a
+    /// working feed, and the newest among those. If none remains, starts again from the current claims.
     pub(super) fn choose_version(
         &mut self,
         statuses: &Statuses,
@@ -65,7 +65,11 @@ impl Candidates {
                 let Candidate::Untried(range) = candidate else { return None };
                 let version = range.newest_version;
                 let support = statuses.count_support(version, now);
-                (version >= min_version && support >= QUORUM_SIZE).then_some(((support, version), index, range))
+                (version >= min_version && support >= QUORUM_SIZE).then_some((
+                    (statuses.count_advancing_support(version, now), version),
+                    index,
+                    range,
+                ))
             });
             let (_, index, range) = eligible.max_by_key(|&(rank, ..)| rank)?;
             match verifier.verify(&range.newest) {

@@ -99,6 +99,22 @@ fn lagging_operators_are_queried_at_a_version_that_all_seven_serve() {
 }
 
 #[test]
+fn operators_with_stopped_mirrors_delay_new_versions_only_if_they_are_needed() {
+    let stopped_at = START_TIME - Duration::from_secs(20);
+    for (stopped_count, expected_time) in [(1, START_TIME), (2, START_TIME), (3, stopped_at)] {
+        let mut simulation = Simulation::new(1, |request| match request.operator.get() <= stopped_count {
+            true => {
+                Server { is_feed_stalled: true, ..Server::with_lag(request.time - stopped_at) }.handle_request(request)
+            }
+            false => respond_honestly(request),
+        });
+        let completion = simulation.run_lookup("key-1");
+        assert_eq!(completion.get_outcome().version(), get_version_at(expected_time));
+        assert_eq!(completion.get_outcome().attempt_count(), 1);
+    }
+}
+
+#[test]
 fn one_stalled_reply_in_fifty_rarely_delays_a_cold_lookup() {
     let is_delayed = |&seed: &u64| {
         let mut rng = StdRng::seed_from_u64(seed);

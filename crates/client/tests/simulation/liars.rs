@@ -115,6 +115,7 @@ impl<'a> Scenario<'a> {
         let claim_only = |version| create_range(version..=version);
         let manifest = Manifest::clone(&get_version(*get_honest_versions(4).end()).manifest);
         let claim_signed = |manifest, signer: &ManifestSigner| ServedRange {
+            is_feed_stalled: false,
             oldest_version: 0,
             newest: Some(signer.sign(manifest).unwrap().signed().clone()),
         };

@@ -22,6 +22,7 @@ pub struct Server {
     pub table: Table,
     pub lag: Duration,
     pub is_draining: bool,
+    pub is_feed_stalled: bool,
     pub reports_fallbacks: bool,
     pub endpoints: Vec<Endpoint>,
     /// Reported in place of the true range.
@@ -46,6 +47,7 @@ impl Server {
     pub fn handle_request(&self, request: &SentRequest) -> Response {
         let versions = self.get_served_versions(request.time);
         let range = self.claimed_range.clone().unwrap_or_else(|| ServedRange {
+            is_feed_stalled: self.is_feed_stalled,
             oldest_version: *versions.start(),
             newest: Some(self.table.get_version(*versions.end()).manifest.signed().clone()),
         });
@@ -84,6 +86,7 @@ pub fn respond_honestly(request: &SentRequest) -> Response {
 
 pub fn create_range(versions: RangeInclusive<u64>) -> ServedRange {
     ServedRange {
+        is_feed_stalled: false,
         oldest_version: *versions.start(),
         newest: Some(get_version(*versions.end()).manifest.signed().clone()),
     }

@@ -38,16 +38,24 @@ pub(super) async fn serve_poll(
     let reply = run_blocking(move || {
         // Read before the deltas, so that they reach the head whenever they fit in one reply.
         let grant = feed.replica.grant_lease(request.version);
-        let head_version = grant.head_version;
+        let (head_version, is_isolated) = (grant.head_version, feed.replica.is_isolated());
         let draft_hash = feed.replica.store.get_draft().map(|draft| draft.get_view().get_manifest().hash());
         match collect_deltas(&feed, &request) {
             Ok(PollOutcome::Deltas(deltas)) if grant.revokes_earlier_grants(!deltas.is_empty()) => {
-                Ok(encode(&PollReply { head_version, draft_hash, outcome: PollOutcome::DeltasAfterStaleHead(deltas) }))
+                Ok(encode(&PollReply {
+                    head_version,
+                    is_isolated,
+                    draft_hash,
+                    outcome: PollOutcome::DeltasAfterStaleHead(deltas),
+                }))
             }
-            Ok(outcome) => Ok(encode(&PollReply { head_version, draft_hash, outcome })),
-            Err(StoreError::NoTable) => {
-                Ok(encode(&PollReply { head_version: None, draft_hash, outcome: PollOutcome::Deltas(Vec::new()) }))
-            }
+            Ok(outcome) => Ok(encode(&PollReply { head_version, is_isolated, draft_hash, outcome })),
+            Err(StoreError::NoTable) => Ok(encode(&PollReply {
+                head_version: None,
+                is_isolated,
+                draft_hash,
+                outcome: PollOutcome::Deltas(Vec::new()),
+            })),
             Err(error) => Err(error),
         }
     });

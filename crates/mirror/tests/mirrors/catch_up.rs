@@ -23,8 +23,11 @@ fn acknowledged_version_is_on_five_disks() {
 #[test]
 fn isolated_mirror_keeps_its_head_until_it_restarts() {
     let mut cluster = Cluster::start([1]);
+    let is_isolated =
+        |cluster: &Cluster| cluster.poll_feed(1, Shard::WHOLE, cluster.table.get_position()).unwrap().is_isolated;
+    wait_until("the mirror hears the publisher", || !is_isolated(&cluster));
     cluster.stop_node(OWNER);
-    cluster.wait_for_pull_failures(1, OWNER, 5);
+    wait_until("the mirror is isolated", || is_isolated(&cluster));
     assert_eq!(cluster.fetch_head(1), Some(1));
 
     cluster.start_mirror(1);
