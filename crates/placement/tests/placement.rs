@@ -120,7 +120,7 @@ fn a_storage_failure_is_not_blamed_on_the_request() {
 fn churn_neither_lowers_separators_nor_inflates_the_table() {
     let mut rng = StdRng::seed_from_u64(4);
     let (sizes, record_count) = (Sizes::Uniform(1000), 8000);
-    let mut table = MemoryTable::create(&sizes.generate_records(0..record_count, &mut rng), None);
+    let mut table = MemoryTable::create(&sizes.generate_records(0..record_count, &mut rng), Some(7488));
     let initial_row_count = table.state.metadata().directory.row_count();
     for start in (0..8 * record_count).step_by(200) {
         table.commit_edits((start..start + 200).map(delete_index));

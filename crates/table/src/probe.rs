@@ -4,8 +4,9 @@ use subtle::{Choice, ConditionallySelectable};
 
 use crate::Hash;
 
-/// The separator of a row that accepts every signature.
-pub const OPEN_SEPARATOR: u8 = u8::MAX;
+/// The separator of a row that accepts every signature. A larger range enlarges the directory's download, and a smaller
+/// one lowers the fill (journal/directory-encoding.md).
+pub const OPEN_SEPARATOR: u8 = 63;
 
 /// The length of every probe sequence.
 pub const PROBE_COUNT: usize = 32;

@@ -35,7 +35,7 @@ fn formats_are_stable() {
     let version = create_version(&create_table(300));
     assert_eq!(
         (FORMAT_VERSION, hex::encode(version.manifest.hash()).as_str()),
-        (2, "fed127dcb661ecd6b7e2628e7648ac51303ebc9ec341f350eddc54364e7c2bfb")
+        (2, "e3dfec70dfeba744b68cbdb47eaa604b0c6f79297320ffe17a5cf8362cd401bd")
     );
     let probes = (0..8).map(|index| KeyHash::new(&[0; 32], b"key").compute_probe(index, 70_000).row_index);
     assert_eq!(Vec::from_iter(probes), [17171, 45827, 62728, 36124, 12349, 44813, 49197, 7705]);
