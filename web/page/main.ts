@@ -108,4 +108,7 @@ connectForm("key-form", "key", openGuide);
 addEventListener("pagehide", clearPage);
 const operatorNames = config.operators.map((operator) => operator.name).join(", ");
 getElement("operators").textContent = formatMessage("operators", { names: operatorNames });
-pendingClient.catch(() => showMessage("alert", formatMessage("errorStart")));
+// On load, because a request on focus or on a keystroke would show operators how long the term took to type.
+pendingClient
+  .then((client) => (currentAction ? undefined : client.prepare()))
+  .catch(() => showMessage("alert", formatMessage("errorStart")));

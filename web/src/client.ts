@@ -41,6 +41,14 @@ export class Client {
     return client;
   }
 
+  /**
+   * Connects and fetches public state, so that the next lookup starts sooner. It does not fail if operators do, and
+   * need not be awaited. Do not call it when a reader starts to type: operators would learn how long the typing took.
+   */
+  prepare(): Promise<void> {
+    return this.#runOperation(undefined, () => this.#workers.network.callMethod("prepareClient", this.#clientId));
+  }
+
   /** Privately fetches the record with `key`. Rejects with a {@link RefusalError} if no result verifies. */
   async get(key: string, { minVersion = 0n, onProgress }: GetOptions = {}): Promise<LookupResult> {
     validateString("key", key);

@@ -32,7 +32,8 @@ describe("the Node.js client", () => {
 
   test("returns exact bytes and verified absence, also concurrently", async (context) => {
     const client = await openClient(context);
-    assert.deepEqual(await Promise.all([client.get("binary"), client.get("absent")]), [
+    assert.deepEqual(await Promise.all([client.prepare(), client.get("binary"), client.get("absent")]), [
+      undefined,
       { status: "found", version: 1n, title: undefined, value: BINARY_VALUE },
       { status: "not_found", version: 1n },
     ]);
@@ -139,6 +140,7 @@ describe("the Node.js client", () => {
     await cluster.killOperators(1, 7);
     assert.deepEqual(await client.get("binary"), expected);
     await cluster.killOperators(3);
+    await client.prepare();
     await assert.rejects(client.get("binary"), { code: "unavailable" });
   });
 });

@@ -196,7 +196,8 @@ describe("the page's interface", () => {
         context.after(() => site.stop());
         const value = `[More](${site.url}/more) ![Chart](${site.url}/chart.png) <img src="${site.url}/pixel">`;
         await cluster.putVisibleRecord(`links/${browserName}`, "Links", value);
-        await reader.openKey(`links/${browserName}`);
+        // The page may read a slightly older version.
+        await waitUntil(() => reader.openKey(`links/${browserName}`).then(() => reader.isVisible("#guide")));
         assert.deepEqual(await reader.listTexts("#guide-text a"), ["More", "Chart"]);
         await reader.clickElement("#guide-text a");
         assert.match(await reader.getText("dialog[open]"), /Following a link is not private/);

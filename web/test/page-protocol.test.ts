@@ -54,6 +54,27 @@ describe("the page's protocol", () => {
   };
 
   describeInBrowsers(prepare, (getReader, browserName) => {
+    test("connects and fetches the directory on load, and sends nothing while the reader types", async () => {
+      const reader = getReader();
+      const listPaths = () => deployment.proxies.flatMap((proxy) => proxy.requests.map((request) => request.path));
+      await waitUntil(() => listPaths().length >= 8);
+      await reader.page.type("#term", "kidney", { delay: 50 });
+      assert.deepEqual(listPaths().sort(), ["/v1/directory", ...Array(7).fill("/v1/head")]);
+      await reader.page.keyboard.press("Enter");
+      await reader.waitForOutcome();
+      assert.deepEqual(await reader.listTexts("#hits .key"), [KIDNEY_GUIDE.key]);
+    });
+
+    test("works after the connection was down at load", async () => {
+      const reader = getReader();
+      deployment.setBehaviors(...Array<Behavior>(7).fill("down"));
+      await reader.page.reload();
+      await waitUntil(() => deployment.proxies.every((proxy) => proxy.droppedRequestCount > 0));
+      deployment.setBehaviors();
+      assert.equal(await reader.getText("#alert"), "");
+      await assertGuideCanBeFoundAndRead(reader);
+    });
+
     test("sends no cookie, referrer, preflight or key", async () => {
       const reader = getReader();
       await reader.page.evaluate('document.cookie = "session=1"');
@@ -115,8 +136,10 @@ describe("the page's protocol", () => {
       }
       await reader.searchTitles(title);
       assert.match(await reader.getText("#status"), /^No titles found/);
-      await reader.searchTitles(title);
-      assert.deepEqual(await reader.listTexts("#hits .key"), [key]);
+      await waitUntil(async () => {
+        await reader.searchTitles(title);
+        return (await reader.listTexts("#hits .key")).includes(key);
+      });
     });
 
     test("succeeds with two liars, and shows nothing with three", async () => {

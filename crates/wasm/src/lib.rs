@@ -7,7 +7,10 @@
 
 mod lookup;
 mod record;
+mod request;
 mod search;
+
+use std::time::Duration;
 
 use serde::Serialize;
 use wasm_bindgen::prelude::*;
@@ -15,4 +18,8 @@ use wasm_bindgen::prelude::*;
 fn convert_to_js(value: &impl Serialize) -> Result<JsValue, JsValue> {
     let serializer = serde_wasm_bindgen::Serializer::new().serialize_large_number_types_as_bigints(true);
     Ok(value.serialize(&serializer)?)
+}
+
+fn parse_milliseconds(milliseconds: f64) -> Result<Duration, JsError> {
+    Ok(Duration::try_from_secs_f64(milliseconds / 1000.0)?)
 }

@@ -1,6 +1,6 @@
 // Drives the WebAssembly state machine, which makes every decision, with a platform's network, clock and storage.
 
-import { type Lookup, Session, type VersionPin } from "../../wasm/tpir_wasm.js";
+import { type Lookup, type OutgoingRequest, type Preparation, Session, type VersionPin } from "../../wasm/tpir_wasm.js";
 import { type ClientConfig, type FloorStore, type RefusalCode, RefusalError } from "../types.js";
 import { clampTimeout, sleep } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
@@ -41,6 +41,12 @@ export class LookupDriver {
     this.#timeoutMs = timeoutMs;
     // This only avoids an attempt below the stored floor. Each lookup checks the store, and reports its errors.
     this.#floorLoaded = this.#persistFloor(0n).catch(() => {});
+  }
+
+  async prepare(): Promise<void> {
+    const preparation = this.#session.startPreparation(performance.now());
+    await Promise.all(preparation.takeRequests().map((request) => this.#runRequest(preparation, request)));
+    preparation.free();
   }
 
   /** Returns the verified row of `key`, serialized for the decoder worker. */
@@ -89,6 +95,14 @@ export class LookupDriver {
     }
   }
 
+  async #runRequest(owner: Lookup | Preparation, request: OutgoingRequest, reportBytes?: ReportBytes): Promise<void> {
+    const body = await sendRequest(this.#transport, request, (byteCount) => {
+      owner.handleProgress(request.requestIndex, performance.now());
+      reportBytes?.(byteCount);
+    });
+    owner.handleReply(request.requestIndex, body, performance.now());
+  }
+
   async #runLookup(lookup: Lookup, reportBytes: ReportBytes): Promise<Uint8Array> {
     const requests: Promise<void>[] = [];
     let notifyReply: (() => void) | undefined;
@@ -96,19 +110,9 @@ export class LookupDriver {
       for (;;) {
         const step = lookup.poll(performance.now());
         switch (step.kind) {
-          case "send": {
-            const handleChunk = (byteCount: number): void => {
-              lookup.handleProgress(step.requestIndex, performance.now());
-              reportBytes(byteCount);
-            };
-            requests.push(
-              sendRequest(this.#transport, step, handleChunk).then((body) => {
-                lookup.handleReply(step.requestIndex, body, performance.now());
-                notifyReply?.();
-              }),
-            );
+          case "send":
+            requests.push(this.#runRequest(lookup, step.request, reportBytes).then(() => notifyReply?.()));
             break;
-          }
           case "wait":
             await new Promise<void>((resolve) => {
               const timer = setTimeout(resolve, clampTimeout(Math.ceil(step.untilMs - performance.now())));

@@ -62,6 +62,11 @@ export class NetworkService {
     return this.#getDriver(clientId).waitForCloseTime();
   }
 
+  prepareClient(clientId: number): Promise<void> {
+    const driver = this.#getDriver(clientId);
+    return driver.trackTask(driver.prepare());
+  }
+
   getRecord(clientId: number, operationId: number | undefined, key: string, minVersion: bigint): Promise<LookupResult> {
     const driver = this.#getDriver(clientId);
     const keyBytes = new TextEncoder().encode(key);

@@ -42,7 +42,12 @@ export class ProxiedDeployment {
   /** Sets the behavior of the first operators, makes the others honest, and clears the recorded requests. */
   setBehaviors(...behaviors: Behavior[]): void {
     for (const [index, proxy] of this.proxies.entries()) {
-      Object.assign(proxy, { behavior: behaviors[index] ?? "honest", requests: [], interceptRequest: undefined });
+      Object.assign(proxy, {
+        behavior: behaviors[index] ?? "honest",
+        requests: [],
+        droppedRequestCount: 0,
+        interceptRequest: undefined,
+      });
     }
   }
 

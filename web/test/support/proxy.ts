@@ -28,6 +28,7 @@ export function isQuery(request: RecordedRequest): boolean {
 export class OperatorProxy {
   behavior: Behavior = "honest";
   requests: RecordedRequest[] = [];
+  droppedRequestCount = 0;
   /** The proxy forwards a request once this has settled. */
   interceptRequest: ((request: RecordedRequest) => Promise<unknown> | undefined) | undefined;
   /** Resolves to the number of bytes generated for the latest endless reply, once the client abandons it. */
@@ -43,7 +44,10 @@ export class OperatorProxy {
   }
 
   async #handleRequest(message: IncomingMessage, response: ServerResponse): Promise<void> {
-    if (this.behavior === "down") return void response.destroy();
+    if (this.behavior === "down") {
+      this.droppedRequestCount++;
+      return void response.destroy();
+    }
     const body = Buffer.from(await arrayBuffer(message));
     const request = { method: message.method ?? "", path: message.url ?? "", headers: message.headers, body };
     this.requests.push(request);

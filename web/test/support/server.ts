@@ -45,9 +45,9 @@ export async function startServer(
   };
 }
 
-export async function waitUntil(condition: () => boolean): Promise<void> {
+export async function waitUntil(condition: () => boolean | Promise<boolean>): Promise<void> {
   const deadlineMs = performance.now() + 30_000;
-  while (!condition()) {
+  while (!(await condition())) {
     if (performance.now() > deadlineMs) throw new Error(`timed out waiting for ${condition}`);
     await sleep(10);
   }

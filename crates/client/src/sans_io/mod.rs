@@ -15,6 +15,7 @@ mod fetched_row;
 mod floor;
 mod lookup;
 mod manifests;
+mod preparation;
 mod request;
 mod retry;
 mod round;

@@ -15,6 +15,7 @@ mod native;
 mod ordering;
 #[cfg(feature = "native")]
 mod pinning;
+mod preparation;
 mod privacy;
 #[cfg(feature = "native")]
 mod progress;

@@ -1,0 +1,37 @@
+//! The requests that a client can make before it knows a key.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::directory_fetch::DirectoryFetch;
+use super::lookup::LookupOptions;
+use super::request::{Request, RequestKind};
+use super::session::Session;
+
+impl Session {
+    /// Returns the requests that connect to every operator and fetch the public state that the session lacks, so that
+    /// a later lookup starts sooner. `seed` selects endpoints and is not secret.
+    ///
+    /// The driver runs each request as it does a lookup's, and drops the event of its reply. Nothing is retried: a
+    /// lookup, which may start at any time, fetches whatever is still missing.
+    ///
+    /// Operators see the time from this call to the next lookup. Do not call it when a reader starts to type, because
+    /// that time would then show the length of the text.
+    pub fn prepare(&self, seed: [u8; 32], now: Duration) -> Vec<Request> {
+        let rng = &mut StdRng::from_seed(seed);
+        let timeout = LookupOptions::default().timeout;
+        let mut session = self.lock();
+        let contexts = session.create_round_contexts(RequestKind::Head, rng, now);
+        let mut requests = Vec::from_iter(contexts.into_iter().map(|context| Request::new(context, Bytes::new())));
+        if session.directories.get_latest().is_none() {
+            requests.extend(DirectoryFetch::default().create_request(&mut session, None, timeout, rng, now));
+        }
+        for request in &mut requests {
+            request.timeout = request.timeout.max(timeout);
+        }
+        requests
+    }
+}

@@ -1,0 +1,49 @@
+//! Lookups after [`Session::prepare`](tpir_client::sans_io::Session::prepare).
+
+use std::time::Duration;
+
+use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH};
+
+use crate::driver::{Response, SentRequest, Simulation};
+use crate::operator::{QUERY_LATENCY, ROUND_TRIP, respond_honestly};
+
+/// Runs a preparation's requests to their end, and returns their paths.
+fn run_preparation(simulation: &mut Simulation, respond: impl Fn(&SentRequest) -> Response) -> Vec<&'static str> {
+    let time = simulation.now;
+    simulation.now += ROUND_TRIP;
+    let run_request = |request: tpir_client::sans_io::Request| {
+        let (operator, endpoint) = (request.operator, request.endpoint.to_string());
+        let sent = SentRequest { time, operator, endpoint, path: request.path.into(), body: request.body };
+        simulation.session.handle_reply(request.context, respond(&sent).body.map(Into::into), simulation.now);
+        request.path
+    };
+    simulation.session.prepare([1; 32], time).into_iter().map(run_request).collect()
+}
+
+#[test]
+fn prepared_lookup_takes_one_round_trip() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    assert_eq!(run_preparation(&mut simulation, respond_honestly), [&[HEAD_PATH; 7][..], &[DIRECTORY_PATH]].concat());
+    let completion = simulation.run_lookup("key-1");
+    assert!(completion.result.is_ok());
+    assert_eq!(completion.latency, QUERY_LATENCY);
+    assert_eq!(run_preparation(&mut simulation, respond_honestly), [HEAD_PATH; 7]);
+}
+
+#[test]
+fn lookup_succeeds_after_a_failed_preparation() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    run_preparation(&mut simulation, |_| Response::CONNECTION_REFUSED);
+    let completion = simulation.run_lookup("key-1");
+    assert!(completion.result.is_ok());
+    assert_eq!(completion.latency, ROUND_TRIP + QUERY_LATENCY);
+}
+
+#[test]
+fn lookup_does_not_wait_long_for_a_preparation_whose_replies_never_arrive() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    let _outstanding_requests = simulation.session.prepare([1; 32], simulation.now);
+    let completion = simulation.run_lookup("key-1");
+    assert!(completion.result.is_ok());
+    assert!(completion.latency < Duration::from_secs(1), "{:?}", completion.latency);
+}
