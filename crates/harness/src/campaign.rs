@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Lookups per second in each schedule
     #[arg(long, value_name = "N", default_value_t = 1200, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
-    /// Schedules that run side by side [default: one for every four cores]
+    /// Schedules that run side by side [default: one for every eight cores]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
     /// Also keep the directories of schedules that pass
@@ -46,7 +46,7 @@ pub struct Arguments {
 /// Returns whether every schedule passed.
 pub async fn run_campaign(arguments: Arguments) -> Result<bool> {
     arguments.cluster.find_executable()?;
-    let job_count = arguments.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(4), NonZeroUsize::get);
+    let job_count = arguments.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(8), NonZeroUsize::get);
     let (arguments, permits, started_at) = (Arc::new(arguments), Arc::new(Semaphore::new(job_count)), Instant::now());
     let (mut tasks, mut fault_counts) = (JoinSet::new(), BTreeMap::<_, usize>::new());
     for seed in arguments.seeds.iter().cloned().flatten() {

@@ -6,11 +6,12 @@ use anyhow::Result;
 use tpir_bench::check::{Verdict, check_histories};
 use tpir_bench::history::{Edit, History, Interval, Lookup};
 
+use crate::cluster::quorum_log::QuorumChange;
 use crate::scenario::Scenario;
 use crate::schedule::Episode;
 
-/// Shorter than most faults, so that an operation cannot pass by waiting for the fault to end. While operators lag,
-/// a lookup's limit grows by the largest lag, because P4 makes a client wait until five of them reach its floor.
+/// Shorter than most faults, so that an operation cannot pass by waiting for the fault to end. A lookup's latency
+/// excludes only the time in which its client's floor exceeds the fifth operator's version, because P4 makes it wait.
 pub const LATENCY_LIMIT: Duration = Duration::from_secs(5);
 
 /// Each episode that ran, with the interval from its start until the recovery from it.
@@ -35,13 +36,21 @@ impl RunResult {
 }
 
 pub fn list_available_intervals(timeline: &Timeline) -> Vec<Interval> {
-    let outages = timeline.iter().filter(|(episode, _)| !episode.scenario.is_tolerated());
-    let starts = [0].into_iter().chain(outages.clone().map(|(_, outage)| outage.end_us));
-    let ends = outages.map(|(_, outage)| outage.start_us).chain([u64::MAX]);
+    let outages = timeline.iter().map(|(episode, interval)| {
+        let end_us = find_outage_end_us(interval, episode.scenario.get_lookup_outage());
+        Interval { end_us, ..*interval }
+    });
+    let outages = outages.filter(|outage| outage.start_us < outage.end_us);
+    let starts = [0].into_iter().chain(outages.clone().map(|outage| outage.end_us));
+    let ends = outages.map(|outage| outage.start_us).chain([u64::MAX]);
     starts.zip(ends).map(|(start_us, end_us)| Interval { start_us, end_us }).collect()
 }
 
-pub fn evaluate_history(history: &History, timeline: &Timeline) -> Result<RunResult> {
+fn find_outage_end_us(episode: &Interval, outage: Duration) -> u64 {
+    episode.start_us + outage.as_micros().min((episode.end_us - episode.start_us).into()) as u64
+}
+
+pub fn evaluate_history(history: &History, timeline: &Timeline, quorum_changes: &[QuorumChange]) -> Result<RunResult> {
     let History { lookups, edits, retries, .. } = history;
     let verdict = check_histories(std::slice::from_ref(history))?;
     let answers = || lookups.iter().filter(|lookup| lookup.get_version().is_some());
@@ -49,8 +58,8 @@ pub fn evaluate_history(history: &History, timeline: &Timeline) -> Result<RunRes
 
     let is_incomplete = verdict.checked == 0 || verdict.unchecked > 0 || verdict.audited == 0;
     let outcomes = edits.iter().map(|edit| &edit.outcome).chain(retries.iter().map(|retry| &retry.outcome));
-    let slow_answers =
-        answers().filter(|lookup| history.is_available_during(lookup) && is_slow_lookup(lookup, timeline));
+    let slow_answers = answers()
+        .filter(|lookup| history.is_available_during(lookup) && is_slow_lookup(lookup, lookups, quorum_changes));
     let errors = [
         is_incomplete.then(|| "some answers were not checked, or the edits were not audited".into()),
         describe_failures("edits were not acknowledged", outcomes.filter(|outcome| outcome.get_version().is_none())),
@@ -75,23 +84,70 @@ pub fn evaluate_history(history: &History, timeline: &Timeline) -> Result<RunRes
     })
 }
 
-fn is_slow_lookup(lookup: &Lookup, timeline: &Timeline) -> bool {
-    let overlapping = timeline
-        .iter()
-        .filter(|(_, interval)| interval.start_us < lookup.finished_us && lookup.started_us < interval.end_us);
-    let lag = overlapping.map(|(episode, _)| episode.get_max_lag()).max().unwrap_or_default();
-    Duration::from_micros(lookup.finished_us - lookup.started_us) > LATENCY_LIMIT + lag
+fn is_slow_lookup(lookup: &Lookup, lookups: &[Lookup], quorum_changes: &[QuorumChange]) -> bool {
+    let excess_us = lookup.get_latency_us().saturating_sub(LATENCY_LIMIT.as_micros() as u64);
+    excess_us > 0 && excess_us > compute_floor_wait_us(lookup, lookups, quorum_changes)
 }
 
+/// Returns how long, during `lookup`, its client had returned a higher version than the fifth operator's.
+fn compute_floor_wait_us(lookup: &Lookup, lookups: &[Lookup], quorum_changes: &[QuorumChange]) -> u64 {
+    let earlier =
+        lookups.iter().filter(|other| other.client == lookup.client && other.finished_us < lookup.finished_us);
+    let floors: Vec<_> = earlier.filter_map(|other| Some((other.finished_us, other.get_version()?))).collect();
+    let end_times = quorum_changes.iter().skip(1).map(|change| change.time_us).chain([u64::MAX]);
+    let get_wait_us = |(change, end_us): (&QuorumChange, u64)| {
+        let &(raised_us, _) = floors.iter().find(|&&(_, floor)| floor > change.version)?;
+        end_us.min(lookup.finished_us).checked_sub(change.time_us.max(raised_us).max(lookup.started_us))
+    };
+    let overlaps =
+        |&(change, end_us): &(&QuorumChange, u64)| change.time_us < lookup.finished_us && end_us > lookup.started_us;
+    quorum_changes.iter().zip(end_times).filter(overlaps).filter_map(get_wait_us).sum()
+}
+
+/// Returns whether `edit` was pending for too long in a part of an episode in which the cluster must accept edits.
 fn is_slow_edit(edit: &Edit, timeline: &Timeline) -> bool {
     timeline.iter().any(|(episode, interval)| {
-        episode.scenario.accepts_edits()
-            && interval.contains(edit.scheduled_us)
-            && Duration::from_micros(edit.finished_us.min(interval.end_us) - edit.scheduled_us) > LATENCY_LIMIT
+        let start_us = edit.scheduled_us.max(find_outage_end_us(interval, episode.scenario.get_edit_outage()));
+        Duration::from_micros(edit.finished_us.min(interval.end_us).saturating_sub(start_us)) > LATENCY_LIMIT
     })
 }
 
 fn describe_failures(description: &str, mut failures: impl Iterator<Item = impl std::fmt::Debug>) -> Option<String> {
     let first = failures.next()?;
     Some(format!("{} {description}; the first is {first:?}", 1 + failures.count()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tpir_bench::history::LookupOutcome;
+
+    use super::*;
+
+    fn create_lookup(client: u64, start_seconds: u64, end_seconds: u64, version: u64) -> Lookup {
+        let [started_us, finished_us] = [start_seconds, end_seconds].map(|seconds| seconds * 1_000_000);
+        let (key, outcome) = (String::new(), LookupOutcome::Answered { version, content: None });
+        Lookup {
+            client,
+            key,
+            is_cold: false,
+            scheduled_us: started_us,
+            started_us,
+            finished_us,
+            attempt_count: 1,
+            outcome,
+        }
+    }
+
+    #[test]
+    fn only_a_floor_above_the_fifth_operator_excuses_latency() {
+        let changes =
+            [(0, 10), (8, 20)].map(|(seconds, version)| QuorumChange { time_us: seconds * 1_000_000, version });
+        let earlier = [create_lookup(1, 0, 1, 20), create_lookup(2, 0, 1, 10), create_lookup(3, 0, 7, 20)];
+        let is_slow =
+            |client, end_seconds| is_slow_lookup(&create_lookup(client, 2, end_seconds, 20), &earlier, &changes);
+        assert_eq!([13, 14].map(|end_seconds| is_slow(1, end_seconds)), [false, true]);
+        assert_eq!([7, 8].map(|end_seconds| is_slow(2, end_seconds)), [false, true]);
+        assert_eq!([8, 9].map(|end_seconds| is_slow(3, end_seconds)), [false, true]);
+        assert!(is_slow(4, 8), "a cold client has no floor");
+    }
 }

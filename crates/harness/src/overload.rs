@@ -17,10 +17,11 @@ const MAX_RECOVERY_SECONDS: f64 = 5.0;
 const MAX_REFUSAL_P99_MS: f64 = 1000.0;
 const MAX_MEMORY_GROWTH_MIB: u64 = 64;
 const STAGE_DURATION: Duration = Duration::from_secs(15);
-const PROBE_DURATION: Duration = Duration::from_secs(4);
+/// A goodput above this share shows that the peak was underestimated, and that the overload was too small.
+const MAX_GOODPUT_SHARE: f64 = 1.1;
+const PROBE_DURATION: Duration = Duration::from_secs(5);
 const INITIAL_RATE: f64 = 50.0;
-/// The search for the peak ends when its bounds are within this ratio.
-const PEAK_PRECISION: f64 = 1.3;
+const PROBE_RATE_RATIO: f64 = 1.25;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,42 +37,39 @@ pub async fn run_overload(Arguments { record_count, cluster: arguments }: Argume
     let directory = arguments.create_directory("overload")?;
     let shape = Shape { record_count, value_bytes: 1000, shard_count: 1, replica_count: 1, kernel: Some("portable") };
     let cluster = TestCluster::create(&arguments.find_executable()?, directory.path(), shape).await?;
-    cluster.start().await?;
-    let peak_rate = find_peak_rate(&cluster).await?;
-    println!("peak: {peak_rate:.0} lookups/s");
-
+    cluster.start(&[]).await?;
     let scan_servers: Vec<_> =
         OperatorId::all().map(|operator| &cluster.nodes[cluster.find_nodes(operator, Role::Scan)[0]]).collect();
-    let mut has_passed = check_overload(&cluster, &scan_servers, peak_rate).await?;
+    let mut has_passed = check_overload(&cluster, &scan_servers).await?;
     for node in &scan_servers[..MAX_FAULT_COUNT] {
         node.stop(Signal::KILL).await?;
     }
-    has_passed &= check_overload(&cluster, &scan_servers[MAX_FAULT_COUNT..], peak_rate).await?;
+    has_passed &= check_overload(&cluster, &scan_servers[MAX_FAULT_COUNT..]).await?;
     cluster.stop().await?;
     Ok(has_passed)
 }
 
-/// Returns the highest goodput seen while doubling the rate until lookups are refused, and then bisecting.
-async fn find_peak_rate(cluster: &TestCluster) -> Result<f64> {
-    let (mut sustained_rate, mut refused_rate, mut rate) = (0.0, f64::INFINITY, INITIAL_RATE);
-    let mut peak_rate: f64 = 0.0;
-    while refused_rate > sustained_rate * PEAK_PRECISION {
-        ensure!(rate >= 1.0, "the cluster refuses lookups at every rate");
+/// Returns the highest goodput at any rate from well below the peak up to the rate of the overload.
+async fn measure_peak_rate(cluster: &TestCluster) -> Result<f64> {
+    let (mut rate, mut peak_rate) = (INITIAL_RATE, 0.0_f64);
+    loop {
         // The first stage fills the queues.
         let summary = run_load(cluster, vec![rate; 2], PROBE_DURATION).await?.windows.remove(1).summary;
+        println!("  offered {rate:.0} lookups/s, answered {:.0}", summary.lookups_per_second);
         peak_rate = peak_rate.max(summary.lookups_per_second);
-        if summary.refused == 0 {
-            sustained_rate = rate;
-        } else {
-            refused_rate = rate;
+        if rate >= OVERLOAD_FACTOR * peak_rate {
+            ensure!(peak_rate > 0.0, "the cluster refuses lookups at every rate");
+            return Ok(peak_rate);
         }
-        rate = (2.0 * rate).min(f64::midpoint(sustained_rate, refused_rate));
+        rate *= if summary.refused == 0 { PROBE_RATE_RATIO.powi(2) } else { PROBE_RATE_RATIO };
     }
-    Ok(peak_rate)
 }
 
-async fn check_overload(cluster: &TestCluster, scan_servers: &[&NodeProcess], peak_rate: f64) -> Result<bool> {
+/// Measures the peak of the operators that are running, and overloads them.
+async fn check_overload(cluster: &TestCluster, scan_servers: &[&NodeProcess]) -> Result<bool> {
+    // The probes overload the servers too, so the baseline precedes them.
     let initial_mib = read_max_memory_mib(scan_servers, "VmRSS:")?;
+    let peak_rate = measure_peak_rate(cluster).await?;
     let report =
         run_load(cluster, [0.5, OVERLOAD_FACTOR, 0.5].map(|factor| factor * peak_rate).into(), STAGE_DURATION).await?;
     let peak_mib = read_max_memory_mib(scan_servers, "VmHWM:")?;
@@ -84,12 +82,12 @@ async fn check_overload(cluster: &TestCluster, scan_servers: &[&NodeProcess], pe
         report.timeline.iter().rfind(|entry| entry.refused > 0 || entry.latency.p50_ms > normal.warm.latency.max_ms);
     let recovery_seconds =
         last_degraded.map_or(0.0, |entry| entry.start_seconds + 1.0 - 2.0 * STAGE_DURATION.as_secs_f64());
-    let has_passed = goodput_share >= MIN_GOODPUT_SHARE
+    let has_passed = (MIN_GOODPUT_SHARE..=MAX_GOODPUT_SHARE).contains(&goodput_share)
         && refusal_p99_ms <= MAX_REFUSAL_P99_MS
         && recovery_seconds <= MAX_RECOVERY_SECONDS
         && peak_mib <= initial_mib + MAX_MEMORY_GROWTH_MIB;
     println!(
-        "{} operators {}: goodput {:.0}% of peak, recovery within {recovery_seconds} s, \
+        "{} operators {}: goodput {:.0}% of the peak of {peak_rate:.0} lookups/s, recovery within {recovery_seconds} s, \
          scan server memory {initial_mib} MiB before and {peak_mib} MiB at most\n  answers  {}\n  refusals {}",
         scan_servers.len(),
         if has_passed { "passed" } else { "FAILED" },

@@ -20,9 +20,8 @@ const EDIT_TIMEOUT: Duration = Duration::from_secs(100);
 /// Fault-free load before and after each episode.
 const EPISODE_GAP: Duration = Duration::from_secs(1);
 /// Leaves each generator thread the capacity for the retries that faults cause.
-const LOOKUPS_PER_THREAD_SECOND: f64 = 600.0;
-const BURST_PERIOD: Duration = Duration::from_millis(100);
-const COLD_SHARE: f64 = 0.012;
+const LOOKUPS_PER_THREAD_SECOND: f64 = 400.0;
+const COLD_SHARE: f64 = 0.02;
 const RESTARTING_CLIENT_ID: u64 = u64::MAX;
 const CLIENT_RESTART_DELAY: Duration = Duration::from_millis(200);
 
@@ -42,7 +41,7 @@ pub async fn run_schedule(
         tokio::task::block_in_place(|| power_loss::enable_tracking(&mut cluster.nodes, &cluster.layout.directory))?;
     }
     cluster.log.write_line("harness", format_args!("seed {}, {:?}", schedule.seed, schedule.shape));
-    cluster.start().await?;
+    cluster.start(&schedule.late_operators).await?;
     let generator = cluster.prepare_generator(create_load_options(schedule, rate)).await?;
 
     let mut timeline = Vec::new();
@@ -57,7 +56,7 @@ pub async fn run_schedule(
     let mut history = history?;
     history.lookups.extend(restarted_lookups?);
     history.available_intervals = list_available_intervals(&timeline);
-    let mut result = evaluate_history(&history, &timeline)?;
+    let mut result = evaluate_history(&history, &timeline, &cluster.quorum_log.list_changes())?;
     result.errors.extend(episodes_result.err().map(|error| format!("{error:#}")));
     if let count @ 1.. = cluster.client_routes.count_repeated_shares() {
         result.errors.push(format!("{count} shares were repeated"));
@@ -78,7 +77,6 @@ fn create_load_options(schedule: &Schedule, rate: f64) -> LoadOptions {
         edits_per_hour: schedule.edits_per_second * 3600.0,
         insert_share: schedule.insert_share,
         keep_edits: true,
-        burst_period: BURST_PERIOD,
         lookup_timeout: LATENCY_LIMIT + schedule.episodes.iter().map(Episode::get_max_lag).max().unwrap_or_default(),
         edit_timeout: EDIT_TIMEOUT,
         threads: NonZeroUsize::new((rate / LOOKUPS_PER_THREAD_SECOND).ceil() as usize),

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
 
 use crate::cluster::Shape;
 use crate::fault::{Fault, SeededRng};
 use crate::scenario::{Scenario, generate_episode};
 
 /// Record count and value size. The empty table grows throughout its schedule.
-const TABLES: [(usize, usize); 5] = [(0, 64), (3000, 64), (3000, 200), (20_000, 16), (500, 1500)];
+const TABLES: [(usize, usize); 6] = [(0, 64), (3000, 64), (3000, 200), (20_000, 16), (500, 1500), (5000, 1000)];
 /// Shard count and replica count.
 const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 2)];
 
@@ -19,6 +20,8 @@ const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2
 pub struct Schedule {
     pub seed: u64,
     pub shape: Shape,
+    /// Operators that are down at the table's first start.
+    pub late_operators: Vec<OperatorId>,
     pub edits_per_second: f64,
     pub insert_share: f64,
     pub episodes: Vec<Episode>,
@@ -59,7 +62,9 @@ impl Schedule {
         }
         let (edits_per_second, insert_share) =
             (choose_one(&mut rng, &[10.0, 30.0]), choose_one(&mut rng, &[0.15, 0.7]));
-        Self { seed, shape, edits_per_second, insert_share, episodes }
+        let late_count = choose_one(&mut rng, &[0, MAX_FAULT_COUNT]);
+        let late_operators = OperatorId::all().sample(&mut rng, late_count);
+        Self { seed, shape, late_operators, edits_per_second, insert_share, episodes }
     }
 
     pub fn iterate_faults(&self) -> impl Iterator<Item = &Fault> {
@@ -96,7 +101,7 @@ mod tests {
     use crate::liar::Lie;
 
     fn generate_campaign() -> Vec<Schedule> {
-        (1..=100).map(|seed| Schedule::generate(seed, Duration::from_secs(30), &[])).collect()
+        (1..=100).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
     }
 
     #[test]
@@ -113,6 +118,6 @@ mod tests {
             generate_campaign().iter().flat_map(Schedule::iterate_faults).map(Fault::get_kind).collect();
         let count_kinds = |prefix| kinds.iter().filter(|kind| kind.starts_with(prefix)).count();
         assert_eq!(["kill", "terminate", "pause", "power loss", "clock step"].map(count_kinds), [3; 5]);
-        assert_eq!(["disk", "lie"].map(count_kinds), [10, Lie::value_variants().len()]);
+        assert_eq!(["disk", "lie"].map(count_kinds), [15, Lie::value_variants().len()]);
     }
 }

@@ -22,7 +22,6 @@ pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thr
     let sticky_clients = create_warm_clients(EndpointPolicy::Sticky)?;
     for stage in options.list_stages() {
         for scheduled_us in generate_arrivals(stage.rate / thread_count as f64, stage.loaded, rng.random()) {
-            let scheduled_us = scheduled_us.next_multiple_of((options.burst_period.as_micros() as u64).max(1));
             if !generator.wait_until(scheduled_us).await {
                 return Ok(());
             }

@@ -86,11 +86,6 @@ pub struct LoadOptions {
     /// Limits stalls and corruption to these intervals, in seconds from the start [default: the whole run]
     #[arg(long, value_name = "START..END", value_delimiter = ',')]
     pub fault_intervals: Vec<Interval>,
-    /// Rounds lookups' start times up to multiples of this period, so that they share system calls and scan passes.
-    /// Zero by default, because bursts would flatter a measurement. The fault harness sets it to save CPU time; see
-    /// `journal/fault-campaign.md`.
-    #[arg(skip)]
-    pub burst_period: Duration,
 }
 
 /// One rate of a sweep.

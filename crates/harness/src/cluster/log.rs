@@ -23,8 +23,13 @@ impl EventLog {
         self.clock.get_or_init(|| clock);
     }
 
+    /// Returns 0 until the clock is set.
+    pub fn get_time_us(&self) -> u64 {
+        self.clock.get().map_or(0, Clock::get_time_us)
+    }
+
     pub fn write_line(&self, source: &str, message: impl Display) {
-        let seconds = self.clock.get().map_or(0, Clock::get_time_us) as f64 / 1e6;
+        let seconds = self.get_time_us() as f64 / 1e6;
         // The log only helps diagnosis, so a failed write does not end the run.
         _ = (&self.file).write_all(format!("{seconds:8.3} {source:<13} {message}\n").as_bytes());
     }

@@ -4,6 +4,7 @@ pub mod client_routes;
 mod log;
 pub mod network;
 mod process;
+pub mod quorum_log;
 mod recovery;
 
 use std::net::SocketAddr;
@@ -17,7 +18,7 @@ use tpir_bench::load::{Generator, LoadOptions};
 use tpir_deploy::Role;
 use tpir_deploy::file_names::{CLIENT_CONFIG, EDITOR_CONFIG};
 use tpir_deploy::local::Cluster;
-use tpir_net::{load_config, load_toml};
+use tpir_net::{HttpClient, TlsClientConfig, load_config, load_toml};
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::{ClientConfig, Deployment, EditorConfig};
 use tpir_testing::{PORT_COUNT, PortRange};
@@ -26,6 +27,8 @@ use self::client_routes::ClientRoutes;
 pub use self::log::EventLog;
 use self::network::Network;
 pub use self::process::NodeProcess;
+use self::quorum_log::QuorumLog;
+pub use self::recovery::fetch_served_manifest;
 
 pub const PUBLISHER_COUNT: usize = 3;
 
@@ -54,6 +57,7 @@ pub struct TestCluster {
     pub nodes: Vec<NodeProcess>,
     pub network: Network,
     pub client_routes: Arc<ClientRoutes>,
+    pub quorum_log: Arc<QuorumLog>,
     ports: PortRange,
     pub log: Arc<EventLog>,
     pub layout: Cluster,
@@ -99,6 +103,7 @@ impl TestCluster {
             nodes: nodes.collect::<Result<_>>()?,
             network: Network::default(),
             client_routes: Arc::default(),
+            quorum_log: Arc::new(QuorumLog::new(log.clone())),
             client_config: load_config(&directory.join(CLIENT_CONFIG))?,
             editor_config: load_config(&directory.join(EDITOR_CONFIG))?,
             ports,
@@ -111,8 +116,13 @@ impl TestCluster {
         Ok(cluster)
     }
 
-    pub async fn start(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(NodeProcess::start)?;
+    /// The nodes of `late_operators` start only once all others serve.
+    pub async fn start(&self, late_operators: &[OperatorId]) -> Result<()> {
+        let is_late = |node: &&NodeProcess| node.layout.operator.is_some_and(|id| late_operators.contains(&id));
+        let (late_nodes, early_nodes): (Vec<_>, Vec<_>) = self.nodes.iter().partition(is_late);
+        early_nodes.iter().try_for_each(|node| node.start())?;
+        self.wait_for_nodes(&early_nodes).await.context("the first start failed")?;
+        late_nodes.iter().try_for_each(|node| node.start())?;
         self.wait_until_recovered().await.map(drop)
     }
 
@@ -126,6 +136,12 @@ impl TestCluster {
         let generator = Generator::prepare(&self.client_config, &self.editor_config, options, Some(wrapper)).await?;
         self.log.set_clock(generator.clock());
         Ok(generator)
+    }
+
+    /// Returns a client of the scan server `node` that bypasses the injected faults.
+    pub fn create_lookup_client(&self, node: &NodeProcess) -> Result<HttpClient> {
+        let operator = node.layout.operator.context("the node belongs to no operator")?;
+        create_client(node, &self.client_config.operators[operator.index()].ca_certificate_pem)
     }
 
     /// Proxies use the last ports of the range, and nodes the first.
@@ -156,4 +172,8 @@ impl TestCluster {
         }
         Ok(std::fs::write(path, toml::to_string(&deployment)?)?)
     }
+}
+
+fn create_client(node: &NodeProcess, ca_certificate_pem: &str) -> Result<HttpClient> {
+    Ok(HttpClient::new(node.get_address().to_string(), &TlsClientConfig::new(ca_certificate_pem, None)?))
 }

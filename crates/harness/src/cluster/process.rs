@@ -53,6 +53,18 @@ impl NodeProcess {
         self.config.get_data_directory().with_context(|| format!("{} has no data directory", self.name()))
     }
 
+    pub fn get_high_water_mark_file(&self) -> Result<PathBuf> {
+        Ok(tpir_store::locate_high_water_mark(None, self.get_data_directory()?)?)
+    }
+
+    /// Runs a `tpir` subcommand with this node's configuration, and returns its standard output.
+    pub async fn run_command(&self, arguments: &[&str]) -> Result<String> {
+        let mut command = Command::new(&self.executable);
+        let output = command.args(arguments).arg("--config").arg(self.layout.get_config_file()).output().await?;
+        ensure!(output.status.success(), "tpir {arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
     pub fn get_pid(&self) -> Result<Pid> {
         let pid = self.child.lock().as_ref().and_then(Child::id).and_then(|id| Pid::from_raw(id as i32));
         pid.with_context(|| format!("{} is not running", self.name()))
@@ -61,9 +73,8 @@ impl NodeProcess {
     pub fn start(&self) -> Result<()> {
         let preload = [("LD_PRELOAD", std::env::join_paths(&self.preloaded_libraries)?.into())];
         // With SIGXFSZ ignored, a write beyond the file size limit fails like a write to a full disk.
-        // Without `nice`, hundreds of node threads crowd out the few generator threads whenever the host is busy.
         let mut child = Command::new("sh")
-            .args(["-c", "trap '' XFSZ; exec nice -n 10 env \"$@\"", "sh"])
+            .args(["-c", "trap '' XFSZ; exec env \"$@\"", "sh"])
             .args(self.environment.iter().chain(&preload).map(|(name, value)| format!("{name}={}", value.display())))
             .arg(&self.executable)
             .args([self.layout.role.name(), "--config"])

@@ -23,9 +23,15 @@ const SNAPSHOT_START_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DiskFault {
-    /// The node runs on, then restarts from a copy of its disk taken at the start of the fault.
+    /// The node runs on, then restarts from a copy of its data directory taken at the start of the fault.
     Old,
+    /// Like `Old`, but the copy includes the high-water mark.
+    OldMachine,
     Empty,
+    /// Like `Empty`, but the high-water mark is lost too.
+    EmptyMachine,
+    /// A publisher starts on a new machine with a second `tpir table create`. It may exit, and restarts empty.
+    SecondTable,
     /// Every write fails. The node may exit, and restarts with a working disk at the end.
     Full,
     /// Bits flip while the node runs. It may exit, and restarts on the damaged disk at the end.
@@ -43,18 +49,27 @@ pub async fn inject_fault(
 ) -> Result<()> {
     let node = &cluster.nodes[node_index];
     let directory = node.get_data_directory()?;
+    node.check_running()?;
     match fault {
-        DiskFault::Old => {
+        DiskFault::Old | DiskFault::OldMachine => {
             node.stop(Signal::KILL).await?;
-            let files = block_in_place(|| read_files(directory));
+            let mut files = block_in_place(|| read_state_files(node))?;
+            files.retain(|(path, _)| fault == DiskFault::OldMachine || path.starts_with(directory));
             node.start()?;
             sleep(duration).await;
             node.stop(Signal::KILL).await?;
             block_in_place(|| replace_files(directory, files).and_then(|()| mark_files_durable(node)))?;
         }
-        DiskFault::Empty => {
-            erase_disk(node).await?;
+        DiskFault::Empty | DiskFault::EmptyMachine => {
+            erase_disk(node, fault == DiskFault::EmptyMachine).await?;
             sleep(duration / 4).await;
+        }
+        DiskFault::SecondTable => {
+            erase_disk(node, true).await?;
+            node.run_command(&["table", "create", "--synthetic=100x100"]).await?;
+            node.start()?;
+            sleep(duration).await;
+            erase_disk(node, true).await?;
         }
         DiskFault::Full => {
             prlimit(Some(node.get_pid()?), Resource::Fsize, Rlimit { current: Some(0), maximum: Some(0) })?;
@@ -67,7 +82,7 @@ pub async fn inject_fault(
             node.kill_if_running().await?;
         }
         DiskFault::CrashDuringInstall => {
-            erase_disk(node).await?;
+            erase_disk(node, false).await?;
             let (sources, effect) = ((0..cluster.nodes.len()).collect(), Effect::Throttle(SNAPSHOT_BYTES_PER_SECOND));
             let _rule = cluster.network.add_rule(Rule { sources, targets: vec![node_index], effect });
             node.start()?;
@@ -79,9 +94,12 @@ pub async fn inject_fault(
     node.start()
 }
 
-async fn erase_disk(node: &NodeProcess) -> Result<()> {
-    node.stop(Signal::KILL).await?;
+async fn erase_disk(node: &NodeProcess, erases_high_water_mark: bool) -> Result<()> {
+    node.kill_if_running().await?;
     block_in_place(|| {
+        if erases_high_water_mark {
+            fs::remove_file(node.get_high_water_mark_file()?)?;
+        }
         fs::remove_dir_all(node.get_data_directory()?)?;
         node.config.initialize_data_directory()?;
         mark_files_durable(node)
@@ -116,7 +134,14 @@ fn list_paths(directory: &Path) -> Vec<PathBuf> {
     paths.into_iter().flat_map(|path| [vec![path.clone()], list_paths(&path)].concat()).collect()
 }
 
-pub fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+/// Returns the files of the node's data directory, and its high-water mark.
+pub fn read_state_files(node: &NodeProcess) -> Result<Vec<(PathBuf, Vec<u8>)>> {
+    let (mut files, path) = (read_files(node.get_data_directory()?), node.get_high_water_mark_file()?);
+    files.extend(fs::read(&path).ok().map(|bytes| (path, bytes)));
+    Ok(files)
+}
+
+fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     list_paths(directory).into_iter().filter_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes))).collect()
 }
 

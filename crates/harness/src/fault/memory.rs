@@ -1,31 +1,44 @@
-//! Flips a bit in the matrix of a scan server that is the harness's child, through `/proc/<pid>/mem`.
+//! Corrupts single bytes in the matrix of a scan server that is the harness's child, through `/proc/<pid>/mem`.
 //!
 //! The server has no test hook, so the matrix is found by its contents: synthetic values are pseudorandom, and most
-//! other memory is not.
+//! other memory is not. Equal queries before and after each corruption show whether it has reached the answers.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use tokio::task::block_in_place;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+use tpir_net::HttpClient;
+use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QUERY_PATH, QueryOutcome, QueryReply, QueryRequest};
+use tpir_protocol::{decode, encode};
+use tpir_table::SignedManifest;
 
 use super::SeededRng;
-use crate::cluster::{NodeProcess, TestCluster};
+use crate::cluster::{NodeProcess, TestCluster, fetch_served_manifest};
 
 const CHUNK_BYTES: usize = 1024;
 /// A chunk of uniformly random bytes has about 251 distinct values.
 const MIN_DISTINCT_BYTE_COUNT: usize = 240;
-const ROUND_COUNT: usize = 30;
-const DETECTION_DELAY: Duration = Duration::from_millis(200);
+const REQUIRED_DETECTION_COUNT: usize = 8;
+const INJECTION_TIMEOUT: Duration = Duration::from_secs(90);
+const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FAILURE_METRIC: &str = "tpir_scan_check_failures_total";
 
-/// Flips twice as many bits in each round until the server's known-answer check fails. Fails if it never does.
-pub async fn flip_matrix_bit(
+/// Two queries at one version. The first has no zero symbol, so every single-bit error changes its answer.
+struct Probe<'a> {
+    client: &'a HttpClient,
+    manifest: SignedManifest,
+    shares: [Vec<u8>; 2],
+}
+
+/// Corrupts one byte at a time, alternately in one bit and in several, until the server has detected
+/// [`REQUIRED_DETECTION_COUNT`] errors. Fails as soon as one error changes an answer.
+pub async fn corrupt_matrix(
     cluster: &TestCluster,
     node: &NodeProcess,
     duration: Duration,
@@ -34,39 +47,99 @@ pub async fn flip_matrix_bit(
     let pid = node.get_pid()?.as_raw_pid();
     let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"));
     let memory = memory.context("cannot open the scan server's memory")?;
-    let initial_failure_count = fetch_failure_count(node)?;
-    let mut addresses = block_in_place(|| find_random_chunks(pid, &memory))?;
-    addresses.shuffle(&mut rng);
-    let mut addresses = addresses.into_iter();
-    for round_index in 0..ROUND_COUNT {
-        for address in addresses.by_ref().take(1 << round_index) {
-            flip_bit(&memory, address, &mut rng)?;
+    let (client, deadline) = (cluster.create_lookup_client(node)?, Instant::now() + INJECTION_TIMEOUT);
+    let (mut detection_count, mut corruption_count, mut addresses) = (0, 0, Vec::new());
+    while detection_count < REQUIRED_DETECTION_COUNT {
+        ensure!(Instant::now() < deadline, "{} detected {detection_count} of {corruption_count} errors", node.name());
+        let failure_count = fetch_failure_count(node)?;
+        let Some((probe, expected_answers)) = Probe::prepare(&client, &mut rng).await? else {
+            sleep(RELOAD_POLL_INTERVAL).await;
+            continue;
+        };
+        if addresses.is_empty() {
+            addresses = block_in_place(|| find_random_chunks(pid, &memory))?;
         }
-        sleep(DETECTION_DELAY).await;
-        if fetch_failure_count(node)? > initial_failure_count {
-            cluster.log.write_line("harness", format_args!("{} detected a flip in round {round_index}", node.name()));
-            sleep(duration).await;
-            if round_index > 0 {
-                // Some flips damaged other memory, which must not affect later episodes.
-                node.stop(Signal::KILL).await?;
-                node.start()?;
-            }
-            return Ok(());
+        let chunk_address = *addresses.choose(&mut rng).context("the scan server holds no random data")?;
+        let error = if detection_count % 2 == 0 { 1 << rng.random_range(0..8) } else { rng.random_range(1..=u8::MAX) };
+        let Some(corruption) = Corruption::apply(&memory, chunk_address, rng.random_range(..CHUNK_BYTES), error)?
+        else {
+            continue;
+        };
+        corruption_count += 1;
+        let answers = probe.fetch_answers().await?;
+        let is_withheld_or_correct = answers.is_none_or(|answers| answers == expected_answers);
+        ensure!(is_withheld_or_correct, "the undetected error {error:#04x} changed an answer of {}", node.name());
+        if fetch_failure_count(node)? > failure_count {
+            detection_count += 1;
+            // The server loads a new matrix.
+            addresses.clear();
+        } else {
+            corruption.revert(&memory)?;
         }
     }
-    bail!("{} detected no bit flip", node.name())
+    let harmless_count = corruption_count - detection_count;
+    cluster.log.write_line(
+        "harness",
+        format_args!("{} detected {detection_count} errors, and {harmless_count} changed no answer", node.name()),
+    );
+    sleep(duration).await;
+    // An error outside the matrix may have been copied before it was reverted, which must not affect later episodes.
+    node.stop(Signal::KILL).await?;
+    node.start()
 }
 
-/// Does nothing if the chunk has been reused, or if the chosen byte could belong to an allocator's free list.
-fn flip_bit(memory: &File, chunk_address: u64, rng: &mut SeededRng) -> Result<()> {
-    let offset = rng.random_range(..CHUNK_BYTES);
-    // A pointer's high byte is zero.
-    if let Some(chunk) =
-        read_random_chunk(memory, chunk_address).filter(|chunk| offset % 64 >= 16 && chunk[offset | 7] != 0)
-    {
-        memory.write_all_at(&[chunk[offset] ^ 1 << rng.random_range(0..8)], chunk_address + offset as u64)?;
+impl<'a> Probe<'a> {
+    /// Returns a probe and its answers, or `None` if the server does not answer.
+    async fn prepare(client: &'a HttpClient, rng: &mut SeededRng) -> Result<Option<(Self, Vec<u8>)>> {
+        let Some(manifest) = fetch_served_manifest(client).await? else { return Ok(None) };
+        let share_bytes = manifest.get_unverified().geometry.share_bytes();
+        let shares = [vec![u8::MAX; share_bytes], rng.random_iter().take(share_bytes).collect()];
+        let probe = Self { client, manifest, shares };
+        Ok(probe.fetch_answers().await?.map(|answers| (probe, answers)))
     }
-    Ok(())
+
+    /// Returns the concatenated answers, or `None` if a query is refused.
+    async fn fetch_answers(&self) -> Result<Option<Vec<u8>>> {
+        let (manifest, manifest_hash) = (self.manifest.get_unverified(), self.manifest.compute_hash());
+        let (max_reply_bytes, mut answers) = (manifest.geometry.answer_bytes() + MAX_ENVELOPE_BYTES, Vec::new());
+        for share in &self.shares {
+            let request = QueryRequest { priority: u8::MAX, version: manifest.version, manifest_hash, share };
+            let reply = self.client.post(QUERY_PATH, encode(&request).into(), max_reply_bytes).await?;
+            let QueryOutcome::Answer(answer) = decode::<QueryReply>(&reply)?.outcome else { return Ok(None) };
+            answers.extend(answer);
+        }
+        Ok(Some(answers))
+    }
+}
+
+/// One altered byte.
+struct Corruption {
+    chunk_address: u64,
+    corrupt_chunk: [u8; CHUNK_BYTES],
+    offset: usize,
+    original_byte: u8,
+}
+
+impl Corruption {
+    /// Returns `None` if the chunk has been reused, or if the byte could belong to an allocator's free list.
+    fn apply(memory: &File, chunk_address: u64, offset: usize, error: u8) -> Result<Option<Self>> {
+        // A pointer's high byte is zero.
+        let chunk =
+            read_random_chunk(memory, chunk_address).filter(|chunk| offset % 64 >= 16 && chunk[offset | 7] != 0);
+        let Some(mut corrupt_chunk) = chunk else { return Ok(None) };
+        let original_byte = corrupt_chunk[offset];
+        corrupt_chunk[offset] ^= error;
+        memory.write_all_at(&corrupt_chunk[offset..=offset], chunk_address + offset as u64)?;
+        Ok(Some(Self { chunk_address, corrupt_chunk, offset, original_byte }))
+    }
+
+    /// Does nothing if the server has written to the chunk meanwhile.
+    fn revert(self, memory: &File) -> Result<()> {
+        if read_random_chunk(memory, self.chunk_address) == Some(self.corrupt_chunk) {
+            memory.write_all_at(&[self.original_byte], self.chunk_address + self.offset as u64)?;
+        }
+        Ok(())
+    }
 }
 
 /// Returns the addresses of the chunks of resident anonymous memory that look random.

@@ -9,7 +9,7 @@ pub mod power_loss;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rustix::process::Signal;
@@ -65,6 +65,8 @@ pub enum Fault {
         targets: Vec<NodeId>,
         effect: Effect,
     },
+    /// The owner runs `tpir table recover --accept-loss-after`. Fails unless the leader is waiting for mirrors.
+    OverrideRecovery,
     /// No client reaches the operator.
     BlockClients(OperatorId),
     /// The operator's scan servers receive each version this long after its mirror.
@@ -110,7 +112,7 @@ impl Injector<'_> {
                 disk::inject_fault(cluster, self.get_index(node), fault, duration, SeededRng::seed_from_u64(seed)).await
             }
             Fault::FlipMatrixBit { node, seed } => {
-                memory::flip_matrix_bit(cluster, self.get_node(node), duration, SeededRng::seed_from_u64(seed)).await
+                memory::corrupt_matrix(cluster, self.get_node(node), duration, SeededRng::seed_from_u64(seed)).await
             }
             Fault::StepClock { node, offset_seconds } => {
                 clock::set_offset(self.get_node(node), offset_seconds)?;
@@ -126,6 +128,14 @@ impl Injector<'_> {
                 sleep(duration).await;
                 Ok(())
             }
+            Fault::OverrideRecovery => {
+                let node = self.get_node(LEADER);
+                let output = node.run_command(&["table", "recover"]).await?;
+                let (_, version) = output
+                    .split_once("--accept-loss-after ")
+                    .with_context(|| format!("the leader does not wait: {output}"))?;
+                node.run_command(&["table", "recover", "--accept-loss-after", version.trim()]).await.map(drop)
+            }
             Fault::BlockClients(operator) => {
                 self.route_clients(operator, Route::Blocked, duration).await;
                 Ok(())
@@ -133,7 +143,8 @@ impl Injector<'_> {
             Fault::Lag(operator, lag) => {
                 let node = self.create_proxy(operator).await?;
                 let redirect = self.redirect_mirror(operator, cluster.find_nodes(operator, Role::Scan), duration);
-                serve_during(&node, feed_lag::serve_delayed_feed(&node, lag), redirect).await
+                serve_during(&node, feed_lag::serve_delayed_feed(&node, lag, cluster.quorum_log.clone()), redirect)
+                    .await
             }
             Fault::Lie { operator, lie, ref coalition } => {
                 let liar = Liar::new(self.create_proxy(operator).await?, lie, coalition)?;
@@ -181,7 +192,9 @@ impl Injector<'_> {
 
     async fn route_clients(&self, operator: OperatorId, route: Route, duration: Duration) {
         self.cluster.client_routes.set_route(operator, route);
+        self.cluster.quorum_log.set_excluded(operator, true);
         sleep(duration).await;
+        self.cluster.quorum_log.set_excluded(operator, false);
         self.cluster.client_routes.set_route(operator, Route::Direct);
     }
 
@@ -221,6 +234,7 @@ impl Fault {
             Self::Link { effect: Effect::BlockBytes, .. } => "link blocked in one direction".into(),
             Self::Link { effect: Effect::BlockConnections, .. } => "link blocked for one initiator".into(),
             Self::Link { .. } => "link slowed".into(),
+            Self::OverrideRecovery => "recovery override".into(),
             Self::BlockClients(_) => "clients blocked".into(),
             Self::Lag(..) => "lag".into(),
             Self::Lie { lie, .. } => format!("lie {lie:?}"),

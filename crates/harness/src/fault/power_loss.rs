@@ -11,7 +11,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use super::disk::read_files;
+use super::disk::read_state_files;
 use crate::cluster::NodeProcess;
 
 /// Makes the nodes that have a disk record their fsyncs from their next start. Builds the library in `directory`.
@@ -32,9 +32,12 @@ pub fn enable_tracking(nodes: &mut [NodeProcess], directory: &Path) -> Result<()
 /// Treats the current contents of a stopped node's files as fsynced. Does nothing unless tracking is enabled.
 pub fn mark_files_durable(node: &NodeProcess) -> Result<()> {
     if get_durable_directory(node).exists() {
-        for (path, bytes) in read_files(node.get_data_directory()?) {
+        for (path, bytes) in read_state_files(node)? {
             let copy_path = get_copy_path(node, &path)?;
-            fs::hard_link(path, copy_path.with_extension("link"))?;
+            let link_path = copy_path.with_extension("link");
+            if !link_path.exists() {
+                fs::hard_link(path, link_path)?;
+            }
             fs::write(copy_path, bytes)?;
         }
     }
@@ -43,7 +46,7 @@ pub fn mark_files_durable(node: &NodeProcess) -> Result<()> {
 
 /// Reverts each of a stopped node's files to its last fsync. A file that was never fsynced becomes empty.
 pub fn discard_unsynced_writes(node: &NodeProcess) -> Result<()> {
-    for (path, _) in read_files(node.get_data_directory()?) {
+    for (path, _) in read_state_files(node)? {
         match fs::read(get_copy_path(node, &path)?) {
             Err(error) if error.kind() == ErrorKind::NotFound => fs::write(path, [])?,
             bytes => fs::write(path, bytes?)?,

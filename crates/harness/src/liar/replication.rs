@@ -13,8 +13,8 @@ use futures::StreamExt;
 use tpir_bench::load::flip_random_bit;
 use tpir_net::{HttpClient, create_frame_body};
 use tpir_protocol::replication::{
-    HEAD_PATH, HeadReply, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, SNAPSHOT_PATH, SourceStatus, VERSIONS_PATH,
-    VersionsReply,
+    EVIDENCE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, SNAPSHOT_PATH, SourceStatus,
+    VERSIONS_PATH, VersionsReply,
 };
 use tpir_protocol::{decode, encode};
 use tpir_table::GENESIS_VERSION;
@@ -27,6 +27,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(super) fn create_router() -> Router<Arc<Liar>> {
     Router::new()
         .route(HEAD_PATH, post(serve_false_head))
+        .route(EVIDENCE_PATH, post(serve_publisher_evidence))
         .route(VERSIONS_PATH, post(serve_poisoned_versions))
         .route(SNAPSHOT_PATH, post(serve_poisoned_snapshot))
 }
@@ -60,6 +61,12 @@ async fn serve_false_head(State(liar): State<Arc<Liar>>) -> Result<Vec<u8>, Upst
             [GENESIS_VERSION, position.version, position.version + 3, u64::MAX][rand::random_range(0..4)];
     }
     Ok(encode(&reply))
+}
+
+/// Proves that a version exists, which the liar then withholds.
+async fn serve_publisher_evidence(State(liar): State<Arc<Liar>>) -> Result<Bytes, UpstreamError> {
+    liar.record_message();
+    Ok(forward_request(&liar.publishers, EVIDENCE_PATH, Bytes::new()).await?)
 }
 
 async fn serve_poisoned_versions(State(liar): State<Arc<Liar>>, request: Bytes) -> Result<Body, UpstreamError> {

@@ -14,7 +14,8 @@ use crate::fault::{DiskFault, Fault, LEADER, NodeId, SeededRng};
 use crate::liar::Lie;
 use crate::schedule::{TimedFault, choose_one};
 
-const DISK_FAULTS: [DiskFault; 4] = [DiskFault::Old, DiskFault::Empty, DiskFault::Full, DiskFault::FlippedBits];
+pub const LOST_DISK_FAULTS: [DiskFault; 4] =
+    [DiskFault::Old, DiskFault::OldMachine, DiskFault::Empty, DiskFault::EmptyMachine];
 
 /// Seconds from the start of the episode.
 #[derive(Clone, Copy)]
@@ -157,7 +158,9 @@ impl Builder<'_> {
     }
 
     fn add_random_disk_fault(&mut self, node: NodeId) {
-        let (span, fault) = (self.choose_span(), choose_one(self.rng, &DISK_FAULTS));
+        let [first, second] = [(); 2].map(|()| choose_one(self.rng, &LOST_DISK_FAULTS));
+        let (span, fault) =
+            (self.choose_span(), choose_one(self.rng, &[first, second, DiskFault::Full, DiskFault::FlippedBits]));
         self.add_disk_faults(span, vec![node], fault);
     }
 

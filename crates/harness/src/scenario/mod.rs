@@ -1,13 +1,14 @@
 //! The catalogue of scenarios. A scenario and a random generator give one episode.
 
 mod builder;
+mod recovery;
 
 use std::time::Duration;
 
 use rand::RngExt;
 use tpir_pir::OperatorId;
 
-use self::builder::{Builder, Span, list_mirrors, list_publishers, list_stateful_nodes};
+use self::builder::{Builder, LOST_DISK_FAULTS, Span, list_mirrors, list_publishers, list_stateful_nodes};
 use crate::cluster::Shape;
 use crate::cluster::network::Effect;
 use crate::fault::{DiskFault, Fault, LEADER, NodeId, SeededRng};
@@ -16,6 +17,8 @@ use crate::schedule::{Episode, choose_one};
 
 /// Longer than the 60 s of P3, so that a stale answer is detectable.
 const LONG_SPAN: Span = Span { start: 0.0, end: 68.0 };
+/// The matrix must be a large part of a scan server's random-looking memory, or few errors reach it.
+const MIN_BIT_FLIP_TABLE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -49,7 +52,7 @@ pub enum Scenario {
     DiskFaults,
     /// One scan server of every operator stops, and another replica remains
     ReplicaLoss,
-    /// A bit flips in the matrices of two operators
+    /// Single bytes in the matrices of two operators are corrupted, one after another
     MatrixBitFlip,
     /// The wall clocks of the publishers and of two operators step
     ClockSteps,
@@ -69,35 +72,53 @@ pub enum Scenario {
     ExpiredLeases,
     /// For over 60 s, two operators are isolated, two send false receipts, and a fifth's scan servers are paused
     StaleQuorum,
+    /// Two operators miss over 60 s of edits. Then they restart, and three to five others restart from backups
+    RestoredQuorum,
+    /// Any number of mirrors and publishers restart from old or empty disks, and one copy of each edit remains
+    OldDisks,
+    /// While two operators are down, a third mirror loses its disk and the publishers restart
+    RecoveryLiveness,
+    /// A third operator restarts and reaches no publisher, while two liars prove a newer version and withhold it
+    WithheldVersion,
+    /// While two operators are down, every publisher's disk is lost, and the owner overrides the recovery
+    ForcedRecovery,
+    /// One publisher starts with a second `tpir table create`. The others may have lost their disks
+    SecondTable,
 }
 
 impl Scenario {
-    /// Whether five honest operators serve throughout, so that no lookup may be refused.
-    pub fn is_tolerated(self) -> bool {
+    /// Returns the time from the start of the episode after which five honest operators must serve.
+    pub fn get_lookup_outage(self) -> Duration {
         use Scenario::*;
-        !matches!(
-            self,
-            AllKilled | AllKilledDisksLost | ManyLiars | ManyFaults | PoisonedSnapshot | ExpiredLeases | StaleQuorum
-        )
+        match self {
+            AllKilled | AllKilledDisksLost | ManyLiars | ManyFaults | PoisonedSnapshot | ExpiredLeases
+            | StaleQuorum | RestoredQuorum | OldDisks => Duration::MAX,
+            RecoveryLiveness | WithheldVersion => recovery::RECOVERY_DEADLINE,
+            _ => Duration::ZERO,
+        }
     }
 
-    /// Whether two publishers and five mirrors stay connected, so that edits must not wait for the faults to end.
-    pub fn accepts_edits(self) -> bool {
+    /// Returns the time from the start of the episode after which edits must not wait for the faults to end.
+    pub fn get_edit_outage(self) -> Duration {
         use Scenario::*;
-        matches!(
-            self,
-            LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause
-        )
+        match self {
+            LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause => {
+                Duration::ZERO
+            }
+            RecoveryLiveness | ForcedRecovery => recovery::RECOVERY_DEADLINE,
+            _ => Duration::MAX,
+        }
     }
 
     pub fn is_long(self) -> bool {
-        matches!(self, Self::LongPause | Self::ExpiredLeases | Self::StaleQuorum)
+        matches!(self, Self::LongPause | Self::ExpiredLeases | Self::StaleQuorum | Self::RestoredQuorum)
     }
 
     pub fn supports_shape(self, shape: Shape) -> bool {
         match self {
             Self::ReplicaLoss => shape.replica_count > 1,
-            Self::MatrixBitFlip | Self::DiskFaults => shape.record_count > 0,
+            Self::DiskFaults => shape.record_count > 0,
+            Self::MatrixBitFlip => shape.record_count * shape.value_bytes >= MIN_BIT_FLIP_TABLE_BYTES,
             _ => true,
         }
     }
@@ -106,10 +127,15 @@ impl Scenario {
 pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -> Episode {
     let mut builder = Builder { shape, rng, faults: Vec::new() };
     let (operators, span) = (builder.shuffle_operators(), builder.choose_span());
-    if scenario.is_tolerated() {
-        add_tolerated_faults(&mut builder, scenario, &operators, span);
-    } else {
-        add_excessive_faults(&mut builder, scenario, &operators, span);
+    match scenario {
+        Scenario::RestoredQuorum => recovery::add_restored_quorum(&mut builder, &operators),
+        Scenario::OldDisks => recovery::add_old_disks(&mut builder, &operators),
+        Scenario::RecoveryLiveness => recovery::add_third_operator_loss(&mut builder, &operators),
+        Scenario::WithheldVersion => recovery::add_withheld_version(&mut builder, &operators),
+        Scenario::ForcedRecovery => recovery::add_forced_recovery(&mut builder, &operators),
+        Scenario::SecondTable => recovery::add_second_table(&mut builder),
+        _ if scenario.get_lookup_outage().is_zero() => add_tolerated_faults(&mut builder, scenario, &operators, span),
+        _ => add_excessive_faults(&mut builder, scenario, &operators, span),
     }
     Episode { scenario, faults: builder.faults }
 }
@@ -172,19 +198,22 @@ fn add_tolerated_faults(builder: &mut Builder, scenario: Scenario, operators: &[
             builder.add_fault(span, Fault::Kill(NodeId::Mirror(others[0])));
         }
         Scenario::PublisherDisksLost => {
-            let fault = choose_one(builder.rng, &[DiskFault::Empty, DiskFault::Old]);
+            let fault = choose_one(builder.rng, &LOST_DISK_FAULTS);
             builder.add_disk_faults(span, list_publishers(), fault);
             builder.add_operator_faults(pair);
         }
         Scenario::SupersededVersions => {
-            let (before_loss, after_loss) = (Span { start: span.start, end: 3.5 }, Span { start: 3.0, end: 12.0 });
+            let (before_loss, after_loss) = (Span { start: span.start, end: 3.5 }, Span { start: 3.0, end: 20.0 });
             builder.add_partition(
                 before_loss,
                 &list_mirrors(others),
                 &[list_publishers(), list_mirrors(pair)].concat(),
             );
             builder.add_partition(after_loss, &list_mirrors(pair), &list_stateful_nodes());
-            builder.add_disk_faults(after_loss, list_publishers(), DiskFault::Empty);
+            builder.add_disk_faults(Span { end: 12.0, ..after_loss }, list_publishers(), DiskFault::Empty);
+            if builder.rng.random() {
+                builder.add_fault(Span { start: 16.0, end: 16.0 }, Fault::OverrideRecovery);
+            }
         }
         Scenario::DiskFaults => {
             use DiskFault::*;
