@@ -15,6 +15,7 @@ mod lookup;
 mod manifests;
 mod metadata_cache;
 mod metadata_fetch;
+mod preparation;
 mod request;
 mod retry;
 mod round;
