@@ -57,6 +57,11 @@ impl PreparedRequest {
     pub fn get_geometry(&self) -> Geometry {
         self.rebalancer.layout.get_geometry()
     }
+
+    /// The size that the request would lead to. The largest record is the largest that the plan's requests write.
+    pub fn get_size(&self) -> MatrixSize {
+        self.size
+    }
 }
 
 /// The pending state of a key.

@@ -73,10 +73,10 @@ impl Sources {
     /// Copies whatever `source` has that is newer than the store. The caller checks the store's position.
     pub async fn pull_from(&self, source: &SourceClient) {
         let table = self.table.clone();
-        if let Err(error) = source.pull(&self.table.store, move |transition| table.advance_planner(transition)).await {
+        if let Err(error) = source.pull(&self.table.store, move |transition| table.advance_planners(transition)).await {
             tracing::warn!(source = source.address(), error = format!("{error:#}"), "cannot copy the table");
         }
-        self.table.preload_planner();
+        self.table.preload_planners();
     }
 }
 

@@ -9,7 +9,7 @@ use tpir_net::{ResolvePaths, resolve_path};
 use tpir_node::NodeConfig;
 use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_protocol::deployment::Deployment;
-use tpir_table::{PublisherKey, SigningKey};
+use tpir_table::{ManifestSigner, SigningKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -107,17 +107,18 @@ impl Config {
         Ok(())
     }
 
-    pub(crate) fn load_signing_key(&self, deployment: &Deployment) -> Result<SigningKey> {
+    /// Reads `signing_key_file`, and checks it against the deployment's `publisher_key`.
+    pub fn load_signer(&self, deployment: &Deployment) -> Result<ManifestSigner> {
         let path = self.signing_key_file.display();
         let text = std::fs::read_to_string(&self.signing_key_file).with_context(|| format!("cannot read {path}"))?;
         let mut seed = [0; 32];
         ensure!(hex::decode_to_slice(text.trim(), &mut seed).is_ok(), "{path} must hold 64 hexadecimal digits");
-        let signing_key = SigningKey::from_bytes(&seed);
+        let signer = ManifestSigner::new(SigningKey::from_bytes(&seed));
         ensure!(
-            PublisherKey::from(&signing_key) == deployment.publisher_key,
+            signer.get_publisher_key() == deployment.publisher_key,
             "the key in {path} does not match the deployment's publisher_key"
         );
-        Ok(signing_key)
+        Ok(signer)
     }
 }
 

@@ -31,7 +31,7 @@ impl Credential {
 
     /// The credential is valid while the table holds exactly this record.
     pub fn to_record(&self) -> Record {
-        Record { key: create_credential_key(&self.name), title: None, value: self.token_hash.0.to_vec() }
+        Record::new(create_credential_key(&self.name), self.token_hash.0)
     }
 }
 

@@ -1,11 +1,13 @@
 //! The publisher: a Raft group that orders edits into signed versions. See `docs/publisher.md`.
 
 mod api;
+mod build;
 mod catch_up;
 mod config;
 mod credentials;
 mod first_start;
 mod genesis;
+mod index;
 mod leader;
 mod local_table;
 mod metrics;
@@ -15,7 +17,9 @@ mod rejection;
 mod replica;
 mod server;
 mod session;
+mod version_plan;
 
+pub use build::{RecordSource, TablePlan};
 pub use config::{Config, EditSettings, RaftSettings};
 pub use credentials::generate_editor_token;
 pub use genesis::{TableOptions, create_table, initialize_data_directory};

@@ -1,92 +1,83 @@
-//! This replica's copy of the table: the store, and a planner that follows it so that a new leader scans nothing.
+//! This replica's copy of the table: the store, and planners that follow it so that a new leader scans nothing.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use tpir_placement::Planner;
 use tpir_store::{Position, Store, View};
-use tpir_table::{Record, Transition, find_record};
+use tpir_table::{PerMatrix, TableError, Transition};
+
+pub type Planners = PerMatrix<Planner>;
 
 /// Clones refer to the same table.
 #[derive(Clone)]
 pub struct LocalTable {
     pub store: Store,
-    planner: Arc<Mutex<Option<(Position, Planner)>>>,
+    planners: Arc<Mutex<Option<(Position, Planners)>>>,
+    /// The planners of the version that this replica has proposed last.
+    proposed_planners: Arc<Mutex<Option<(Position, Planners)>>>,
 }
 
 impl LocalTable {
     pub fn new(store: Store) -> Self {
-        Self { store, planner: Arc::default() }
+        Self { store, planners: Arc::default(), proposed_planners: Arc::default() }
     }
 
-    /// Advances the planner over a version that was appended to the store. Blocks during a rebuild.
-    pub fn advance_planner(&self, transition: &Transition) {
-        if let Some((position, planner)) = &mut *self.planner.lock()
-            && planner.apply(transition).is_ok()
+    /// Checks that `transition` is consistent with `planners`, and keeps the result for when the version is committed.
+    ///
+    /// Mirrors check only the changed rows, so a record lost from another row must be detected before signing.
+    pub fn prepare_planners(&self, planners: &Planners, transition: &Transition) -> Result<(), TableError> {
+        let planners = apply_transition(planners, transition)?;
+        *self.proposed_planners.lock() = Some((Position::from(&transition.manifest), planners));
+        Ok(())
+    }
+
+    /// Advances the planners over a version that was appended to the store. Blocks during a rebuild.
+    pub fn advance_planners(&self, transition: &Transition) {
+        let position = Position::from(&transition.manifest);
+        let proposed = self.proposed_planners.lock().take_if(|(proposed, _)| proposed.version <= position.version);
+        let mut cached = self.planners.lock();
+        if let Some(proposed) = proposed.filter(|(proposed, _)| *proposed == position) {
+            *cached = Some(proposed);
+        } else if let Some((_, planners)) = &*cached
+            && let Ok(planners) = apply_transition(planners, transition)
         {
-            *position = Position::from(&transition.manifest);
+            *cached = Some((position, planners));
         }
     }
 
-    /// Rebuilds an outdated planner in the background, instead of during a failover.
-    pub fn preload_planner(&self) {
+    /// Rebuilds outdated planners in the background, instead of during a failover.
+    pub fn preload_planners(&self) {
         let table = self.clone();
-        tokio::task::spawn_blocking(move || drop(table.load_planner()));
+        tokio::task::spawn_blocking(move || drop(table.load_planners()));
     }
 
-    /// Returns the newest version and its planner. Blocks for a scan of the table if the planner has another version.
-    pub fn load_planner(&self) -> Result<(View, Planner)> {
-        let mut cached = self.planner.lock();
+    /// Returns the newest version and its planners. Blocks for a scan of the table if they have another version.
+    pub fn load_planners(&self) -> Result<(View, Planners)> {
+        let mut cached = self.planners.lock();
         let view = self.store.get_view()?;
-        let planner = match cached.take() {
-            Some((position, planner)) if position == view.get_position() => planner,
-            _ => build_planner(&view)?,
+        let planners = match cached.take() {
+            Some((position, planners)) if position == view.get_position() => planners,
+            _ => build_planners(&view)?,
         };
-        *cached = Some((view.get_position(), planner.clone()));
-        Ok((view, planner))
+        *cached = Some((view.get_position(), planners.clone()));
+        Ok((view, planners))
     }
 }
 
-fn build_planner(view: &View) -> Result<Planner> {
-    let mut planner = Planner::new(view.get_manifest().get_unverified(), view.get_directory());
-    for row_index in 0..view.get_directory().row_count() {
-        planner.add_row(&view.read_row(row_index)?)?;
-    }
-    Ok(planner)
-}
-
-/// The rows that one version has read. Planning reads each changed row four times, and every read from the store
-/// applies the row's pending patches again.
-pub struct RowCache<'a> {
-    view: &'a View,
-    rows: Mutex<HashMap<u32, Vec<u8>>>,
-}
-
-impl<'a> RowCache<'a> {
-    const MAX_BYTES: usize = 64 << 20;
-
-    pub fn new(view: &'a View) -> Self {
-        Self { view, rows: Mutex::default() }
-    }
-
-    /// Blocks.
-    pub fn read_row(&self, row_index: u32) -> Result<Vec<u8>> {
-        if let Some(row) = self.rows.lock().get(&row_index) {
-            return Ok(row.clone());
+/// Reads every row of `view`. Blocks.
+pub fn build_planners(view: &View) -> Result<Planners> {
+    PerMatrix::try_from_fn(|matrix| {
+        let directory = &view.get_metadata()[matrix].directory;
+        let mut planner = Planner::new(matrix, &view.get_manifest().matrices[matrix], directory);
+        for row_index in 0..directory.row_count() {
+            planner.add_row(&view.read_row(matrix, row_index)?)?;
         }
-        let row = self.view.read_row(row_index)?;
-        let mut rows = self.rows.lock();
-        if rows.len() * self.view.get_manifest().get_unverified().geometry.row_bytes() < Self::MAX_BYTES {
-            rows.insert(row_index, row.clone());
-        }
-        Ok(row)
-    }
+        Ok(planner)
+    })
 }
 
-/// Blocks.
-pub fn read_record(view: &View, key: &[u8]) -> Result<Option<Record>> {
-    let row = view.read_row(view.get_directory().locate_variable_time(key))?;
-    Ok(find_record(&row, key)?.map(|record| record.to_record()))
+fn apply_transition(planners: &Planners, transition: &Transition) -> Result<Planners, TableError> {
+    planners.clone().try_map(|matrix, mut planner| planner.apply(&transition.matrices[matrix]).map(|()| planner))
 }

@@ -20,9 +20,10 @@ pub fn create_unavailable_error(reason: impl Display) -> ErrorReply {
 
 pub fn convert_table_error(error: TableError) -> ErrorReply {
     match error {
-        TableError::ValueTooLarge { .. } | TableError::TitleTooLarge(_) | TableError::ValueLimitTooLarge(_) => {
-            ErrorReply::new(ErrorCode::TooLarge, error)
-        }
+        TableError::ValueTooLarge { .. }
+        | TableError::TitleTooLarge(_)
+        | TableError::KeywordsTooLarge(_)
+        | TableError::ValueLimitTooLarge(_) => ErrorReply::new(ErrorCode::TooLarge, error),
         _ => create_invalid_error(error),
     }
 }

@@ -40,13 +40,13 @@ impl Replica {
             "a publisher needs the owner's certificate, but node.identity belongs to {identity}"
         );
         config.validate(deployment)?;
-        let signing_key = config.load_signing_key(deployment)?;
+        let signer = config.load_signer(deployment)?;
         let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &config.data_directory)?;
-        let store = Store::open(&config.data_directory, deployment.publisher_key, deployment.table_id)?;
+        let store = Store::open(&config.data_directory, deployment.create_verifier())?;
         let table = LocalTable::new(store.with_high_water_mark(&mark_path)?);
-        table.preload_planner();
+        table.preload_planners();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
-        let member = Arc::new(Member::open(&config, node, sources.clone(), signing_key)?);
+        let member = Arc::new(Member::open(&config, node, sources.clone(), signer)?);
         let leadership = Arc::new(Leadership::default());
         let source_leadership = leadership.clone();
         let source = Source::new(table.store.clone(), move || source_leadership.clone().get_source_status());

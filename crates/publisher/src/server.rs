@@ -29,7 +29,9 @@ pub async fn run(config: Config) -> Result<()> {
         .merge(replica.recovery_override.clone().build_router());
 
     let run_member = async {
-        let result = node.drain_token().run_until_cancelled(run_raft_member(&replica)).await.unwrap_or(Ok(()));
+        // Boxed, because the future would overflow the stack of a thread that moves it a few times.
+        let result =
+            node.drain_token().run_until_cancelled(Box::pin(run_raft_member(&replica))).await.unwrap_or(Ok(()));
         replica.member.leave_group().await;
         result
     };

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tpir_editor::{TableFile, TableFileArgs};
 use tpir_protocol::deployment::EditorConfig;
 use tpir_publisher::{Config, TableOptions, create_table, request_recovery};
-use tpir_table::{MAX_VALUE_BYTES, Manifest, synthetic};
+use tpir_table::{MAX_VALUE_BYTES, Manifest, MatrixManifest, synthetic};
 
 use crate::runtime::block_on;
 
@@ -89,10 +89,11 @@ fn run_recover(config: &Path, accepted_version: Option<u64>) -> Result<()> {
 fn run_create(config: &Path, editor_configs: &[PathBuf], source: &TableSource) -> Result<()> {
     let load_token = |path: &PathBuf| Ok(tpir_net::load_config::<EditorConfig>(path)?.token);
     let editor_tokens = editor_configs.iter().map(load_token).collect::<Result<_>>()?;
-    let Manifest { record_count, record_bytes, geometry, max_value_bytes, .. } =
+    let Manifest { matrices, max_value_bytes, .. } =
         source.create_table(&tpir_net::load_config(config)?, editor_tokens)?;
+    let MatrixManifest { record_count, record_bytes, geometry, .. } = matrices.records;
     println!(
-        "created version 1: {record_count} records (search index and credentials included) in {} rows of {} bytes, \
+        "created version 1: {record_count} records (credentials included) in {} rows of {} bytes, \
          {:.1}% full; values may have up to {max_value_bytes} bytes",
         geometry.row_count(),
         geometry.row_bytes(),
@@ -106,7 +107,7 @@ impl TableSource {
         let options = TableOptions { max_value_bytes: self.max_value_bytes, row_bytes: self.row_bytes, editor_tokens };
         let Some(path) = &self.import else {
             let SyntheticSize { record_count, value_bytes } = self.synthetic.unwrap_or_default();
-            let size = tpir_table::TableSize::from_uniform_records(record_count.into(), 0, value_bytes);
+            let size = tpir_table::MatrixSize::from_uniform_records(record_count.into(), 0, value_bytes);
             config.edits.check_table_bytes(size.record_bytes)?;
             let generate_record = |index| Ok(synthetic::generate_record(index as u64, value_bytes as usize));
             return create_table(config, &options, record_count as usize, generate_record);

@@ -75,7 +75,8 @@ impl ScannedFile {
                 title: record.title.as_deref().map(Box::from),
                 value_hash: compute_value_hash(&record.value),
                 value_bytes: record.value.len() as u32,
-                content_bytes: (record.encoded_bytes() - tpir_table::RECORD_HEADER_BYTES) as u32,
+                content_bytes: (record.key.len() + record.title.as_ref().map_or(0, String::len) + record.value.len())
+                    as u32,
             };
             records.insert(String::from_utf8_lossy(&record.key).into(), scanned_record);
             report_progress(location.offset());

@@ -104,7 +104,7 @@ impl FieldMapping {
             // Sorted, so that reordering a file's columns changes no value.
             ValueSource::WholeRow => encode_fields(fields, BTreeSet::from_iter(fields.collect_names()?))?,
         };
-        Ok(Record { key: key.into_owned().into_bytes(), title: title.map(Cow::into_owned), value })
+        Ok(Record { title: title.map(Cow::into_owned), ..Record::new(key.into_owned(), value) })
     }
 }
 

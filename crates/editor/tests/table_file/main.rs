@@ -53,7 +53,7 @@ fn collect_warnings(suffix: &str, content: &str) -> Vec<String> {
 }
 
 fn create_record(key: &str, title: Option<&str>, value: impl AsRef<[u8]>) -> Record {
-    Record { key: key.into(), title: title.map(str::to_owned), value: value.as_ref().to_vec() }
+    Record { title: title.map(str::to_owned), ..Record::new(key, value.as_ref()) }
 }
 
 #[test]
@@ -190,7 +190,7 @@ fn a_file_that_changes_after_validation_is_not_read() {
 fn export_records(records: &[Record], format: FileFormat) -> String {
     let mut output = Vec::new();
     let mut writer = TableFileWriter::new(&mut output, format).unwrap();
-    for Record { key, title, value } in records.iter().cloned() {
+    for Record { key, title, value, .. } in records.iter().cloned() {
         writer.write_record(&UserRecord { key: String::from_utf8(key).unwrap(), title, value }).unwrap();
     }
     writer.finish().unwrap();

@@ -10,12 +10,12 @@ use openraft::ReadPolicy;
 use tpir_node::PeerIdentity;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
 use tpir_store::View;
+use tpir_table::MatrixId;
 
 use super::error::ApiResult;
 use super::state::{ApiState, run_blocking};
 use super::validation::discard_small_body;
 use crate::credentials::Credential;
-use crate::local_table::read_record;
 use crate::rejection::{create_unauthorized_error, create_unavailable_error};
 use crate::session::Session;
 
@@ -99,7 +99,7 @@ impl Caller {
     async fn is_valid_at(&self, view: View) -> Result<bool, ErrorReply> {
         let Some(record) = self.credential.as_ref().map(Credential::to_record) else { return Ok(true) };
         // The stored hash is public, so the comparison need not take constant time.
-        run_blocking(move || Ok(read_record(&view, &record.key)?.as_ref() == Some(&record))).await
+        run_blocking(move || Ok(view.read_record(MatrixId::Records, &record.key)?.as_ref() == Some(&record))).await
     }
 
     fn get_view(&self) -> Result<View, ErrorReply> {

@@ -7,21 +7,22 @@ use axum::extract::Request as HttpRequest;
 use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use prometheus_client::metrics::gauge::Gauge;
+use rayon::prelude::*;
 use serde::de::DeserializeOwned;
-use tpir_placement::Edit;
 use tpir_protocol::edit::{
     Action, CredentialRequest, EditReply, EditRequest, ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER,
     MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation, Precondition,
 };
+use tpir_store::View;
 use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
-use super::state::{SMALL_BODY_BYTES, run_blocking};
+use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::{Credential, create_credential_key, validate_name};
 use crate::rejection::{convert_table_error, create_invalid_error};
-use crate::session::{Change, ConditionalEdit, Request};
+use crate::session::{Change, ConditionalEdit, EditAction, Put, Request};
 
 pub async fn apply_edits(Extension(caller): Extension<Caller>, request: HttpRequest) -> ApiResult<Json<EditReply>> {
     submit_change(caller, request, convert_edits).await
@@ -57,13 +58,13 @@ fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, Erro
         }
     }
     let edits = operations.into_iter().map(|Operation { key, action, precondition }| {
-        let (edit, keep_title) = match action {
+        let action = match action {
             Action::Put { title, keep_title, value } => {
-                (Edit::Put(Record { key: key.into_bytes(), title, value }), keep_title)
+                EditAction::Put(Put::new(Record { title, ..Record::new(key, value) }, keep_title))
             }
-            Action::Delete => (Edit::Delete(key.into_bytes()), false),
+            Action::Delete => EditAction::Delete(key.into_bytes()),
         };
-        ConditionalEdit { edit, precondition, keep_title }
+        ConditionalEdit { action, precondition }
     });
     Ok(Change::Edits(edits.collect()))
 }
@@ -71,11 +72,23 @@ fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, Erro
 fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> {
     let (CredentialRequest::Issue { name, .. } | CredentialRequest::Revoke { name }) = &request;
     validate_name(name).map_err(create_invalid_error)?;
-    let (edit, precondition) = match request {
-        CredentialRequest::Issue { name, token_hash } => (Edit::Put(Credential { name, token_hash }.to_record()), None),
-        CredentialRequest::Revoke { name } => (Edit::Delete(create_credential_key(&name)), Some(Precondition::Present)),
+    let (action, precondition) = match request {
+        CredentialRequest::Issue { name, token_hash } => {
+            (EditAction::Put(Put::new(Credential { name, token_hash }.to_record(), false)), None)
+        }
+        CredentialRequest::Revoke { name } => {
+            (EditAction::Delete(create_credential_key(&name)), Some(Precondition::Present))
+        }
     };
-    Ok(Change::Edits(vec![ConditionalEdit::new(edit, precondition)]))
+    Ok(Change::Edits(vec![ConditionalEdit { action, precondition }]))
+}
+
+fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
+    let Change::Edits(edits) = change else { return Ok(()) };
+    edits.par_iter_mut().with_min_len(16).try_for_each(|edit| match &mut edit.action {
+        EditAction::Put(put) => put.compress_record(view),
+        EditAction::Delete(_) => Ok(()),
+    })
 }
 
 /// Parses the body of `request` as a `T`, queues the result of `convert`, and waits for the acknowledgment.
@@ -86,17 +99,17 @@ async fn submit_change<T: DeserializeOwned + 'static>(
 ) -> ApiResult<Json<EditReply>> {
     let request_id = compute_request_id(request.headers(), credential.as_ref())?;
     let (body, _permit) = state.read_body(request.into_body()).await?;
-    let is_small = body.len() <= SMALL_BODY_BYTES;
+    let store = state.replica.table.store.clone();
     let parse_request = move || {
         let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });
-        parse_json(&body).and_then(convert).map(|change| Request {
-            change,
-            record,
-            credential,
-            is_partly_applied: false,
-        })
+        let mut change = match parse_json(&body).and_then(convert) {
+            Ok(change) => change,
+            Err(error) => return Ok(Err(error)),
+        };
+        compress_records(&mut change, &store.get_view()?)?;
+        Ok(Ok(Request { change, record, credential, is_partly_applied: false }))
     };
-    let request = if is_small { parse_request() } else { run_blocking(|| Ok(parse_request())).await? }?;
+    let request = run_blocking(parse_request).await??;
 
     let (replica, started_at) = (&state.replica, Instant::now());
     let _open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);

@@ -3,13 +3,12 @@
 use axum::body::Body;
 use axum::{Extension, Json};
 use tpir_protocol::edit::{ReadReply, ReadRequest, TableInfo, UserRecord, compute_content_hash, compute_value_hash};
-use tpir_table::validate_key;
+use tpir_table::{MatrixId, validate_key};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
 use super::state::run_blocking;
 use super::validation::parse_json;
-use crate::local_table::read_record;
 use crate::rejection::convert_table_error;
 
 pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ReadReply>> {
@@ -19,7 +18,7 @@ pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) 
     let view = caller.read_current_view().await?;
     let version = view.get_position().version;
     let record = run_blocking(move || {
-        let record = read_record(&view, key.as_bytes())?;
+        let record = view.read_record(MatrixId::Records, key.as_bytes())?;
         Ok(record.map(|record| UserRecord { key, title: record.title, value: record.value }))
     })
     .await?;
@@ -30,14 +29,15 @@ pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) 
 
 pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<Json<TableInfo>> {
     let view = caller.read_current_view().await?;
-    let manifest = view.get_manifest().get_unverified();
+    let manifest = view.get_manifest();
+    let (matrix, metadata) = (&manifest.matrices.records, &view.get_metadata().records);
     Ok(Json(TableInfo {
         version: manifest.version,
-        record_count: manifest.record_count,
+        record_count: matrix.record_count,
         max_value_bytes: manifest.max_value_bytes.into(),
-        row_count: manifest.geometry.row_count() as u64,
-        row_bytes: manifest.geometry.row_bytes() as u64,
-        manifest: tpir_protocol::encode(view.get_manifest()),
-        directory: view.get_directory().to_bytes(),
+        row_count: matrix.geometry.row_count() as u64,
+        row_bytes: matrix.geometry.row_bytes() as u64,
+        manifest: tpir_protocol::encode(manifest.signed()),
+        directory: metadata.directory.to_bytes(),
     }))
 }

@@ -15,7 +15,7 @@ use tpir_protocol::edit::{
     EditorList, ErrorReply, KeyEntry, StreamLine, UserRecord, compute_content_hash, compute_value_hash,
 };
 use tpir_store::View;
-use tpir_table::{RecordRef, decode_row};
+use tpir_table::{MatrixId, Record, decode_row};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
@@ -30,27 +30,22 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn list_keys(Extension(caller): Extension<Caller>) -> ApiResult<Response> {
     stream_user_records(caller, |key, record| {
-        let value_hash = compute_value_hash(record.value);
-        let content_hash = compute_content_hash(record.title, value_hash);
+        let value_hash = compute_value_hash(&record.value);
+        let content_hash = compute_content_hash(record.title.as_deref(), value_hash);
         KeyEntry { key, value_bytes: record.value.len() as u64, value_hash, content_hash }
     })
     .await
 }
 
 pub async fn export_records(Extension(caller): Extension<Caller>) -> ApiResult<Response> {
-    stream_user_records(caller, |key, record| UserRecord {
-        key,
-        title: record.title.map(String::from),
-        value: record.value.to_vec(),
-    })
-    .await
+    stream_user_records(caller, |key, record| UserRecord { key, title: record.title, value: record.value }).await
 }
 
 pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Json<EditorList>> {
     caller.require_owner()?;
     let _permit = caller.state.admit_scan()?;
     let chunks = scan_records(caller.read_current_view().await?, |names: &mut Vec<String>, record| {
-        names.extend(parse_credential_key(record.key).map(String::from));
+        names.extend(parse_credential_key(&record.key).map(String::from));
     });
     let mut editors = chunks.try_concat().await?;
     editors.sort_unstable();
@@ -60,15 +55,15 @@ pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Jso
 /// Replies with one JSON line for each user record. A failure ends the stream without its end line.
 async fn stream_user_records<T: Serialize + 'static>(
     caller: Caller,
-    convert: fn(String, RecordRef) -> T,
+    convert: fn(String, Record) -> T,
 ) -> ApiResult<Response> {
     let permit = caller.state.admit_scan()?;
     let view = caller.read_current_view().await?;
     let version = view.get_position().version;
     let chunks = scan_records(view, move |(lines, line_count): &mut (Vec<u8>, u64), record| {
         // Only user keys are UTF-8.
-        if let Ok(key) = str::from_utf8(record.key) {
-            append_line(lines, &StreamLine::Record(convert(key.into(), record)));
+        if let Ok(key) = String::from_utf8(record.key.clone()) {
+            append_line(lines, &StreamLine::Record(convert(key, record)));
             *line_count += 1;
         }
     });
@@ -110,14 +105,16 @@ fn append_line(buffer: &mut Vec<u8>, line: &impl Serialize) {
 /// Folds the records of each chunk of rows into a `T`, in row order.
 fn scan_records<T: Default + Send + 'static>(
     view: View,
-    add_record: impl Fn(&mut T, RecordRef) + Copy + Send + 'static,
+    add_record: impl Fn(&mut T, Record) + Copy + Send + 'static,
 ) -> impl Stream<Item = Result<T, ErrorReply>> {
-    let row_count = view.get_directory().row_count();
-    let chunk_row_count = CHUNK_BYTES.div_ceil(view.get_manifest().get_unverified().geometry.row_bytes());
+    let row_count = view.get_metadata().records.directory.row_count();
+    let chunk_row_count = CHUNK_BYTES.div_ceil(view.get_manifest().matrices.records.geometry.row_bytes());
     let fold_rows = move |view: View, row_indices: Range<u32>| {
         let mut chunk = T::default();
         for row_index in row_indices {
-            decode_row(&view.read_row(row_index)?)?.into_iter().for_each(|record| add_record(&mut chunk, record));
+            for stored in decode_row(&view.read_row(MatrixId::Records, row_index)?)? {
+                add_record(&mut chunk, view.get_metadata().records.dictionary.decode_record(stored)?);
+            }
         }
         Ok(chunk)
     };

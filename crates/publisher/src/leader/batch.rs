@@ -4,20 +4,22 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 use tokio::sync::oneshot;
-use tpir_placement::{Edit, PlacementError, Plan, Planner, RowReader};
+use tpir_placement::{Edit, PlacementError};
 use tpir_protocol::edit::{
     ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_content_hash, compute_value_hash,
 };
-use tpir_search::{IndexError, TitleChange, update_index};
 use tpir_store::{Position, View};
-use tpir_table::{Hash, Manifest, Record, RequestRecord};
+use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, TableError};
 
 use crate::config::EditSettings;
-use crate::local_table::{LocalTable, RowCache};
+use crate::index::IndexedFields;
+use crate::local_table::{LocalTable, Planners};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
-use crate::session::{Change, ConditionalEdit, Outcome, Request, RequestClass, RequestQueue};
+use crate::session::{Change, ConditionalEdit, EditAction, Outcome, Request, RequestClass, RequestQueue};
+use crate::version_plan::{PlanError, RecordEdit, RowCache, VersionPlan};
 
 /// The limit on the rows that hold the keys of one request, times the row width. Every node holds a version's rows in
 /// memory.
@@ -60,12 +62,10 @@ enum RequestError {
 struct BatchBuilder<'a> {
     view: &'a View,
     settings: &'a EditSettings,
-    plan: Plan<'a>,
+    plan: VersionPlan<'a>,
     version: u64,
     /// The body hash of each accepted request, by request id.
     body_hashes: BTreeMap<Hash, Hash>,
-    /// The size of the records, with the accepted requests.
-    record_bytes: u64,
 }
 
 pub fn build_batch(
@@ -75,20 +75,19 @@ pub fn build_batch(
     head: Position,
     BatchParameters { version, budgets, mut is_version_required }: BatchParameters,
 ) -> Result<Batch> {
-    let (view, planner) = table.load_planner()?;
+    let (view, planners) = table.load_planners()?;
     ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
-    let row_cache = RowCache::new(&view);
-    let read_row = |row_index| row_cache.read_row(row_index);
-    let (plan, record_bytes) = (planner.start_plan(&read_row), view.get_manifest().get_unverified().record_bytes);
-    let mut builder = BatchBuilder { view: &view, settings, plan, version, body_hashes: BTreeMap::new(), record_bytes };
+    let rows = RowCache::new(&view);
+    let plan = VersionPlan::new(&rows, &planners);
+    let mut builder = BatchBuilder { view: &view, settings, plan, version, body_hashes: BTreeMap::new() };
 
     let (mut replies, mut cumulative_bytes) = (Vec::new(), [0; 2]);
     for class in RequestClass::ALL {
         // Later arrivals wait for the next version, so that planning ends under any load.
         let mut requests = std::iter::from_fn(|| queue.pop_front(class)).take(queue.count_requests(class));
-        let byte_limit = builder.plan.changed_bytes() + budgets[class as usize];
+        let byte_limit = builder.plan.count_changed_bytes() + budgets[class as usize];
         let deadline = Instant::now() + MAX_PLANNING_TIME;
-        while builder.plan.changed_bytes() < byte_limit
+        while builder.plan.count_changed_bytes() < byte_limit
             && Instant::now() < deadline
             && let Some(mut queued) = requests.next()
         {
@@ -115,37 +114,32 @@ pub fn build_batch(
             };
             replies.push((queued.reply, outcome));
         }
-        cumulative_bytes[class as usize] = builder.plan.changed_bytes();
+        cumulative_bytes[class as usize] = builder.plan.count_changed_bytes();
     }
     let [interactive_bytes, changed_bytes] = cumulative_bytes;
-    let proposal = is_version_required.then(|| builder.build_proposal(table, &planner, &read_row)).transpose()?;
+    let proposal = is_version_required.then(|| builder.build_proposal(table, &planners, &rows)).transpose()?;
     Ok(Batch { proposal, replies, interactive_bytes, changed_bytes })
 }
 
 impl BatchBuilder<'_> {
-    fn get_manifest(&self) -> &Manifest {
-        self.view.get_manifest().get_unverified()
-    }
-
-    fn build_proposal(self, table: &LocalTable, planner: &Planner, read_row: &RowReader) -> Result<Proposal> {
-        let requests: Vec<_> =
-            self.body_hashes.into_iter().map(|(id, body_hash)| RequestRecord { id, body_hash }).collect();
-        let change = self.plan.finish()?;
+    fn build_proposal(self, table: &LocalTable, planners: &Planners, rows: &RowCache) -> Result<Proposal> {
+        let requests = self.body_hashes.into_iter().map(|(id, body_hash)| RequestRecord { id, body_hash }).collect();
+        let change = self.plan.finish(requests)?;
+        let read_row = |matrix, row_index| rows.read_row(matrix, row_index);
         let transition =
-            table.store.with_state(|_, state| state.prepare_version(self.version, &change, &requests, read_row))??;
-        // Mirrors check only the changed rows, so a record lost from another row must be detected before signing.
-        planner.clone().apply(&transition).context("the planned version is inconsistent")?;
-        let changes = tpir_table::encode_changes(&change.directory_diff, &change.row_patches, &requests);
+            table.store.with_state(|_, state| state.prepare_version(self.version, &change, read_row))??;
+        table.prepare_planners(planners, &transition).context("the planned version is inconsistent")?;
+        let changes = change.encode();
         // A committed version that cannot be replicated would stop the table for good.
         let max_bytes = tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES / 4 * 3;
         ensure!(changes.len() <= max_bytes, "the version has {} bytes; the limit is {max_bytes}", changes.len());
-        Ok(Proposal { manifest: transition.manifest, changes: changes.into() })
+        Ok(Proposal { manifest: transition.manifest.into(), changes: changes.into() })
     }
 
     /// A rejected request leaves the plan unchanged.
     fn add_request(&mut self, request: &mut Request) -> Result<Decision, RequestError> {
         if let Some(record) = request.credential.as_ref().map(|credential| credential.to_record())
-            && self.plan.get_record(&record.key)?.as_ref() != Some(&record)
+            && self.plan.get_record(MatrixId::Records, &record.key)?.as_ref() != Some(&record)
         {
             return Err(create_unauthorized_error().into());
         }
@@ -181,69 +175,65 @@ impl BatchBuilder<'_> {
         }
     }
 
-    fn add_edits(&mut self, mut conditional_edits: Vec<ConditionalEdit>) -> Result<Decision, RequestError> {
-        let (mut title_changes, mut record_bytes) = (Vec::new(), self.record_bytes);
-        for (operation_index, conditional_edit) in conditional_edits.iter_mut().enumerate() {
-            let old_record = self.plan.get_record(conditional_edit.get_key())?;
-            check_precondition(conditional_edit.precondition, old_record.as_ref())
-                .map_err(|error| error.with_operation_index(operation_index))?;
-            let mut new_title = None;
-            if let Edit::Put(record) = &mut conditional_edit.edit {
-                if conditional_edit.keep_title {
-                    record.title = old_record.as_ref().and_then(|old_record| old_record.title.clone());
-                }
-                let validation = record.validate(self.get_manifest().max_value_bytes);
-                validation.map_err(|error| convert_table_error(error).with_operation_index(operation_index))?;
-                record_bytes += record.encoded_bytes() as u64;
-                new_title = record.title.clone();
-            }
-            record_bytes -= old_record.as_ref().map_or(0, Record::encoded_bytes) as u64;
-            let old_title = old_record.and_then(|record| record.title);
-            if old_title != new_title {
-                title_changes.push(TitleChange { key: conditional_edit.get_key().to_vec(), old_title, new_title });
-            }
+    fn add_edits(&mut self, conditional_edits: Vec<ConditionalEdit>) -> Result<Decision, RequestError> {
+        self.check_row_bytes(&conditional_edits)?;
+        let edits = conditional_edits.into_par_iter().with_min_len(16).enumerate();
+        let edits: Vec<_> = edits.map(|(operation_index, edit)| self.resolve_edit(edit, operation_index)).collect();
+        // Collected in order, so that the error is that of the first invalid operation.
+        let prepared = self.plan.prepare_edits(edits.into_iter().collect::<Result<_, _>>()?)?;
+        if prepared.get_record_bytes() > self.plan.get_records_plan().get_record_bytes() {
+            self.check_table_bytes(prepared.get_record_bytes())?;
         }
-        if record_bytes > self.record_bytes {
-            self.check_table_bytes(record_bytes)?;
-        }
-        let index_edits = self.compute_index_edits(&title_changes)?;
-        self.check_row_bytes(conditional_edits.iter().chain(&index_edits))?;
-        self.plan.add_request(conditional_edits.into_iter().chain(index_edits).map(|conditional| conditional.edit))?;
-        self.record_bytes = record_bytes;
+        self.plan.commit_edits(prepared);
         Ok(Decision::Applied)
     }
 
-    fn compute_index_edits(&self, title_changes: &[TitleChange]) -> Result<Vec<ConditionalEdit>, RequestError> {
-        let read_value = |key: &[u8]| Ok::<_, RequestError>(self.plan.get_record(key)?.map(|record| record.value));
-        let edits = update_index(title_changes, read_value)?.into_iter().map(|page| match page.value {
-            Some(value) => Edit::Put(Record { key: page.key, title: None, value }),
-            None => Edit::Delete(page.key),
-        });
-        Ok(edits.map(|edit| ConditionalEdit::new(edit, None)).collect())
+    /// Checks `edit` against the record that it replaces.
+    fn resolve_edit(&self, edit: ConditionalEdit, operation_index: usize) -> Result<RecordEdit, RequestError> {
+        let old_record = self.plan.get_record(MatrixId::Records, edit.get_key())?;
+        check_precondition(edit.precondition, old_record.as_ref())
+            .map_err(|error| error.with_operation_index(operation_index))?;
+        let old_fields = old_record.as_ref().and_then(IndexedFields::from_record);
+        match edit.action {
+            EditAction::Put(mut put) => {
+                let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
+                put.inherit_fields(old_record.as_ref());
+                put.record.validate(self.plan.max_value_bytes).map_err(convert_error)?;
+                let new_fields = IndexedFields::from_record(&put.record);
+                let edit = Edit::Put(put.into_stored_record(self.view).map_err(convert_error)?);
+                Ok(RecordEdit { edit, old_fields, new_fields })
+            }
+            EditAction::Delete(key) => Ok(RecordEdit { edit: Edit::Delete(key), old_fields, new_fields: None }),
+        }
     }
 
     /// Runs before the first step only, since the steps themselves raise the row count.
     fn check_reservation(&self, reservation: ReserveRequest) -> Result<(), ErrorReply> {
-        let max_value_bytes = reservation.max_value_bytes.unwrap_or(0);
+        if let Some(limit) = reservation.max_value_bytes.filter(|&limit| limit > MAX_VALUE_BYTES) {
+            return Err(convert_table_error(TableError::ValueLimitTooLarge(limit)));
+        }
         let header_bytes = reservation.record_count.saturating_mul(tpir_table::RECORD_HEADER_BYTES as u64);
-        self.check_table_bytes(self.record_bytes.saturating_add(reservation.total_bytes).saturating_add(header_bytes))?;
-        self.check_table_bytes(self.get_manifest().geometry.row_count() as u64 * u64::from(max_value_bytes))
+        let record_bytes = self.plan.get_records_plan().get_record_bytes();
+        self.check_table_bytes(record_bytes.saturating_add(reservation.total_bytes).saturating_add(header_bytes))
     }
 
     fn add_reservation(&mut self, reservation: ReserveRequest) -> Result<Decision, RequestError> {
         let ReserveRequest { record_count, total_bytes, max_value_bytes } = reservation;
-        let is_reached = self.plan.reserve_with_value_limit(record_count, total_bytes, max_value_bytes.unwrap_or(0))?;
-        Ok(if is_reached { Decision::Applied } else { Decision::Incomplete })
+        if !self.plan.reserve_records(record_count, total_bytes)? {
+            return Ok(Decision::Incomplete);
+        }
+        self.plan.max_value_bytes = self.plan.max_value_bytes.max(max_value_bytes.unwrap_or(0));
+        Ok(Decision::Applied)
     }
 
     fn check_table_bytes(&self, table_bytes: u64) -> Result<(), ErrorReply> {
         self.settings.check_table_bytes(table_bytes).map_err(|error| ErrorReply::new(ErrorCode::TableFull, error))
     }
 
-    fn check_row_bytes<'a>(&self, edits: impl Iterator<Item = &'a ConditionalEdit>) -> Result<(), ErrorReply> {
-        let rows: HashSet<u32> =
-            edits.map(|edit| self.view.get_directory().locate_variable_time(edit.get_key())).collect();
-        let row_bytes = rows.len() * self.get_manifest().geometry.row_bytes();
+    fn check_row_bytes(&self, edits: &[ConditionalEdit]) -> Result<(), ErrorReply> {
+        let directory = &self.view.get_metadata().records.directory;
+        let rows: HashSet<u32> = edits.iter().map(|edit| directory.locate_variable_time(edit.get_key())).collect();
+        let row_bytes = rows.len() * self.view.get_manifest().matrices.records.geometry.row_bytes();
         if row_bytes <= MAX_REQUEST_ROW_BYTES {
             return Ok(());
         }
@@ -270,18 +260,14 @@ impl From<ErrorReply> for RequestError {
     }
 }
 
-impl From<PlacementError> for RequestError {
-    fn from(error: PlacementError) -> Self {
+impl From<PlanError> for RequestError {
+    fn from(error: PlanError) -> Self {
         match error {
-            PlacementError::Invalid(error) => convert_table_error(error).into(),
-            PlacementError::TableFull => ErrorReply::new(ErrorCode::TableFull, error).into(),
-            PlacementError::Storage { .. } => Self::Internal(error.into()),
+            PlanError::Placement(PlacementError::Invalid(error)) => convert_table_error(error).into(),
+            PlanError::Placement(PlacementError::TableFull) => ErrorReply::new(ErrorCode::TableFull, error).into(),
+            PlanError::Placement(PlacementError::Storage { .. }) | PlanError::Storage(_) => {
+                Self::Internal(error.into())
+            }
         }
-    }
-}
-
-impl From<IndexError> for RequestError {
-    fn from(error: IndexError) -> Self {
-        ErrorReply::new(ErrorCode::InvalidRequest, format!("cannot update the search index: {error}")).into()
     }
 }

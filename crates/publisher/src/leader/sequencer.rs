@@ -170,7 +170,7 @@ impl Sequencer<'_> {
     /// Returns once the version is committed, signed and in this replica's store.
     async fn commit_proposal(&mut self, proposal: Proposal) -> Result<()> {
         ensure!(proposal.manifest.previous_hash == self.head.manifest_hash, "the store changed during planning");
-        let position = Position::from(&proposal.manifest);
+        let position = Position::from(&*proposal.manifest);
         let (responder, completion) = ProgressResponder::complete_only();
         // `with_leader` refuses the entry in a later term, where it might not follow its predecessor.
         self.raft.write(proposal).with_leader(self.leader_id).responder(responder).await?;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tpir_net::HttpClient;
 use tpir_node::Node;
 use tpir_store::Position;
-use tpir_table::SigningKey;
+use tpir_table::ManifestSigner;
 
 use super::log_file::Header;
 use super::log_store::LogStore;
@@ -41,7 +41,7 @@ pub struct Member {
 
 impl Member {
     /// Blocks while the log is read.
-    pub fn open(config: &Config, node: &Node, sources: Arc<Sources>, signing_key: SigningKey) -> Result<Self> {
+    pub fn open(config: &Config, node: &Node, sources: Arc<Sources>, signer: ManifestSigner) -> Result<Self> {
         let log = LogStore::open(&config.data_directory)?;
         let replica_count = node.deployment().publishers.len();
         let stored_count = log.get_header().replica_count.unwrap_or(replica_count);
@@ -53,7 +53,7 @@ impl Member {
             replica_index: config.replica_index,
             settings: config.raft,
             data_directory: config.data_directory.clone(),
-            state_machine: StateMachine::new(log.clone(), sources.clone(), signing_key),
+            state_machine: StateMachine::new(log.clone(), sources.clone(), signer),
             log,
             network: NetworkFactory::new(node),
             sources,

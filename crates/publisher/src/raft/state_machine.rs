@@ -13,7 +13,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::sync::watch;
 use tpir_store::{Position, StoreError};
-use tpir_table::{SignedManifest, SigningKey, TableError, VersionRecord};
+use tpir_table::{Manifest, ManifestSigner, TableError, VersionRecord};
 
 use super::log_file::Header;
 use super::log_store::LogStore;
@@ -26,14 +26,14 @@ pub type Raft = openraft::Raft<TypeConfig, StateMachine>;
 pub struct StateMachine {
     log: LogStore,
     sources: Arc<Sources>,
-    signing_key: SigningKey,
+    signer: ManifestSigner,
     pub checkpoint: watch::Sender<Checkpoint>,
 }
 
 impl StateMachine {
-    pub fn new(log: LogStore, sources: Arc<Sources>, signing_key: SigningKey) -> Self {
+    pub fn new(log: LogStore, sources: Arc<Sources>, signer: ManifestSigner) -> Self {
         let checkpoint = watch::Sender::new(log.get_header().checkpoint.unwrap_or_default());
-        Self { log, sources, signing_key, checkpoint }
+        Self { log, sources, signer, checkpoint }
     }
 
     /// Returns once the store has the version of `proposal` or a later one.
@@ -41,15 +41,15 @@ impl StateMachine {
         let is_applied = |head: Position| head.version >= proposal.manifest.version;
         let is_sufficient = |head: Position| is_applied(head) || head.manifest_hash == proposal.manifest.previous_hash;
         while !is_applied(self.sources.catch_up_until(is_sufficient).await) {
-            let manifest = SignedManifest::sign(proposal.manifest.clone(), &self.signing_key);
+            let manifest = self.signer.sign(Manifest::clone(&proposal.manifest))?;
             let (table, changes) = (self.sources.table.clone(), proposal.changes.clone());
             let disk_monitor = self.log.disk_monitor.clone();
             let append = move || {
-                let record = VersionRecord::decode(manifest, &changes, table.store.get_publisher_key())?;
+                let record = VersionRecord::decode(manifest, &changes)?;
                 let guard = disk_monitor.track_write();
                 let transition = table.store.append(&record)?;
                 drop(guard);
-                table.advance_planner(&transition);
+                table.advance_planners(&transition);
                 Ok(())
             };
             match tokio::task::spawn_blocking(append).await? {
@@ -98,7 +98,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                 }
                 EntryPayload::Normal(proposal) => {
                     self.apply_proposal(&proposal).await.map_err(|error| io::Error::other(format!("{error:#}")))?;
-                    checkpoint.committed_position = Some(Position::from(&proposal.manifest));
+                    checkpoint.committed_position = Some(Position::from(&*proposal.manifest));
                 }
             }
             self.checkpoint.send_replace(checkpoint);

@@ -7,7 +7,8 @@ use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, RaftLogReader, StorageError};
 use tempfile::TempDir;
 use tpir_store::Store;
-use tpir_table::{SigningKey, TableId};
+use tpir_table::ManifestSigner;
+use tpir_testing::table::{get_signing_key, get_verifier};
 
 use super::log_store::LogStore;
 use super::state_machine::StateMachine;
@@ -19,11 +20,11 @@ struct Builder;
 
 impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for Builder {
     async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<TypeConfig>> {
-        let (directory, signing_key) = (tempfile::tempdir().unwrap(), SigningKey::from_bytes(&[7; 32]));
-        let store = Store::open(directory.path(), (&signing_key).into(), TableId([1; 16])).unwrap();
+        let (directory, signer) = (tempfile::tempdir().unwrap(), ManifestSigner::new(get_signing_key()));
+        let store = Store::open(directory.path(), get_verifier()).unwrap();
         let sources = Arc::new(Sources::with_clients(LocalTable::new(store), Vec::new(), Vec::new()));
         let log = LogStore::open(directory.path()).unwrap();
-        Ok((directory, log.clone(), StateMachine::new(log, sources, signing_key)))
+        Ok((directory, log.clone(), StateMachine::new(log, sources, signer)))
     }
 }
 

@@ -24,8 +24,8 @@ pub type Snapshot = SnapshotOf<TypeConfig, Checkpoint>;
 /// An unsigned version. It fixes the manifest's bytes, so every replica signs the same manifest once it is committed.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
-    pub manifest: Manifest,
-    /// The output of `VersionRecord::encode_changes`.
+    pub manifest: Box<Manifest>,
+    /// The output of `TableChange::encode`.
     pub changes: Bytes,
 }
 

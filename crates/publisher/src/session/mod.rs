@@ -1,9 +1,11 @@
 //! What the API's handlers share with the leader's loop: the current session and its queue of requests.
 
+mod edit;
 mod leadership;
 mod queue;
 mod request;
 
+pub use edit::{ConditionalEdit, EditAction, Put};
 pub use leadership::{Leadership, Session};
 pub use queue::{Outcome, RequestQueue};
-pub use request::{Change, ConditionalEdit, Request, RequestClass};
+pub use request::{Change, Request, RequestClass};

@@ -1,9 +1,9 @@
 //! A parsed request that changes the table.
 
-use tpir_placement::Edit;
-use tpir_protocol::edit::{Precondition, ReserveRequest};
+use tpir_protocol::edit::ReserveRequest;
 use tpir_table::RequestRecord;
 
+use super::edit::ConditionalEdit;
 use crate::credentials::Credential;
 
 /// A request with more operations is a bulk request.
@@ -25,13 +25,6 @@ pub enum Change {
     Reserve(ReserveRequest),
 }
 
-pub struct ConditionalEdit {
-    pub edit: Edit,
-    pub precondition: Option<Precondition>,
-    /// A put takes its title from the record that it replaces.
-    pub keep_title: bool,
-}
-
 /// Requests are queued and paced by class, so that a bulk release does not delay single edits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestClass {
@@ -49,19 +42,6 @@ impl Request {
         match &self.change {
             Change::Edits(edits) if edits.len() <= MAX_INTERACTIVE_OPERATION_COUNT => RequestClass::Interactive,
             _ => RequestClass::Bulk,
-        }
-    }
-}
-
-impl ConditionalEdit {
-    pub fn new(edit: Edit, precondition: Option<Precondition>) -> Self {
-        Self { edit, precondition, keep_title: false }
-    }
-
-    pub fn get_key(&self) -> &[u8] {
-        match &self.edit {
-            Edit::Put(record) => &record.key,
-            Edit::Delete(key) => key,
         }
     }
 }

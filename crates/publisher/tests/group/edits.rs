@@ -8,7 +8,7 @@ use tpir_protocol::edit::{
     ReserveRequest, compute_value_hash,
 };
 use tpir_store::Store;
-use tpir_table::{INDEX_KEY_PREFIX, decode_row, synthetic};
+use tpir_table::{MatrixId, decode_row, synthetic};
 use tpir_testing::{fetch_metric, wait_until};
 
 use crate::fixture::{Fixture, RECORD_COUNT, VALUE_BYTES, create_put};
@@ -176,13 +176,18 @@ fn edits_leave_the_same_search_index_as_building_it_from_their_result() {
     fixture.kill_publisher(0);
 
     let deployment = &fixture.deployment;
-    let store = Store::open(fixture.get_data_directory(0), deployment.publisher_key, deployment.table_id).unwrap();
+    let store = Store::open(fixture.get_data_directory(0), deployment.create_verifier()).unwrap();
     let view = store.get_view().unwrap();
-    let rows: Vec<_> = (0..view.get_directory().row_count()).map(|index| view.read_row(index).unwrap()).collect();
-    let pages = rows.iter().flat_map(|row| decode_row(row).unwrap()).filter(|record| record.key[0] == INDEX_KEY_PREFIX);
+    let metadata = &view.get_metadata().index;
+    let rows: Vec<_> =
+        (0..metadata.directory.row_count()).map(|index| view.read_row(MatrixId::Index, index).unwrap()).collect();
+    let pages = rows
+        .iter()
+        .flat_map(|row| decode_row(row).unwrap())
+        .map(|stored| metadata.dictionary.decode_record(stored).unwrap());
     let expected = tpir_search::build_index([(b"a".to_vec(), "Allergic rhinitis".into())]).unwrap();
     assert_eq!(
         BTreeMap::from_iter(pages.map(|page| (page.key, page.value))),
-        BTreeMap::from_iter(expected.iter().map(|page| (&page.key[..], &page.value[..]))),
+        BTreeMap::from_iter(expected.into_iter().map(|page| (page.key, page.value))),
     );
 }

@@ -21,7 +21,7 @@ fn invalid_input_leaves_the_data_directory_empty_and_a_table_is_never_overwritte
     assert!(create(None, |index| synthetic::generate_record(index / 2, 1)).unwrap_err().contains("same key"));
 
     let manifest = create(None, create_large).unwrap();
-    assert_eq!((manifest.version, manifest.record_count, manifest.max_value_bytes), (1, 10, 5000));
+    assert_eq!((manifest.version, manifest.matrices.records.record_count, manifest.max_value_bytes), (1, 10, 5000));
     assert!(create(None, create_large).unwrap_err().contains("is not empty"));
 }
 

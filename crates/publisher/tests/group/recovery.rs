@@ -17,8 +17,13 @@ use crate::fixture::{Fixture, create_put, spawn_node};
 
 /// Claims an intact disk at `version`, and never answers a request for data.
 async fn run_lying_mirror(config: NodeConfig, version: u64) -> anyhow::Result<()> {
-    let status = SourceStatus { is_confirmed_leader: true, is_disk_intact: true };
-    let reply = encode(&HeadReply { position: Some(Position { version, manifest_hash: [9; 32] }), status, token: 0 });
+    let status = SourceStatus { is_confirmed_leader: true, is_disk_intact: true, ready_draft_hash: None };
+    let reply = encode(&HeadReply {
+        position: Some(Position { version, manifest_hash: [9; 32] }),
+        status,
+        token: 0,
+        draft_order: Default::default(),
+    });
     let router = Router::new().route(HEAD_PATH, post(reply)).fallback(std::future::pending::<()>);
     Node::start("mirror", &config).await?.serve(router).await
 }
@@ -113,7 +118,7 @@ fn forced_recovery_outranks_the_missing_mirrors_which_keep_their_copies() {
     assert_eq!(fixture.read_value("a"), None);
     let (directory, deployment) = (fixture.mirror_configs[3].data_directory.join("superseded-1"), &fixture.deployment);
     wait_until("the table is kept", || directory.join("table-1").exists());
-    let store = tpir_store::Store::open(&directory, deployment.publisher_key, deployment.table_id).unwrap();
+    let store = tpir_store::Store::open(&directory, deployment.create_verifier()).unwrap();
     assert_eq!(store.get_position().unwrap().version, lost_version);
 }
 

@@ -1,0 +1,67 @@
+//! One operation of a request, and its compression ahead of the sequencer.
+
+use anyhow::Result;
+use tpir_protocol::edit::Precondition;
+use tpir_store::View;
+use tpir_table::{LayoutId, MatrixId, Record, StoredRecord, TableError};
+
+pub struct ConditionalEdit {
+    pub action: EditAction,
+    pub precondition: Option<Precondition>,
+}
+
+pub enum EditAction {
+    Put(Put),
+    Delete(Vec<u8>),
+}
+
+pub struct Put {
+    pub record: Record,
+    /// The record takes its title and hints from the one that it replaces.
+    keep_title: bool,
+    /// `record`, encoded with the dictionary of a layout.
+    encoding: Option<(LayoutId, StoredRecord)>,
+}
+
+impl ConditionalEdit {
+    pub fn get_key(&self) -> &[u8] {
+        match &self.action {
+            EditAction::Put(put) => &put.record.key,
+            EditAction::Delete(key) => key,
+        }
+    }
+}
+
+impl Put {
+    pub fn new(record: Record, keep_title: bool) -> Self {
+        Self { record, keep_title, encoding: None }
+    }
+
+    /// Encodes the record as the successor of `view` would, so that the sequencer rarely has to. An invalid record is
+    /// left for the sequencer to reject. Blocks.
+    pub fn compress_record(&mut self, view: &View) -> Result<()> {
+        if self.keep_title {
+            self.inherit_fields(view.read_record(MatrixId::Records, &self.record.key)?.as_ref());
+        }
+        let encoding = view.get_metadata().records.dictionary.encode_record(&self.record).ok();
+        self.encoding = encoding.map(|stored| (view.get_manifest().layout_id, stored));
+        Ok(())
+    }
+
+    /// Takes the fields that the put keeps from `old_record`, which it replaces.
+    pub fn inherit_fields(&mut self, old_record: Option<&Record>) {
+        let absent = Record::default();
+        let Record { title, hints, .. } = old_record.unwrap_or(&absent);
+        if self.keep_title && (title, hints) != (&self.record.title, &self.record.hints) {
+            (self.record.title, self.record.hints, self.encoding) = (title.clone(), hints.clone(), None);
+        }
+    }
+
+    /// Returns the record in the encoding of `view`.
+    pub fn into_stored_record(self, view: &View) -> Result<StoredRecord, TableError> {
+        match self.encoding {
+            Some((layout_id, stored)) if layout_id == view.get_manifest().layout_id => Ok(stored),
+            _ => view.get_metadata().records.dictionary.encode_record(&self.record),
+        }
+    }
+}
