@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use serde::Serialize;
@@ -153,9 +153,8 @@ async fn fetch_served_version(config: &ClientConfig, client: HttpClient) -> Resu
     let request = timeout(REQUEST_TIMEOUT, client.post(HEAD_PATH, Bytes::new(), MAX_HEAD_REPLY_BYTES));
     let reply: HeadReply = tpir_protocol::decode(&request.await.with_context(|| format!("no reply from {address}"))??)?;
     let range = reply.status.range.with_context(|| format!("{address} is loading, has no lease or lacks a shard"))?;
-    let manifest = range.newest.verify(&config.publisher_key)?;
-    ensure!(manifest.table_id == config.table_id, "{address} serves another table");
-    Ok(manifest.version)
+    let manifest = range.newest.with_context(|| format!("{address} sent no manifest"))?;
+    Ok(config.create_verifier().verify(&manifest).with_context(|| format!("{address} sent a bad manifest"))?.version)
 }
 
 async fn fetch_publisher_statuses(config: Option<EditorConfig>) -> Result<Vec<PublisherStatus>> {

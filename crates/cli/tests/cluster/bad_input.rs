@@ -4,7 +4,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use tpir_net::{HttpClient, NetError, TlsClientConfig};
-use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH, HeadReply, QUERY_PATH, QueryRequest};
+use tpir_protocol::lookup::{HEAD_PATH, HeadReply, METADATA_PATH, QUERY_PATH, QueryKind, QueryRequest};
 use tpir_protocol::{decode, encode};
 use tpir_testing::{fetch_metric, wait_until};
 
@@ -109,17 +109,20 @@ async fn scan_server_rejects_malformed_requests_and_keeps_serving() {
         HttpClient::new(&operator.endpoints[0], &TlsClientConfig::new(&operator.ca_certificate_pem, None).unwrap());
     let send_request = async |path, body: Vec<u8>| client.post(path, body.into(), MAX_REPLY_BYTES).await;
     let head: HeadReply = decode(&send_request(HEAD_PATH, Vec::new()).await.unwrap()).unwrap();
-    let manifest = head.status.range.unwrap().newest.get_unverified().clone();
+    let manifest =
+        fixture.load_client_config().create_verifier().verify(&head.status.range.unwrap().newest.unwrap()).unwrap();
     let encode_query = |share_bytes| {
         let share = &vec![0; share_bytes];
         encode(&QueryRequest {
             priority: 255,
             version: manifest.version,
-            manifest_hash: manifest.compute_hash(),
+            manifest_hash: manifest.hash(),
+            matrix: tpir_table::MatrixId::Records,
+            kind: QueryKind::Quorum { is_resend: false },
             share,
         })
     };
-    let share_bytes = manifest.geometry.share_bytes();
+    let share_bytes = manifest.matrices.records.geometry.share_bytes();
     let valid_query = encode_query(share_bytes);
 
     for (case, path, body) in [
@@ -131,11 +134,13 @@ async fn scan_server_rejects_malformed_requests_and_keeps_serving() {
         ("short share", QUERY_PATH, encode_query(share_bytes - 1)),
         ("long share", QUERY_PATH, encode_query(share_bytes + 24)),
         ("oversized body", QUERY_PATH, encode_query(4 << 20)),
-        ("malformed directory request", DIRECTORY_PATH, vec![0xff; 40]),
+        ("malformed metadata request", METADATA_PATH, vec![0xff; 40]),
     ] {
         let result = send_request(path, body).await;
         let Err(NetError::Status { status, message }) = result else { panic!("{case}: {result:?}") };
         assert!(status.is_client_error() && !message.is_empty(), "{case}: {status} {message}");
     }
-    assert!(send_request(QUERY_PATH, valid_query).await.unwrap().len() > manifest.geometry.answer_bytes());
+    assert!(
+        send_request(QUERY_PATH, valid_query).await.unwrap().len() > manifest.matrices.records.geometry.answer_bytes()
+    );
 }

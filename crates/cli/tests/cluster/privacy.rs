@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use tpir_client::{ClientFactory, NetError, Transport};
-use tpir_protocol::lookup::{HEAD_PATH, HeadReply, QUERY_PATH, QueryRequest};
+use tpir_protocol::lookup::{HEAD_PATH, HeadReply, QUERY_PATH, QueryKind, QueryRequest};
 use tpir_protocol::{decode, encode};
 use tpir_testing::fetch_http;
 
@@ -32,10 +32,17 @@ async fn share_reaches_no_other_operator_and_no_trace_log_or_metric() {
         transport.post(operator, &config.operators[0].endpoints[0], path, body, MAX_REPLY_BYTES)
     };
     let head: HeadReply = decode(&post_to_first_operator(0, HEAD_PATH, Bytes::new()).await.unwrap()).unwrap();
-    let manifest = head.status.range.unwrap().newest.get_unverified().clone();
+    let manifest = config.create_verifier().verify(&head.status.range.unwrap().newest.unwrap()).unwrap();
     let encode_query = |extra_bytes| {
-        let share = &vec![MARKER_BYTE; manifest.geometry.share_bytes() + extra_bytes];
-        encode(&QueryRequest { priority: 0, version: manifest.version, manifest_hash: manifest.compute_hash(), share })
+        let share = &vec![MARKER_BYTE; manifest.matrices.records.geometry.share_bytes() + extra_bytes];
+        encode(&QueryRequest {
+            priority: 0,
+            version: manifest.version,
+            manifest_hash: manifest.hash(),
+            matrix: tpir_table::MatrixId::Records,
+            kind: QueryKind::Quorum { is_resend: false },
+            share,
+        })
     };
     post_to_first_operator(0, QUERY_PATH, encode_query(0).into()).await.unwrap();
     assert!(matches!(

@@ -8,8 +8,9 @@ use tpir_net::{HttpClient, Identity, NetError, TlsClientConfig};
 use tpir_protocol::edit::{EditRequest, Operation, ReserveRequest};
 use tpir_protocol::lookup::{DirectoryContent, Refusal};
 use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
-use tpir_table::synthetic::generate_record;
+use tpir_table::synthetic::{generate_record, generate_value};
 use tpir_table::{GENESIS_VERSION, Manifest};
+use tpir_testing::table::sign_manifest;
 
 use crate::fixture::{Fixture, SYNTHETIC_RECORD_COUNT, SYNTHETIC_VALUE_BYTES};
 use crate::scan_client::{ScanClient, Snapshot};
@@ -49,16 +50,16 @@ async fn every_operator_proves_old_and_new_versions_after_rows_are_added_and_wid
     let (client, editor) = (ScanClient::new(&fixture), create_editor(&fixture));
 
     let mut snapshots = Vec::new();
-    for (record_count, max_value_bytes) in [(0, None), (400_000, None), (0, Some(20_000))] {
+    for (record_count, max_value_bytes) in [(0, None), (1_200_000, None), (0, Some(30_000))] {
         let total_bytes = record_count * SYNTHETIC_VALUE_BYTES as u64;
         editor.reserve_capacity(ReserveRequest { record_count, total_bytes, max_value_bytes }).await.unwrap();
-        let value = vec![snapshots.len() as u8 + 1; max_value_bytes.unwrap_or(1) as usize];
+        let value = generate_value(snapshots.len() as u64, max_value_bytes.unwrap_or(1) as usize);
         let version = put_values(&editor, ["edited".into()], &value).await;
         snapshots.push((client.fetch_snapshot(version).await, value));
     }
-    let [initial, extended, widened] = [0, 1, 2].map(|index| snapshots[index].0.manifest.geometry);
-    // 4096 pairs fill two bands and one group of the second proof tier.
-    assert!(initial.pair_count == 64 && extended.pair_count > 4096, "{initial:?} {extended:?}");
+    let [initial, extended, widened] = [0, 1, 2].map(|index| snapshots[index].0.manifest.matrices.records.geometry);
+    // 4096 groups fill two bands and one span of the second proof tier.
+    assert!(initial.group_count == 64 && extended.group_count > 4096, "{initial:?} {extended:?}");
     assert!(extended.row_block_count < widened.row_block_count, "{extended:?} {widened:?}");
 
     join_all(snapshots.iter().map(async |(snapshot, expected)| {
@@ -77,12 +78,13 @@ async fn directory_diffs_lead_to_newer_and_older_versions() {
     let mut snapshots = Vec::new();
     for batch_index in 0..3 {
         let keys = (0..30).map(|index| format!("added-{batch_index}-{index}"));
-        snapshots.push(client.fetch_snapshot(put_values(&editor, keys, &[1; 500]).await).await);
+        snapshots.push(client.fetch_snapshot(put_values(&editor, keys, &generate_value(1, 500)).await).await);
     }
 
     for (base_index, target_index) in [(0, 1), (0, 2), (1, 1), (2, 1), (2, 0)] {
         let (base, target) = (&snapshots[base_index], &snapshots[target_index]);
-        let content = client.fetch_directory(&target.manifest, Some(base.manifest.directory_hash)).await;
+        let content =
+            client.fetch_directory(&target.manifest, Some(base.manifest.matrices.records.directory_hash)).await;
         let Ok(DirectoryContent::Diffs(diffs)) = content else { panic!("{base_index} to {target_index}: {content:?}") };
         assert_eq!(diffs.is_empty(), base_index == target_index);
         let mut directory = base.directory.clone();
@@ -90,7 +92,9 @@ async fn directory_diffs_lead_to_newer_and_older_versions() {
         assert_eq!(directory, target.directory);
     }
     let content = client.fetch_directory(&snapshots[0].manifest, Some([0; 32])).await;
-    assert!(matches!(content, Ok(DirectoryContent::Whole(directory)) if directory == snapshots[0].directory));
+    assert!(
+        matches!(content, Ok(DirectoryContent::Whole(directory)) if directory.unpack().unwrap() == snapshots[0].directory)
+    );
 }
 
 #[tokio::test]
@@ -101,9 +105,9 @@ async fn version_that_a_server_does_not_hold_is_refused() {
     let new = client.fetch_snapshot(fixture.put_value("key", b"new")).await;
     let version = new.manifest.version;
     for manifest in
-        [Manifest { version: version + 1, ..new.manifest.clone() }, Manifest { version, ..old.manifest.clone() }]
+        [Manifest { version: version + 1, ..(*new.manifest).clone() }, Manifest { version, ..(*old.manifest).clone() }]
     {
-        let unknown = Snapshot { manifest, directory: new.directory.clone() };
+        let unknown = Snapshot { manifest: sign_manifest(manifest), directory: new.directory.clone() };
         assert_eq!(client.query_value(&unknown, "key").await, Err(Refusal::VersionUnknown));
         assert_eq!(client.fetch_directory(&unknown.manifest, None).await.unwrap_err(), Refusal::VersionUnknown);
     }

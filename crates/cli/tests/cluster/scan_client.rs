@@ -8,11 +8,11 @@ use tpir_net::{HttpClient, TlsClientConfig};
 use tpir_pir::{Quorum, decode_answers, generate_shares};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{
-    DIRECTORY_PATH, DirectoryContent, DirectoryReply, DirectoryRequest, HEAD_PATH, HeadReply, QUERY_PATH, QueryOutcome,
-    QueryReply, QueryRequest, Refusal,
+    DirectoryContent, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataRequest, QUERY_PATH, QueryKind,
+    QueryOutcome, QueryReply, QueryRequest, Refusal,
 };
 use tpir_protocol::{decode, encode};
-use tpir_table::{Directory, Hash, Manifest, verify_answer};
+use tpir_table::{Dictionary, Directory, Hash, ManifestVerifier, MatrixId, VerifiedManifest, verify_half};
 use tpir_testing::WAIT_TIMEOUT;
 
 use crate::fixture::Fixture;
@@ -21,10 +21,11 @@ const MAX_REPLY_BYTES: usize = 1 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One connection to the first scan server of each operator.
-pub struct ScanClient(Vec<HttpClient>);
+pub struct ScanClient(Vec<HttpClient>, ManifestVerifier);
 
+/// Of a synthetic table, which has no dictionary.
 pub struct Snapshot {
-    pub manifest: Manifest,
+    pub manifest: VerifiedManifest,
     pub directory: Directory,
 }
 
@@ -33,7 +34,8 @@ impl ScanClient {
         let create_client = |operator: &OperatorDescriptor| {
             HttpClient::new(&operator.endpoints[0], &TlsClientConfig::new(&operator.ca_certificate_pem, None).unwrap())
         };
-        Self(fixture.load_client_config().operators.iter().map(create_client).collect())
+        let config = fixture.load_client_config();
+        Self(config.operators.iter().map(create_client).collect(), config.create_verifier())
     }
 
     /// Waits until `condition` has held for each operator's head, and returns operator 1's.
@@ -52,34 +54,49 @@ impl ScanClient {
 
     /// Waits until every operator serves `min_version` or a later one, and returns operator 1's newest.
     pub async fn fetch_snapshot(&self, min_version: u64) -> Snapshot {
-        let get_manifest = |head: &HeadReply| Some(head.status.range.as_ref()?.newest.get_unverified().clone());
+        let get_manifest =
+            |head: &HeadReply| Some(self.1.verify(head.status.range.as_ref()?.newest.as_ref()?).unwrap());
         let is_current = |head: &HeadReply| get_manifest(head).is_some_and(|manifest| manifest.version >= min_version);
         let manifest = get_manifest(&self.wait_for_heads(is_current).await).unwrap();
         let content = self.fetch_directory(&manifest, None).await;
         let Ok(DirectoryContent::Whole(directory)) = content else { panic!("{content:?}") };
-        manifest.verify_directory(&directory).unwrap();
+        let directory = directory.unpack().unwrap();
+        manifest.matrices.records.verify_directory(&directory).unwrap();
         Snapshot { manifest, directory }
     }
 
     /// Asks operator 1.
     pub async fn fetch_directory(
         &self,
-        manifest: &Manifest,
-        base_directory_hash: Option<Hash>,
+        manifest: &VerifiedManifest,
+        directory_hash: Option<Hash>,
     ) -> Result<DirectoryContent, Refusal> {
-        let request = DirectoryRequest { manifest_hash: Some(manifest.compute_hash()), base_directory_hash };
-        let reply: DirectoryReply = decode(&post(&self.0[0], DIRECTORY_PATH, encode(&request)).await).unwrap();
-        reply.map(|update| update.content)
+        let request = MetadataRequest {
+            matrix: MatrixId::Records,
+            manifest_hash: Some(manifest.hash()),
+            directory_hash,
+            dictionary_hash: None,
+            public_page_hash: None,
+        };
+        let reply: MetadataReply = decode(&post(&self.0[0], METADATA_PATH, encode(&request)).await).unwrap();
+        reply.map(|update| update.directory)
     }
 
     /// Returns the first refusal, or else asserts that all 21 quorums verify.
     pub async fn query_value(&self, snapshot: &Snapshot, key: &str) -> Result<Option<Vec<u8>>, Refusal> {
         let Snapshot { manifest, directory } = snapshot;
         let row_index = directory.locate(key.as_bytes());
-        let shares = generate_shares(manifest.geometry.pair_count, row_index, &mut rand::rng());
-        let (version, manifest_hash) = (manifest.version, manifest.compute_hash());
+        let shares = generate_shares(manifest.matrices.records.geometry.group_count, row_index, &mut rand::rng());
+        let (version, manifest_hash) = (manifest.version, manifest.hash());
         let answers = join_all(self.0.iter().zip(&shares).map(async |(client, share)| {
-            let request = QueryRequest { priority: u8::MAX, version, manifest_hash, share: share.as_bytes() };
+            let request = QueryRequest {
+                priority: u8::MAX,
+                version,
+                manifest_hash,
+                matrix: MatrixId::Records,
+                kind: QueryKind::Full { is_fallback: false },
+                share: share.as_bytes(),
+            };
             match decode::<QueryReply>(&post(client, QUERY_PATH, encode(&request)).await).unwrap().outcome {
                 QueryOutcome::Answer(answer) => Ok(answer.to_vec()),
                 QueryOutcome::Refused(refusal) => Err(refusal),
@@ -89,9 +106,9 @@ impl ScanClient {
         let mut value = None;
         for quorum in Quorum::all() {
             let decoded = decode_answers(quorum, quorum.members().map(|id| &*answers[id.index()]), row_index);
-            let row = verify_answer(manifest, row_index, &decoded);
+            let row = verify_half(manifest, MatrixId::Records, row_index, &decoded);
             let row = row.unwrap_or_else(|| panic!("{quorum:?} does not verify: key={key}, version={version}"));
-            value = row.find_record(key.as_bytes()).unwrap().map(|record| record.value.to_vec());
+            value = row.find_record(key.as_bytes(), &Dictionary::default()).unwrap().map(|record| record.value);
         }
         Ok(value)
     }
