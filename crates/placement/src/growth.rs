@@ -60,7 +60,8 @@ impl Dimensions {
         }
         let headroom = 1.0 + RESERVE_HEADROOM * added_bytes as f64 / size.record_bytes as f64;
         let count_rows = |block_count| (headroom * f64::from(size.estimate_row_count(block_count))) as u32;
-        let balanced = self.grow_capacity(size, count_rows(self.row_block_count))?;
+        let row_block_count = self.row_block_count.max(size.compute_min_block_count());
+        let balanced = Self { row_block_count, ..self }.grow_capacity(size, count_rows(row_block_count))?;
         let max_block_count = (MAX_RESERVE_WIDTH_RATIO * f64::from(choose_ideal_block_count(size)?)) as u32;
         let sufficient_block_count =
             (balanced.row_block_count..=max_block_count).find(|&block_count| count_rows(block_count) <= self.row_count);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::anyhow;
 use tpir_table::{
-    Blob, Directory, Geometry, MatrixChange, MatrixSize, MetadataDiff, RECORD_HEADER_BYTES, RowPatch, StoredRecord,
-    decode_row, find_record, validate_key,
+    Blob, Directory, Geometry, MAX_VALUE_BYTES, MatrixChange, MatrixSize, MetadataDiff, RECORD_HEADER_BYTES, RowPatch,
+    StoredRecord, decode_row, find_record, validate_key,
 };
 
 use crate::growth::{Dimensions, MAX_SATURATION, count_addable_rows, count_step_rows};
@@ -177,11 +177,11 @@ impl<'a> Plan<'a> {
     /// `content_bytes`. Returns whether the capacity is reached; if not, call it again in the next version.
     pub fn reserve(&mut self, record_count: u64, content_bytes: u64) -> Result<bool, PlacementError> {
         let added_bytes = record_count.saturating_mul(RECORD_HEADER_BYTES as u64).saturating_add(content_bytes);
-        let size = MatrixSize {
-            record_count: self.size.record_count.saturating_add(record_count),
-            record_bytes: self.size.record_bytes.saturating_add(added_bytes),
-            ..self.size
-        };
+        let record_count = self.size.record_count.saturating_add(record_count);
+        let record_bytes = self.size.record_bytes.saturating_add(added_bytes);
+        let mean_record_bytes = (record_bytes / record_count.max(1)).min(MAX_VALUE_BYTES.into()) as u32;
+        let largest_record_bytes = self.size.largest_record_bytes.max(mean_record_bytes);
+        let size = MatrixSize { record_count, record_bytes, largest_record_bytes, ..self.size };
         let target = Dimensions::from_layout(&self.layout).choose_for_reservation(size, added_bytes)?;
 
         // Rows are added before they are widened, since a narrow row is cheaper to rewrite.

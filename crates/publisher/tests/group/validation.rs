@@ -8,8 +8,9 @@ use serde_json::{Value, json};
 use tpir_editor::{ApiClient, ApiError};
 use tpir_net::{HttpClient, TlsClientConfig, read_body};
 use tpir_protocol::edit::{
-    CredentialRequest, EDITS_PATH, EditRequest, ErrorCode, ErrorReply, ReserveRequest, TableInfo,
+    CredentialRequest, EDITS_PATH, EditRequest, ErrorCode, ErrorReply, Operation, ReserveRequest, TableInfo,
 };
+use tpir_table::synthetic;
 use tpir_testing::wait_until;
 
 use crate::fixture::{Fixture, create_put};
@@ -120,9 +121,11 @@ fn a_rejected_reservation_leaves_nothing_in_the_version_of_a_concurrent_edit() {
 #[test]
 fn an_interrupted_reservation_keeps_the_value_limit_and_is_not_reported_as_rejected() {
     let fixture = Fixture::start();
+    let create_put = |index| Operation::put(format!("large-{index}"), None, synthetic::generate_value(index, 4000));
+    fixture.apply_edits((0..2500).map(create_put).collect(), None).unwrap();
     let (version, leader) = (fixture.wait_until_all_joined(), fixture.wait_for_leader());
     let expected_limit = get_table_info(&fixture).max_value_bytes;
-    // This needs hundreds of versions.
+    // This moves every record several times, in dozens of versions.
     let request = ReserveRequest { record_count: 1_000_000, total_bytes: 4 << 30, max_value_bytes: Some(64 << 10) };
     let client = fixture.client.clone();
     let reservation = fixture.runtime.spawn(async move { client.reserve_capacity(request).await });
