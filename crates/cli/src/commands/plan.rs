@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use tpir_capacity::{Requirements, compute_plan, measure_loaded_scan_rate};
 use tpir_kernel::Kernel;
-use tpir_table::{Geometry, TableSize};
+use tpir_table::{Geometry, MatrixSize};
 
 use crate::output::print_table;
 
@@ -43,7 +43,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let size =
-        TableSize::from_uniform_records(arguments.record_count.get(), arguments.key_bytes, arguments.record_bytes);
+        MatrixSize::from_uniform_records(arguments.record_count.get(), arguments.key_bytes, arguments.record_bytes);
     let geometry = Geometry::choose(size, None)?;
     let requirements = Requirements {
         geometry,
@@ -63,7 +63,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let format_bandwidth = |bytes_per_second: f64| format!("{:.0} Mbit/s", bytes_per_second * 8.0 / 1e6);
     let scan_rate = plan.scan_bytes_per_core_second / 1e9;
     let rows = [
-        ("geometry", format!("{} row pairs, {} bytes per row", geometry.pair_count, geometry.row_bytes())),
+        ("geometry", format!("{} rows of {} bytes", geometry.row_count(), geometry.row_bytes())),
         ("share, answer", format!("{} bytes, {} bytes", geometry.share_bytes(), geometry.answer_bytes())),
         ("measured scan rate", format!("{scan_rate:.0} GB/s per core ({kernel}, batch of {})", plan.batch_size)),
         ("shards", plan.shard_count.to_string()),
