@@ -5,5 +5,5 @@
 mod calibration;
 mod plan;
 
-pub use calibration::{ScanShape, measure_scan_rate};
-pub use plan::{Plan, Requirements, compute_plan, measure_loaded_scan_rate};
+pub use calibration::measure_scan_rate;
+pub use plan::{Faults, Plan, Requirements, compute_plan};

@@ -1,36 +1,47 @@
 //! Capacity planning for one operator, from this machine's measured scan rate.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tpir_kernel::{BAND_ROW_COUNT, Kernel};
-use tpir_pir::BLOCK_BYTES;
+use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_table::Geometry;
-
-use crate::calibration::{ScanShape, measure_scan_rate};
 
 /// The mean duration of a pass at which lookups still meet p99 <= 250 ms.
 const PASS_SECONDS: f64 = 0.16;
 /// A shard must be small enough that reading it from memory takes at most this fraction of a pass.
 const MAX_READ_FRACTION: f64 = 0.6;
-/// A scan server's memory is at most this multiple of its matrix, plus `PROCESS_BYTES`.
-const MEMORY_FACTOR: f64 = 1.3;
+/// A scan server's memory is at most this multiple of its matrix, plus `PROCESS_BYTES`. It holds two during a relayout.
+const MEMORY_FACTOR: f64 = 2.3;
 const PROCESS_BYTES: f64 = 64e6;
 /// CPU time of HTTP/2 and system calls for each client query.
 const REQUEST_CPU_SECONDS: f64 = 50e-6;
+/// CPU time of a new connection with its head request.
+const CONNECTION_CPU_SECONDS: f64 = 450e-6;
 /// Headers, framing and the signed manifest of one request and its reply.
-const ENVELOPE_BYTES: f64 = 600.0;
-/// Each thread's test matrix must exceed its part of the last-level cache.
-const TEST_MATRIX_BYTES: usize = 64 << 20;
-const TEST_DURATION: Duration = Duration::from_millis(400);
-const MAX_TEST_BLOCK_COUNT: usize = 128;
+const ENVELOPE_BYTES: f64 = 900.0;
+/// What a server sends in a TLS handshake, with a public certificate chain, and in a head reply.
+const CONNECTION_BYTES: f64 = 6000.0;
 const MAX_BATCH_SIZE: usize = 1024;
+
+/// What the other operators do at the peak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Faults {
+    /// Each operator is in five of seven quorums.
+    None,
+    /// The remaining operators are in every quorum.
+    TwoDown,
+    /// Clients send the full query to every operator.
+    TwoLiars,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Requirements {
     pub geometry: Geometry,
+    /// The directory and dictionary, which a new reader downloads from one operator.
+    pub metadata_bytes: f64,
     pub lookups_per_second: f64,
+    /// The fraction of lookups by readers that have no connection and no metadata.
+    pub cold_share: f64,
+    pub faults: Faults,
     pub host_core_count: u32,
     pub host_memory_bytes: f64,
     /// Traffic, both directions together, that occupies one core with TLS and the network stack.
@@ -47,8 +58,9 @@ pub struct Plan {
     pub provisioned_cores: u64,
     /// Capacity of the provisioned cores.
     pub max_lookups_per_second: f64,
+    /// In binary queries, of which a full query counts as two.
     pub batch_size: usize,
-    /// Matrix bytes times queries, at `batch_size`.
+    /// Matrix bytes times binary queries, at `batch_size`.
     pub scan_bytes_per_core_second: f64,
     pub scan_server_memory_bytes: f64,
     pub ingress_bytes_per_second: f64,
@@ -57,24 +69,14 @@ pub struct Plan {
     pub internal_bytes_per_second: f64,
 }
 
-/// Measures the mean scan rate of a thread that holds `block_count` columns while every core of this machine scans.
-pub fn measure_loaded_scan_rate(kernel: Kernel, block_count: usize, batch_size: usize) -> f64 {
-    let block_count = block_count.min(MAX_TEST_BLOCK_COUNT);
-    let band_count = TEST_MATRIX_BYTES.div_ceil(BAND_ROW_COUNT * block_count * BLOCK_BYTES);
-    let measure = || measure_scan_rate(kernel, ScanShape { band_count, block_count, batch_size }, TEST_DURATION);
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(measure)).collect();
-        let rates = threads.into_iter().map(|thread| thread.join().expect("the measurement does not panic"));
-        rates.sum::<f64>() / thread_count as f64
-    })
-}
-
-/// `get_scan_rate` takes a thread's block count and the batch size, as [`measure_loaded_scan_rate`] does.
-pub fn compute_plan(requirements: Requirements, get_scan_rate: impl Fn(usize, usize) -> f64) -> Result<Plan> {
-    let Requirements { geometry, lookups_per_second, host_core_count, host_memory_bytes, .. } = requirements;
+/// `get_scan_rate` takes a thread's block count and the batch size, as [`crate::measure_scan_rate`] does.
+pub fn compute_plan(requirements: Requirements, mut get_scan_rate: impl FnMut(usize, usize) -> f64) -> Result<Plan> {
+    let Requirements { geometry, lookups_per_second, cold_share, host_core_count, host_memory_bytes, .. } =
+        requirements;
+    ensure!((0.0..=1.0).contains(&cold_share), "the cold share must be from 0 to 1, got {cold_share}");
     let (matrix_bytes, host_cores) = (geometry.matrix_bytes() as f64 / 2.0, f64::from(host_core_count));
-    let read_limit_bytes = get_scan_rate(MAX_TEST_BLOCK_COUNT, 1) * host_cores * PASS_SECONDS * MAX_READ_FRACTION;
+    let read_rate = get_scan_rate(geometry.row_block_count as usize, 1);
+    let read_limit_bytes = read_rate * host_cores * PASS_SECONDS * MAX_READ_FRACTION;
     let max_shard_bytes = read_limit_bytes.min((host_memory_bytes - PROCESS_BYTES) / MEMORY_FACTOR);
     let shards = (matrix_bytes / max_shard_bytes).ceil();
     ensure!(
@@ -82,34 +84,47 @@ pub fn compute_plan(requirements: Requirements, get_scan_rate: impl Fn(usize, us
         "a host with {host_core_count} cores and {host_memory_bytes} bytes of memory is too small for this table"
     );
 
-    let (share_bytes, answer_bytes) = (geometry.share_bytes() as f64, geometry.answer_bytes() as f64 + ENVELOPE_BYTES);
+    // All of the following are per lookup.
+    let (query_count, scan_count, answer_bytes, operator_count) = match requirements.faults {
+        Faults::None => {
+            let fraction = QUORUM_SIZE as f64 / OPERATOR_COUNT as f64;
+            (fraction, fraction, geometry.answer_bytes(), OPERATOR_COUNT)
+        }
+        Faults::TwoDown => (1.0, 1.0, geometry.answer_bytes(), QUORUM_SIZE),
+        Faults::TwoLiars => (1.0, 2.0, geometry.full_answer_bytes(), QUORUM_SIZE),
+    };
+    let share_bytes = query_count * geometry.share_bytes() as f64;
+    let answer_bytes = query_count * (answer_bytes as f64 + ENVELOPE_BYTES);
+    let egress_bytes =
+        answer_bytes + cold_share * (CONNECTION_BYTES + requirements.metadata_bytes / operator_count as f64);
     let internal_bytes = (shards - 1.0) * (share_bytes + answer_bytes / shards);
-    let transferred_bytes = share_bytes + answer_bytes + 2.0 * internal_bytes;
-    let network_seconds = REQUEST_CPU_SECONDS + transferred_bytes / requirements.network_bytes_per_core_second;
+    let network_seconds = query_count * REQUEST_CPU_SECONDS
+        + cold_share * CONNECTION_CPU_SECONDS
+        + (share_bytes + egress_bytes + 2.0 * internal_bytes) / requirements.network_bytes_per_core_second;
 
     // The batch is what one replica's cores complete in a pass, and the scan rate rises with the batch.
     let replica_cores = shards * host_cores;
     let block_count = (f64::from(geometry.row_block_count) / replica_cores).ceil() as usize;
-    let (mut batch_size, mut scan_rate, mut query_seconds) = (0, 0.0, 0.0);
+    let (mut batch_size, mut scan_rate, mut lookup_seconds) = (0, 0.0, 0.0);
     for _ in 0..4 {
-        batch_size = ((PASS_SECONDS * replica_cores / query_seconds) as usize).clamp(1, MAX_BATCH_SIZE);
+        batch_size = ((PASS_SECONDS * replica_cores * scan_count / lookup_seconds) as usize).clamp(1, MAX_BATCH_SIZE);
         scan_rate = get_scan_rate(block_count, batch_size);
-        query_seconds = matrix_bytes / scan_rate + network_seconds;
+        lookup_seconds = scan_count * matrix_bytes / scan_rate + network_seconds;
     }
 
-    let required_cores = lookups_per_second * query_seconds;
+    let required_cores = lookups_per_second * lookup_seconds;
     let replicas = (required_cores / replica_cores).ceil();
     Ok(Plan {
         shard_count: shards as u32,
         replica_count: replicas as u32,
         required_cores,
         provisioned_cores: (replicas * replica_cores) as u64,
-        max_lookups_per_second: replicas * replica_cores / query_seconds,
+        max_lookups_per_second: replicas * replica_cores / lookup_seconds,
         batch_size,
         scan_bytes_per_core_second: scan_rate,
         scan_server_memory_bytes: matrix_bytes / shards * MEMORY_FACTOR + PROCESS_BYTES,
         ingress_bytes_per_second: lookups_per_second * share_bytes,
-        egress_bytes_per_second: lookups_per_second * answer_bytes,
+        egress_bytes_per_second: lookups_per_second * egress_bytes,
         internal_bytes_per_second: lookups_per_second * internal_bytes,
     })
 }
@@ -118,10 +133,13 @@ pub fn compute_plan(requirements: Requirements, get_scan_rate: impl Fn(usize, us
 mod tests {
     use super::*;
 
-    /// An operator scans 4.9152 GB.
+    /// An operator scans 4.9152 GB. A share has 24,000 bytes, and an answer 26,176 or 78,528.
     const REQUIREMENTS: Requirements = Requirements {
         geometry: Geometry { group_count: 64_000, row_block_count: 400 },
+        metadata_bytes: 100_000.0,
         lookups_per_second: 10_000.0,
+        cold_share: 0.0,
+        faults: Faults::TwoDown,
         host_core_count: 8,
         host_memory_bytes: 32e9,
         network_bytes_per_core_second: 1e9,
@@ -132,16 +150,24 @@ mod tests {
     }
 
     #[test]
-    fn cores_cover_the_scan_and_the_network() {
-        let plan = compute_plan(REQUIREMENTS, get_scan_rate).unwrap();
-        assert!((plan.required_cores - (49.152 + 0.5 + 1.01976)).abs() < 1e-6, "{plan:?}");
-        assert_eq!((plan.shard_count, plan.replica_count, plan.provisioned_cores), (1, 7, 56));
+    fn cores_cover_the_scan_the_network_and_new_connections() {
+        let warm_cores = 49.152 + 0.5 + 0.51076;
+        for (faults, cold_share, expected_cores, expected_replica_count) in [
+            (Faults::TwoDown, 0.0, warm_cores, 7),
+            (Faults::None, 0.0, warm_cores * 5.0 / 7.0, 5),
+            (Faults::TwoDown, 0.5, warm_cores + 2.25 + 0.13, 7),
+            (Faults::TwoLiars, 0.0, 98.304 + 0.5 + 1.03428, 13),
+        ] {
+            let plan = compute_plan(Requirements { faults, cold_share, ..REQUIREMENTS }, get_scan_rate).unwrap();
+            assert!((plan.required_cores - expected_cores).abs() < 1e-6, "{faults:?}: {plan:?}");
+            assert_eq!((plan.shard_count, plan.replica_count), (1, expected_replica_count));
+        }
     }
 
     #[test]
     fn too_little_memory_or_memory_bandwidth_adds_shards() {
         let count_shards = |requirements| compute_plan(requirements, get_scan_rate).map(|plan| plan.shard_count);
-        assert_eq!(count_shards(Requirements { host_memory_bytes: 2e9, ..REQUIREMENTS }).unwrap(), 4);
+        assert_eq!(count_shards(Requirements { host_memory_bytes: 4e9, ..REQUIREMENTS }).unwrap(), 3);
         assert_eq!(count_shards(Requirements { host_core_count: 2, ..REQUIREMENTS }).unwrap(), 3);
         assert!(count_shards(Requirements { host_memory_bytes: 1e6, ..REQUIREMENTS }).is_err());
     }

@@ -3,6 +3,7 @@
 //! It has no durable state. `docs/scan-server.md` describes the design.
 
 mod admission;
+mod calibration;
 mod config;
 mod directory_history;
 mod dispatch;

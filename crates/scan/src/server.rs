@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use crate::calibration::{ScanShape, measure_scan_rate};
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use tpir_capacity::{ScanShape, measure_scan_rate};
 use tpir_engine::{Engine, EngineSettings};
 use tpir_kernel::Kernel;
 use tpir_node::Node;

@@ -1,14 +1,18 @@
 //! `tpir plan`: the hardware that each operator needs.
 
+use std::collections::HashMap;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use tpir_capacity::{Requirements, compute_plan, measure_loaded_scan_rate};
+use tpir_capacity::{Faults, Requirements, compute_plan, measure_scan_rate};
 use tpir_kernel::Kernel;
 use tpir_table::{Geometry, MatrixSize};
 
 use crate::output::print_table;
+
+/// Batch sizes that differ by less than this share one measurement.
+const BATCH_PRECISION: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,6 +25,12 @@ pub struct Arguments {
     /// Peak lookups per second.
     #[arg(long, value_name = "N")]
     rate: NonZeroU32,
+    /// The fraction of lookups by new readers, which need connections and the directory.
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    cold_share: f64,
+    /// Size for two operators that are down, instead of two that lie.
+    #[arg(long)]
+    no_liars: bool,
     /// Mean size of a key.
     #[arg(long, value_name = "BYTES", default_value_t = 11)]
     key_bytes: u32,
@@ -47,17 +57,33 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let geometry = Geometry::choose(size, None)?;
     let requirements = Requirements {
         geometry,
+        metadata_bytes: geometry.row_count() as f64,
+        cold_share: arguments.cold_share,
+        faults: if arguments.no_liars { Faults::TwoDown } else { Faults::TwoLiars },
         lookups_per_second: arguments.rate.get().into(),
         host_core_count: arguments.host_core_count.get(),
         host_memory_bytes: f64::from(arguments.host_memory_gb.get()) * 1e9,
         network_bytes_per_core_second: f64::from(arguments.network_per_core.get()) * 1e6,
     };
     let kernel = arguments.kernel.unwrap_or_else(Kernel::detect);
-    let plan = compute_plan(requirements, |block_count, batch_size| {
-        measure_loaded_scan_rate(kernel, block_count, batch_size)
-    })?;
+    let mut scan_rates = HashMap::new();
+    let mut compute_plan_for = |faults| {
+        compute_plan(Requirements { faults, ..requirements }, |block_count, batch_size| {
+            let measure = || measure_scan_rate(kernel, block_count, batch_size);
+            *scan_rates.entry((block_count, batch_size.div_ceil(BATCH_PRECISION))).or_insert_with(measure)
+        })
+    };
+    let plan = compute_plan_for(requirements.faults)?;
+    let (two_down, no_faults) = (compute_plan_for(Faults::TwoDown)?, compute_plan_for(Faults::None)?);
     if arguments.json {
-        println!("{}", serde_json::json!({ "kernel": kernel.name(), "geometry": geometry, "operator": plan }));
+        let json = serde_json::json!({
+            "kernel": kernel.name(),
+            "geometry": geometry,
+            "operator": plan,
+            "operator_without_liars": two_down,
+            "operator_without_faults": no_faults,
+        });
+        println!("{json}");
         return Ok(ExitCode::SUCCESS);
     }
     let format_bandwidth = |bytes_per_second: f64| format!("{:.0} Mbit/s", bytes_per_second * 8.0 / 1e6);
@@ -69,6 +95,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         ("shards", plan.shard_count.to_string()),
         ("replicas", format!("{}, and one more to tolerate the loss of a host", plan.replica_count)),
         ("cores", format!("{:.1} required, {} in whole hosts", plan.required_cores, plan.provisioned_cores)),
+        (
+            "cores without liars",
+            format!(
+                "{:.1} with two operators down, {:.1} with none",
+                two_down.required_cores, no_faults.required_cores
+            ),
+        ),
         ("capacity", format!("{:.0} lookups/s", plan.max_lookups_per_second)),
         ("memory", format!("{:.2} GB per scan server", plan.scan_server_memory_bytes / 1e9)),
         ("from readers", format_bandwidth(plan.ingress_bytes_per_second)),
