@@ -8,8 +8,7 @@ use tpir_client::EndpointPolicy;
 use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, Session, Step};
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
 use tpir_protocol::lookup::{
-    DirectoryContent, DirectoryReply, DirectoryUpdate, Endpoint, HEAD_PATH, HeadReply, QUERY_PATH, QueryOutcome,
-    QueryReply, QueryRequest, Refusal,
+    Endpoint, HEAD_PATH, HeadReply, MetadataReply, QUERY_PATH, QueryOutcome, QueryReply, QueryRequest, Refusal,
 };
 use tpir_protocol::{decode, encode};
 
@@ -24,7 +23,7 @@ struct Lies<'a> {
     liar_mask: u8,
     seed: u8,
     head_reply: &'a [u8],
-    directory_reply: &'a [u8],
+    metadata_reply: &'a [u8],
     query_reply: &'a [u8],
 }
 
@@ -42,7 +41,7 @@ fn check_input(input: &[u8]) {
                     _ if !is_liar(&request.operator) => create_honest_reply(&request),
                     HEAD_PATH => lies.head_reply.to_vec(),
                     QUERY_PATH => lies.query_reply.to_vec(),
-                    _ => lies.directory_reply.to_vec(),
+                    _ => lies.metadata_reply.to_vec(),
                 };
                 lookup.handle_event(session.handle_reply(request.context, Some(body.into()), now));
             }
@@ -64,9 +63,9 @@ fn create_honest_reply(request: &Request) -> Vec<u8> {
         HEAD_PATH => encode_head_reply(),
         QUERY_PATH => {
             let query: QueryRequest = decode(&request.body).unwrap();
-            encode_query_reply(QueryOutcome::Answer(&FIXTURE.compute_answer(request.operator, query.share)))
+            encode_query_reply(QueryOutcome::Answer(&FIXTURE.compute_answer(request.operator, &query)))
         }
-        _ => encode_directory_reply(),
+        _ => encode_metadata_reply(),
     }
 }
 
@@ -75,9 +74,8 @@ fn encode_head_reply() -> Vec<u8> {
     encode(&HeadReply { status: FIXTURE.create_status(), endpoints })
 }
 
-fn encode_directory_reply() -> Vec<u8> {
-    let content = DirectoryContent::Whole(FIXTURE.state.directory().clone());
-    encode(&DirectoryReply::Ok(DirectoryUpdate { manifest: FIXTURE.manifest.clone(), content }))
+fn encode_metadata_reply() -> Vec<u8> {
+    encode(&MetadataReply::Ok(FIXTURE.create_metadata_update()))
 }
 
 fn encode_query_reply(outcome: QueryOutcome) -> Vec<u8> {
@@ -85,11 +83,11 @@ fn encode_query_reply(outcome: QueryOutcome) -> Vec<u8> {
 }
 
 fn create_seeds() -> Vec<Vec<u8>> {
-    let (head_reply, directory_reply) = (&encode_head_reply(), &encode_directory_reply());
+    let (head_reply, metadata_reply) = (&encode_head_reply(), &encode_metadata_reply());
     let answer = vec![0; GEOMETRY.answer_bytes()];
     let encode_lies = |outcome| {
         let query_reply = &encode_query_reply(outcome);
-        [0b11, 0x7F].map(|liar_mask| encode(&Lies { liar_mask, seed: 0, head_reply, directory_reply, query_reply }))
+        [0b11, 0x7F].map(|liar_mask| encode(&Lies { liar_mask, seed: 0, head_reply, metadata_reply, query_reply }))
     };
     [QueryOutcome::Answer(&answer), QueryOutcome::Refused(Refusal::Overloaded)].map(encode_lies).concat()
 }

@@ -36,7 +36,7 @@ fn check_import_file(input: &[u8]) {
         for format in FORMATS {
             let mut exported = Vec::new();
             let mut writer = TableFileWriter::new(&mut exported, format).unwrap();
-            for Record { key, title, value } in records.clone() {
+            for Record { key, title, value, .. } in records.clone() {
                 writer.write_record(&UserRecord { key: String::from_utf8(key).unwrap(), title, value }).unwrap();
             }
             writer.finish().unwrap();

@@ -2,35 +2,46 @@
 
 use std::sync::LazyLock;
 
-use tpir_pir::{OperatorId, add_half, compute_reference_answer};
+use tpir_pir::{OperatorId, PLANE_COUNT, add_row, compute_reference_answer};
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
-use tpir_protocol::lookup::{ServedRange, ServerStatus};
+use tpir_protocol::lookup::{DirectoryContent, MetadataUpdate, QueryRequest, ServedRange, ServerStatus};
 use tpir_table::{
-    Directory, Geometry, OPEN_SEPARATOR, PROOF_BYTES, Record, SignedManifest, SigningKey, TableId, TableSize,
-    TableState, encode_row, hash_row,
+    Blob, Dictionary, Directory, Geometry, LayoutId, Manifest, ManifestSigner, MatrixId, MatrixMetadata, MatrixState,
+    OPEN_SEPARATOR, PROOF_BYTES, PerMatrix, Record, SearchHints, SigningKey, TableId, TableState, VerifiedManifest,
+    encode_row, hash_row,
 };
 
-pub(crate) const GEOMETRY: Geometry = Geometry { pair_count: 64, row_block_count: 5 };
+pub(crate) const GEOMETRY: Geometry = Geometry { group_count: 64, row_block_count: 5 };
 pub(crate) static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::new);
 
-/// The directory has one row, so every key belongs to row 0.
+/// Both matrices hold the same compressed record. The directory has one row, so every key belongs to row 0.
 pub(crate) struct Fixture {
     pub record: Record,
     pub row: Vec<u8>,
+    pub metadata: MatrixMetadata,
     pub state: TableState,
-    pub signing_key: SigningKey,
-    pub manifest: SignedManifest,
+    pub signer: ManifestSigner,
+    pub manifest: VerifiedManifest,
     pub deployment: Deployment,
 }
 
 impl Fixture {
     fn new() -> Self {
-        let record = Record { key: b"key".to_vec(), title: Some("title".into()), value: b"value".to_vec() };
-        let row = encode_row([record.to_ref()]);
-        let (table_id, signing_key) = (TableId([1; 16]), SigningKey::from_bytes(&[2; 32]));
-        let size = TableSize { record_count: 1, record_bytes: row.len() as u64, max_value_bytes: 100 };
-        let directory = Directory::new([3; 32], vec![OPEN_SEPARATOR]).unwrap();
-        let state = TableState::create_genesis(table_id, GEOMETRY, size, directory, &[hash_row(&row)]).unwrap();
+        let value = b"take one tablet with water, and take one tablet with food".repeat(2);
+        let hints = SearchHints { keywords: vec!["pill".into()], rank: 1 };
+        let record = Record { key: b"key".to_vec(), title: Some("title".into()), value, hints };
+        let metadata = MatrixMetadata {
+            directory: Directory::new([3; 32], vec![OPEN_SEPARATOR]).unwrap(),
+            dictionary: Dictionary::from(Blob::pack(b"take one tablet with water").unwrap()),
+            public_page: Blob::pack(&b"public page ".repeat(8)).unwrap(),
+        };
+        let row = encode_row([metadata.dictionary.encode_record(&record).unwrap().to_ref()]);
+        let leaves = PerMatrix::from_fn(|_| vec![hash_row(&row)]);
+        let matrix = MatrixState::create(GEOMETRY, 1, row.len() as u64, metadata.clone(), &leaves.records).unwrap();
+        let (table_id, signer) = (TableId([1; 16]), ManifestSigner::new(SigningKey::from_bytes(&[2; 32])));
+        let matrices = PerMatrix::from_fn(|_| matrix.manifest().clone());
+        let manifest = signer.sign(Manifest::create_genesis(table_id, LayoutId([4; 16]), 200, matrices)).unwrap();
+        let state = TableState::new(&manifest, PerMatrix::from_fn(|_| metadata.clone()), &leaves).unwrap();
         let describe_operator = |id| OperatorDescriptor {
             id,
             name: "operator".into(),
@@ -41,29 +52,39 @@ impl Fixture {
         };
         let deployment = Deployment {
             table_id,
-            publisher_key: (&signing_key).into(),
+            publisher_key: signer.get_publisher_key(),
             publishers: vec!["publisher.invalid:1".into()],
             owner_ca_certificate_pem: String::new(),
             operators: OperatorId::all().map(describe_operator).collect(),
         };
-        let manifest = SignedManifest::sign(state.manifest().clone(), &signing_key);
-        Self { record, row, state, signing_key, manifest, deployment }
+        Self { record, row, metadata, state, signer, manifest, deployment }
     }
 
     pub fn create_status(&self) -> ServerStatus {
-        ServerStatus {
-            range: Some(ServedRange { oldest_version: 1, newest: self.manifest.clone() }),
-            is_draining: false,
+        let range =
+            ServedRange { oldest_version: 1, newest: Some(self.manifest.signed().clone()), is_feed_stalled: false };
+        ServerStatus { range: Some(range), is_draining: false, reports_fallbacks: false }
+    }
+
+    pub fn create_metadata_update(&self) -> MetadataUpdate {
+        let MatrixMetadata { directory, dictionary, public_page } = self.metadata.clone();
+        MetadataUpdate {
+            manifest: self.manifest.signed().clone(),
+            directory: DirectoryContent::Whole(directory.pack()),
+            dictionary: Some(dictionary),
+            public_page: Some(public_page),
         }
     }
 
-    pub fn compute_answer(&self, operator: OperatorId, share: &[u8]) -> Vec<u8> {
-        // The odd rows and their tree are all zero, so only half 0 contributes.
-        let mut paired_rows = vec![0; GEOMETRY.pair_count as usize * GEOMETRY.answer_bytes()];
-        for (pair_index, row) in (0u32..).zip(paired_rows.chunks_mut(GEOMETRY.answer_bytes())) {
-            add_half(operator, 0, &self.state.trees()[0].get_tier_block(0, pair_index), row);
+    pub fn compute_answer(&self, operator: OperatorId, query: &QueryRequest) -> Vec<u8> {
+        // The rows at the other positions and their trees are all zero, and so are the upper tiers of the path.
+        let (tree, group_bytes) =
+            (&self.state.matrices()[MatrixId::Records].forest().trees[0], GEOMETRY.full_answer_bytes());
+        let mut groups = vec![0; GEOMETRY.group_count as usize * group_bytes];
+        for (group_index, group) in (0u32..).zip(groups.chunks_mut(group_bytes)) {
+            add_row(operator, 0, &tree.get_tier_row(0, group_index), group);
         }
-        paired_rows[PROOF_BYTES..][..self.row.len()].copy_from_slice(&self.row);
-        compute_reference_answer(share, &paired_rows, GEOMETRY.answer_bytes())
+        add_row(operator, 0, &self.row, &mut groups[PLANE_COUNT * PROOF_BYTES..group_bytes]);
+        compute_reference_answer(query.share, &groups, group_bytes)
     }
 }

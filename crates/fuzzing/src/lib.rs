@@ -2,8 +2,10 @@
 //! them on seeded mutations.
 
 mod client_replies;
+mod compression;
 mod files;
 mod fixture;
+mod manifests;
 mod messages;
 mod rows;
 mod search_pages;
@@ -22,7 +24,10 @@ pub const TARGETS: &[Target] = &[
     messages::BINARY_MESSAGES,
     messages::TEXT_MESSAGES,
     messages::FRAMES,
+    manifests::MANIFESTS,
     rows::ROWS,
+    compression::STORED_RECORDS,
+    compression::PACKED_BYTES,
     versions::VERSIONS,
     client_replies::CLIENT_REPLIES,
     search_pages::SEARCH_PAGES,

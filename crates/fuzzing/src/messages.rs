@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tpir_net::{create_frame_body, read_body, read_frames};
 use tpir_protocol::{decode, deployment, edit, encode, feed, lookup, peer, replication};
+use tpir_table::{MatrixId, PerMatrix};
 
 use crate::Target;
 use crate::fixture::FIXTURE;
@@ -19,13 +20,31 @@ pub(crate) const BINARY_MESSAGES: Target = Target {
     name: "binary_messages",
     check_input: check_binary_message,
     create_seeds: || {
-        let (manifest, directory) = (&FIXTURE.manifest, FIXTURE.state.directory());
+        let (manifest, metadata) = (FIXTURE.manifest.signed(), PerMatrix::from_fn(|_| FIXTURE.metadata.clone()));
         let endpoints = vec![lookup::Endpoint { address: "scan.invalid:1".into(), weight: 1 }];
+        let (matrix, kind, hash) = (MatrixId::Index, lookup::QueryKind::Quorum { is_resend: true }, [1; 32]);
         vec![
             encode(&lookup::HeadReply { status: FIXTURE.create_status(), endpoints }),
-            encode(&lookup::QueryRequest { priority: 1, version: 1, manifest_hash: [1; 32], share: &[1; 24] }),
+            encode(&lookup::MetadataRequest {
+                matrix,
+                manifest_hash: Some(hash),
+                directory_hash: None,
+                dictionary_hash: Some(hash),
+                public_page_hash: None,
+            }),
+            encode(&lookup::MetadataReply::Ok(FIXTURE.create_metadata_update())),
+            encode(&lookup::QueryRequest {
+                priority: 1,
+                version: 1,
+                manifest_hash: hash,
+                matrix,
+                kind,
+                share: &[1; 24],
+            }),
             encode(&replication::EncodedVersion { manifest: manifest.clone(), changes: vec![1] }),
-            encode(&(manifest, directory)),
+            encode(&replication::EvidenceReply { head: Some(manifest.clone()), high_water_mark: None }),
+            encode(&replication::DraftOrder::Load(hash)),
+            encode(&(manifest, metadata)),
         ]
     },
 };
@@ -64,12 +83,13 @@ fn check_binary_message(input: &[u8]) {
         )*};
     }
     check_round_trips! {
-        lookup::HeadReply, lookup::DirectoryRequest, lookup::DirectoryReply, lookup::QueryRequest, lookup::QueryReply,
+        lookup::HeadReply, lookup::MetadataRequest, lookup::MetadataReply, lookup::QueryRequest, lookup::QueryReply,
         feed::LoadRequest, feed::LoadHeader, feed::LoadChunk, feed::PollRequest, feed::PollReply,
         peer::Heartbeat, Vec<lookup::QueryRequest>, Vec<lookup::QueryOutcome>,
         replication::HeadRequest, replication::HeadReply, replication::SourceStatus, replication::VersionsRequest,
         replication::VersionsReply, replication::EncodedVersion, replication::SnapshotHeader,
-        replication::SnapshotRows, Vec<replication::RequestBatch>,
+        replication::SnapshotRows, Vec<replication::RequestBatch>, replication::DraftOrder, replication::DraftRequest,
+        replication::EvidenceReply, replication::RecoveryRequest, Option<replication::StalledRecovery>,
     }
 }
 

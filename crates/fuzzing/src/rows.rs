@@ -8,7 +8,7 @@ use crate::fixture::FIXTURE;
 pub(crate) const ROWS: Target = Target {
     name: "rows",
     check_input,
-    create_seeds: || vec![FIXTURE.row.clone(), FIXTURE.state.directory().to_bytes()],
+    create_seeds: || vec![FIXTURE.row.clone(), FIXTURE.metadata.directory.to_bytes()],
 };
 
 fn check_input(input: &[u8]) {
@@ -23,6 +23,7 @@ fn check_input(input: &[u8]) {
     }
     if let Ok(directory) = Directory::from_bytes(input) {
         assert_eq!(directory.to_bytes(), input);
+        assert_eq!(directory.pack().unpack().unwrap(), directory);
         assert_eq!(directory.locate(b"key"), directory.locate_variable_time(b"key"));
     }
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 use tpir_protocol::{decode, encode};
 use tpir_store::{SnapshotImport, Store};
+use tpir_table::{MatrixId, PerMatrix};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, GEOMETRY};
@@ -51,24 +52,29 @@ fn check_segment_file(input: &[u8]) {
 fn assert_holds_fixture(store: &Store) {
     let view = store.get_view().unwrap();
     assert_eq!(view.get_manifest(), &FIXTURE.manifest);
-    assert_eq!(view.read_row(0).unwrap(), FIXTURE.row);
-    assert!((1..GEOMETRY.row_count() as u32).all(|row_index| view.read_row(row_index).unwrap().is_empty()));
+    for matrix in MatrixId::ALL {
+        assert_eq!(view.get_metadata()[matrix], FIXTURE.metadata);
+        assert_eq!(view.read_row(matrix, 0).unwrap(), FIXTURE.row);
+        assert!((1..GEOMETRY.row_count() as u32).all(|row_index| view.read_row(matrix, row_index).unwrap().is_empty()));
+    }
 }
 
 fn open_store(path: &Path) -> Store {
-    Store::open(path, FIXTURE.deployment.publisher_key, FIXTURE.deployment.table_id).unwrap()
+    Store::open(path, FIXTURE.deployment.create_verifier()).unwrap()
 }
 
 fn create_data_directory() -> TempDir {
     let directory = TempDir::new().unwrap();
     let store = open_store(directory.path());
     let mut builder = store.create_table_builder().unwrap();
-    builder.push_row(&FIXTURE.row).unwrap();
-    store.install(builder.finish(FIXTURE.manifest.clone(), FIXTURE.state.directory().clone()).unwrap()).unwrap();
+    MatrixId::ALL.into_iter().for_each(|matrix| builder.push_row(matrix, &FIXTURE.row).unwrap());
+    let metadata = PerMatrix::from_fn(|_| FIXTURE.metadata.clone());
+    store.install(builder.finish(FIXTURE.manifest.clone(), metadata).unwrap()).unwrap();
     directory
 }
 
 fn find_segment_path(data_directory: &Path) -> PathBuf {
-    let mut paths = fs::read_dir(data_directory).unwrap().map(|entry| entry.unwrap().path().join("rows-000.segment"));
+    let mut paths =
+        fs::read_dir(data_directory).unwrap().map(|entry| entry.unwrap().path().join("records-000.segment"));
     paths.find(|path| path.exists()).unwrap()
 }

@@ -13,7 +13,7 @@ use tpir_bench::check::Verdict;
 use tpir_bench::load::options::parse_seconds;
 use tpir_bench::report::Percentiles;
 
-use crate::cluster::ClusterArguments;
+use crate::cluster::{ClusterArguments, QueryCounts};
 use crate::evaluation::RunResult;
 use crate::run::run_schedule;
 use crate::scenario::Scenario;
@@ -111,6 +111,9 @@ fn print_totals(results: &[RunResult]) {
         results.iter().map(|result| result.acknowledged_count).sum::<usize>(),
         results.iter().map(|result| result.refused_count).sum::<usize>()
     );
+    let QueryCounts { quorum, resent, full, repeated } =
+        results.iter().fold(QueryCounts::default(), |total, result| total + result.query_counts);
+    println!("{quorum} masks, {resent} resends and {full} full shares sent; {repeated} reused randomness");
     let sum_counts = |get_count: fn(&Verdict) -> u64| results.iter().map(|result| get_count(&result.verdict)).sum();
     let total = Verdict {
         checked: sum_counts(|verdict| verdict.checked),

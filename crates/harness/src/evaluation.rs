@@ -6,6 +6,7 @@ use anyhow::Result;
 use tpir_bench::check::{Verdict, check_histories};
 use tpir_bench::history::{Edit, History, Interval, Lookup};
 
+use crate::cluster::QueryCounts;
 use crate::cluster::quorum_log::QuorumChange;
 use crate::scenario::Scenario;
 use crate::schedule::Episode;
@@ -23,6 +24,7 @@ pub struct RunResult {
     pub errors: Vec<String>,
     /// A delay of hundreds of milliseconds means that the host lacked CPU time for the run.
     pub max_start_delay_us: u64,
+    pub query_counts: QueryCounts,
     pub refused_count: usize,
     pub acknowledged_count: usize,
     /// For each loss of the leader, the time until an edit submitted after it was acknowledged.
@@ -78,6 +80,7 @@ pub fn evaluate_history(history: &History, timeline: &Timeline, quorum_changes: 
         verdict,
         errors: errors.into_iter().flatten().collect(),
         max_start_delay_us: lookups.iter().map(Lookup::get_start_delay_us).max().unwrap_or(0),
+        query_counts: QueryCounts::default(),
         refused_count: lookups.len() - answers().count(),
         acknowledged_count: acknowledged().count(),
         failover_times_us: failover_times_us.collect(),

@@ -35,7 +35,14 @@ pub struct Arguments {
 /// Overloads seven operators and then five. Returns whether every limit held.
 pub async fn run_overload(Arguments { record_count, cluster: arguments }: Arguments) -> Result<bool> {
     let directory = arguments.create_directory("overload")?;
-    let shape = Shape { record_count, value_bytes: 1000, shard_count: 1, replica_count: 1, kernel: Some("portable") };
+    let shape = Shape {
+        record_count,
+        value_bytes: 1000,
+        is_text: false,
+        shard_count: 1,
+        replica_count: 1,
+        kernel: Some("portable"),
+    };
     let cluster = TestCluster::create(&arguments.find_executable()?, directory.path(), shape).await?;
     cluster.start(&[]).await?;
     let scan_servers: Vec<_> =

@@ -58,7 +58,8 @@ pub async fn run_schedule(
     history.available_intervals = list_available_intervals(&timeline);
     let mut result = evaluate_history(&history, &timeline, &cluster.quorum_log.list_changes())?;
     result.errors.extend(episodes_result.err().map(|error| format!("{error:#}")));
-    if let count @ 1.. = cluster.client_routes.count_repeated_shares() {
+    result.query_counts = cluster.client_routes.get_query_counts();
+    if let count @ 1.. = result.query_counts.repeated {
         result.errors.push(format!("{count} shares were repeated"));
     }
     if saves_history || !result.has_passed() {

@@ -11,8 +11,18 @@ use crate::cluster::Shape;
 use crate::fault::{Fault, SeededRng};
 use crate::scenario::{Scenario, generate_episode};
 
-/// Record count and value size. The empty table grows throughout its schedule.
-const TABLES: [(usize, usize); 6] = [(0, 64), (3000, 64), (3000, 200), (20_000, 16), (500, 1500), (5000, 1000)];
+/// Record count, value size, and whether the values are text. The empty table grows throughout its schedule.
+const TABLES: [(usize, usize, bool); 9] = [
+    (0, 64, false),
+    (3000, 64, false),
+    (3000, 200, false),
+    (20_000, 16, false),
+    (500, 1500, false),
+    (5000, 1000, false),
+    (300, 2500, true),
+    (3000, 400, true),
+    (5000, 1000, true),
+];
 /// Shard count and replica count.
 const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 2)];
 
@@ -88,9 +98,9 @@ pub fn choose_one<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
 }
 
 fn choose_shape(rng: &mut SeededRng) -> Shape {
-    let ((record_count, value_bytes), (shard_count, replica_count)) =
+    let ((record_count, value_bytes, is_text), (shard_count, replica_count)) =
         (choose_one(rng, &TABLES), choose_one(rng, &LAYOUTS));
-    Shape { record_count, value_bytes, shard_count, replica_count, kernel: None }
+    Shape { record_count, value_bytes, is_text, shard_count, replica_count, kernel: None }
 }
 
 #[cfg(test)]

@@ -1,8 +1,6 @@
 //! The path from clients to operators. It is inside the clients' transport, so lookups cross no extra socket.
 
-use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -13,7 +11,9 @@ use tpir_client::Transport;
 use tpir_net::NetError;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::decode;
-use tpir_protocol::lookup::{QUERY_PATH, QueryRequest};
+use tpir_protocol::lookup::QUERY_PATH;
+
+use super::share_log::{QueryCounts, ShareLog};
 
 #[derive(Clone, Default, PartialEq)]
 pub enum Route {
@@ -28,14 +28,18 @@ pub enum Route {
 #[derive(Default)]
 pub struct ClientRoutes {
     routes: [watch::Sender<Route>; OPERATOR_COUNT],
-    /// Hashes of the shares sent to the first operator. A share has at least 192 random bits, so none may repeat.
-    share_hashes: Mutex<HashSet<blake3::Hash>>,
-    repeated_share_count: AtomicU64,
+    share_log: Mutex<ShareLog>,
 }
 
 struct RoutedTransport {
     inner: Arc<dyn Transport>,
     routes: Arc<ClientRoutes>,
+}
+
+impl Route {
+    fn resolve_endpoint<'a>(&'a self, endpoint: &'a str) -> &'a str {
+        if let Self::Proxied(address) = self { address } else { endpoint }
+    }
 }
 
 impl ClientRoutes {
@@ -48,15 +52,8 @@ impl ClientRoutes {
         self.routes[operator.index()].send_replace(route);
     }
 
-    pub fn count_repeated_shares(&self) -> u64 {
-        self.repeated_share_count.load(Ordering::Relaxed)
-    }
-
-    fn record_query(&self, body: &[u8]) {
-        let request: QueryRequest = decode(body).expect("the client sends well-formed queries");
-        if !self.share_hashes.lock().insert(blake3::hash(request.share)) {
-            self.repeated_share_count.fetch_add(1, Ordering::Relaxed);
-        }
+    pub fn get_query_counts(&self) -> QueryCounts {
+        self.share_log.lock().counts
     }
 }
 
@@ -69,14 +66,19 @@ impl Transport for RoutedTransport {
         body: Bytes,
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<Bytes, NetError>> {
-        if path == QUERY_PATH && operator.index() == 0 {
-            self.routes.record_query(&body);
+        if path == QUERY_PATH {
+            let request = decode(&body).expect("the client sends well-formed queries");
+            self.routes.share_log.lock().record_query(operator, &request);
         }
         let mut routes = self.routes.routes[operator.index()].subscribe();
         Box::pin(async move {
             let route = routes.wait_for(|route| *route != Route::Blocked).await.expect("self holds the sender").clone();
-            let endpoint = if let Route::Proxied(address) = &route { address } else { endpoint };
-            self.inner.post(operator, endpoint, path, body, max_reply_bytes).await
+            self.inner.post(operator, route.resolve_endpoint(endpoint), path, body, max_reply_bytes).await
         })
+    }
+
+    fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
+        let route = self.routes.routes[operator.index()].borrow();
+        self.inner.count_received_bytes(operator, route.resolve_endpoint(endpoint))
     }
 }

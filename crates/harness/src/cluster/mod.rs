@@ -6,6 +6,8 @@ pub mod network;
 mod process;
 pub mod quorum_log;
 mod recovery;
+mod share_log;
+mod text_table;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -29,6 +31,7 @@ use self::network::Network;
 pub use self::process::NodeProcess;
 use self::quorum_log::QuorumLog;
 pub use self::recovery::fetch_served_manifest;
+pub use self::share_log::QueryCounts;
 
 pub const PUBLISHER_COUNT: usize = 3;
 
@@ -46,6 +49,8 @@ pub struct ClusterArguments {
 pub struct Shape {
     pub record_count: usize,
     pub value_bytes: usize,
+    /// Whether the records are titled, compressible text instead of random bytes.
+    pub is_text: bool,
     pub shard_count: usize,
     pub replica_count: usize,
     pub kernel: Option<&'static str>,
@@ -61,7 +66,7 @@ pub struct TestCluster {
     ports: PortRange,
     pub log: Arc<EventLog>,
     pub layout: Cluster,
-    client_config: ClientConfig,
+    pub client_config: ClientConfig,
     editor_config: EditorConfig,
 }
 
@@ -83,10 +88,15 @@ impl TestCluster {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let ports = PortRange::reserve();
+        let text_file = shape.is_text.then(|| text_table::write_table_file(shape)).transpose()?;
+        let source = match &text_file {
+            Some(file) => format!("--import={}", file.path().display()),
+            None => format!("--synthetic={}x{}", shape.record_count, shape.value_bytes),
+        };
         let output = tokio::process::Command::new(executable)
             .args(["cluster", "up", "--no-start", "--scan-threads=1", "--dir"])
             .arg(directory)
-            .arg(format!("--synthetic={}x{}", shape.record_count, shape.value_bytes))
+            .arg(source)
             .arg(format!("--shards={}", shape.shard_count))
             .arg(format!("--replicas={}", shape.replica_count))
             .arg(format!("--base-port={}", ports.base_port))

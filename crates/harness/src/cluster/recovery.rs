@@ -52,7 +52,7 @@ impl TestCluster {
         let version = match node.layout.role {
             Role::Scan => fetch_served_manifest(&self.create_lookup_client(node)?)
                 .await?
-                .map(|manifest| manifest.get_unverified().version),
+                .map(|manifest| manifest.get_claimed_version()),
             Role::Publisher => self.fetch_replica_status(node).await?.version,
             Role::Mirror => return Ok(()),
         };
@@ -79,5 +79,5 @@ async fn retry_until<T, F: Future<Output = Result<T>>>(
 /// Returns the newest manifest at which a scan server answers.
 pub async fn fetch_served_manifest(client: &HttpClient) -> Result<Option<SignedManifest>> {
     let reply: HeadReply = decode(&client.post(HEAD_PATH, Default::default(), MAX_HEAD_REPLY_BYTES).await?)?;
-    Ok(reply.status.range.map(|range| range.newest))
+    Ok(reply.status.range.and_then(|range| range.newest))
 }

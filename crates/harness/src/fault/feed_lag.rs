@@ -49,7 +49,7 @@ async fn handle_poll(State(feed): State<Arc<DelayedFeed>>, request: Bytes) -> Re
         heads.iter().rfind(|(time, _)| time.elapsed() >= feed.lag).map_or(0, |&(_, version)| version);
     feed.quorum_log.set_version_limit(feed.operator, released_version.max(held_version));
     if let PollOutcome::Deltas(deltas) = &mut reply.outcome {
-        deltas.retain(|delta| delta.manifest.get_unverified().version <= released_version);
+        deltas.retain(|delta| delta.manifest.get_claimed_version() <= released_version);
     }
     Ok(encode(&reply))
 }

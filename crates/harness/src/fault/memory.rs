@@ -14,9 +14,9 @@ use rustix::process::Signal;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 use tpir_net::HttpClient;
-use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QUERY_PATH, QueryOutcome, QueryReply, QueryRequest};
+use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QUERY_PATH, QueryKind, QueryOutcome, QueryReply, QueryRequest};
 use tpir_protocol::{decode, encode};
-use tpir_table::SignedManifest;
+use tpir_table::{MatrixId, VerifiedManifest};
 
 use super::SeededRng;
 use crate::cluster::{NodeProcess, TestCluster, fetch_served_manifest};
@@ -29,11 +29,11 @@ const INJECTION_TIMEOUT: Duration = Duration::from_secs(90);
 const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FAILURE_METRIC: &str = "tpir_scan_check_failures_total";
 
-/// Two queries at one version. The first has no zero symbol, so every single-bit error changes its answer.
+/// Queries at one version. Those without a zero bit have an answer that every single-bit error changes.
 struct Probe<'a> {
     client: &'a HttpClient,
-    manifest: SignedManifest,
-    shares: [Vec<u8>; 2],
+    manifest: VerifiedManifest,
+    queries: [(QueryKind, Vec<u8>); 3],
 }
 
 /// Corrupts one byte at a time, alternately in one bit and in several, until the server has detected
@@ -52,7 +52,7 @@ pub async fn corrupt_matrix(
     while detection_count < REQUIRED_DETECTION_COUNT {
         ensure!(Instant::now() < deadline, "{} detected {detection_count} of {corruption_count} errors", node.name());
         let failure_count = fetch_failure_count(node)?;
-        let Some((probe, expected_answers)) = Probe::prepare(&client, &mut rng).await? else {
+        let Some((probe, expected_answers)) = Probe::prepare(cluster, &client, &mut rng).await? else {
             sleep(RELOAD_POLL_INTERVAL).await;
             continue;
         };
@@ -66,8 +66,7 @@ pub async fn corrupt_matrix(
             continue;
         };
         corruption_count += 1;
-        let answers = probe.fetch_answers().await?;
-        let is_withheld_or_correct = answers.is_none_or(|answers| answers == expected_answers);
+        let is_withheld_or_correct = expected_answers.starts_with(&probe.fetch_answers().await?);
         ensure!(is_withheld_or_correct, "the undetected error {error:#04x} changed an answer of {}", node.name());
         if fetch_failure_count(node)? > failure_count {
             detection_count += 1;
@@ -90,25 +89,33 @@ pub async fn corrupt_matrix(
 
 impl<'a> Probe<'a> {
     /// Returns a probe and its answers, or `None` if the server does not answer.
-    async fn prepare(client: &'a HttpClient, rng: &mut SeededRng) -> Result<Option<(Self, Vec<u8>)>> {
+    async fn prepare(
+        cluster: &TestCluster,
+        client: &'a HttpClient,
+        rng: &mut SeededRng,
+    ) -> Result<Option<(Self, Vec<Vec<u8>>)>> {
         let Some(manifest) = fetch_served_manifest(client).await? else { return Ok(None) };
-        let share_bytes = manifest.get_unverified().geometry.share_bytes();
-        let shares = [vec![u8::MAX; share_bytes], rng.random_iter().take(share_bytes).collect()];
-        let probe = Self { client, manifest, shares };
-        Ok(probe.fetch_answers().await?.map(|answers| (probe, answers)))
+        let manifest = cluster.client_config.create_verifier().verify(&manifest)?;
+        let share_bytes = manifest.matrices.records.geometry.share_bytes();
+        let (ones, random) = (vec![u8::MAX; share_bytes], rng.random_iter().take(share_bytes).collect::<Vec<_>>());
+        let (mask, full) = (QueryKind::Quorum { is_resend: false }, QueryKind::Full { is_fallback: false });
+        let probe = Self { client, manifest, queries: [(mask, ones.clone()), (full, ones), (full, random)] };
+        let answers = probe.fetch_answers().await?;
+        Ok((answers.len() == probe.queries.len()).then_some((probe, answers)))
     }
 
-    /// Returns the concatenated answers, or `None` if a query is refused.
-    async fn fetch_answers(&self) -> Result<Option<Vec<u8>>> {
-        let (manifest, manifest_hash) = (self.manifest.get_unverified(), self.manifest.compute_hash());
-        let (max_reply_bytes, mut answers) = (manifest.geometry.answer_bytes() + MAX_ENVELOPE_BYTES, Vec::new());
-        for share in &self.shares {
-            let request = QueryRequest { priority: u8::MAX, version: manifest.version, manifest_hash, share };
+    /// Returns the answers up to the first refusal.
+    async fn fetch_answers(&self) -> Result<Vec<Vec<u8>>> {
+        let (version, manifest_hash, matrix) = (self.manifest.version, self.manifest.hash(), MatrixId::Records);
+        let max_reply_bytes = self.manifest.matrices[matrix].geometry.full_answer_bytes() + MAX_ENVELOPE_BYTES;
+        let mut answers = Vec::new();
+        for &(kind, ref share) in &self.queries {
+            let request = QueryRequest { priority: u8::MAX, version, manifest_hash, matrix, kind, share };
             let reply = self.client.post(QUERY_PATH, encode(&request).into(), max_reply_bytes).await?;
-            let QueryOutcome::Answer(answer) = decode::<QueryReply>(&reply)?.outcome else { return Ok(None) };
-            answers.extend(answer);
+            let QueryOutcome::Answer(answer) = decode::<QueryReply>(&reply)?.outcome else { break };
+            answers.push(answer.to_vec());
         }
-        Ok(Some(answers))
+        Ok(answers)
     }
 }
 

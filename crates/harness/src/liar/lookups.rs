@@ -1,6 +1,8 @@
 //! Lies to clients.
 
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
@@ -12,8 +14,8 @@ use bytes::Bytes;
 use tpir_bench::load::{flip_random_bit, modify_answer};
 use tpir_pir::{BLOCK_BYTES, OperatorId, PLANE_BYTES, Quorum, decode_answers};
 use tpir_protocol::lookup::{
-    DIRECTORY_PATH, DirectoryReply, Endpoint, HEAD_PATH, HeadReply, QUERY_PATH, QueryOutcome, QueryReply, QueryRequest,
-    Refusal, ServedRange, ServerStatus,
+    Endpoint, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, QUERY_PATH, QueryKind, QueryOutcome, QueryReply,
+    QueryRequest, Refusal, ServedRange, ServerStatus,
 };
 use tpir_protocol::{decode, encode};
 use tpir_table::Manifest;
@@ -22,30 +24,37 @@ use super::{Liar, Lie, forge_manifest};
 use crate::proxy::{UpstreamError, forward_request};
 
 const MAX_MANIFEST_COUNT: usize = 1024;
+const MAX_REPLY_DELAY_MS: u64 = 3000;
+const ALTERNATION_PERIOD_MS: u128 = 700;
+const INTERMITTENT_LIE_PROBABILITY: f64 = 0.2;
+/// Of these, false receipts leave the replies to clients true.
+const ALTERNATIVE_LIES: [Lie; 5] =
+    [Lie::SingleBit, Lie::Silence, Lie::FalseOverload, Lie::FalseFallbacks, Lie::FalseReceipts];
 const PADDING: &[u8] = &[0; 32 << 10];
 
 pub(super) fn create_router() -> Router<Arc<Liar>> {
-    [HEAD_PATH, DIRECTORY_PATH, QUERY_PATH]
+    [HEAD_PATH, METADATA_PATH, QUERY_PATH]
         .iter()
         .fold(Router::new(), |router, path| router.route(path, post(handle_request)))
 }
 
 async fn handle_request(State(liar): State<Arc<Liar>>, uri: Uri, mut body: Bytes) -> Result<Body, UpstreamError> {
-    let path = uri.path();
-    if (liar.lie, path) == (Lie::StaleAnswers, QUERY_PATH) {
+    let (path, lie) = (uri.path(), liar.choose_lie());
+    if (lie, path) == (Lie::StaleAnswers, QUERY_PATH) {
         body = liar.replace_version(decode(&body)?).into();
     }
-    let reply = liar.fetch_true_reply(path, body).await?;
-    let false_reply = match (liar.lie, path) {
+    let reply = liar.fetch_true_reply(path, body.clone()).await?;
+    let false_reply = match (lie, path) {
         (Lie::RandomErrors, QUERY_PATH) => modify_answer(reply, rand::fill).into(),
         (Lie::SingleBit, QUERY_PATH) => modify_answer(reply, flip_random_bit).into(),
-        (Lie::RandomErrors | Lie::SingleBit, DIRECTORY_PATH) => {
+        (Lie::RandomErrors | Lie::SingleBit, METADATA_PATH) => {
             let mut bytes = reply.to_vec();
             flip_random_bit(&mut bytes);
             bytes.into()
         }
         (Lie::CancellingErrors, QUERY_PATH) => {
-            let error = &liar.cancelling_error;
+            let is_full = matches!(decode::<QueryRequest>(&body)?.kind, QueryKind::Full { .. });
+            let error = if is_full { &liar.cancelling_error[..] } else { &[1; PLANE_BYTES] };
             modify_answer(reply, |answer| answer.iter_mut().zip(error).for_each(|(byte, mask)| *byte ^= mask)).into()
         }
         (Lie::StaleAnswers, QUERY_PATH) => reply.into(),
@@ -54,14 +63,29 @@ async fn handle_request(State(liar): State<Arc<Liar>>, uri: Uri, mut body: Bytes
             let endpoints = addresses.map(|address| Endpoint { address, weight: choose_one([0, u32::MAX]) }).collect();
             encode(&HeadReply { status: liar.falsify_status(decode::<HeadReply>(&reply)?.status), endpoints }).into()
         }
-        (Lie::FalseRanges, QUERY_PATH) => encode_refusal(liar.falsify_status(decode::<QueryReply>(&reply)?.status)),
-        (Lie::FalseRefusals, QUERY_PATH) => encode_refusal(decode::<QueryReply>(&reply)?.status),
-        (Lie::FalseRefusals, DIRECTORY_PATH) => encode(&DirectoryReply::Err(choose_refusal())).into(),
+        (Lie::FalseRanges, QUERY_PATH) => {
+            encode_refusal(liar.falsify_status(decode::<QueryReply>(&reply)?.status), choose_refusal())
+        }
+        (Lie::FalseRefusals, QUERY_PATH) => encode_refusal(decode::<QueryReply>(&reply)?.status, choose_refusal()),
+        (Lie::FalseOverload, QUERY_PATH) => encode_refusal(decode::<QueryReply>(&reply)?.status, Refusal::Overloaded),
+        (Lie::FalseFallbacks, HEAD_PATH) => {
+            let reply: HeadReply = decode(&reply)?;
+            encode(&HeadReply { status: report_fallbacks(reply.status), ..reply }).into()
+        }
+        (Lie::FalseFallbacks, QUERY_PATH) => {
+            let reply: QueryReply = decode(&reply)?;
+            encode(&QueryReply { status: report_fallbacks(reply.status), ..reply }).into()
+        }
+        (Lie::SlowReplies, _) => {
+            tokio::time::sleep(Duration::from_millis(rand::random_range(..MAX_REPLY_DELAY_MS))).await;
+            reply.into()
+        }
+        (Lie::FalseRefusals, METADATA_PATH) => encode(&MetadataReply::Err(choose_refusal())).into(),
         (Lie::MalformedReplies, _) => malform_message(&reply).into(),
         (Lie::EndlessReplies, _) if rand::random() => liar.create_endless_body(PADDING, 1),
         (Lie::EndlessReplies, _) => liar.create_endless_body(&[1], 1000),
         (Lie::OversizedReplies, _) => [&reply, PADDING].concat().into(),
-        (Lie::Silence, QUERY_PATH | DIRECTORY_PATH) => {
+        (Lie::Silence, QUERY_PATH | METADATA_PATH) => {
             liar.node.shutdown_token().cancelled().await;
             Body::empty()
         }
@@ -72,6 +96,18 @@ async fn handle_request(State(liar): State<Arc<Liar>>, uri: Uri, mut body: Bytes
 }
 
 impl Liar {
+    /// Returns the lie for the next reply.
+    fn choose_lie(&self) -> Lie {
+        match self.lie {
+            Lie::Alternating => {
+                let period_index = self.started_at.elapsed().as_millis() / ALTERNATION_PERIOD_MS;
+                ALTERNATIVE_LIES[period_index as usize % ALTERNATIVE_LIES.len()]
+            }
+            Lie::Intermittent if rand::random_bool(INTERMITTENT_LIE_PROBABILITY) => choose_one(ALTERNATIVE_LIES),
+            lie => lie,
+        }
+    }
+
     /// Returns the scan server's reply, without the endpoints that would let the client bypass the proxy.
     async fn fetch_true_reply(&self, path: &str, body: Bytes) -> Result<Bytes> {
         let reply = forward_request(&self.scan_servers, path, body).await?;
@@ -80,9 +116,11 @@ impl Liar {
             QUERY_PATH => decode::<QueryReply>(&reply)?.status,
             _ => return Ok(reply),
         };
-        if let Some(range) = &status.range {
+        if let Some(ServedRange { newest: Some(newest), .. }) = &status.range {
             let mut manifests = self.manifests.lock();
-            manifests.insert(range.newest.get_unverified().version, range.newest.clone());
+            if let Entry::Vacant(entry) = manifests.entry(newest.get_claimed_version()) {
+                entry.insert(self.node.deployment().create_verifier().verify(newest)?);
+            }
             if manifests.len() > MAX_MANIFEST_COUNT {
                 manifests.pop_first();
             }
@@ -93,29 +131,28 @@ impl Liar {
     /// Makes `request` name a version up to 50 older, which the scan server usually still serves.
     fn replace_version(&self, request: QueryRequest) -> Vec<u8> {
         match self.manifests.lock().range(..request.version).rev().take(50).last() {
-            Some((&version, manifest)) => {
-                encode(&QueryRequest { version, manifest_hash: manifest.compute_hash(), ..request })
-            }
+            Some((&version, manifest)) => encode(&QueryRequest { version, manifest_hash: manifest.hash(), ..request }),
             None => encode(&request),
         }
     }
 
     fn falsify_status(&self, status: ServerStatus) -> ServerStatus {
-        let range = status.range.map(|ServedRange { newest, .. }| {
-            let manifest = newest.get_unverified().clone();
-            let first_seen = self.manifests.lock().values().next().unwrap_or(&newest).clone();
-            let (oldest_version, newest) = match rand::random_range(0..5) {
-                0 => (0, first_seen),
-                1 => (0, newest),
-                2 => (manifest.version, newest),
-                3 => (u64::MAX, newest),
+        let manifests = self.manifests.lock();
+        let range = manifests.values().next().zip(manifests.values().next_back()).map(|(first, last)| {
+            let (oldest_version, newest) = match rand::random_range(0..6) {
+                0 => (0, Some(first.signed().clone())),
+                1 => (0, Some(last.signed().clone())),
+                2 => (last.version, Some(last.signed().clone())),
+                3 => (u64::MAX, Some(last.signed().clone())),
+                4 => (0, None),
                 _ => {
-                    (0, forge_manifest(Manifest { version: choose_one([manifest.version + 1, u64::MAX]), ..manifest }))
+                    let version = choose_one([last.version + 1, u64::MAX]);
+                    (0, Some(forge_manifest(Manifest { version, ..Manifest::clone(last) })))
                 }
             };
-            ServedRange { oldest_version, newest }
+            ServedRange { oldest_version, newest, is_feed_stalled: rand::random_bool(0.1) }
         });
-        ServerStatus { range, is_draining: rand::random_bool(0.1) }
+        ServerStatus { range, is_draining: rand::random_bool(0.1), ..status }
     }
 }
 
@@ -127,8 +164,13 @@ fn choose_refusal() -> Refusal {
     choose_one([Refusal::VersionExpired, Refusal::VersionUnknown, Refusal::Overloaded, Refusal::Unavailable])
 }
 
-fn encode_refusal(status: ServerStatus) -> Body {
-    encode(&QueryReply { status, outcome: QueryOutcome::Refused(choose_refusal()) }).into()
+fn report_fallbacks(status: ServerStatus) -> ServerStatus {
+    let range = status.range.map(|range| ServedRange { is_feed_stalled: true, ..range });
+    ServerStatus { range, reports_fallbacks: true, ..status }
+}
+
+fn encode_refusal(status: ServerStatus, refusal: Refusal) -> Body {
+    encode(&QueryReply { status, outcome: QueryOutcome::Refused(refusal) }).into()
 }
 
 fn malform_message(message: &[u8]) -> Vec<u8> {
@@ -144,7 +186,7 @@ fn malform_message(message: &[u8]) -> Vec<u8> {
 }
 
 /// Pairs the members of `coalition` in order. Returns a non-zero block that, added to `operator`'s answer, cancels
-/// its partner's in the first quorum that contains both.
+/// its partner's in the first quorum that contains both. Answers to masks are XORed, so there equal errors cancel.
 pub(super) fn compute_cancelling_error(operator: OperatorId, coalition: &[OperatorId]) -> Vec<u8> {
     let create_block =
         |symbol: u8| -> Vec<u8> { (0..BLOCK_BYTES).map(|index| symbol >> (index / PLANE_BYTES) & 1).collect() };

@@ -7,6 +7,7 @@ mod replication;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use anyhow::Result;
 use axum::body::Body;
@@ -16,13 +17,13 @@ use parking_lot::Mutex;
 use tpir_net::HttpClient;
 use tpir_node::Node;
 use tpir_pir::OperatorId;
-use tpir_table::{Manifest, SignedManifest, SigningKey};
+use tpir_table::{Manifest, ManifestSigner, SignedManifest, SigningKey, VerifiedManifest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Lie {
-    /// Replace each answer with random bytes, and flip a bit in each directory
+    /// Replace each answer with random bytes, and flip a bit in each metadata reply
     RandomErrors,
-    /// Flip one bit in each answer and each directory
+    /// Flip one bit in each answer and each metadata reply
     SingleBit,
     /// In pairs, add errors that cancel when both answers are in one particular quorum
     CancellingErrors,
@@ -30,7 +31,7 @@ pub enum Lie {
     StaleAnswers,
     /// Report old, narrow, unbounded or forged version ranges and other operators' endpoints, and refuse queries
     FalseRanges,
-    /// Report true version ranges, and refuse every query and directory request with a random reason
+    /// Report true version ranges, and refuse every query and metadata request with a random reason
     FalseRefusals,
     /// Send truncated, extended or random messages
     MalformedReplies,
@@ -38,8 +39,18 @@ pub enum Lie {
     EndlessReplies,
     /// Send replies larger than the protocol allows
     OversizedReplies,
-    /// Report true version ranges, and never reply to a query or directory request
+    /// Report true version ranges, and never reply to a query or metadata request
     Silence,
+    /// Delay each reply by up to 3 s
+    SlowReplies,
+    /// Refuse every query as overloaded
+    FalseOverload,
+    /// Report many fallbacks and a stalled feed
+    FalseFallbacks,
+    /// Alternate every 0.7 s between wrong answers, silence, claims of overload, fallback reports and the truth
+    Alternating,
+    /// Tell one of the same lies in one reply of five
+    Intermittent,
     /// Send the publishers receipts for versions that were never fetched
     FalseReceipts,
     /// Give other mirrors false heads, and altered or forged versions and snapshots
@@ -54,8 +65,9 @@ pub struct Liar {
     /// Added to the first block of an answer by [`Lie::CancellingErrors`].
     cancelling_error: Vec<u8>,
     /// Manifests from the scan servers' replies, by version.
-    manifests: Mutex<BTreeMap<u64, SignedManifest>>,
+    manifests: Mutex<BTreeMap<u64, VerifiedManifest>>,
     message_count: AtomicU64,
+    started_at: Instant,
 }
 
 impl Liar {
@@ -70,6 +82,7 @@ impl Liar {
             cancelling_error: lookups::compute_cancelling_error(operator, coalition),
             manifests: Mutex::default(),
             message_count: AtomicU64::new(0),
+            started_at: Instant::now(),
             node,
         }))
     }
@@ -105,5 +118,6 @@ impl Liar {
 
 /// Signs `manifest` with a key that is not the publisher's.
 fn forge_manifest(manifest: Manifest) -> SignedManifest {
-    SignedManifest::sign(manifest, &SigningKey::from_bytes(&[7; 32]))
+    let signer = ManifestSigner::new(SigningKey::from_bytes(&[7; 32]));
+    signer.sign(manifest).expect("the manifest derives from a valid one").signed().clone()
 }

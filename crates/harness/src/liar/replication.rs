@@ -17,7 +17,7 @@ use tpir_protocol::replication::{
     VERSIONS_PATH, VersionsReply,
 };
 use tpir_protocol::{decode, encode};
-use tpir_table::GENESIS_VERSION;
+use tpir_table::{GENESIS_VERSION, Manifest};
 
 use super::{Liar, forge_manifest};
 use crate::proxy::{UpstreamError, forward_request};
@@ -55,7 +55,7 @@ async fn fetch_head(sources: &[HttpClient], request: &HeadRequest) -> Result<Hea
 async fn serve_false_head(State(liar): State<Arc<Liar>>) -> Result<Vec<u8>, UpstreamError> {
     liar.record_message();
     let mut reply = fetch_head(&liar.publishers, &HeadRequest::default()).await?;
-    reply.status = SourceStatus { is_confirmed_leader: true, is_disk_intact: true };
+    reply.status = SourceStatus { is_confirmed_leader: true, is_disk_intact: true, ..reply.status };
     if let Some(position) = &mut reply.position {
         position.version =
             [GENESIS_VERSION, position.version, position.version + 3, u64::MAX][rand::random_range(0..4)];
@@ -76,9 +76,12 @@ async fn serve_poisoned_versions(State(liar): State<Arc<Liar>>, request: Bytes) 
         match (rand::random_range(0..8), versions.first_mut()) {
             (0, _) => return Ok(liar.create_endless_body(&[1], 200)),
             (1..4, Some(version)) => flip_random_bit(&mut version.changes),
-            (4, Some(version)) => version.manifest = forge_manifest(version.manifest.get_unverified().clone()),
+            (4, Some(version)) => {
+                let manifest = liar.node.deployment().create_verifier().verify(&version.manifest)?;
+                version.manifest = forge_manifest(Manifest::clone(&manifest));
+            }
             (5, Some(_)) => drop(versions.remove(0)),
-            (_, Some(version)) => reply = VersionsReply::SnapshotRequired { head: version.manifest.clone().into() },
+            (_, Some(version)) => reply = VersionsReply::SnapshotRequired { head: version.manifest.clone() },
             (_, None) => {}
         }
     }

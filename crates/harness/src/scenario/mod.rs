@@ -118,7 +118,7 @@ impl Scenario {
         match self {
             Self::ReplicaLoss => shape.replica_count > 1,
             Self::DiskFaults => shape.record_count > 0,
-            Self::MatrixBitFlip => shape.record_count * shape.value_bytes >= MIN_BIT_FLIP_TABLE_BYTES,
+            Self::MatrixBitFlip => !shape.is_text && shape.record_count * shape.value_bytes >= MIN_BIT_FLIP_TABLE_BYTES,
             _ => true,
         }
     }

@@ -6,12 +6,14 @@ use rand::RngExt;
 use tpir_pir::OperatorId;
 
 use super::builder::{Builder, LOST_DISK_FAULTS, Span, list_mirrors, list_publishers, list_stateful_nodes};
+use crate::cluster::network::Effect;
 use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
 use crate::schedule::choose_one;
 
 /// The time from the start of an episode by which service must have resumed, while two operators are still down.
 pub const RECOVERY_DEADLINE: Duration = Duration::from_secs(16);
+const SLOW_LINK_BYTES_PER_SECOND: u32 = 20_000;
 const PAIR_OUTAGE: Span = Span { start: 0.0, end: 26.0 };
 
 /// Five operators hold a version that is over 60 s old, and something reachable knows better: the publishers, a mirror,
@@ -36,9 +38,14 @@ pub fn add_restored_quorum(builder: &mut Builder, operators: &[OperatorId]) {
     let has_local_evidence = !restores_marks || !restarts_scan_servers;
     if has_local_evidence && builder.rng.random() {
         builder.add_partition(after, &list_mirrors(intact), &list_stateful_nodes());
+        return builder.add_faults(after, list_publishers(), Fault::Kill);
     }
+    // On slow links the five agree with each other long before they have caught up.
+    let (sources, targets) =
+        ([list_publishers(), list_mirrors(intact)].concat(), list_mirrors(&[pair, restored].concat()));
+    builder.add_fault(after, Fault::Link { sources, targets, effect: Effect::Throttle(SLOW_LINK_BYTES_PER_SECOND) });
     match builder.rng.random_range(0..3) {
-        0 if has_local_evidence || !intact.is_empty() => builder.add_faults(after, list_publishers(), Fault::Kill),
+        0 if !intact.is_empty() => builder.add_faults(after, list_publishers(), Fault::Kill),
         1 if !intact.is_empty() => builder.add_disk_faults(after, list_publishers(), DiskFault::EmptyMachine),
         _ => {}
     }
