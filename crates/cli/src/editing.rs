@@ -69,6 +69,10 @@ pub fn run_editor_task(task: impl Future<Output = Result<()>>) -> Result<ExitCod
         Some(ApiError::Rejected(reply)) if matches!(reply.code, ErrorCode::InvalidRequest | ErrorCode::TooLarge) => {
             Err(error)
         }
+        Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::ConfirmationRequired => {
+            eprintln!("error: {error:#} (--allow-wider-rows)");
+            Ok(exit_code::REFUSED.into())
+        }
         Some(ApiError::Rejected(_) | ApiError::Unavailable(_)) => {
             eprintln!("error: {error:#}");
             Ok(exit_code::REFUSED.into())

@@ -8,15 +8,17 @@ mod plan;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::{EditRequest, Operation, ReserveRequest};
-use tpir_table::Directory;
+use tpir_table::{Dictionary, Directory};
 
 use self::batches::split_into_batches;
 use self::plan::PendingEdit;
 pub use self::plan::{ImportCounts, ImportOptions, ImportPlan, ScannedFile};
-use crate::{ApiClient, TableFile};
+use crate::{ApiClient, ApiError, TableFile};
 
 /// Enough to fill the publisher's next version while earlier ones await their receipts.
 const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// The number of records from which an import estimates how well its file compresses.
+const SAMPLE_RECORD_COUNT: usize = 400;
 
 /// Writes the edits of `plan`, deletions last. Returns a version that contains them all.
 ///
@@ -30,8 +32,9 @@ pub async fn apply_import(
 ) -> Result<u64> {
     let mut version = plan.base_version;
     if plan.added_bytes > 0 || max_value_bytes.is_some() {
-        let request =
-            ReserveRequest { record_count: plan.counts.added, total_bytes: plan.added_bytes, max_value_bytes };
+        let dictionary = tpir_protocol::decode(&client.get_table_info().await?.dictionary)?;
+        let total_bytes = (plan.added_bytes as f64 * estimate_stored_fraction(file, &plan.puts, &dictionary)?) as u64;
+        let request = ReserveRequest { record_count: plan.counts.added, total_bytes, max_value_bytes };
         version = client.reserve_capacity(request).await?.version;
     }
     let record_count = plan.counts.count_existing_records() + plan.counts.added;
@@ -41,7 +44,8 @@ pub async fn apply_import(
         let mut acknowledgments =
             stream::iter(split_into_batches(&mut edits, &directory, table.row_bytes, record_count))
                 .map(async |batch| {
-                    let reply = client.apply_edits(&build_request(file, batch, plan.options)?, None).await?;
+                    let result = client.apply_edits(&build_request(file, batch, plan.options)?, None).await;
+                    let reply = result.map_err(|error| name_rejected_key(error, batch))?;
                     report_progress(batch.len() as u64);
                     anyhow::Ok(reply.version)
                 })
@@ -53,6 +57,19 @@ pub async fn apply_import(
     Ok(version)
 }
 
+/// Returns the size of a sample of `puts` after compression, relative to its size before.
+fn estimate_stored_fraction(file: &TableFile, puts: &[PendingEdit], dictionary: &Dictionary) -> Result<f64> {
+    let (mut stored_bytes, mut content_bytes) = (0, 0);
+    for put in puts.iter().step_by(puts.len().div_ceil(SAMPLE_RECORD_COUNT).max(1)) {
+        if let Some(location) = put.location {
+            let stored = dictionary.encode_record(&file.read_record(location)?)?;
+            stored_bytes += stored.key.len() + stored.payload.len();
+            content_bytes += u64::from(put.content_bytes);
+        }
+    }
+    Ok(stored_bytes as f64 / content_bytes.max(1) as f64)
+}
+
 fn build_request(file: &TableFile, batch: &[PendingEdit], options: ImportOptions) -> Result<EditRequest> {
     let operations = batch.iter().map(|edit| match edit.location {
         Some(location) => file.read_record(location).map(|record| match record.title {
@@ -61,5 +78,15 @@ fn build_request(file: &TableFile, batch: &[PendingEdit], options: ImportOptions
         }),
         None => Ok(Operation::delete(&*edit.key)),
     });
+    let allow_wider_rows = options.allow_wider_rows;
+    let operations = operations.map(|operation| Ok(Operation { allow_wider_rows, ..operation? }));
     Ok(EditRequest { operations: operations.collect::<Result<_>>()? })
+}
+
+fn name_rejected_key(error: ApiError, batch: &[PendingEdit]) -> anyhow::Error {
+    let operation_index = if let ApiError::Rejected(reply) = &error { reply.operation_index } else { None };
+    match operation_index.and_then(|index| batch.get(index)) {
+        Some(edit) => anyhow::Error::new(error).context(format!("cannot write the key {:?}", edit.key)),
+        None => error.into(),
+    }
 }

@@ -62,6 +62,12 @@ impl PreparedRequest {
     pub fn get_size(&self) -> MatrixSize {
         self.size
     }
+
+    /// An upper bound on the size of the rows that the request rewrites.
+    pub fn count_changed_bytes(&self) -> usize {
+        let Rebalancer { source_rows, target_rows, layout, .. } = &self.rebalancer;
+        BTreeSet::from_iter(source_rows.iter().chain(target_rows)).len() * layout.row_bytes()
+    }
 }
 
 /// The pending state of a key.

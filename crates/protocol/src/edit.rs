@@ -63,6 +63,8 @@ pub struct Operation {
     pub key: String,
     pub action: Action,
     pub precondition: Option<Precondition>,
+    /// Confirms a put whose record is so large that it makes every lookup much larger.
+    pub allow_wider_rows: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,18 +84,22 @@ pub enum Precondition {
 }
 
 impl Operation {
+    pub fn new(key: impl Into<String>, action: Action) -> Self {
+        Self { key: key.into(), action, precondition: None, allow_wider_rows: false }
+    }
+
     /// Replaces the whole record, so a `title` of `None` removes the title.
     pub fn put(key: impl Into<String>, title: Option<String>, value: Vec<u8>) -> Self {
-        Self { key: key.into(), action: Action::Put { title, keep_title: false, value }, precondition: None }
+        Self::new(key, Action::Put { title, keep_title: false, value })
     }
 
     /// Replaces only the value. A new record has no title.
     pub fn put_value(key: impl Into<String>, value: Vec<u8>) -> Self {
-        Self { key: key.into(), action: Action::Put { title: None, keep_title: true, value }, precondition: None }
+        Self::new(key, Action::Put { title: None, keep_title: true, value })
     }
 
     pub fn delete(key: impl Into<String>) -> Self {
-        Self { key: key.into(), action: Action::Delete, precondition: None }
+        Self::new(key, Action::Delete)
     }
 
     pub fn with_precondition(self, precondition: Precondition) -> Self {
@@ -127,6 +133,8 @@ struct WireOperation {
     if_present: bool,
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     if_content_hash: Option<HexHash>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    allow_wider_rows: bool,
 }
 
 impl TryFrom<Object<WireOperation>> for Operation {
@@ -155,12 +163,12 @@ impl TryFrom<Object<WireOperation>> for Operation {
             (false, false, hash) => hash.map(Precondition::ContentHash),
             _ => return Err("if_absent, if_present and if_content_hash are mutually exclusive".into()),
         };
-        Ok(Self { key: wire.key, action, precondition })
+        Ok(Self { key: wire.key, action, precondition, allow_wider_rows: wire.allow_wider_rows })
     }
 }
 
 impl From<Operation> for WireOperation {
-    fn from(Operation { key, action, precondition }: Operation) -> Self {
+    fn from(Operation { key, action, precondition, allow_wider_rows }: Operation) -> Self {
         let (op, title, keep_title, value_base64) = match action {
             Action::Put { title, keep_title, value } => {
                 (OperationKind::Put, title, keep_title, Some(BASE64.encode(value)))
@@ -173,7 +181,18 @@ impl From<Operation> for WireOperation {
             Some(Precondition::Present) => (false, true, None),
             Some(Precondition::ContentHash(hash)) => (false, false, Some(hash)),
         };
-        Self { op, key, title, keep_title, value: None, value_base64, if_absent, if_present, if_content_hash }
+        Self {
+            op,
+            key,
+            title,
+            keep_title,
+            value: None,
+            value_base64,
+            if_absent,
+            if_present,
+            if_content_hash,
+            allow_wider_rows,
+        }
     }
 }
 
@@ -190,7 +209,7 @@ pub struct EditReply {
 pub struct ReserveRequest {
     /// The number of additional records.
     pub record_count: u64,
-    /// The sum of the lengths of their keys, titles and values.
+    /// The sum of the lengths of their keys, titles and values, after compression.
     pub total_bytes: u64,
     /// Raises the table's limit on a value. A lower number has no effect.
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
@@ -243,7 +262,7 @@ pub enum StreamLine<T> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableInfo {
     pub version: u64,
-    /// Includes the search index and credential records.
+    /// Includes the credential records.
     pub record_count: u64,
     pub max_value_bytes: u64,
     pub row_count: u64,
@@ -254,6 +273,9 @@ pub struct TableInfo {
     /// The output of `Directory::to_bytes`.
     #[serde(rename = "directory_base64", with = "base64_bytes")]
     pub directory: Vec<u8>,
+    /// The compression `Dictionary`, in the format of [`crate::encode`].
+    #[serde(rename = "dictionary_base64", with = "base64_bytes")]
+    pub dictionary: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -345,6 +367,8 @@ pub enum ErrorCode {
     TooLarge,
     IdempotencyKeyReused,
     TableFull,
+    /// A record would make every lookup much larger, and its operation lacks `allow_wider_rows`.
+    ConfirmationRequired,
     /// A queue is full. This attempt changed nothing.
     Overloaded,
     /// The replica is not a leader that accepts requests. This attempt changed nothing.
@@ -358,6 +382,7 @@ impl ErrorCode {
         match self {
             Self::InvalidRequest => 400,
             Self::Unauthorized => 401,
+            Self::ConfirmationRequired => 409,
             Self::PreconditionFailed => 412,
             Self::TooLarge => 413,
             Self::IdempotencyKeyReused => 422,

@@ -35,6 +35,9 @@ pub struct EditSettings {
     /// The number of mirror receipts, 5 to 7, after which an edit is acknowledged.
     pub ack_quorum: usize,
     pub max_versions_per_second: NonZeroU32,
+    /// Versions exceed that cap while they carry fewer small requests a second than this, so that an editor which waits
+    /// for each acknowledgment reaches this rate.
+    pub sequential_edits_per_second: NonZeroU32,
     /// The cap on changed rows times row width, which is what an edit costs a scan server.
     pub max_changed_bytes_per_second: NonZeroU64,
     /// The same cap for requests of up to 16 operations, whose senders wait for the acknowledgment.
@@ -60,6 +63,7 @@ impl Default for EditSettings {
             Self {
                 ack_quorum: QUORUM_SIZE,
                 max_versions_per_second: NonZeroU32::new(5).unwrap(),
+                sequential_edits_per_second: NonZeroU32::new(20).unwrap(),
                 max_changed_bytes_per_second: NonZeroU64::new(32_000_000).unwrap(),
                 max_interactive_bytes_per_second: NonZeroU64::new(64_000_000).unwrap(),
                 max_table_bytes: 32_000_000_000,

@@ -179,9 +179,8 @@ impl<'a> VersionPlan<'a> {
 }
 
 impl PreparedEdits {
-    /// The size that the stored records of the records matrix would have.
-    pub fn get_record_bytes(&self) -> u64 {
-        self.requests.records.get_size().record_bytes
+    pub fn get_requests(&self) -> &PerMatrix<PreparedRequest> {
+        &self.requests
     }
 }
 

@@ -41,7 +41,7 @@ pub struct StoreOptions {
 impl Default for StoreOptions {
     fn default() -> Self {
         // Two minutes at the publisher's highest rate.
-        Self { history_version_count: const { NonZeroUsize::new(600).unwrap() } }
+        Self { history_version_count: const { NonZeroUsize::new(2400).unwrap() } }
     }
 }
 

@@ -11,6 +11,8 @@ const FRAME_HEADER: [u8; 6] = [0x28, 0xB5, 0x2F, 0xFD, 0x00, 0x58];
 const WINDOW_LOG: u32 = 21;
 /// journal/compression.md has the ratio and the speed of each level.
 pub(crate) const LEVEL: i32 = 15;
+/// Without a dictionary, [`LEVEL`] takes seven times as long on a record and gains 1%.
+const MODERATE_LEVEL: i32 = 6;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::default();
@@ -21,6 +23,7 @@ thread_local! {
 pub(crate) enum Effort {
     /// As good as any level for bytes without repeats, such as separators.
     Fast,
+    Moderate,
     Full,
 }
 
@@ -29,7 +32,8 @@ pub(crate) fn compress(content: &[u8], dictionary: Option<&CDict>, effort: Effor
     let level = match effort {
         Effort::Fast => 1,
         // Without a dictionary, the fastest level shows cheaply whether anything can be gained.
-        Effort::Full if dictionary.is_none() && compress(content, None, Effort::Fast).is_none() => return None,
+        _ if dictionary.is_none() && compress(content, None, Effort::Fast).is_none() => return None,
+        Effort::Moderate => MODERATE_LEVEL,
         Effort::Full => LEVEL,
     };
     let parameters = [

@@ -76,7 +76,8 @@ impl Dictionary {
         record.validate(MAX_VALUE_BYTES)?;
         let encoder = self.load(&self.0.encoder, |content| CDict::try_create(content, LEVEL))?;
         let mut stored = StoredRecord::from_uncompressed(record);
-        if let Some(blocks) = compress(&stored.payload, encoder, Effort::Full) {
+        let effort = if encoder.is_some() { Effort::Full } else { Effort::Moderate };
+        if let Some(blocks) = compress(&stored.payload, encoder, effort) {
             stored.saved_bytes = (stored.payload.len() - blocks.len()) as u32;
             stored.payload = blocks;
         }

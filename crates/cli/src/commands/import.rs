@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Raise the table's limit on the size of a value.
     #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u32).range(..=i64::from(tpir_table::MAX_VALUE_BYTES)))]
     max_value_bytes: Option<u32>,
+    /// Accept a record so large that it raises the traffic of every lookup by over a quarter and 100 KB.
+    #[arg(long)]
+    allow_wider_rows: bool,
     #[command(flatten)]
     editor: EditorArguments,
     #[command(flatten)]
@@ -83,6 +86,7 @@ async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments
     let options = ImportOptions {
         delete_missing: arguments.delete_missing,
         delete_missing_titles: arguments.delete_missing_titles || arguments.table_file.no_title,
+        allow_wider_rows: arguments.allow_wider_rows,
     };
     let plan = ImportPlan::new(client, scanned_file, options).await?;
     let (deleted_count, existing_count) = (plan.counts.deleted, plan.counts.count_existing_records());

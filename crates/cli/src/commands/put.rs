@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Refuse if the key exists.
     #[arg(long, conflicts_with = "if_content_hash")]
     if_absent: bool,
+    /// Accept a record so large that it raises the traffic of every lookup by over a quarter and 100 KB.
+    #[arg(long)]
+    allow_wider_rows: bool,
     #[command(flatten)]
     operation: OperationArguments,
 }
@@ -48,13 +51,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         None if !arguments.no_title => Operation::put_value(arguments.key, value),
         title => Operation::put(arguments.key, title, value),
     };
-    arguments.operation.apply_operation(Operation { precondition, ..operation }).map_err(|error| {
-        match error.downcast_ref() {
-            Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::TooLarge => {
-                anyhow!("{error:#}; `tpir import --max-value-bytes {value_bytes}` raises it")
-            }
-            _ => error,
+    let operation = Operation { precondition, allow_wider_rows: arguments.allow_wider_rows, ..operation };
+    arguments.operation.apply_operation(operation).map_err(|error| match error.downcast_ref() {
+        Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::TooLarge => {
+            anyhow!("{error:#}; `tpir import --max-value-bytes {value_bytes}` raises it")
         }
+        _ => error,
     })
 }
 

@@ -22,13 +22,15 @@ struct ScannedRecord {
     content_bytes: u32,
 }
 
-/// What an import deletes. By default, nothing.
+/// By default, an import deletes nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ImportOptions {
     /// Deletes the records whose keys are not in the file.
     pub delete_missing: bool,
     /// Removes the title of each record whose row has none.
     pub delete_missing_titles: bool,
+    /// See [`tpir_protocol::edit::Operation::allow_wider_rows`].
+    pub allow_wider_rows: bool,
 }
 
 pub struct ImportPlan {
@@ -38,7 +40,7 @@ pub struct ImportPlan {
     pub(super) options: ImportOptions,
     pub(super) puts: Vec<PendingEdit>,
     pub(super) deletions: Vec<PendingEdit>,
-    /// The net growth of the table that `puts` cause.
+    /// The net growth of the table that `puts` cause, before compression.
     pub(super) added_bytes: u64,
 }
 

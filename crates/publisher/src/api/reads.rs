@@ -39,5 +39,6 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         row_bytes: matrix.geometry.row_bytes() as u64,
         manifest: tpir_protocol::encode(manifest.signed()),
         directory: metadata.directory.to_bytes(),
+        dictionary: tpir_protocol::encode(&metadata.dictionary),
     }))
 }

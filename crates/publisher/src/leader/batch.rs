@@ -13,6 +13,8 @@ use tpir_protocol::edit::{
 use tpir_store::{Position, View};
 use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, TableError};
 
+use super::pacer::VersionCost;
+use super::row_width::Growth;
 use crate::config::EditSettings;
 use crate::index::IndexedFields;
 use crate::local_table::{LocalTable, Planners};
@@ -24,6 +26,8 @@ use crate::version_plan::{PlanError, RecordEdit, RowCache, VersionPlan};
 /// The limit on the rows that hold the keys of one request, times the row width. Every node holds a version's rows in
 /// memory.
 const MAX_REQUEST_ROW_BYTES: usize = 256 << 20;
+/// The same for the search index. Its patches are nearly as large as its changed rows, and a version's size is limited.
+const MAX_REQUEST_INDEX_BYTES: usize = 64 << 20;
 /// A version takes no more requests of a class after this time, since bytes do not measure the cost of placement.
 const MAX_PLANNING_TIME: Duration = Duration::from_millis(200);
 
@@ -40,8 +44,7 @@ pub struct Batch {
     pub proposal: Option<Proposal>,
     /// To be sent once the proposal is committed.
     pub replies: Vec<(oneshot::Sender<Outcome>, Outcome)>,
-    pub interactive_bytes: usize,
-    pub changed_bytes: usize,
+    pub cost: VersionCost,
 }
 
 enum Decision {
@@ -116,9 +119,10 @@ pub fn build_batch(
         }
         cumulative_bytes[class as usize] = builder.plan.count_changed_bytes();
     }
-    let [interactive_bytes, changed_bytes] = cumulative_bytes;
+    let [interactive_bytes, total_bytes] = cumulative_bytes;
+    let cost = VersionCost { request_count: replies.len(), interactive_bytes, total_bytes };
     let proposal = is_version_required.then(|| builder.build_proposal(table, &planners, &rows)).transpose()?;
-    Ok(Batch { proposal, replies, interactive_bytes, changed_bytes })
+    Ok(Batch { proposal, replies, cost })
 }
 
 impl BatchBuilder<'_> {
@@ -177,13 +181,32 @@ impl BatchBuilder<'_> {
 
     fn add_edits(&mut self, conditional_edits: Vec<ConditionalEdit>) -> Result<Decision, RequestError> {
         self.check_row_bytes(&conditional_edits)?;
+        let confirmations = Vec::from_iter(conditional_edits.iter().map(|edit| edit.allow_wider_rows));
         let edits = conditional_edits.into_par_iter().with_min_len(16).enumerate();
         let edits: Vec<_> = edits.map(|(operation_index, edit)| self.resolve_edit(edit, operation_index)).collect();
         // Collected in order, so that the error is that of the first invalid operation.
-        let prepared = self.plan.prepare_edits(edits.into_iter().collect::<Result<_, _>>()?)?;
-        if prepared.get_record_bytes() > self.plan.get_records_plan().get_record_bytes() {
-            self.check_table_bytes(prepared.get_record_bytes())?;
+        let edits: Vec<RecordEdit> = edits.into_iter().collect::<Result<_, _>>()?;
+        let unconfirmed_puts = edits.iter().enumerate().filter_map(|(index, edit)| match &edit.edit {
+            Edit::Put(stored) if !confirmations[index] => Some((stored.encoded_bytes(), index)),
+            _ => None,
+        });
+        let largest_unconfirmed_put = unconfirmed_puts.max();
+
+        let prepared = self.plan.prepare_edits(edits)?;
+        let (old_plan, requests) = (self.plan.get_records_plan(), prepared.get_requests());
+        let new_size = requests.records.get_size();
+        if new_size.record_bytes > old_plan.get_record_bytes() {
+            self.check_table_bytes(new_size.record_bytes)?;
         }
+        if let Some((stored_bytes, operation_index)) = largest_unconfirmed_put {
+            let growth = Growth {
+                old_geometry: old_plan.get_geometry(),
+                new_geometry: requests.records.get_geometry(),
+                new_size,
+            };
+            growth.check_record(stored_bytes).map_err(|error| error.with_operation_index(operation_index))?;
+        }
+        check_rewritten_bytes("search index rows", requests.index.count_changed_bytes(), MAX_REQUEST_INDEX_BYTES)?;
         self.plan.commit_edits(prepared);
         Ok(Decision::Applied)
     }
@@ -234,12 +257,16 @@ impl BatchBuilder<'_> {
         let directory = &self.view.get_metadata().records.directory;
         let rows: HashSet<u32> = edits.iter().map(|edit| directory.locate_variable_time(edit.get_key())).collect();
         let row_bytes = rows.len() * self.view.get_manifest().matrices.records.geometry.row_bytes();
-        if row_bytes <= MAX_REQUEST_ROW_BYTES {
-            return Ok(());
-        }
-        let message = format!("the request rewrites {row_bytes} bytes of rows; the limit is {MAX_REQUEST_ROW_BYTES}");
-        Err(ErrorReply::new(ErrorCode::TooLarge, message))
+        check_rewritten_bytes("rows", row_bytes, MAX_REQUEST_ROW_BYTES)
     }
+}
+
+fn check_rewritten_bytes(subject: &str, byte_count: usize, max_bytes: usize) -> Result<(), ErrorReply> {
+    if byte_count <= max_bytes {
+        return Ok(());
+    }
+    let message = format!("the request rewrites {byte_count} bytes of {subject}; the limit is {max_bytes}");
+    Err(ErrorReply::new(ErrorCode::TooLarge, message))
 }
 
 fn check_precondition(precondition: Option<Precondition>, record: Option<&Record>) -> Result<(), ErrorReply> {

@@ -4,6 +4,7 @@ mod batch;
 mod connectivity;
 mod mirror_comparison;
 mod pacer;
+mod row_width;
 mod sequencer;
 
 pub use sequencer::run_terms;

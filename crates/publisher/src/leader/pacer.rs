@@ -12,10 +12,20 @@ const INTERACTIVE_SHARE: f64 = 0.9;
 
 pub struct Pacer {
     versions: TokenBucket,
+    /// The fraction of a version's token that one interactive request costs.
+    request_weight: f64,
     /// Charged for interactive requests, and limits them.
     interactive_bytes: TokenBucket,
     /// Charged for all requests, and limits bulk requests.
     total_bytes: TokenBucket,
+}
+
+#[derive(Clone, Copy)]
+pub struct VersionCost {
+    pub request_count: usize,
+    /// Changed rows times row width, of the interactive requests and of all.
+    pub interactive_bytes: usize,
+    pub total_bytes: usize,
 }
 
 /// The balance may be negative, since a request's cost is known only after it is planned.
@@ -28,8 +38,10 @@ struct TokenBucket {
 impl Pacer {
     pub fn new(settings: &EditSettings, now: Instant) -> Self {
         let bytes_per_second = settings.max_changed_bytes_per_second.get() as f64;
+        let versions_per_second = f64::from(settings.max_versions_per_second.get());
         Self {
-            versions: TokenBucket::new(settings.max_versions_per_second.get().into(), now),
+            versions: TokenBucket::new(versions_per_second, now),
+            request_weight: versions_per_second / f64::from(settings.sequential_edits_per_second.get()),
             interactive_bytes: TokenBucket::new(settings.max_interactive_bytes_per_second.get() as f64, now),
             total_bytes: TokenBucket::new(bytes_per_second, now),
         }
@@ -49,8 +61,12 @@ impl Pacer {
         (budget + 1.0).ceil() as usize
     }
 
-    pub fn charge_version(&mut self, interactive_bytes: usize, total_bytes: usize, now: Instant) {
-        self.versions.charge(1.0, now);
+    /// A version of a few interactive requests costs less than a whole token. Under load, versions are full, and cost one.
+    pub fn charge_version(&mut self, cost: VersionCost, now: Instant) {
+        let VersionCost { request_count, interactive_bytes, total_bytes } = cost;
+        let is_interactive = request_count > 0 && total_bytes == interactive_bytes;
+        let token_count = if is_interactive { self.request_weight * request_count as f64 } else { 1.0 };
+        self.versions.charge(token_count.min(1.0), now);
         self.interactive_bytes.charge(interactive_bytes as f64, now);
         let weight = INTERACTIVE_SHARE * self.total_bytes.tokens_per_second / self.interactive_bytes.tokens_per_second;
         self.total_bytes
@@ -103,7 +119,9 @@ mod tests {
                 bytes[class as usize] = budget.next_multiple_of(request_bytes);
                 totals[class as usize] += bytes[class as usize] as f64;
             }
-            pacer.charge_version(bytes[0], bytes[0] + bytes[1], now);
+            let total_bytes = bytes[0] + bytes[1];
+            let request_count = total_bytes / request_bytes;
+            pacer.charge_version(VersionCost { request_count, interactive_bytes: bytes[0], total_bytes }, now);
             version_count += 1.0;
             now += classes.iter().map(|&class| pacer.compute_delay(class, now)).min().unwrap();
         }
@@ -114,7 +132,7 @@ mod tests {
     fn a_single_edit_does_not_wait_after_a_very_large_bulk_request() {
         let now = Instant::now();
         let mut pacer = Pacer::new(&EditSettings::default(), now);
-        pacer.charge_version(0, 176_000_000, now);
+        pacer.charge_version(VersionCost { request_count: 1, interactive_bytes: 0, total_bytes: 176_000_000 }, now);
         assert_eq!(pacer.compute_delay(Interactive, now), Duration::ZERO);
         assert_eq!((pacer.compute_delay(Bulk, now), pacer.compute_budget(Bulk, now)), (Duration::from_secs(5), 0));
     }
@@ -125,6 +143,21 @@ mod tests {
             let (version_rate, [_, byte_rate]) = simulate_backlog(&[Bulk], request_bytes);
             assert!(version_rate < 5.01, "{version_rate}");
             assert!((31.5e6..32.1e6).contains(&byte_rate), "{byte_rate}");
+        }
+    }
+
+    #[test]
+    fn versions_exceed_their_cap_only_for_a_few_waiting_editors() {
+        for (editor_count, expected_version_rate) in [(1, 20.0), (2, 10.0), (4, 5.0), (100, 5.0)] {
+            let start = Instant::now();
+            let (mut pacer, mut now) = (Pacer::new(&EditSettings::default(), start), start);
+            let cost = VersionCost { request_count: editor_count, interactive_bytes: 1000, total_bytes: 1000 };
+            for _ in 0..10_000 {
+                pacer.charge_version(cost, now);
+                now += pacer.compute_delay(Interactive, now);
+            }
+            let version_rate = 10_000.0 / (now - start).as_secs_f64();
+            assert!((version_rate - expected_version_rate).abs() < 0.1, "{editor_count} editors: {version_rate}");
         }
     }
 

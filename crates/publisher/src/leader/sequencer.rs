@@ -148,10 +148,11 @@ impl Sequencer<'_> {
         let (replica, session, head, started_at) =
             (self.replica.clone(), self.session.clone(), self.head, Instant::now());
         let build = move || build_batch(&replica.table, &replica.config.edits, &session.queue, head, parameters);
-        let Batch { proposal, replies, interactive_bytes, changed_bytes } = spawn_blocking(build).await??;
+        let Batch { proposal, replies, cost } = spawn_blocking(build).await??;
         match proposal {
             Some(proposal) => {
-                self.pacer.charge_version(interactive_bytes, changed_bytes, started_at);
+                let changed_bytes = cost.total_bytes;
+                self.pacer.charge_version(cost, started_at);
                 self.commit_proposal(proposal).await?;
                 self.replica.metrics.versions.inc();
                 self.replica.metrics.changed_bytes.inc_by(changed_bytes as u64);

@@ -8,6 +8,7 @@ use tpir_table::{LayoutId, MatrixId, Record, StoredRecord, TableError};
 pub struct ConditionalEdit {
     pub action: EditAction,
     pub precondition: Option<Precondition>,
+    pub allow_wider_rows: bool,
 }
 
 pub enum EditAction {

@@ -166,6 +166,27 @@ fn a_reservation_raises_the_capacity_and_the_value_limit_within_the_size_limit()
 }
 
 #[test]
+fn a_record_that_enlarges_every_lookup_is_refused_until_confirmed() {
+    let fixture = Fixture::start();
+    let get_row_bytes = || fixture.run_request(fixture.client.get_table_info()).unwrap().row_bytes;
+    let initial_row_bytes = get_row_bytes();
+    let reservation = ReserveRequest { max_value_bytes: Some(1 << 20), ..ReserveRequest::default() };
+    fixture.run_request(fixture.client.reserve_capacity(reservation)).unwrap();
+    fixture.put_value("compressible", &"x".repeat(1 << 20));
+    assert_eq!(get_row_bytes(), initial_row_bytes);
+
+    let put = Operation::put("large", None, synthetic::generate_value(0, 100_000));
+    let error = fixture.apply_edits(vec![create_put("a", "1"), put.clone()], Some("id")).unwrap_err();
+    assert_eq!((error.code, error.operation_index), (ErrorCode::ConfirmationRequired, Some(1)));
+    assert!(error.message.contains(&format!("rows from {initial_row_bytes} to 15")), "{error}");
+    assert_eq!((get_row_bytes(), fixture.read_value("a")), (initial_row_bytes, None));
+
+    fixture.apply_edits(vec![Operation { allow_wider_rows: true, ..put }], Some("id")).unwrap();
+    assert!(get_row_bytes() > 100_000);
+    fixture.apply_edits(vec![Operation::put("second", None, synthetic::generate_value(1, 100_000))], None).unwrap();
+}
+
+#[test]
 fn edits_leave_the_same_search_index_as_building_it_from_their_result() {
     let mut fixture = Fixture::start();
     let create_titled = |key, title: &str| Operation::put(key, Some(title.into()), Vec::new());
