@@ -31,7 +31,7 @@ enum Command {
     Import(commands::import::Arguments),
     /// Write every record of the newest version to a file that `import` reads back.
     Export(commands::export::Arguments),
-    /// Create the table of a new deployment, or recover it after the publishers lost their disks.
+    /// Create the table of a new deployment, give it a new layout, or recover it after the publishers lost their disks.
     #[command(subcommand)]
     Table(commands::table::Arguments),
     /// Issue, list and revoke editor credentials.

@@ -17,6 +17,7 @@ use tpir_protocol::edit::{
     self, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry, ReadReply,
     ReadRequest, ReserveRequest, TableInfo, UserRecord,
 };
+use tpir_protocol::relayout::{RELAYOUT_PATH, RelayoutRequest, RelayoutStatus};
 
 use self::leader_tracker::LeaderTracker;
 pub use self::record_stream::RecordStream;
@@ -101,6 +102,15 @@ impl ApiClient {
 
     pub async fn get_table_info(&self) -> Result<TableInfo, ApiError> {
         self.send(Method::GET, edit::TABLE_PATH, &self.headers, Bytes::new(), read_json).await
+    }
+
+    /// Starts a relayout, or joins the running one. It continues without the caller.
+    pub async fn start_relayout(&self, request: RelayoutRequest) -> Result<RelayoutStatus, ApiError> {
+        self.post(RELAYOUT_PATH, &request, None).await
+    }
+
+    pub async fn get_relayout_status(&self) -> Result<RelayoutStatus, ApiError> {
+        self.send(Method::GET, RELAYOUT_PATH, &self.headers, Bytes::new(), read_json).await
     }
 
     pub async fn list_keys(&self) -> Result<RecordStream<KeyEntry>, ApiError> {

@@ -7,6 +7,7 @@ pub mod edit;
 pub mod feed;
 pub mod lookup;
 pub mod peer;
+pub mod relayout;
 pub mod replication;
 pub mod strict_json;
 

@@ -42,10 +42,12 @@ pub struct EditSettings {
     pub max_changed_bytes_per_second: NonZeroU64,
     /// The same cap for requests of up to 16 operations, whose senders wait for the acknowledgment.
     pub max_interactive_bytes_per_second: NonZeroU64,
-    /// A request that would grow the table beyond this size is rejected, because the geometry never shrinks.
+    /// A request that would grow the table beyond this size is rejected, because only a relayout shrinks it.
     pub max_table_bytes: u64,
     /// A request that is not acknowledged within this time gets the error `outcome_unknown`.
     pub timeout_ms: NonZeroU32,
+    /// The leader starts a relayout when a new dictionary or geometry would shrink the table.
+    pub automatic_relayout: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -68,6 +70,7 @@ impl Default for EditSettings {
                 max_interactive_bytes_per_second: NonZeroU64::new(64_000_000).unwrap(),
                 max_table_bytes: 32_000_000_000,
                 timeout_ms: NonZeroU32::new(20_000).unwrap(),
+                automatic_relayout: true,
             }
         }
     }

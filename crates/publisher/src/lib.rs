@@ -14,6 +14,7 @@ mod metrics;
 mod raft;
 mod recovery_override;
 mod rejection;
+mod relayout;
 mod replica;
 mod server;
 mod session;

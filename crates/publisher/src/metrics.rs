@@ -15,6 +15,7 @@ pub struct Metrics {
     pub open_edit_requests: Gauge,
     pub table_damage: Counter,
     pub versions: Counter,
+    pub relayouts: Counter,
     pub changed_bytes: Counter,
     pub api_requests: Family<[(&'static str, u16); 1], Counter>,
     pub ack_seconds: Histogram,
@@ -33,6 +34,7 @@ impl Metrics {
             open_edit_requests: add_gauge("publisher_open_edit_requests", "Edits that are queued or await receipts"),
             table_damage: add_counter("publisher_table_damage", "Times that the stored table was found damaged"),
             versions: add_counter("publisher_versions", "Versions that this replica committed as leader"),
+            relayouts: add_counter("publisher_relayouts", "Relayouts that this replica completed as leader"),
             changed_bytes: add_counter("publisher_changed_bytes", "Changed rows times row width, over those versions"),
             api_requests: node.register_metric(
                 "publisher_api_requests",

@@ -6,8 +6,9 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Result, ensure};
 use tpir_node::{Node, PeerIdentity};
 use tpir_protocol::edit::ReplicaStatus;
-use tpir_replication::Source;
+use tpir_replication::{DraftFollower, Source, SourceStatus};
 use tpir_store::{Store, locate_high_water_mark};
+use tpir_table::ManifestSigner;
 
 use crate::catch_up::Sources;
 use crate::config::Config;
@@ -25,6 +26,10 @@ pub(crate) struct Replica {
     pub leadership: Arc<Leadership>,
     /// Serves the table to mirrors and collects their receipts.
     pub source: Source,
+    /// Keeps another leader's draft.
+    pub drafts: DraftFollower,
+    /// Signs drafts. Only the Raft state machine signs versions.
+    pub signer: ManifestSigner,
     /// False while the table is a version 1 that no other node may copy yet.
     pub is_table_published: AtomicBool,
     pub recovery_override: Arc<RecoveryOverride>,
@@ -46,12 +51,17 @@ impl Replica {
         let table = LocalTable::new(store.with_high_water_mark(&mark_path)?);
         table.preload_planners();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
-        let member = Arc::new(Member::open(&config, node, sources.clone(), signer)?);
+        let member = Arc::new(Member::open(&config, node, sources.clone(), signer.clone())?);
         let leadership = Arc::new(Leadership::default());
-        let source_leadership = leadership.clone();
-        let source = Source::new(table.store.clone(), move || source_leadership.clone().get_source_status());
+        let (source_leadership, store) = (leadership.clone(), table.store.clone());
+        let source = Source::new(table.store.clone(), move || {
+            let (status, draft) = (source_leadership.clone().get_source_status(), store.get_draft());
+            async move { SourceStatus { ready_draft_hash: draft.map(|draft| draft.get_hash()), ..status.await } }
+        });
         Ok(Self {
             config,
+            drafts: DraftFollower::new(table.store.clone()),
+            signer,
             table,
             sources,
             member,

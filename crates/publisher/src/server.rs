@@ -10,6 +10,7 @@ use tpir_node::Node;
 use crate::config::Config;
 use crate::first_start::{find_unpublished_genesis, hide_unpublished_table, publish_table};
 use crate::leader::run_terms;
+use crate::relayout::follow_draft_orders;
 use crate::replica::Replica;
 use crate::{api, raft};
 
@@ -52,5 +53,6 @@ async fn run_raft_member(replica: &Arc<Replica>) -> Result<()> {
         biased;
         error = replica.table.store.wait_for_failure() => Err(error.into()),
         result = run_group => result,
+        never = follow_draft_orders(replica) => match never {},
     }
 }

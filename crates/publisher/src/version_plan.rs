@@ -113,7 +113,6 @@ impl<'a> VersionPlan<'a> {
     }
 
     /// Gives each of the distinct keys of `records` its record, or deletes it. On error, the plan is unchanged.
-    #[expect(dead_code, reason = "for relayout")]
     pub fn write_records(&mut self, records: Vec<(Vec<u8>, Option<Record>)>) -> Result<(), PlanError> {
         let create_edit = |(key, record): (Vec<u8>, Option<Record>)| {
             let old_fields = self.get_record(MatrixId::Records, &key)?.as_ref().and_then(IndexedFields::from_record);

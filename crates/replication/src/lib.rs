@@ -2,6 +2,7 @@
 
 mod client;
 mod draft_follower;
+mod draft_readiness;
 mod evidence;
 mod head_claims;
 pub mod http;
@@ -11,6 +12,7 @@ mod source;
 
 pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance};
 pub use draft_follower::DraftFollower;
+pub use draft_readiness::DraftReadiness;
 pub use evidence::Evidence;
 pub use head_claims::{CatchUpStatus, HeadClaims};
 pub use mirror_tally::{MirrorTally, PublisherHistory};

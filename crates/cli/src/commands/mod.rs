@@ -12,6 +12,7 @@ pub mod operator;
 pub mod owner;
 pub mod plan;
 pub mod put;
+pub mod relayout;
 pub mod search;
 pub mod serve;
 pub mod status;

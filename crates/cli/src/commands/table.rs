@@ -24,6 +24,8 @@ pub enum Arguments {
         #[command(flatten)]
         source: TableSource,
     },
+    /// Rebuild the live table with a new dictionary and geometry. Lookups continue, and edits pause briefly.
+    Relayout(super::relayout::Arguments),
     /// Show which mirrors the leader waits for after the publishers lost their disks, or continue without them.
     Recover {
         /// The configuration file of any publisher replica.
@@ -64,6 +66,7 @@ pub struct SyntheticSize {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
         Arguments::Create { config, editor_configs, source } => run_create(&config, &editor_configs, &source)?,
+        Arguments::Relayout(arguments) => return super::relayout::run(arguments),
         Arguments::Recover { config, accept_loss_after } => run_recover(&config, accept_loss_after)?,
     }
     Ok(ExitCode::SUCCESS)

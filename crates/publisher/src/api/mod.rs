@@ -4,6 +4,7 @@ mod authentication;
 mod edits;
 mod error;
 mod reads;
+mod relayout;
 mod router;
 mod scans;
 mod state;

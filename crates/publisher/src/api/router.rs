@@ -8,11 +8,12 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use tpir_protocol::edit;
+use tpir_protocol::relayout::RELAYOUT_PATH;
 
 use super::authentication::authenticate_request;
 use super::state::ApiState;
 use super::validation::validate_request;
-use super::{edits, reads, scans};
+use super::{edits, reads, relayout, scans};
 use crate::replica::Replica;
 
 pub fn build_router(replica: &Arc<Replica>) -> Router {
@@ -22,6 +23,7 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         .route(edit::EDITS_PATH, post(edits::apply_edits))
         .route(edit::RESERVE_PATH, post(edits::reserve_capacity))
         .route(edit::EDITORS_PATH, post(edits::update_credential).get(scans::list_editors))
+        .route(RELAYOUT_PATH, post(relayout::start_relayout).get(relayout::get_relayout_status))
         .route(edit::READ_PATH, post(reads::read_user_record))
         .route(edit::TABLE_PATH, get(reads::get_table_info))
         .route(edit::KEYS_PATH, get(scans::list_keys))

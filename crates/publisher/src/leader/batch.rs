@@ -133,11 +133,7 @@ impl BatchBuilder<'_> {
         let transition =
             table.store.with_state(|_, state| state.prepare_version(self.version, &change, read_row))??;
         table.prepare_planners(planners, &transition).context("the planned version is inconsistent")?;
-        let changes = change.encode();
-        // A committed version that cannot be replicated would stop the table for good.
-        let max_bytes = tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES / 4 * 3;
-        ensure!(changes.len() <= max_bytes, "the version has {} bytes; the limit is {max_bytes}", changes.len());
-        Ok(Proposal { manifest: transition.manifest.into(), changes: changes.into() })
+        Proposal::new(transition.manifest, &change)
     }
 
     /// A rejected request leaves the plan unchanged.
@@ -161,8 +157,11 @@ impl BatchBuilder<'_> {
                 self.add_reservation(*reservation)?
             }
         };
-        if let (Decision::Applied, Some(record)) = (&decision, request.record) {
-            self.body_hashes.insert(record.id, record.body_hash);
+        if let Decision::Applied = decision {
+            // Every version with an edit extends the request chain, by which a store tells that a table is superseded.
+            let create_record = || RequestRecord { id: rand::random(), body_hash: Hash::default() };
+            let record = request.record.or_else(|| self.body_hashes.is_empty().then(create_record));
+            self.body_hashes.extend(record.map(|record| (record.id, record.body_hash)));
         }
         Ok(decision)
     }

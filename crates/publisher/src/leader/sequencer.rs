@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use openraft::ReadPolicy;
 use openraft::impls::ProgressResponder;
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tpir_store::Position;
@@ -19,6 +20,7 @@ use super::mirror_comparison::{Continuation, compare_with_mirrors};
 use super::pacer::Pacer;
 use crate::catch_up::RETRY_DELAY;
 use crate::raft::{LeaderId, Proposal, Raft};
+use crate::relayout::{PauseRequest, run_relayouts};
 use crate::replica::Replica;
 use crate::session::{RequestClass, Session};
 
@@ -79,14 +81,20 @@ async fn run_session(
     // A table that replaces a damaged one may be older, and must not be confirmed to a mirror.
     let mut positions = replica.table.store.subscribe();
     let wait_for_damage = async { drop(positions.wait_for(Option::is_none).await) };
+    let (pause_sender, pauses) = mpsc::channel(1);
     tokio::select! {
-        result = sequencer.run(continuation) => result,
+        result = sequencer.run(continuation, pauses) => result,
+        result = run_relayouts(replica, &guard.session, pause_sender) => result,
         () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
     }
 }
 
 impl Sequencer<'_> {
-    async fn run(&mut self, continuation: Continuation) -> Result<Infallible> {
+    async fn run(
+        &mut self,
+        continuation: Continuation,
+        mut pauses: mpsc::Receiver<PauseRequest>,
+    ) -> Result<Infallible> {
         match continuation {
             Continuation::FirstLeader => {}
             Continuation::Epoch => self.begin_epoch(self.head.version + EPOCH_GAP).await?,
@@ -104,9 +112,18 @@ impl Sequencer<'_> {
             {
                 self.replica.wait_for_receipts(oldest_version).await;
             }
-            let budgets = self.wait_for_requests().await;
             let version = self.head.version + 1;
-            self.publish_batch(BatchParameters { version, budgets, is_version_required: false }).await?;
+            tokio::select! {
+                biased;
+                Some(pause) = pauses.recv() => {
+                    if pause.head.send(self.head).is_ok() && let Ok(proposal) = pause.proposal.await {
+                        self.commit_proposal(proposal).await?;
+                    }
+                }
+                budgets = self.wait_for_requests() => {
+                    self.publish_batch(BatchParameters { version, budgets, is_version_required: false }).await?;
+                }
+            }
             if self.head.version == version {
                 unacknowledged_versions.push_back(version);
             }

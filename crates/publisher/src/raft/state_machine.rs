@@ -46,16 +46,24 @@ impl StateMachine {
             let disk_monitor = self.log.disk_monitor.clone();
             let append = move || {
                 let record = VersionRecord::decode(manifest, &changes)?;
+                let layout_id = table.store.get_view()?.get_manifest().layout_id;
                 let guard = disk_monitor.track_write();
                 let transition = table.store.append(&record)?;
                 drop(guard);
                 table.advance_planners(&transition);
+                if transition.manifest.layout_id != layout_id {
+                    table.preload_planners();
+                }
                 Ok(())
             };
             match tokio::task::spawn_blocking(append).await? {
                 // The store invalidated a damaged table, or a concurrent catch-up advanced it.
                 Err(StoreError::Damaged(_) | StoreError::NoTable)
                 | Err(StoreError::Invalid(TableError::InvalidSuccessor { .. })) => {}
+                // A majority of the replicas hold the draft, so one of them delivers a snapshot.
+                Err(StoreError::Invalid(TableError::LayoutRequired { .. })) => {
+                    self.sources.catch_up_until(is_applied).await;
+                }
                 result => result.with_context(|| format!("cannot apply {proposal}"))?,
             }
         }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use openraft::EmptyNode;
 use openraft::alias::{EntryOf, LeaderIdOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
 use serde::{Deserialize, Serialize};
-use tpir_protocol::replication::Position;
-use tpir_table::Manifest;
+use tpir_protocol::replication::{MAX_VERSIONS_REPLY_BYTES, Position};
+use tpir_table::{Manifest, TableChange};
 
 openraft::declare_raft_types!(
     /// A node id is a replica index. Addresses come from each replica's own deployment file.
@@ -43,6 +43,20 @@ impl Checkpoint {
     pub fn into_snapshot(self) -> Snapshot {
         let meta = SnapshotMeta { last_log_id: self.last_applied, last_membership: self.membership.clone() };
         Snapshot { meta, snapshot: self }
+    }
+}
+
+impl Proposal {
+    /// Fails if the version is too large to replicate, which would stop the table for good once it is committed.
+    pub fn new(manifest: Manifest, change: &TableChange) -> anyhow::Result<Self> {
+        const MAX_BYTES: usize = MAX_VERSIONS_REPLY_BYTES / 4 * 3;
+        let changes = change.encode();
+        anyhow::ensure!(
+            changes.len() <= MAX_BYTES,
+            "the version has {} bytes; the limit is {MAX_BYTES}",
+            changes.len()
+        );
+        Ok(Self { manifest: manifest.into(), changes: changes.into() })
     }
 }
 

@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 use tpir_protocol::replication::SourceStatus;
 
 use super::queue::RequestQueue;
+use super::relayout_slot::RelayoutSlot;
 use crate::raft::{LeaderId, Raft};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -18,6 +19,7 @@ pub struct Session {
     raft: Raft,
     leader_id: LeaderId,
     pub queue: RequestQueue,
+    pub relayout: RelayoutSlot,
     pub end_token: CancellationToken,
 }
 
@@ -45,8 +47,8 @@ impl Leadership {
     }
 
     pub fn begin_session(&self, raft: Raft, leader_id: LeaderId) -> SessionGuard<'_> {
-        let (queue, end_token) = Default::default();
-        let session = Arc::new(Session { raft, leader_id, queue, end_token });
+        let (queue, relayout, end_token) = Default::default();
+        let session = Arc::new(Session { raft, leader_id, queue, relayout, end_token });
         *self.0.lock() = Some(session.clone());
         SessionGuard { leadership: self, session }
     }

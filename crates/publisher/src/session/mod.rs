@@ -3,6 +3,7 @@
 mod edit;
 mod leadership;
 mod queue;
+mod relayout_slot;
 mod request;
 
 pub use edit::{ConditionalEdit, EditAction, Put};

@@ -7,4 +7,5 @@ mod fixture;
 mod genesis;
 mod openapi;
 mod recovery;
+mod relayout;
 mod validation;

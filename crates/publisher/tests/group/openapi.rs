@@ -22,6 +22,7 @@ fn every_documented_example_succeeds_with_a_reply_that_matches_its_schema() {
         edit::STATUS_PATH,
         edit::EDITS_PATH,
         edit::RESERVE_PATH,
+        tpir_protocol::relayout::RELAYOUT_PATH,
         edit::READ_PATH,
         edit::KEYS_PATH,
         edit::EXPORT_PATH,

@@ -6,6 +6,7 @@ use std::path::Path;
 use axum::Router;
 use axum::routing::post;
 use tpir_node::{Node, NodeConfig};
+use tpir_protocol::edit::{EDITS_PATH, EditReply, EditRequest};
 use tpir_protocol::encode;
 use tpir_protocol::replication::{HEAD_PATH, HeadReply, Position, SourceStatus, StalledRecovery};
 use tpir_publisher::request_recovery;
@@ -81,7 +82,10 @@ fn lose_all_copies_but_two() -> (Fixture, u64) {
         copy_directory(&directory, &directory.with_extension("backup"));
     }
     (5..7).for_each(|index| fixture.kill_mirror(index));
-    let version = fixture.put_value("a", "acknowledged");
+    // Without an idempotency key.
+    let body = serde_json::to_string(&EditRequest { operations: vec![create_put("a", "acknowledged")] }).unwrap();
+    let (_, reply) = fixture.send_raw_request("POST", EDITS_PATH, &fixture.token, &body);
+    let EditReply { version } = serde_json::from_str(&reply).unwrap();
     (3..5).for_each(|index| fixture.kill_mirror(index));
     for index in 0..3 {
         fixture.erase_publisher(index);

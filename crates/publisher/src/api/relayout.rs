@@ -1,0 +1,30 @@
+//! The routes that start a relayout and report its progress.
+
+use axum::body::Body;
+use axum::{Extension, Json};
+use tpir_protocol::relayout::{RelayoutRequest, RelayoutStatus};
+use tpir_table::{MAX_ROW_BLOCK_COUNT, PLANE_BYTES};
+
+use super::authentication::Caller;
+use super::error::ApiResult;
+use super::validation::parse_json;
+use crate::rejection::create_invalid_error;
+
+const MAX_ROW_BYTES: u32 = MAX_ROW_BLOCK_COUNT * PLANE_BYTES as u32;
+
+pub async fn start_relayout(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<RelayoutStatus>> {
+    let (body, _permit) = caller.state.read_body(body).await?;
+    let request: RelayoutRequest = parse_json(&body)?;
+    if let Some(row_bytes) = request.row_bytes.filter(|row_bytes| !(1..=MAX_ROW_BYTES).contains(row_bytes)) {
+        return Err(create_invalid_error(format!("row_bytes is {row_bytes}; expected 1 to {MAX_ROW_BYTES}")).into());
+    }
+    let view = caller.read_current_view().await?;
+    let job = caller.session.relayout.submit_request(request, false, view.get_manifest());
+    Ok(Json(RelayoutStatus { layout_id: view.get_manifest().layout_id, job: Some(job) }))
+}
+
+pub async fn get_relayout_status(Extension(caller): Extension<Caller>) -> ApiResult<Json<RelayoutStatus>> {
+    // Read first, so that the version is at least as new as the job.
+    let job = caller.session.relayout.get_job();
+    Ok(Json(RelayoutStatus { layout_id: caller.read_current_view().await?.get_manifest().layout_id, job }))
+}

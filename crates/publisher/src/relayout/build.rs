@@ -1,0 +1,122 @@
+//! Building a draft from the newest version, and planning the version that switches to it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use tokio_util::sync::CancellationToken;
+use tpir_protocol::relayout::{LayoutFigures, RelayoutJob, RelayoutPhase};
+use tpir_replication::{Position, run_blocking};
+use tpir_store::{Draft, StagedTable, View};
+use tpir_table::{MatrixId, Record, decode_row};
+
+use super::policy::is_worth_switching;
+use super::tail::Tail;
+use crate::build::{RecordSource, TablePlan};
+use crate::local_table::{LocalTable, Planners, build_planners};
+use crate::raft::Proposal;
+use crate::replica::Replica;
+use crate::session::Session;
+use crate::version_plan::{RowCache, VersionPlan};
+
+pub struct BuiltDraft {
+    pub draft: Draft,
+    pub tail: Tail,
+    planners: Planners,
+}
+
+/// Returns `None` after a dry run, and if an automatic job would gain too little. Dropping the future stops the work.
+pub async fn build_draft(
+    replica: &Arc<Replica>,
+    session: &Arc<Session>,
+    job: &RelayoutJob,
+) -> Result<Option<BuiltDraft>> {
+    let cancellation = CancellationToken::new();
+    let _guard = cancellation.clone().drop_guard();
+    let (store, replica, session, job) = (replica.table.store.clone(), replica.clone(), session.clone(), job.clone());
+    // The sequencer plans on the global pool, where its work would queue behind whole chunks.
+    let thread_count = std::thread::available_parallelism()?.get().div_ceil(2);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    let stage_table = move || {
+        let tail = Tail::start(&replica.table.store)?;
+        let table = pool.install(|| stage_draft(&replica, &session, &job, tail.get_view(), &cancellation))?;
+        anyhow::Ok(table.map(|table| (table, tail)))
+    };
+    let Some((table, tail)) = run_blocking(stage_table).await? else { return Ok(None) };
+    run_blocking(move || {
+        let draft = store.set_draft(table)?;
+        Ok(Some(BuiltDraft { planners: build_planners(draft.get_view())?, draft, tail }))
+    })
+    .await
+}
+
+/// Returns the user and credential records in row `row_index`. Blocks.
+pub fn read_row_records(view: &View, row_index: usize) -> Result<Vec<Record>> {
+    let (row, dictionary) =
+        (view.read_row(MatrixId::Records, row_index as u32)?, &view.get_metadata().records.dictionary);
+    Ok(decode_row(&row)?.into_iter().map(|record| dictionary.decode_record(record)).collect::<Result<_, _>>()?)
+}
+
+fn stage_draft(
+    replica: &Replica,
+    session: &Session,
+    job: &RelayoutJob,
+    view: &View,
+    cancellation: &CancellationToken,
+) -> Result<Option<StagedTable>> {
+    let (manifest, read_count) = (view.get_manifest(), AtomicUsize::new(0));
+    let chunk_count = manifest.matrices.records.geometry.row_count();
+    let read_chunk = |row_index| {
+        ensure!(!cancellation.is_cancelled(), "the relayout was cancelled");
+        // Training reads some rows twice.
+        let percent = (100 * read_count.fetch_add(1, Ordering::Relaxed) / chunk_count).min(99) as u8;
+        session.relayout.update_job(job.layout_id, |job| job.phase = RelayoutPhase::Building { percent });
+        read_row_records(view, row_index)
+    };
+    let source = RecordSource { chunk_count, read_chunk: &read_chunk };
+    let plan = TablePlan::new(&source, job.request.row_bytes, &replica.config.data_directory)?;
+    let sizes = plan.get_sizes();
+    ensure!(
+        sizes.records.record_count == manifest.matrices.records.record_count,
+        "the new layout has {} records; expected {}",
+        sizes.records.record_count,
+        manifest.matrices.records.record_count
+    );
+    let figures = LayoutFigures::new(sizes.records.record_bytes, plan.get_geometries());
+    replica.config.edits.check_table_bytes(plan.get_geometries().records.matrix_bytes())?;
+    let mut is_automatic = false;
+    session
+        .relayout
+        .update_job(job.layout_id, |job| (job.new_layout, is_automatic) = (Some(figures), job.is_automatic));
+    if job.request.dry_run || (is_automatic && !is_worth_switching(job.old_layout, figures)) {
+        return Ok(None);
+    }
+    ensure!(!cancellation.is_cancelled(), "the relayout was cancelled");
+    let sign_manifest = |matrices| Ok(replica.signer.sign(manifest.create_draft(job.layout_id, matrices))?);
+    plan.write_table(replica.table.store.create_table_builder()?, sign_manifest).map(Some)
+}
+
+impl BuiltDraft {
+    /// Plans the successor of `head`, which is the store's version, with the same records in the draft's layout. Blocks.
+    pub fn plan_switch(mut self, table: &LocalTable, head: Position) -> Result<Proposal> {
+        self.tail.advance_to_head(&table.store)?;
+        let (view, records) = self.tail.into_parts();
+        ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
+        let is_stored = table.store.get_draft().is_some_and(|draft| draft.get_hash() == self.draft.get_hash());
+        ensure!(is_stored, "the store no longer has the draft");
+
+        let rows = RowCache::new(self.draft.get_view());
+        let mut plan = VersionPlan::new(&rows, &self.planners);
+        plan.max_value_bytes = view.get_manifest().max_value_bytes;
+        plan.write_records(records).context("cannot apply the edits that arrived during the relayout")?;
+        let change = plan.finish(Vec::new())?;
+        let read_row = |matrix, row_index| rows.read_row(matrix, row_index);
+        let transition =
+            self.draft.get_state().prepare_successor(view.get_manifest(), head.version + 1, &change, read_row)?;
+        let [old_count, new_count] =
+            [&**view.get_manifest(), &transition.manifest].map(|manifest| manifest.matrices.records.record_count);
+        ensure!(new_count == old_count, "the new layout has {new_count} records; expected {old_count}");
+        table.prepare_planners(&self.planners, &transition).context("the planned version is inconsistent")?;
+        Proposal::new(transition.manifest, &change)
+    }
+}

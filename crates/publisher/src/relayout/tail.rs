@@ -1,0 +1,92 @@
+//! The records that have changed since a draft's version. It compares rows by their leaves, so it needs no log.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use tpir_store::{Store, View};
+use tpir_table::{Hash, MatrixId, Record, StoredRecord, decode_row, hash_row};
+
+/// The switch applies the whole tail in one version while edits wait. These limits keep that to a few seconds.
+const MAX_KEY_COUNT: usize = 10_000;
+const MAX_VALUE_BYTES: usize = 48 << 20;
+
+/// Each changed key's newest record, or `None` if it is deleted.
+type Changes = Vec<(Vec<u8>, Option<Record>)>;
+
+pub struct Tail {
+    view: View,
+    /// Those of the records matrix of `view`.
+    leaves: Vec<Hash>,
+    records: BTreeMap<Vec<u8>, Option<Record>>,
+}
+
+impl Tail {
+    /// Starts at the store's version. Blocks.
+    pub fn start(store: &Store) -> Result<Self> {
+        let (view, leaves) = store.read_leaf_hashes()?;
+        Ok(Self { view, leaves: leaves.records, records: BTreeMap::new() })
+    }
+
+    /// The newest version that the tail includes.
+    pub fn get_view(&self) -> &View {
+        &self.view
+    }
+
+    /// Fails if the tail has become too long. Blocks.
+    pub fn advance_to_head(&mut self, store: &Store) -> Result<()> {
+        if store.get_position() == Some(self.view.get_position()) {
+            return Ok(());
+        }
+        let Self { view, leaves, .. } = Self::start(store)?;
+        let empty_leaf = hash_row(&[]);
+        let has_changed = |&row_index: &usize| *self.leaves.get(row_index).unwrap_or(&empty_leaf) != leaves[row_index];
+        let row_differences = (0..leaves.len()).into_par_iter().filter(has_changed);
+        let row_differences = row_differences.map(|row_index| compare_row(&self.view, &view, row_index as u32));
+        let (old_records, new_records): (Vec<_>, Vec<_>) = row_differences.collect::<Result<_>>()?;
+
+        // A record that placement has only moved leaves one row and enters another unchanged.
+        let mut old_records: BTreeMap<_, _> =
+            old_records.into_iter().flatten().map(|record| (record.key.clone(), record)).collect();
+        for record in new_records.into_iter().flatten() {
+            if old_records.remove(&record.key).as_ref() != Some(&record) {
+                let logical_record = view.get_metadata().records.dictionary.decode_record(record.to_ref())?;
+                self.records.insert(record.key, Some(logical_record));
+                self.check_size(0)?;
+            }
+        }
+        self.records.extend(old_records.into_keys().map(|key| (key, None)));
+        (self.view, self.leaves) = (view, leaves);
+        self.check_size(self.records.values().flatten().map(|record| record.value.len()).sum())
+    }
+
+    pub fn into_parts(self) -> (View, Changes) {
+        (self.view, self.records.into_iter().collect())
+    }
+
+    fn check_size(&self, value_bytes: usize) -> Result<()> {
+        ensure!(
+            self.records.len() <= MAX_KEY_COUNT && value_bytes <= MAX_VALUE_BYTES,
+            "more than {MAX_KEY_COUNT} records or {MAX_VALUE_BYTES} bytes were edited during the relayout; \
+             repeat it when there are fewer edits"
+        );
+        Ok(())
+    }
+}
+
+/// Returns the records that only the old row has, and those that only the new one has.
+fn compare_row(old_view: &View, new_view: &View, row_index: u32) -> Result<(Vec<StoredRecord>, Vec<StoredRecord>)> {
+    let (old_row, new_row) =
+        (old_view.read_row(MatrixId::Records, row_index)?, new_view.read_row(MatrixId::Records, row_index)?);
+    let mut old_records: BTreeMap<_, _> =
+        decode_row(&old_row)?.into_iter().map(|record| (record.key, record)).collect();
+    let mut new_records = Vec::new();
+    for record in decode_row(&new_row)? {
+        if old_records.get(record.key) == Some(&record) {
+            old_records.remove(record.key);
+        } else {
+            new_records.push(record.to_record());
+        }
+    }
+    Ok((old_records.values().map(|record| record.to_record()).collect(), new_records))
+}
