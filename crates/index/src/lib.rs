@@ -1,0 +1,39 @@
+//! Private search, without I/O.
+//!
+//! The index is an inverted index with bounded posting lists. Each list is one record of the index matrix, and each
+//! posting carries the key and the title, so one round of lookups yields the results. The matrix's public page is the
+//! [`Vocabulary`], from which a reader weighs, corrects and completes words before choosing [`LOOKUP_COUNT`] lists.
+//!
+//! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
+
+mod list;
+mod planning_delay;
+mod query;
+mod ranking;
+mod score;
+mod search;
+mod text;
+mod vocabulary;
+#[cfg(not(target_family = "wasm"))]
+mod writer;
+
+pub use planning_delay::measure_planning_delay;
+pub use search::{LOOKUP_COUNT, MAX_HIT_COUNT, Search, SearchHit, SearchResults};
+pub use text::split_words;
+pub use vocabulary::Vocabulary;
+#[cfg(not(target_family = "wasm"))]
+pub use writer::{
+    IndexBuilder, IndexEdit, IndexUpdate, Indexer, MAX_INDEX_VALUE_BYTES, RecordChange, TRAINING_SAMPLE_COUNT,
+    VocabularyTrainer, is_searchable, update_index,
+};
+
+/// Why the index cannot be read or changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IndexError {
+    #[error("a search index record is malformed")]
+    MalformedRecord,
+    #[error("the search vocabulary is malformed")]
+    MalformedVocabulary,
+    #[error("search index format version {0} is not supported")]
+    UnsupportedFormat(u8),
+}

@@ -1,0 +1,168 @@
+//! The public page: the most useful words with their frequencies, and the parameters of the index.
+//!
+//! It is fixed when the index is built. Words that it lacks are still indexed, so it only affects quality.
+
+use serde::{Deserialize, Serialize};
+
+use crate::IndexError;
+use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, stem_word};
+
+/// Format 1 was a B+ tree without a public page.
+const FORMAT_VERSION: u8 = 2;
+
+/// The most words whose edit distance is computed for one typed word. It bounds the work that depends on the term.
+const MAX_COMPARED_WORD_COUNT: usize = 200;
+
+/// The rarity of a word that occurs in one of 2^15 records or fewer.
+pub(crate) const MAX_RARITY: u8 = 15;
+
+/// How often a word's stem occurred in titles and keywords when the index was built.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TitleFrequency {
+    Never,
+    /// All of its titles probably fit in one list.
+    Rare,
+    Frequent,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct WordStatistics {
+    /// The inverse document frequency of the word's stem, in bits.
+    pub rarity: u8,
+    pub title_frequency: TitleFrequency,
+}
+
+pub(crate) struct Word {
+    pub text: String,
+    pub statistics: WordStatistics,
+    letter_mask: u32,
+}
+
+impl Word {
+    pub fn new(text: String, statistics: WordStatistics) -> Self {
+        Self { letter_mask: compute_letter_mask(&text), text, statistics }
+    }
+
+    /// Titles with any other word are also in the list of its first character.
+    pub fn is_title_word(&self) -> bool {
+        self.statistics.title_frequency != TitleFrequency::Never
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Parameters {
+    /// The number of lists that whole titles are hashed to.
+    pub title_list_count: u32,
+    /// The number of characters that name a prefix list.
+    pub prefix_length: u8,
+    /// A title is in a pair list for every two of this many of its frequent terms.
+    pub paired_term_count: u8,
+    /// The rarity assumed for a word that the vocabulary lacks.
+    pub unknown_rarity: u8,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self { title_list_count: 1 << 16, prefix_length: 3, paired_term_count: 0, unknown_rarity: 8 }
+    }
+}
+
+/// The decoded public page of the index matrix.
+#[derive(Default)]
+pub struct Vocabulary {
+    pub(crate) parameters: Parameters,
+    /// Sorted by text.
+    pub(crate) words: Vec<Word>,
+}
+
+impl Vocabulary {
+    /// An empty `public_page` is the vocabulary of a table that was built without titles.
+    pub fn decode(public_page: &[u8]) -> Result<Self, IndexError> {
+        match public_page.split_first() {
+            None => Ok(Self::default()),
+            Some((&FORMAT_VERSION, body)) => Self::decode_body(body).ok_or(IndexError::MalformedVocabulary),
+            Some((&version, _)) => Err(IndexError::UnsupportedFormat(version)),
+        }
+    }
+
+    fn decode_body(body: &[u8]) -> Option<Self> {
+        let ((parameters, classes), texts): ((Parameters, &[u8]), _) = postcard::take_from_bytes(body).ok()?;
+        let mut encoded_words = texts.chunk_by(|_, &next| usize::from(next) > MAX_WORD_BYTES);
+        let mut words: Vec<Word> = Vec::new();
+        for &class in classes {
+            let (&shared_bytes, suffix) = encoded_words.next()?.split_first()?;
+            let previous = words.last().map_or("", |word| &word.text);
+            let text = String::from_utf8([previous.as_bytes().get(..shared_bytes.into())?, suffix].concat()).ok()?;
+            let frequencies = [TitleFrequency::Never, TitleFrequency::Rare, TitleFrequency::Frequent];
+            let title_frequency = *frequencies.get(usize::from(class >> 4))?;
+            if *text <= *previous || text.len() > MAX_WORD_BYTES {
+                return None;
+            }
+            words.push(Word::new(text, WordStatistics { rarity: class & MAX_RARITY, title_frequency }));
+        }
+        let is_valid =
+            encoded_words.next().is_none() && parameters.title_list_count > 0 && parameters.prefix_length > 0;
+        is_valid.then_some(Self { parameters, words })
+    }
+
+    /// Returns the public page. Each word is the length that it shares with the previous one, then its other bytes.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn encode(&self) -> Vec<u8> {
+        if self.words.is_empty() && self.parameters.title_list_count == Parameters::default().title_list_count {
+            return Vec::new();
+        }
+        let encode_class = |word: &Word| (word.statistics.title_frequency as u8) << 4 | word.statistics.rarity;
+        let classes: Vec<u8> = self.words.iter().map(encode_class).collect();
+        let mut page = postcard::to_stdvec(&(FORMAT_VERSION, self.parameters, classes)).expect("a Vec has no limit");
+        let mut previous: &[u8] = &[];
+        for text in self.words.iter().map(|word| word.text.as_bytes()) {
+            let shared_bytes = text.iter().zip(previous).take_while(|(left, right)| left == right).count();
+            page.push(shared_bytes as u8);
+            page.extend(&text[shared_bytes..]);
+            previous = text;
+        }
+        page
+    }
+
+    /// Returns the words that start with `prefix`, including itself.
+    pub(crate) fn find_completions(&self, prefix: &str) -> &[Word] {
+        let words = &self.words[self.words.partition_point(|word| *word.text < *prefix)..];
+        &words[..words.partition_point(|word| word.text.starts_with(prefix))]
+    }
+
+    pub(crate) fn find_word(&self, text: &str) -> Option<&Word> {
+        self.words.binary_search_by(|word| word.text.as_str().cmp(text)).ok().map(|index| &self.words[index])
+    }
+
+    /// Returns the statistics of `word`, or else of a word that has its `stem`.
+    pub(crate) fn find_statistics(&self, word: &str, stem: &str) -> Option<WordStatistics> {
+        const MAX_STEMMED_WORD_COUNT: usize = 16;
+        let inflected = || {
+            // A stem's last letter can differ from the word's: "allergi" is the stem of "allergy".
+            let candidates = self.find_completions(stem.strip_suffix(['i', 'e']).unwrap_or(stem)).iter();
+            let mut candidates =
+                candidates.filter(|candidate| candidate.text.len() <= stem.len() + 6).take(MAX_STEMMED_WORD_COUNT);
+            candidates.find(|candidate| stem_word(&candidate.text) == stem)
+        };
+        self.find_word(word).or_else(inflected).map(|word| word.statistics)
+    }
+
+    /// Returns the words within the edit limit of `word`, each with its distance.
+    pub(crate) fn find_corrections(&self, word: &str) -> Vec<(&Word, usize)> {
+        let (edit_limit, letter_mask) = (get_edit_limit(word), compute_letter_mask(word));
+        let max_length_difference = if word.is_ascii() { edit_limit } else { 3 * edit_limit };
+        let can_match = |candidate: &&Word| {
+            (candidate.letter_mask & !letter_mask).count_ones() as usize <= edit_limit
+                && (letter_mask & !candidate.letter_mask).count_ones() as usize <= edit_limit
+                && candidate.text.len().abs_diff(word.len()) <= max_length_difference
+        };
+        // The first letter is seldom wrong, so the comparisons start with the words that have it.
+        let start = self.words.partition_point(|candidate| candidate.text.as_bytes()[..1] < word.as_bytes()[..1]);
+        let candidates = self.words[start..].iter().chain(&self.words[..start]).filter(can_match);
+        candidates
+            .take(MAX_COMPARED_WORD_COUNT)
+            .map(|candidate| (candidate, strsim::osa_distance(word, &candidate.text)))
+            .filter(|(_, distance)| (1..=edit_limit).contains(distance))
+            .collect()
+    }
+}

@@ -1,0 +1,207 @@
+//! The postings of a record. They depend only on the record and the vocabulary, so they can be found again to remove
+//! them.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use tpir_table::{Record, is_user_key};
+
+use super::text_terms::select_text_terms;
+use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH, ListKey, Posting, Relevance, hash_terms};
+use crate::query::take_rarest_term;
+use crate::score::{MAX_SCORE, Overlap, compute_score, compute_word_weight, get_text_quality};
+use crate::text::{find_expansion, is_stop_word, select_content_words, split_words, stem_word};
+use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
+
+/// Every posting repeats this much of the keywords. Later ones match only through their own lists.
+const MAX_ENTRY_KEYWORD_BYTES: usize = 64;
+
+/// Returns whether `record` is in the index. One with keywords and no title is listed under its key.
+pub fn is_searchable(record: &Record) -> bool {
+    is_user_key(&record.key) && (record.title.is_some() || !record.hints.keywords.is_empty())
+}
+
+/// The owner of an [`Entry`].
+#[derive(PartialEq, Eq)]
+pub(super) struct OwnedEntry {
+    title: Box<str>,
+    key: Box<[u8]>,
+    keywords: Box<str>,
+    rank: i16,
+}
+
+impl OwnedEntry {
+    /// Returns `None` for a record that is not searchable.
+    pub fn new(record: &Record) -> Option<Self> {
+        if !is_searchable(record) {
+            return None;
+        }
+        let mut keywords = String::new();
+        for word in list_keyword_words(record) {
+            if keywords.len() + word.len() <= MAX_ENTRY_KEYWORD_BYTES {
+                keywords.extend([&word, " "]);
+            }
+        }
+        Some(Self {
+            title: record.title.as_deref().map_or_else(|| String::from_utf8_lossy(&record.key), Cow::from).into(),
+            key: record.key.as_slice().into(),
+            keywords: keywords.trim_end_matches(' ').into(),
+            rank: record.hints.rank,
+        })
+    }
+
+    pub fn to_ref(&self) -> Entry<'_> {
+        Entry { title: &self.title, key: &self.key, keywords: &self.keywords, rank: self.rank }
+    }
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct OwnedPosting {
+    pub entry: Arc<OwnedEntry>,
+    relevance: Relevance,
+}
+
+impl OwnedPosting {
+    pub fn to_ref(&self) -> Posting<'_> {
+        Posting { entry: self.entry.to_ref(), relevance: self.relevance }
+    }
+}
+
+/// Returns the content words of each keyword of `record`.
+pub(super) fn list_keyword_words(record: &Record) -> Vec<String> {
+    let list_words = |keyword: &String| -> Vec<String> {
+        select_content_words(&split_words(keyword)).into_iter().map(str::to_owned).collect()
+    };
+    record.hints.keywords.iter().flat_map(list_words).collect()
+}
+
+/// A word's stem, and what the vocabulary says of it.
+pub(super) struct Term<'a> {
+    pub stem: Cow<'a, str>,
+    pub statistics: Option<WordStatistics>,
+}
+
+/// A vocabulary, prepared for indexing records.
+pub struct Indexer {
+    vocabulary: Vocabulary,
+    /// The stem and statistics of each word; `None` for a stop word.
+    words: HashMap<Box<str>, Option<(Box<str>, WordStatistics)>>,
+    stems: HashMap<Box<str>, WordStatistics>,
+}
+
+impl Indexer {
+    pub fn new(vocabulary: Vocabulary) -> Self {
+        let (mut words, mut stems) = (HashMap::default(), HashMap::default());
+        for word in &vocabulary.words {
+            let stem: Box<str> = stem_word(&word.text).into();
+            stems.insert(stem.clone(), word.statistics);
+            words.insert(word.text.as_str().into(), (!is_stop_word(&word.text)).then_some((stem, word.statistics)));
+        }
+        words.extend(crate::text::STOP_WORDS.map(|word| (word.into(), None)));
+        Self { vocabulary, words, stems }
+    }
+
+    pub fn get_vocabulary(&self) -> &Vocabulary {
+        &self.vocabulary
+    }
+
+    /// Returns `None` for a stop word.
+    pub(super) fn find_text_term(&self, word: &str) -> Option<Term<'_>> {
+        match self.words.get(word) {
+            Some(known) => known
+                .as_ref()
+                .map(|(stem, statistics)| Term { stem: Cow::from(&**stem), statistics: Some(*statistics) }),
+            None => Some(self.stem_unknown_word(word)),
+        }
+    }
+
+    fn stem_unknown_word(&self, word: &str) -> Term<'_> {
+        let stem = stem_word(word).into_owned();
+        Term { statistics: self.stems.get(&*stem).copied(), stem: stem.into() }
+    }
+
+    /// Returns the postings of `record`, at most one for each list.
+    pub(super) fn list_postings(&self, record: &Record) -> Vec<(ListKey, OwnedPosting)> {
+        let Some(entry) = OwnedEntry::new(record).map(Arc::new) else { return Vec::new() };
+        let all_title_words = split_words(&entry.title);
+        let title_words = select_content_words(&all_title_words);
+        let keyword_words = list_keyword_words(record);
+        let words: Vec<&str> = title_words.iter().copied().chain(keyword_words.iter().map(String::as_str)).collect();
+        let terms: Vec<Term> = words
+            .iter()
+            .map(|word| self.find_text_term(word).unwrap_or_else(|| self.stem_unknown_word(word)))
+            .collect();
+        let weights: Vec<f32> =
+            terms.iter().map(|term| compute_word_weight(term.statistics, &self.vocabulary)).collect();
+        let title_weight = weights[..title_words.len()].iter().sum();
+        // The score of the record for a query of one word, which has `word_weight`.
+        let compute_relevance = |word_weight: f32, matched_title_weight: f32, text_strength: u8| {
+            let is_in_title = matched_title_weight > 0.0;
+            let text_weight = if is_in_title { 0.0 } else { word_weight * get_text_quality(text_strength) };
+            let matched_query_weight = if is_in_title { word_weight } else { text_weight };
+            let overlap = Overlap {
+                query_weight: word_weight,
+                matched_query_weight,
+                text_weight,
+                title_weight,
+                matched_title_weight,
+            };
+            let weight = (compute_score(&overlap, entry.rank) / MAX_SCORE * 255.0) as u8;
+            Relevance { weight, group: 0, text_strength }
+        };
+
+        let mut postings: Vec<(ListKey, OwnedPosting)> = Vec::new();
+        let mut add_posting = |key: ListKey, relevance: Relevance| {
+            if postings.iter().all(|(other, _)| *other != key) {
+                postings.push((key, OwnedPosting { entry: entry.clone(), relevance }));
+            }
+        };
+        let parameters = &self.vocabulary.parameters;
+        if !title_words.is_empty() {
+            let stems: Vec<&str> = terms[..title_words.len()].iter().map(|term| &*term.stem).collect();
+            add_posting(ListKey::for_title(&stems, parameters), Relevance::default());
+        }
+        let mut frequent_terms = Vec::new();
+        for (index, (word, term)) in words.iter().zip(&terms).enumerate() {
+            let relevance = if index < title_words.len() {
+                compute_relevance(weights[index], weights[index], 0)
+            } else {
+                compute_relevance(weights[index], 0.0, KEYWORD_STRENGTH)
+            };
+            add_posting(ListKey::for_term(&term.stem), relevance);
+            let prefix_relevance = Relevance { group: hash_terms(&[&term.stem]) as u8, text_strength: 0, ..relevance };
+            if let Some(key) = ListKey::for_prefix(word, parameters) {
+                add_posting(key, prefix_relevance);
+            }
+            if !self.vocabulary.find_word(word).is_some_and(Word::is_title_word) {
+                add_posting(ListKey::for_initial(word), prefix_relevance);
+            }
+            if let Some(WordStatistics { rarity, title_frequency: TitleFrequency::Frequent }) = term.statistics {
+                frequent_terms.push((rarity, term.stem.to_string()));
+            }
+        }
+        let paired_stems: Vec<String> =
+            (0..parameters.paired_term_count).map_while(|_| take_rarest_term(&mut frequent_terms)).collect();
+        let get_weight =
+            |stem: &str| terms.iter().position(|term| term.stem == stem).map_or(0.0, |index| weights[index]);
+        for (index, first) in paired_stems.iter().enumerate() {
+            for second in &paired_stems[..index] {
+                let (key, group) = ListKey::for_pair([first, second]);
+                let weight = get_weight(first) + get_weight(second);
+                add_posting(key, Relevance { group, ..compute_relevance(weight, weight.min(title_weight), 0) });
+            }
+        }
+        for (term, text_strength) in select_text_terms(self, &record.value, &title_words, &terms) {
+            let expansion =
+                find_expansion(&term.stem, &title_words, 2).filter(|_| text_strength == ABBREVIATION_STRENGTH);
+            let matched_title_weight = weights[expansion.unwrap_or_default()].iter().sum();
+            let word_weight = compute_word_weight(term.statistics, &self.vocabulary);
+            add_posting(
+                ListKey::for_term(&term.stem),
+                compute_relevance(word_weight, matched_title_weight, text_strength),
+            );
+        }
+        postings
+    }
+}

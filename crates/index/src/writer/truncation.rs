@@ -1,0 +1,93 @@
+//! Which postings a full list keeps.
+
+use std::cmp::Reverse;
+
+use foldhash::HashMap;
+
+use crate::list::{ABBREVIATION_STRENGTH, Entry, ListKey, ListKind, Posting};
+
+/// The capacity of every list but a title list, before compression.
+pub(super) const LIST_BYTES: usize = 4096;
+
+/// The capacity of a title list. It is built about a third full, so that a distinct title practically always fits.
+pub const MAX_INDEX_VALUE_BYTES: usize = 6144;
+
+const HEADER_BYTES: usize = 2;
+
+/// Bounds the reader's work, and fits the one-byte count.
+const MAX_POSTING_COUNT: usize = 255;
+
+/// Further postings of texts would not be shown, and would only cause rewrites.
+const MAX_TEXT_POSTING_COUNT: usize = 20;
+
+/// The title and keyword postings that a full term list keeps for each posting of a text.
+const TITLE_POSTINGS_PER_TEXT_POSTING: usize = 3;
+
+/// Returns the encoded size of a posting.
+pub(super) fn measure_posting(entry: &Entry) -> usize {
+    let measure_varint = |value: usize| value.max(1).ilog2() as usize / 7 + 1;
+    let lengths = [entry.title.len(), entry.key.len(), entry.keywords.len()];
+    let field_bytes: usize = lengths.into_iter().map(|length| length + measure_varint(length)).sum();
+    field_bytes + measure_varint(2 * usize::from(entry.rank.unsigned_abs())) + 3
+}
+
+pub(super) fn is_text_posting(posting: &Posting) -> bool {
+    (1..=ABBREVIATION_STRENGTH).contains(&posting.relevance.text_strength)
+}
+
+pub(super) struct Selection {
+    /// Whether each posting is kept.
+    pub is_kept: Vec<bool>,
+    /// Whether a posting of a title or keyword is dropped.
+    pub is_truncated: bool,
+    /// Whether a title list drops a title of which it keeps no copy.
+    pub loses_title: bool,
+}
+
+/// Selects the best `postings` of each group in turn, until the list `key` is full.
+pub(super) fn select_postings(key: &ListKey, postings: &[Posting]) -> Selection {
+    let is_title_list = key.has_kind(ListKind::Title);
+    let mut order: Vec<usize> = (0..postings.len()).collect();
+    order.sort_unstable_by_key(|&index| {
+        let Posting { entry, relevance } = &postings[index];
+        (Reverse((relevance.weight, entry.rank)), entry.title.len(), entry.key)
+    });
+    let mut group_sizes: HashMap<(u8, bool, &str), usize> = HashMap::default();
+    let mut turns: Vec<(usize, usize)> = Vec::with_capacity(postings.len());
+    for index in order {
+        let posting = &postings[index];
+        let is_text = is_text_posting(posting);
+        let group = (posting.relevance.group, is_text, if is_title_list { posting.entry.title } else { "" });
+        let group_size = group_sizes.entry(group).or_default();
+        if !is_text {
+            turns.push((*group_size, index));
+        } else if *group_size < MAX_TEXT_POSTING_COUNT {
+            turns.push((*group_size * TITLE_POSTINGS_PER_TEXT_POSTING, index));
+        }
+        *group_size += 1;
+    }
+    turns.sort_by_key(|&(turn, _)| turn);
+
+    let capacity = if is_title_list { MAX_INDEX_VALUE_BYTES } else { LIST_BYTES };
+    let mut selection = Selection { is_kept: vec![false; postings.len()], is_truncated: false, loses_title: false };
+    let mut list_bytes = HEADER_BYTES;
+    for (position, (turn, index)) in turns.into_iter().enumerate() {
+        list_bytes += measure_posting(&postings[index].entry);
+        // Copies of a title do not take the reserve of a title list, since the largest list sets the row width.
+        let limit = if is_title_list && turn > 0 { LIST_BYTES } else { capacity };
+        if list_bytes <= limit && position < MAX_POSTING_COUNT {
+            selection.is_kept[index] = true;
+        } else {
+            selection.is_truncated |= !is_text_posting(&postings[index]);
+            selection.loses_title |= is_title_list && turn == 0;
+        }
+    }
+    selection
+}
+
+impl Selection {
+    pub fn apply<T>(&self, postings: &mut Vec<T>) {
+        let mut is_kept = self.is_kept.iter();
+        postings.retain(|_| is_kept.next() == Some(&true));
+    }
+}

@@ -1,0 +1,146 @@
+//! Keeping the index current as records change.
+
+use foldhash::HashMap;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tpir_table::{INDEX_KEY_PREFIX, Record};
+
+use super::indexer::{Indexer, OwnedEntry, OwnedPosting};
+use super::truncation::{LIST_BYTES, is_text_posting, measure_posting, select_postings};
+use crate::IndexError;
+use crate::list::{ListKey, PostingList};
+
+/// An insertion, replacement or deletion of one record.
+#[derive(Clone, Copy)]
+pub struct RecordChange<'a> {
+    pub old_record: Option<&'a Record>,
+    pub new_record: Option<&'a Record>,
+}
+
+/// A change to the index matrix.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexEdit {
+    pub key: Vec<u8>,
+    /// `None` deletes the record.
+    pub value: Option<Vec<u8>>,
+}
+
+#[derive(Default)]
+pub struct IndexUpdate {
+    /// Sorted by key, with at most one edit for each.
+    pub edits: Vec<IndexEdit>,
+    /// Whether this update changed titles or hints, and a rebuild would now give clearly better results.
+    pub needs_rebuild: bool,
+}
+
+/// How far the table has moved from the one that the index was built for. Only the publisher reads this record.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Statistics {
+    built_record_count: u64,
+    /// Insertions, deletions and changes of titles or hints.
+    change_count: u64,
+    /// Truncated lists that deletions have nearly emptied, and title lists that lost a title.
+    degraded_list_count: u64,
+}
+
+impl Statistics {
+    pub const KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0];
+
+    pub fn new(built_record_count: u64) -> Self {
+        Self { built_record_count, ..Self::default() }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a Vec has no limit")
+    }
+
+    fn needs_rebuild(&self) -> bool {
+        const MIN_CHANGE_COUNT: u64 = 32;
+        self.change_count >= MIN_CHANGE_COUNT.max(self.built_record_count / 2)
+            || self.degraded_list_count > self.built_record_count / 10_000
+    }
+}
+
+enum ListChange {
+    Remove(OwnedPosting),
+    Insert(OwnedPosting),
+}
+
+/// Returns the edits that bring the index up to date with `changes`, which apply in order.
+///
+/// `read_value` returns the value of a record of the index matrix. It is called in parallel, once for each key.
+pub fn update_index<E: From<IndexError> + Send>(
+    indexer: &Indexer,
+    changes: &[RecordChange],
+    read_value: impl Fn(&[u8]) -> Result<Option<Vec<u8>>, E> + Sync,
+) -> Result<IndexUpdate, E> {
+    let list_changes: Vec<_> = changes.par_iter().map(|change| list_changes(indexer, change)).collect();
+    let mut lists: HashMap<ListKey, Vec<ListChange>> = HashMap::default();
+    for (key, change) in list_changes.into_iter().flatten() {
+        lists.entry(key).or_default().push(change);
+    }
+    let update_list = |(key, changes): (ListKey, Vec<ListChange>)| {
+        let old_value = read_value(&key.0)?;
+        let (value, is_degraded) = apply_changes(&key, old_value.as_deref(), &changes)?;
+        Ok(((value != old_value).then_some(IndexEdit { key: key.0, value }), is_degraded))
+    };
+    let outcomes: Vec<(Option<IndexEdit>, bool)> =
+        Vec::from_iter(lists).into_par_iter().map(update_list).collect::<Result<_, E>>()?;
+    let degraded_list_count = outcomes.iter().filter(|(_, is_degraded)| *is_degraded).count();
+    let mut update =
+        IndexUpdate { edits: outcomes.into_iter().filter_map(|(edit, _)| edit).collect(), needs_rebuild: false };
+
+    let changes_entry = |change: &&RecordChange| {
+        change.old_record.and_then(OwnedEntry::new) != change.new_record.and_then(OwnedEntry::new)
+    };
+    let change_count = changes.par_iter().filter(changes_entry).count();
+    if change_count + degraded_list_count > 0 {
+        let mut statistics: Statistics = match read_value(&Statistics::KEY)? {
+            Some(value) => postcard::from_bytes(&value).map_err(|_| IndexError::MalformedRecord)?,
+            None => Statistics::default(),
+        };
+        statistics.change_count += change_count as u64;
+        statistics.degraded_list_count += degraded_list_count as u64;
+        update.needs_rebuild = statistics.needs_rebuild();
+        update.edits.push(IndexEdit { key: Statistics::KEY.to_vec(), value: Some(statistics.encode()) });
+    }
+    update.edits.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    Ok(update)
+}
+
+fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListChange)> {
+    let [old_postings, new_postings] = [change.old_record, change.new_record]
+        .map(|record| record.map(|record| indexer.list_postings(record)).unwrap_or_default());
+    let removed = old_postings.iter().filter(|posting| !new_postings.contains(posting)).cloned();
+    let inserted = new_postings.iter().filter(|posting| !old_postings.contains(posting)).cloned();
+    let removals = removed.map(|(key, posting)| (key, ListChange::Remove(posting)));
+    removals.chain(inserted.map(|(key, posting)| (key, ListChange::Insert(posting)))).collect()
+}
+
+/// Returns the new value of the list `key`, and whether `changes` degraded it.
+fn apply_changes(
+    key: &ListKey,
+    old_value: Option<&[u8]>,
+    changes: &[ListChange],
+) -> Result<(Option<Vec<u8>>, bool), IndexError> {
+    let is_depleted = |list: &PostingList| {
+        let title_postings = list.postings.iter().filter(|posting| !is_text_posting(posting));
+        list.is_truncated
+            && title_postings.map(|posting| measure_posting(&posting.entry)).sum::<usize>() < LIST_BYTES / 8
+    };
+    let mut list = PostingList::decode(old_value)?;
+    let was_depleted = is_depleted(&list);
+    let mut postings: HashMap<&[u8], _> = list.postings.iter().map(|posting| (posting.entry.key, *posting)).collect();
+    for change in changes {
+        match change {
+            ListChange::Remove(posting) => postings.remove(posting.to_ref().entry.key),
+            ListChange::Insert(posting) => postings.insert(posting.to_ref().entry.key, posting.to_ref()),
+        };
+    }
+    list.postings = postings.into_values().collect();
+    let selection = select_postings(key, &list.postings);
+    selection.apply(&mut list.postings);
+    list.is_truncated |= selection.is_truncated;
+    let is_degraded = selection.loses_title || (is_depleted(&list) && !was_depleted);
+    Ok((list.encode(), is_degraded))
+}

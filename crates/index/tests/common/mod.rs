@@ -1,0 +1,96 @@
+//! An index in memory, and the labelled searches. The tests and the `evaluate` example share them.
+#![allow(dead_code)]
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use serde_json::Value;
+use tpir_index::{
+    IndexBuilder, IndexError, IndexUpdate, Indexer, RecordChange, Search, SearchResults, TRAINING_SAMPLE_COUNT,
+    Vocabulary, VocabularyTrainer, update_index,
+};
+use tpir_table::Record;
+
+pub struct MemoryIndex {
+    pub public_page: Vec<u8>,
+    pub indexer: Indexer,
+    pub values: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl MemoryIndex {
+    pub fn build(records: &[Record]) -> Self {
+        let step = records.len().div_ceil(TRAINING_SAMPLE_COUNT).max(1);
+        let mut trainer = VocabularyTrainer::default();
+        trainer.add_records(&records.iter().step_by(step).cloned().collect::<Vec<_>>());
+        let mut builder = IndexBuilder::new(trainer.train_vocabulary(records.len() as u64));
+        records.chunks(16_384).for_each(|batch| builder.add_records(batch));
+        let (public_page, index_records) = builder.finalize_index();
+        Self {
+            indexer: Indexer::new(Vocabulary::decode(&public_page).unwrap()),
+            public_page,
+            values: index_records.into_iter().map(|record| (record.key, record.value)).collect(),
+        }
+    }
+
+    pub fn apply_changes(&mut self, changes: &[RecordChange]) -> IndexUpdate {
+        let read_value = |key: &[u8]| Ok::<_, IndexError>(self.values.get(key).cloned());
+        let update = update_index(&self.indexer, changes, read_value).unwrap();
+        for edit in update.edits.clone() {
+            match edit.value {
+                Some(value) => self.values.insert(edit.key, value),
+                None => self.values.remove(&edit.key),
+            };
+        }
+        update
+    }
+
+    pub fn insert_records(&mut self, records: &[Record]) -> IndexUpdate {
+        let changes = records.iter().map(|record| RecordChange { old_record: None, new_record: Some(record) });
+        self.apply_changes(&changes.collect::<Vec<_>>())
+    }
+
+    pub fn delete_records(&mut self, records: &[Record]) -> IndexUpdate {
+        let changes = records.iter().map(|record| RecordChange { old_record: Some(record), new_record: None });
+        self.apply_changes(&changes.collect::<Vec<_>>())
+    }
+
+    pub fn run_search(&self, term: &str) -> SearchResults {
+        let vocabulary = self.indexer.get_vocabulary();
+        let search = Search::new(term, vocabulary);
+        let values: Vec<_> = search.list_keys().iter().map(|key| self.values.get(key).cloned()).collect();
+        search.rank_results(&values, vocabulary).unwrap()
+    }
+
+    /// Returns whether a fitting record is among the first five hits.
+    pub fn is_successful(&self, search: &LabelledSearch) -> bool {
+        let hits = self.run_search(&search.query).hits;
+        hits.iter().take(5).any(|hit| search.fitting_keys.iter().any(|key| key.as_bytes() == hit.key))
+    }
+}
+
+#[derive(serde::Deserialize)]
+pub struct LabelledSearch {
+    pub query: String,
+    pub kind: String,
+    pub fitting_keys: Vec<String>,
+}
+
+pub fn read_searches(path: &Path) -> Vec<LabelledSearch> {
+    std::fs::read_to_string(path).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// Reads JSON Lines with the fields `key`, `title` and `value`, or MedQuAD's `id`, `question` and `answer`.
+pub fn read_records(path: &Path) -> Vec<Record> {
+    use rayon::prelude::*;
+    let parse_line = |line: &str| {
+        let object: Value = serde_json::from_str(line).unwrap();
+        let [key, title, value] = [["key", "id"], ["title", "question"], ["value", "answer"]]
+            .map(|names| names.iter().find_map(|name| object[name].as_str()).unwrap_or_default());
+        create_record(key, title, value)
+    };
+    std::fs::read_to_string(path).unwrap().par_lines().map(parse_line).collect()
+}
+
+pub fn create_record(key: &str, title: &str, value: &str) -> Record {
+    Record { title: Some(title.to_owned()), ..Record::new(key, value) }
+}

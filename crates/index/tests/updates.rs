@@ -1,0 +1,163 @@
+//! The index under edits, with lists that overflow.
+
+mod common;
+
+use std::collections::BTreeMap;
+
+use common::{MemoryIndex, create_record};
+use rand::prelude::*;
+use tpir_index::{IndexBuilder, MAX_HIT_COUNT, MAX_INDEX_VALUE_BYTES, RecordChange, Vocabulary, split_words};
+use tpir_table::{MAX_KEY_BYTES, MAX_TITLE_BYTES, Record, SearchHints};
+
+/// Short words over few letters share prefixes, and their frequencies differ widely.
+fn generate_word(rng: &mut StdRng) -> String {
+    (0..rng.random_range(1..7)).map(|_| *['b', 'b', 'o', 'w', 'h', 'é'].choose(rng).unwrap()).collect()
+}
+
+fn generate_text(rng: &mut StdRng, max_word_count: usize) -> String {
+    (0..rng.random_range(1..=max_word_count)).map(|_| generate_word(rng)).collect::<Vec<_>>().join(" ")
+}
+
+fn generate_record(rng: &mut StdRng, key_index: usize) -> Record {
+    let keywords = if rng.random_bool(0.2) { vec![generate_word(rng)] } else { Vec::new() };
+    Record {
+        hints: SearchHints { keywords, rank: rng.random_range(-1..=1) },
+        ..create_record(&format!("{key_index:040}"), &generate_text(rng, 5), &generate_text(rng, 20))
+    }
+}
+
+fn create_numbered_records(count: usize, create_title: impl Fn(usize) -> String) -> Vec<Record> {
+    (0..count).map(|index| create_record(&format!("key-{index}"), &create_title(index), "")).collect()
+}
+
+#[test]
+fn results_are_current_and_exhaustive_when_they_claim_it() {
+    let (mut exhaustive_count, mut truncated_count) = (0, 0);
+    for (seed, initial_count) in [(1, 0), (2, 60), (3, 900)] {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let initial: Vec<Record> = (0..initial_count).map(|key_index| generate_record(rng, key_index)).collect();
+        let mut index = MemoryIndex::build(&initial);
+        let mut table: BTreeMap<Vec<u8>, Record> =
+            initial.into_iter().map(|record| (record.key.clone(), record)).collect();
+        for _ in 0..12 {
+            let mut pairs = Vec::new();
+            for _ in 0..rng.random_range(1..200) {
+                let key_index = rng.random_range(0..1000);
+                let record = generate_record(rng, key_index);
+                pairs.push(match rng.random_bool(0.3) {
+                    true => (table.remove(&record.key), None),
+                    false => (table.insert(record.key.clone(), record.clone()), Some(record)),
+                });
+            }
+            let changes =
+                pairs.iter().map(|(old, new)| RecordChange { old_record: old.as_ref(), new_record: new.as_ref() });
+            index.apply_changes(&changes.collect::<Vec<_>>());
+            for _ in 0..25 {
+                let term = generate_text(rng, 2);
+                let results = index.run_search(&term);
+                assert!(results.hits.iter().all(|hit| table[&hit.key].title.as_ref() == Some(&hit.title)));
+                let has_all_words = |record: &&Record| {
+                    let title_words = split_words(record.title.as_ref().unwrap());
+                    split_words(&term).iter().all(|word| title_words.iter().any(|other| other.starts_with(word)))
+                };
+                let expected: Vec<&Record> = table.values().filter(has_all_words).collect();
+                let is_complete = expected.iter().all(|record| results.hits.iter().any(|hit| hit.key == record.key));
+                assert!(is_complete || !results.is_exhaustive, "seed {seed}, term {term:?}");
+                exhaustive_count += usize::from(results.is_exhaustive && !expected.is_empty());
+                truncated_count += usize::from(!is_complete);
+            }
+        }
+        for title in table.values().step_by(10).map(|record| record.title.as_ref().unwrap()) {
+            assert_eq!(split_words(&index.run_search(title).hits[0].title), split_words(title));
+        }
+        index.delete_records(&table.into_values().collect::<Vec<_>>());
+        assert!(index.values.values().all(|value| value.len() < 8), "a posting outlived its record");
+    }
+    assert!(exhaustive_count > 50 && truncated_count > 50, "{exhaustive_count} and {truncated_count} cases");
+}
+
+#[test]
+fn index_does_not_depend_on_the_batches() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let records: Vec<Record> = (0..2000).map(|key_index| generate_record(rng, key_index)).collect();
+    let index = MemoryIndex::build(&records);
+    let mut builder = IndexBuilder::new(Vocabulary::decode(&index.public_page).unwrap());
+    records.chunks(37).for_each(|batch| builder.add_records(batch));
+    let (public_page, index_records) = builder.finalize_index();
+    assert_eq!(public_page, index.public_page);
+    assert!(index_records.into_iter().map(|record| (record.key, record.value)).eq(index.values));
+}
+
+#[test]
+fn table_without_titles_has_no_index() {
+    let records =
+        [Record::new("a", "Some text"), Record { title: Some("Editor".into()), ..Record::new(*b"\xFEa", "") }];
+    let mut index = MemoryIndex::build(&records);
+    assert!(index.public_page.is_empty() && index.values.is_empty());
+    assert!(index.delete_records(&records).edits.is_empty());
+}
+
+#[test]
+fn edit_rewrites_only_lists_whose_postings_change() {
+    let old_record = create_record("a", "Acne", "Pimples form in 2 weeks.");
+    let mut index = MemoryIndex::build(std::slice::from_ref(&old_record));
+    let mut count_edits = |old_record, new_record| {
+        index.apply_changes(&[RecordChange { old_record: Some(old_record), new_record: Some(new_record) }]).edits.len()
+    };
+    let renumbered = create_record("a", "Acne", "Pimples form in 3 weeks!");
+    assert_eq!(count_edits(&old_record, &renumbered), 0);
+    let reworded = create_record("a", "Acne", "Zits form in 3 weeks!");
+    assert_eq!(count_edits(&renumbered, &reworded), 2);
+}
+
+#[test]
+fn largest_records_stay_within_the_value_limit() {
+    let create_large_record = |index: usize| Record {
+        key: format!("{index:MAX_KEY_BYTES$}").into(),
+        title: Some(format!("common {index:0width$}", width = MAX_TITLE_BYTES - 7)),
+        value: vec![0xFF; 5000],
+        hints: SearchHints { keywords: vec!["keyword ".repeat(120)], rank: i16::MIN },
+    };
+    let records: Vec<Record> = (0..200).map(create_large_record).collect();
+    let index = MemoryIndex::build(&records);
+    for (key, value) in &index.values {
+        Record::new(key.clone(), value.clone()).validate(MAX_INDEX_VALUE_BYTES as u32).unwrap();
+    }
+    for record in &records {
+        assert_eq!(index.run_search(record.title.as_ref().unwrap()).hits[0].key, record.key);
+    }
+}
+
+#[test]
+fn copies_of_a_title_do_not_displace_another_title() {
+    let titles = |index| if index == 700 { "The Memorial Hospital" } else { "Memorial Hospital" }.to_owned();
+    let index = MemoryIndex::build(&create_numbered_records(1000, titles));
+    assert_eq!(index.run_search("the memorial hospital").hits[0].key, b"key-700");
+    let results = index.run_search("memorial hospital");
+    assert_eq!((results.hits.len(), results.is_exhaustive), (MAX_HIT_COUNT, false));
+}
+
+#[test]
+fn growth_asks_for_a_rebuild() {
+    let records = create_numbered_records(300, |index| format!("Guide {index}"));
+    let mut index = MemoryIndex::build(&records[..200]);
+    assert!(!index.insert_records(&records[200..299]).needs_rebuild);
+    assert!(index.insert_records(&records[299..]).needs_rebuild);
+}
+
+#[test]
+fn deleting_the_kept_postings_of_a_list_asks_for_a_rebuild() {
+    let records = create_numbered_records(2000, |index| format!("Guide {index}"));
+    let mut index = MemoryIndex::build(&records);
+    let mut deleted_count = 0;
+    loop {
+        let results = index.run_search("guide");
+        assert!(!results.hits.is_empty() && !results.is_exhaustive);
+        let record = records.iter().find(|record| record.key == results.hits[0].key).unwrap();
+        deleted_count += 1;
+        if index.delete_records(std::slice::from_ref(record)).needs_rebuild {
+            break;
+        }
+    }
+    assert!((50..500).contains(&deleted_count), "{deleted_count} deletions");
+}
