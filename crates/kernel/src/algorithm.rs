@@ -2,17 +2,62 @@
 
 use std::ops::Range;
 
-use crate::{band::Band, buffer::Buffer};
+use crate::{PLANE_COUNT, band::Band, buffer::Buffer};
 
-/// Reusable working memory for [`Matrix::accumulate`](crate::Matrix::accumulate). Keep one per thread.
+/// Reusable working memory for [`Matrix::accumulate_mixed`](crate::Matrix::accumulate_mixed). Keep one per thread.
 #[derive(Default)]
 pub struct Scratch {
+    pub(crate) masks: ScanBuffers,
+    pub(crate) shares: ScanBuffers,
+}
+
+#[derive(Default)]
+pub(crate) struct ScanBuffers {
     /// The shares, in the format that the kernel's inner loop reads.
-    pub(crate) operands: Buffer,
+    pub operands: Buffer,
     /// Values derived from the part of the matrix that is being scanned.
-    pub(crate) tile: Buffer,
-    /// The Karatsuba products of one block.
-    pub(crate) sums: Buffer,
+    pub tile: Buffer,
+    /// The binary products of one block.
+    pub sums: Buffer,
+}
+
+/// The arguments of one batch's scan of a band.
+pub(crate) struct Scan<'a, 'b> {
+    pub band: &'a Band,
+    /// Not empty. Each covers only the rows of `band`.
+    pub shares: &'a [&'a [u8]],
+    pub answers: &'a mut [&'b mut [u8]],
+    pub buffers: &'a mut ScanBuffers,
+}
+
+/// Adds the products of the block with the given index to the answers of a [`Scan`].
+pub(crate) type BlockScanner<'a> = Box<dyn FnMut(usize) + 'a>;
+
+/// Bytes to XOR into some planes of a rectangle of a band.
+#[derive(Clone)]
+pub(crate) struct Update<'a> {
+    pub row_indices: Range<usize>,
+    pub block_indices: Range<usize>,
+    pub plane_mask: u8,
+    pub bytes: &'a [u8],
+    /// The distances in `bytes` between consecutive rows, blocks and planes. Zero repeats the same bytes.
+    pub strides: [usize; 3],
+}
+
+impl Update<'_> {
+    #[inline(always)]
+    pub fn has_plane(&self, plane: usize) -> bool {
+        self.plane_mask >> plane & 1 == 1
+    }
+
+    /// Returns the bytes from the start of one plane of one block of one row.
+    #[inline(always)]
+    pub fn get_piece(&self, row_index: usize, block_index: usize, plane: usize) -> &[u8] {
+        debug_assert!(plane < PLANE_COUNT);
+        let [row_stride, block_stride, plane_stride] = self.strides;
+        let (row_offset, block_offset) = (row_index - self.row_indices.start, block_index - self.block_indices.start);
+        &self.bytes[row_offset * row_stride + block_offset * block_stride + plane * plane_stride..]
+    }
 }
 
 /// A layout of a [`Band`] and the operations on it. [`Matrix`](crate::Matrix) has checked all arguments.
@@ -23,9 +68,9 @@ pub(crate) trait Algorithm: Send + Sync {
     /// Returns the size above which a batch is split evenly and the band is scanned once for each part.
     fn get_max_batch_size(&self) -> usize;
 
-    /// `rows` holds the blocks `block_indices` of each row.
-    fn xor_blocks(&self, band: &mut Band, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]);
+    fn apply_update(&self, band: &mut Band, update: &Update);
 
-    /// `shares` is not empty and covers only the rows of `band`.
-    fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch);
+    fn start_mask_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a>;
+
+    fn start_share_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a>;
 }

@@ -1,19 +1,17 @@
 //! The kernel for CPUs without GFNI: the Method of Four Russians.
 //!
-//! For each Karatsuba form, a lookup table holds all sums of `BITS` consecutive rows, and each query selects one entry
+//! For each form of the product, a lookup table holds all sums of `BITS` consecutive rows, and each query selects one entry
 //! with `BITS` bits of its share. A strip is a whole plane, with its bits in their original order.
-
-use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
 use crate::{
-    BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT, SHARE_GROUP_BYTES,
-    algorithm::{Algorithm, Scratch},
+    PLANE_BYTES, PLANE_COUNT, SHARE_GROUP_BYTES,
+    algorithm::{Algorithm, BlockScanner, Scan, Update},
     band::Band,
     instruction_set::InstructionSet,
-    karatsuba::{FORM_COUNT, FORMS, combine_products},
     prefetch::{BandPrefetcher, prefetch_later_answer, prefetch_offset},
+    product::{Binary, Karatsuba, Product},
 };
 
 /// One plane of one block.
@@ -28,64 +26,69 @@ impl<I: InstructionSet> Algorithm for FourRussians<I> {
         PLANE_BYTES
     }
 
-    /// Large batches amortize the tables, so this only bounds the size of [`Scratch`].
+    /// Large batches amortize the tables, so this only bounds the size of [`crate::Scratch`].
     fn get_max_batch_size(&self) -> usize {
         1536
     }
 
-    fn xor_blocks(&self, band: &mut Band, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {
-        let (isa, row_bytes) = (self.0, block_indices.len() * BLOCK_BYTES);
+    fn apply_update(&self, band: &mut Band, update: &Update) {
+        let isa = self.0;
         isa.run_vectorized(
             #[inline(always)]
             || {
-                let strips = band.bytes.chunks_exact_mut(band.row_count * PLANE_BYTES);
-                let strips = strips.take(block_indices.end * PLANE_COUNT).skip(block_indices.start * PLANE_COUNT);
-                for (strip_index, strip) in strips.enumerate() {
-                    let targets = &mut bytemuck::cast_slice_mut(strip)[first_row_index..];
-                    for (target, row) in targets.iter_mut().zip(rows.chunks_exact(row_bytes)) {
-                        let source = bytemuck::pod_read_unaligned(&row[strip_index * PLANE_BYTES..][..PLANE_BYTES]);
-                        *target = xor_planes(isa, *target, source);
+                let planes: &mut [Plane] = bytemuck::cast_slice_mut(&mut band.bytes);
+                for block_index in update.block_indices.clone() {
+                    for plane in (0..PLANE_COUNT).filter(|&plane| update.has_plane(plane)) {
+                        let strip = &mut planes[(block_index * PLANE_COUNT + plane) * band.row_count..];
+                        for row_index in update.row_indices.clone() {
+                            let piece = &update.get_piece(row_index, block_index, plane)[..PLANE_BYTES];
+                            strip[row_index] = xor_planes(isa, strip[row_index], bytemuck::pod_read_unaligned(piece));
+                        }
                     }
                 }
             },
         );
     }
 
-    fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch) {
-        // Larger tables cost more to build and need fewer lookups. Every tile fits in a 32 KiB L1 cache.
-        let accumulate = match shares.len() {
-            ..10 => accumulate::<I, 2, 16>,
-            10..128 => accumulate::<I, 4, 16>,
-            128..256 => accumulate::<I, 5, 8>,
-            256.. => accumulate::<I, 6, 8>,
-        };
-        accumulate(self.0, band, shares, answers, scratch);
+    fn start_mask_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a> {
+        start_scan::<I, Binary>(self.0, scan)
+    }
+
+    fn start_share_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a> {
+        start_scan::<I, Karatsuba>(self.0, scan)
     }
 }
 
-/// Scans `band` in tiles of `TABLE_COUNT` tables of `BITS` rows each. A tile has at most 64 rows.
-fn accumulate<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
+fn start_scan<'a, I: InstructionSet + 'a, P: Product>(isa: I, scan: Scan<'a, '_>) -> BlockScanner<'a> {
+    // Larger tables cost more to build and need fewer lookups. Every tile fits in a 32 KiB L1 cache.
+    match scan.shares.len() {
+        ..10 => start_tiled_scan::<I, P, 2, 16>(isa, scan),
+        10..128 => start_tiled_scan::<I, P, 4, 16>(isa, scan),
+        128..256 => start_tiled_scan::<I, P, 5, 8>(isa, scan),
+        256.. => start_tiled_scan::<I, P, 6, 8>(isa, scan),
+    }
+}
+
+/// Scans in tiles of `TABLE_COUNT` tables of `BITS` rows each. A tile has at most 64 rows.
+fn start_tiled_scan<'a, I: InstructionSet + 'a, P: Product, const BITS: usize, const TABLE_COUNT: usize>(
     isa: I,
-    band: &Band,
-    shares: &[&[u8]],
-    answers: &mut [&mut [u8]],
-    scratch: &mut Scratch,
-) {
+    Scan { band, shares, answers, buffers }: Scan<'a, '_>,
+) -> BlockScanner<'a> {
     let (batch_size, tile_count) = (shares.len(), band.row_count.div_ceil(BITS * TABLE_COUNT));
-    let selectors = scratch.operands.reserve_slice(FORM_COUNT * tile_count * batch_size);
-    let tables = scratch.tile.reserve_slice(TABLE_COUNT << BITS);
-    let sums = scratch.sums.reserve_slice(FORM_COUNT * batch_size);
-    extract_selectors(shares, BITS * TABLE_COUNT, tile_count, selectors);
+    let selectors = buffers.operands.reserve_slice(P::FORMS.len() * tile_count * batch_size);
+    let tables = buffers.tile.reserve_slice(TABLE_COUNT << BITS);
+    let sums = buffers.sums.reserve_slice(P::FORMS.len() * batch_size);
+    extract_selectors::<P>(shares, BITS * TABLE_COUNT, tile_count, selectors);
     // The least distance that keeps the prefetcher ahead of the first use of every plane is one plane.
     let prefetch_distance = band.row_count * PLANE_BYTES * 9 / 8;
-    for block_index in 0..band.block_count {
+    Box::new(move |block_index| {
         let block: &[Plane] = bytemuck::cast_slice(band.get_block(block_index));
         let mut band_prefetcher =
-            BandPrefetcher::new(band, block_index, prefetch_distance, FORM_COUNT * tile_count * TABLE_COUNT * BITS);
+            BandPrefetcher::new(band, block_index, prefetch_distance, P::FORMS.len() * tile_count * TABLE_COUNT * BITS);
         for (form_index, sums) in sums.chunks_exact_mut(batch_size).enumerate() {
             sums.fill(Plane::zeroed());
             let get_plane = |plane: &usize| &block[plane * band.row_count..][..band.row_count];
-            let terms = [0, 1].map(|index| FORMS[form_index].get(index).map_or(&[][..], get_plane));
+            let terms = [0, 1].map(|index| P::FORMS[form_index].get(index).map_or(&[][..], get_plane));
             for tile_index in 0..tile_count {
                 let selectors = &selectors[(form_index * tile_count + tile_index) * batch_size..][..batch_size];
                 isa.run_vectorized(
@@ -105,13 +108,13 @@ fn accumulate<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
         }
         isa.run_vectorized(
             #[inline(always)]
-            || add_sums_to_answers(isa, sums, block_index, answers),
+            || add_sums_to_answers::<I, P>(isa, sums, block_index, answers),
         );
-    }
+    })
 }
 
 /// Writes the share bits for each form, tile and query, in that order. Bits above `tile_row_count` are unspecified.
-fn extract_selectors(shares: &[&[u8]], tile_row_count: usize, tile_count: usize, selectors: &mut [u64]) {
+fn extract_selectors<P: Product>(shares: &[&[u8]], tile_row_count: usize, tile_count: usize, selectors: &mut [u64]) {
     for (query_index, share) in shares.iter().enumerate() {
         let next_share = shares.get(query_index + 1).unwrap_or(share);
         let groups = share.as_chunks::<SHARE_GROUP_BYTES>().0;
@@ -124,7 +127,7 @@ fn extract_selectors(shares: &[&[u8]], tile_row_count: usize, tile_count: usize,
             let planes: [u64; PLANE_COUNT] = std::array::from_fn(|plane| {
                 ((read_word(group_index, plane) | read_word(group_index + 1, plane) << 64) >> shift) as u64
             });
-            for (form_index, form) in FORMS.iter().enumerate() {
+            for (form_index, form) in P::FORMS.iter().enumerate() {
                 selectors[(form_index * tile_count + tile_index) * shares.len() + query_index] =
                     form.iter().fold(0, |sum, &plane| sum ^ planes[plane]);
             }
@@ -145,7 +148,7 @@ fn build_tables<I: InstructionSet, const BITS: usize>(
     for (table_index, table) in tables.chunks_exact_mut(1 << BITS).enumerate() {
         table[0] = zero;
         for bit in 0..BITS {
-            prefetcher.prefetch_next::<1>();
+            prefetcher.prefetch_next(1);
             let row_index = first_row_index + table_index * BITS + bit;
             let row =
                 xor_planes(isa, *terms[0].get(row_index).unwrap_or(&zero), *terms[1].get(row_index).unwrap_or(&zero));
@@ -175,15 +178,19 @@ fn add_entries<I: InstructionSet, const BITS: usize, const TABLE_COUNT: usize>(
 }
 
 #[inline(always)]
-fn add_sums_to_answers<I: InstructionSet>(isa: I, sums: &[Plane], block_index: usize, answers: &mut [&mut [u8]]) {
-    let batch_size = answers.len();
+fn add_sums_to_answers<I: InstructionSet, P: Product>(
+    isa: I,
+    sums: &[Plane],
+    block_index: usize,
+    answers: &mut [&mut [u8]],
+) {
+    let (batch_size, block_bytes) = (answers.len(), P::OUTPUT_PLANE_COUNT * PLANE_BYTES);
     for query_index in 0..batch_size {
-        prefetch_later_answer(answers, query_index, block_index);
-        let block = &mut answers[query_index][block_index * BLOCK_BYTES..][..BLOCK_BYTES];
+        prefetch_later_answer(answers, query_index, block_index * block_bytes, block_bytes);
+        let block = &mut answers[query_index][block_index * block_bytes..][..block_bytes];
         for offset in (0..PLANE_BYTES).step_by(I::VECTOR_BYTES) {
-            let products =
-                std::array::from_fn(|form| isa.load_bytes(&sums[form * batch_size + query_index].0[offset..]));
-            for (plane, vector) in combine_products(isa, products).into_iter().enumerate() {
+            let get_product = |form: usize| isa.load_bytes(&sums[form * batch_size + query_index].0[offset..]);
+            for (plane, vector) in P::combine(isa, get_product).into_iter().take(P::OUTPUT_PLANE_COUNT).enumerate() {
                 isa.xor_into_bytes(&mut block[plane * PLANE_BYTES + offset..], vector);
             }
         }

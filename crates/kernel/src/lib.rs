@@ -1,8 +1,8 @@
-//! Batched matrix product over GF(8): the scan that answers queries. See `docs/kernel.md`.
+//! Batched matrix products over GF(2) and GF(8): the scan that answers queries. See `docs/kernel.md`.
 //!
 //! The field is GF(2)\[z\] / (z^3 + z + 1), and symbols are stored as three bit planes, plane `p` holding the
 //! coefficients of z^p. Rows and answers are sequences of 192-byte blocks (three planes of 512 symbols). A share is a
-//! sequence of 24-byte groups (three little-endian `u64` planes of 64 symbols), with one symbol per row.
+//! sequence of 24-byte spans (three little-endian `u64` planes of 64 symbols), with one symbol per row.
 //!
 //! ```
 //! use tpir_kernel::{Kernel, Matrix, Scratch};
@@ -26,10 +26,10 @@ mod four_russians;
 mod gfni;
 #[allow(unsafe_code)]
 mod instruction_set;
-mod karatsuba;
 mod kernel;
 mod matrix;
 mod prefetch;
+mod product;
 
 pub use algorithm::Scratch;
 pub use kernel::{Kernel, ParseKernelError};

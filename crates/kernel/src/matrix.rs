@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use crate::{
-    BAND_ROW_COUNT, BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT,
-    algorithm::Scratch, band::Band, kernel::Kernel,
+    BAND_ROW_COUNT, BLOCK_BYTES, PLANE_BYTES, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT,
+    algorithm::{Scan, Scratch, Update},
+    band::Band,
+    kernel::Kernel,
 };
 
 /// Batches are split at multiples of this size, so that only the last part can need padding.
@@ -16,6 +18,14 @@ pub struct Batch<'a, 'b> {
     pub shares: &'a [&'a [u8]],
     /// The sums to which their products are added.
     pub answers: &'a mut [&'b mut [u8]],
+}
+
+impl<'a> Batch<'a, '_> {
+    /// Returns the parts of the shares that cover the band `band_index`, of `row_count` rows.
+    fn select_band(&self, band_index: usize, row_count: usize) -> Vec<&'a [u8]> {
+        let (offset, byte_count) = (get_share_bytes(band_index * BAND_ROW_COUNT), get_share_bytes(row_count));
+        self.shares.iter().map(|share| &share[offset..][..byte_count]).collect()
+    }
 }
 
 /// A matrix over GF(8) with `row_count` rows of `block_count` 192-byte blocks, in its kernel's layout.
@@ -78,12 +88,7 @@ impl Matrix {
     }
 
     /// Like [`Self::xor_rows`], where `rows` holds only the blocks `block_indices` of each row.
-    pub fn xor_blocks(&mut self, first_row_index: usize, block_indices: Range<usize>, mut rows: &[u8]) {
-        assert!(
-            block_indices.end <= self.block_count,
-            "blocks {block_indices:?} exceed block_count {}",
-            self.block_count
-        );
+    pub fn xor_blocks(&mut self, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {
         let row_bytes = block_indices.len() * BLOCK_BYTES;
         assert!(
             rows.len().is_multiple_of(row_bytes),
@@ -91,20 +96,8 @@ impl Matrix {
             rows.len()
         );
         let end_index = first_row_index.saturating_add(rows.len().checked_div(row_bytes).unwrap_or(0));
-        assert!(end_index <= self.row_count, "rows {first_row_index}..{end_index} exceed row_count {}", self.row_count);
-        let mut row_index = first_row_index;
-        while row_index < end_index {
-            let (band_index, index_in_band) = (row_index / BAND_ROW_COUNT, row_index % BAND_ROW_COUNT);
-            let row_count = (end_index - row_index).min(BAND_ROW_COUNT - index_in_band);
-            let (band_rows, remaining_rows) = rows.split_at(row_count * row_bytes);
-            self.kernel.algorithm.xor_blocks(
-                &mut self.bands[band_index],
-                index_in_band,
-                block_indices.clone(),
-                band_rows,
-            );
-            (row_index, rows) = (row_index + row_count, remaining_rows);
-        }
+        let (row_indices, strides) = (first_row_index..end_index, [row_bytes, BLOCK_BYTES, PLANE_BYTES]);
+        self.apply_update(Update { row_indices, block_indices, plane_mask: u8::MAX, bytes: rows, strides });
     }
 
     /// XORs `pieces`, 64 bytes for each block from `first_block_index` on, into the planes that the bits of
@@ -113,12 +106,14 @@ impl Matrix {
     /// # Panics
     /// If `pieces` extends past the last block, or `row_indices` past the last row.
     pub fn xor_pieces(&mut self, row_indices: Range<usize>, plane_mask: u8, first_block_index: usize, pieces: &[u8]) {
-        let pieces = pieces.as_chunks::<PLANE_BYTES>().0;
-        let row = Vec::from_iter(pieces.iter().flat_map(|piece| {
-            (0..PLANE_COUNT).map(|plane| if plane_mask >> plane & 1 == 1 { *piece } else { [0; PLANE_BYTES] })
-        }));
-        let block_indices = first_block_index..first_block_index + pieces.len();
-        self.xor_blocks(row_indices.start, block_indices, &row.as_flattened().repeat(row_indices.len()));
+        let block_indices = first_block_index..first_block_index + pieces.len() / PLANE_BYTES;
+        self.apply_update(Update {
+            row_indices,
+            block_indices,
+            plane_mask,
+            bytes: pieces,
+            strides: [0, PLANE_BYTES, 0],
+        });
     }
 
     /// Adds to `answers[q]` the XOR of the planes that `masks[q]` names. A mask has a share's layout: its bit for
@@ -132,20 +127,34 @@ impl Matrix {
 
     /// Computes [`Self::accumulate_masks`] for `masks` and [`Self::accumulate`] for `shares`, and reads the matrix once.
     pub fn accumulate_mixed(&self, masks: Batch, shares: Batch, scratch: &mut Scratch) {
-        assert_eq!(masks.shares.len(), masks.answers.len(), "each mask needs an answer");
-        // Plane 0 of a product is s0 m0 + s2 m1 + s1 m2, so a mask is a share with two planes exchanged.
-        let mut converted_masks = Vec::from_iter(masks.shares.iter().map(|mask| mask.to_vec()));
-        for planes in converted_masks.iter_mut().flat_map(|mask| mask.as_chunks_mut::<SHARE_GROUP_BYTES>().0) {
-            planes.as_chunks_mut::<8>().0.swap(1, 2);
-        }
-        let mut products = Vec::from_iter(masks.answers.iter().map(|answer| vec![0; PLANE_COUNT * answer.len()]));
-        let all_shares = Vec::from_iter(converted_masks.iter().map(Vec::as_slice).chain(shares.shares.iter().copied()));
-        let share_answers = shares.answers.iter_mut().map(|answer| &mut **answer);
-        let mut all_answers = Vec::from_iter(products.iter_mut().map(Vec::as_mut_slice).chain(share_answers));
-        self.accumulate(&all_shares, &mut all_answers, scratch);
-        for (answer, product) in masks.answers.iter_mut().zip(&products) {
-            for (piece, block) in answer.chunks_mut(PLANE_BYTES).zip(product.chunks(BLOCK_BYTES)) {
-                piece.iter_mut().zip(block).for_each(|(target, byte)| *target ^= byte);
+        self.validate_batch(&masks, PLANE_BYTES);
+        self.validate_batch(&shares, BLOCK_BYTES);
+        let algorithm = self.kernel.algorithm;
+        let part_count = masks.shares.len().max(shares.shares.len()).div_ceil(algorithm.get_max_batch_size());
+        let [mask_part_size, share_part_size] = [masks.shares.len(), shares.shares.len()]
+            .map(|count| count.max(1).div_ceil(part_count.max(1)).next_multiple_of(BATCH_ALIGNMENT));
+        for (band_index, band) in self.bands.iter().enumerate() {
+            let band_masks = masks.select_band(band_index, band.row_count);
+            let band_shares = shares.select_band(band_index, band.row_count);
+            let mut mask_parts = band_masks.chunks(mask_part_size).zip(masks.answers.chunks_mut(mask_part_size));
+            let mut share_parts = band_shares.chunks(share_part_size).zip(shares.answers.chunks_mut(share_part_size));
+            for _ in 0..part_count {
+                let Scratch { masks: mask_buffers, shares: share_buffers } = scratch;
+                let mut scanners = [
+                    mask_parts.next().map(|(shares, answers)| {
+                        algorithm.start_mask_scan(Scan { band, shares, answers, buffers: mask_buffers })
+                    }),
+                    share_parts.next().map(|(shares, answers)| {
+                        algorithm.start_share_scan(Scan { band, shares, answers, buffers: share_buffers })
+                    }),
+                ];
+                // The longer scan of a block goes first, because its arithmetic hides the read from DRAM.
+                if 2 * band_shares.len() > band_masks.len() {
+                    scanners.reverse();
+                }
+                for block_index in 0..band.block_count {
+                    scanners.iter_mut().flatten().for_each(|scan_block| scan_block(block_index));
+                }
             }
         }
     }
@@ -156,23 +165,33 @@ impl Matrix {
     /// Unless there are as many answers as shares, each share has `ceil(row_count / 64) * 24` bytes, and each answer
     /// has `block_count * 192` bytes.
     pub fn accumulate(&self, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch) {
+        self.accumulate_mixed(Batch { shares: &[], answers: &mut [] }, Batch { shares, answers }, scratch);
+    }
+
+    fn validate_batch(&self, Batch { shares, answers }: &Batch, answer_bytes_per_block: usize) {
         assert!(shares.len() == answers.len(), "got {} shares but {} answers", shares.len(), answers.len());
-        let (share_bytes, answer_bytes) = (get_share_bytes(self.row_count), self.block_count * BLOCK_BYTES);
-        for (share, answer) in shares.iter().zip(&*answers) {
+        let (share_bytes, answer_bytes) = (get_share_bytes(self.row_count), self.block_count * answer_bytes_per_block);
+        for (share, answer) in shares.iter().zip(answers.iter()) {
             assert!(share.len() == share_bytes, "share has {} bytes, expected {share_bytes}", share.len());
             assert!(answer.len() == answer_bytes, "answer has {} bytes, expected {answer_bytes}", answer.len());
         }
-        if shares.is_empty() {
-            return;
-        }
-        let part_count = shares.len().div_ceil(self.kernel.algorithm.get_max_batch_size());
-        let batch_size = shares.len().div_ceil(part_count).next_multiple_of(BATCH_ALIGNMENT);
-        for (index, band) in self.bands.iter().enumerate() {
-            let (offset, byte_count) = (get_share_bytes(index * BAND_ROW_COUNT), get_share_bytes(band.row_count));
-            let shares: Vec<_> = shares.iter().map(|share| &share[offset..][..byte_count]).collect();
-            for (shares, answers) in shares.chunks(batch_size).zip(answers.chunks_mut(batch_size)) {
-                self.kernel.algorithm.accumulate(band, shares, answers, scratch);
-            }
+    }
+
+    /// `update` has row indices of the whole matrix.
+    fn apply_update(&mut self, update: Update) {
+        let Update { row_indices, block_indices, .. } = &update;
+        assert!(
+            block_indices.end <= self.block_count,
+            "blocks {block_indices:?} exceed block_count {}",
+            self.block_count
+        );
+        assert!(row_indices.end <= self.row_count, "rows {row_indices:?} exceed row_count {}", self.row_count);
+        for band_index in row_indices.start / BAND_ROW_COUNT..row_indices.end.div_ceil(BAND_ROW_COUNT) {
+            let first_index = band_index * BAND_ROW_COUNT;
+            let (start, end) = (row_indices.start.max(first_index), row_indices.end.min(first_index + BAND_ROW_COUNT));
+            let bytes = &update.bytes[(start - row_indices.start) * update.strides[0]..];
+            let band_update = Update { row_indices: start - first_index..end - first_index, bytes, ..update.clone() };
+            self.kernel.algorithm.apply_update(&mut self.bands[band_index], &band_update);
         }
     }
 }

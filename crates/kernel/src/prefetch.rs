@@ -1,6 +1,6 @@
 //! Software prefetching, spread evenly over the computation so that DRAM transfers overlap it.
 
-use crate::{BLOCK_BYTES, band::Band, buffer::CACHE_LINE_BYTES, instruction_set::prefetch_line};
+use crate::{band::Band, buffer::CACHE_LINE_BYTES, instruction_set::prefetch_line};
 
 /// Covers the latency of DRAM at the bandwidth of one core.
 const MIN_DISTANCE: usize = 8192;
@@ -24,10 +24,10 @@ impl BandPrefetcher {
         }
     }
 
-    /// Prefetches `LINE_COUNT` cache lines, which should cover the stride. Repeating a line is cheaper than a branch.
+    /// Prefetches `line_count` cache lines, which should cover the stride. Repeating a line is cheaper than a branch.
     #[inline(always)]
-    pub(crate) fn prefetch_next<const LINE_COUNT: usize>(&mut self) {
-        for line_index in 0..LINE_COUNT {
+    pub(crate) fn prefetch_next(&mut self, line_count: usize) {
+        for line_index in 0..line_count {
             prefetch_line(self.address.wrapping_add(line_index * CACHE_LINE_BYTES));
         }
         self.address = self.address.wrapping_add(self.stride);
@@ -40,14 +40,14 @@ pub(crate) fn prefetch_offset(bytes: &[u8], offset: usize) {
     prefetch_line(bytes.as_ptr().wrapping_add(offset));
 }
 
-/// Prefetches block `block_index` of an answer that is updated a DRAM latency after that of `query_index`.
+/// Prefetches `byte_count` bytes from `start` of an answer that is updated a DRAM latency after that of `query_index`.
 #[inline(always)]
-pub(crate) fn prefetch_later_answer(answers: &[&mut [u8]], query_index: usize, block_index: usize) {
+pub(crate) fn prefetch_later_answer(answers: &[&mut [u8]], query_index: usize, start: usize, byte_count: usize) {
     const QUERY_DISTANCE: usize = 16;
 
     if let Some(answer) = answers.get(query_index + QUERY_DISTANCE) {
-        for offset in [0, CACHE_LINE_BYTES, 2 * CACHE_LINE_BYTES, BLOCK_BYTES - 1] {
-            prefetch_offset(answer, block_index * BLOCK_BYTES + offset);
+        for offset in (0..byte_count).step_by(CACHE_LINE_BYTES).chain([byte_count - 1]) {
+            prefetch_offset(answer, start + offset);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng};
-use tpir_kernel::{BAND_ROW_COUNT, Kernel, Matrix, Scratch};
+use tpir_kernel::{BAND_ROW_COUNT, Batch, Kernel, Matrix, Scratch};
 
 const BLOCK_BYTES: usize = 192;
 
@@ -28,6 +28,10 @@ fn decode_symbols(bytes: &[u8], plane_bytes: usize) -> Vec<u8> {
         .chunks(3 * plane_bytes)
         .flat_map(|group| (0..8 * plane_bytes).map(move |index| get_symbol(group, index)))
         .collect()
+}
+
+fn decode_bits(bytes: &[u8]) -> Vec<u8> {
+    bytes.iter().flat_map(|byte| (0..8).map(move |index| byte >> index & 1)).collect()
 }
 
 /// One matrix per supported kernel, and the same contents as plain symbols.
@@ -69,6 +73,17 @@ impl Fixture {
         }
     }
 
+    fn xor_random_pieces(&mut self, row_indices: Range<usize>, plane_mask: u8, block_indices: Range<usize>) {
+        let pieces = generate_bytes(&mut self.rng, block_indices.len() * 64);
+        for (_, matrix) in &mut self.matrices {
+            matrix.xor_pieces(row_indices.clone(), plane_mask, block_indices.start, &pieces);
+        }
+        for row in &mut self.symbol_rows[row_indices] {
+            let targets = row[block_indices.start * 512..].iter_mut();
+            targets.zip(decode_bits(&pieces)).for_each(|(target, bit)| *target ^= bit * plane_mask);
+        }
+    }
+
     fn grow(&mut self, row_count: usize, block_count: usize) {
         self.matrices.iter_mut().for_each(|(_, matrix)| matrix.grow(row_count, block_count));
         self.symbol_rows.resize(row_count, Vec::new());
@@ -76,13 +91,24 @@ impl Fixture {
         self.block_count = block_count;
     }
 
-    /// Uses random initial answers, and random share bits past the last row.
     fn check_batch(&mut self, batch_size: usize) {
+        self.check_mixed_batch(batch_size, batch_size);
+    }
+
+    /// Uses random initial answers, and random share bits past the last row.
+    fn check_mixed_batch(&mut self, mask_count: usize, batch_size: usize) {
         let (row_count, block_count) = (self.symbol_rows.len(), self.block_count);
         let mut generate_batch =
-            |byte_count| (0..batch_size).map(|_| generate_bytes(&mut self.rng, byte_count)).collect::<Vec<_>>();
-        let shares = generate_batch(row_count.div_ceil(64) * 24);
-        let initial_answers = generate_batch(block_count * BLOCK_BYTES);
+            |count, byte_count| (0..count).map(|_| generate_bytes(&mut self.rng, byte_count)).collect::<Vec<_>>();
+        let [masks, shares] = [mask_count, batch_size].map(|count| generate_batch(count, row_count.div_ceil(64) * 24));
+        let initial_rows = generate_batch(mask_count, block_count * 64);
+        let initial_answers = generate_batch(batch_size, block_count * BLOCK_BYTES);
+        let mut expected_rows: Vec<_> = initial_rows.iter().map(|row| decode_bits(row)).collect();
+        for (mask, sums) in masks.iter().zip(&mut expected_rows) {
+            for (planes, row) in decode_symbols(mask, 8).into_iter().zip(&self.symbol_rows) {
+                sums.iter_mut().zip(row).for_each(|(sum, &symbol)| *sum ^= (planes & symbol).count_ones() as u8 & 1);
+            }
+        }
         let mut expected: Vec<_> = initial_answers.iter().map(|answer| decode_symbols(answer, 64)).collect();
         for (share, sums) in shares.iter().zip(&mut expected) {
             for (factor, row) in decode_symbols(share, 8).into_iter().zip(&self.symbol_rows) {
@@ -90,11 +116,16 @@ impl Fixture {
             }
         }
         for (kernel, matrix) in &self.matrices {
-            let mut answers = initial_answers.clone();
-            matrix.accumulate(
-                &shares.iter().map(Vec::as_slice).collect::<Vec<_>>(),
-                &mut answers.iter_mut().map(Vec::as_mut_slice).collect::<Vec<_>>(),
+            let (mut rows, mut answers) = (initial_rows.clone(), initial_answers.clone());
+            let [masks, shares] = [&masks, &shares].map(|batch| Vec::from_iter(batch.iter().map(Vec::as_slice)));
+            matrix.accumulate_mixed(
+                Batch { shares: &masks, answers: &mut Vec::from_iter(rows.iter_mut().map(Vec::as_mut_slice)) },
+                Batch { shares: &shares, answers: &mut Vec::from_iter(answers.iter_mut().map(Vec::as_mut_slice)) },
                 &mut self.scratch,
+            );
+            assert!(
+                rows.iter().map(|row| decode_bits(row)).eq(expected_rows.iter().cloned()),
+                "{kernel}: an answer to {mask_count} masks differs for {row_count} rows x {block_count} blocks"
             );
             for (index, (answer, expected)) in answers.iter().zip(&expected).enumerate() {
                 assert!(
@@ -126,6 +157,14 @@ fn full_bands_match_the_reference() {
 }
 
 #[test]
+fn every_mix_of_masks_and_shares_matches_the_reference() {
+    let mut fixture = Fixture::new(11, 200, 2);
+    for mask_count in [0, 1, 8, 300, 700, 1700] {
+        [0, 3, 300, 700].into_iter().for_each(|share_count| fixture.check_mixed_batch(mask_count, share_count));
+    }
+}
+
+#[test]
 fn matrices_taller_than_a_band_match_the_reference() {
     Fixture::new(6, 2 * BAND_ROW_COUNT + 77, 2).check_batch(140);
 }
@@ -153,7 +192,12 @@ fn updates_and_growth_match_the_reference() {
         fixture.xor_random_rows(rng.random_range(0..row_count), 1);
         let first_block_index = rng.random_range(0..block_count);
         let block_indices = first_block_index..rng.random_range(first_block_index..=block_count);
-        fixture.xor_random_blocks(first_row_index, rng.random_range(1..=row_count - first_row_index), block_indices);
+        fixture.xor_random_blocks(
+            first_row_index,
+            rng.random_range(1..=row_count - first_row_index),
+            block_indices.clone(),
+        );
+        fixture.xor_random_pieces(first_row_index..row_count, rng.random_range(0..8), block_indices);
         fixture.check_batch(3);
     }
 }

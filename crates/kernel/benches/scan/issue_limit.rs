@@ -1,11 +1,11 @@
-//! The rate of a Karatsuba scan that did nothing but issue its GFNI instructions.
+//! The rate of a binary scan that did nothing but issue its GFNI instructions.
 
 use tpir_kernel::Kernel;
 
 use crate::timing::Timer;
 
-/// Six instructions multiply 192 matrix bytes by 8 queries.
-const BYTES_PER_INSTRUCTION: usize = 192 * 8 / 6;
+/// One instruction multiplies 64 matrix bytes by 8 queries.
+const BYTES_PER_INSTRUCTION: usize = 64 * 8;
 const ITERATION_COUNT: usize = 100_000;
 const UNROLL_COUNT: usize = 16;
 

@@ -8,12 +8,11 @@ mod operands;
 mod scan;
 mod tile;
 
-use std::ops::Range;
-
 use crate::{
-    algorithm::{Algorithm, Scratch},
+    algorithm::{Algorithm, BlockScanner, Scan, Update},
     band::Band,
     instruction_set::x86::GfniInstructionSet,
+    product::{Binary, Karatsuba},
 };
 
 const GROUP_SIZE: usize = 8;
@@ -43,14 +42,18 @@ impl<I: GfniInstructionSet> Algorithm for Gfni<I> {
         MAX_GROUP_COUNT * GROUP_SIZE
     }
 
-    fn xor_blocks(&self, band: &mut Band, first_row_index: usize, block_indices: Range<usize>, rows: &[u8]) {
+    fn apply_update(&self, band: &mut Band, update: &Update) {
         self.0.run_vectorized(
             #[inline(always)]
-            || layout::xor_blocks(self.0, band, first_row_index, block_indices, rows),
+            || layout::apply_update(self.0, band, update),
         );
     }
 
-    fn accumulate(&self, band: &Band, shares: &[&[u8]], answers: &mut [&mut [u8]], scratch: &mut Scratch) {
-        scan::scan_band(self.0, band, shares, answers, scratch);
+    fn start_mask_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a> {
+        scan::start_scan::<I, Binary>(self.0, scan)
+    }
+
+    fn start_share_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a> {
+        scan::start_scan::<I, Karatsuba>(self.0, scan)
     }
 }

@@ -7,7 +7,7 @@ use bytemuck::Zeroable;
 use super::{GROUP_SIZE, OperandStep, STEP_ROW_COUNT, layout::interleave_group};
 use crate::{
     PLANE_COUNT, SHARE_GROUP_BYTES, SHARE_GROUP_ROW_COUNT, buffer::Buffer, instruction_set::x86::interleave_lane_bytes,
-    karatsuba::FORM_COUNT, prefetch::prefetch_offset,
+    prefetch::prefetch_offset, product::Product,
 };
 
 const STEPS_PER_WORD: usize = SHARE_GROUP_ROW_COUNT / STEP_ROW_COUNT;
@@ -21,13 +21,13 @@ pub(super) struct Operands<'a> {
 
 impl<'a> Operands<'a> {
     #[inline(always)]
-    pub(super) fn new(shares: &[&[u8]], tiles: &[Range<usize>], buffer: &'a mut Buffer) -> Self {
+    pub(super) fn new<P: Product>(shares: &[&[u8]], tiles: &[Range<usize>], buffer: &'a mut Buffer) -> Self {
         let group_count = shares.len().div_ceil(GROUP_SIZE);
         let step_count = shares[0].len() / SHARE_GROUP_BYTES * STEPS_PER_WORD;
         let mut operands =
-            Self { steps: buffer.reserve_slice(FORM_COUNT * group_count * step_count), group_count, step_count };
+            Self { steps: buffer.reserve_slice(P::FORMS.len() * group_count * step_count), group_count, step_count };
         for tile in tiles {
-            operands.fill_tile(shares, tile);
+            operands.fill_tile::<P>(shares, tile);
         }
         operands
     }
@@ -44,14 +44,19 @@ impl<'a> Operands<'a> {
     }
 
     #[inline(always)]
-    fn fill_tile(&mut self, shares: &[&[u8]], tile: &Range<usize>) {
-        let ranges: [_; FORM_COUNT] = std::array::from_fn(|form_index| self.locate_tile(form_index, tile));
-        let [p0, p01, p1, p12, p2, p02] = self.steps.get_disjoint_mut(ranges).expect("forms do not overlap");
+    fn fill_tile<P: Product>(&mut self, shares: &[&[u8]], tile: &Range<usize>) {
+        let plane_ranges: [_; PLANE_COUNT] = std::array::from_fn(|plane| {
+            self.locate_tile(P::FORMS.iter().position(|form| *form == [plane]).expect("each plane is a form"), tile)
+        });
+        let [p0, p1, p2] = self.steps.get_disjoint_mut(plane_ranges.clone()).expect("forms do not overlap");
         for group_index in tile.clone() {
             let [group, next_group] = [get_group(shares, group_index), get_group(shares, group_index + 1)];
             transpose_group(group, next_group, group_index - tile.start, tile.len(), [p0, p1, p2]);
         }
-        for (sums, left, right) in [(p01, &*p0, &*p1), (p12, p1, p2), (p02, p0, p2)] {
+        for (form_index, form) in P::FORMS.iter().enumerate() {
+            let &&[left, right] = form else { continue };
+            let ranges = [self.locate_tile(form_index, tile), plane_ranges[left].clone(), plane_ranges[right].clone()];
+            let [sums, left, right] = self.steps.get_disjoint_mut(ranges).expect("forms do not overlap");
             for ((sum, left), right) in
                 sums.as_flattened_mut().iter_mut().zip(left.as_flattened()).zip(right.as_flattened())
             {

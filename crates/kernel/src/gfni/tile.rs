@@ -5,7 +5,9 @@ use std::ops::Range;
 use bytemuck::Zeroable;
 
 use super::{MatrixStep, OperandStep, StripVectors};
-use crate::{PLANE_COUNT, instruction_set::x86::GfniInstructionSet, prefetch::BandPrefetcher};
+use crate::{
+    PLANE_COUNT, buffer::CACHE_LINE_BYTES, instruction_set::x86::GfniInstructionSet, prefetch::BandPrefetcher,
+};
 
 /// Returns the query groups of each tile. Heights differ by at most one.
 pub(super) fn split_into_tiles<I: GfniInstructionSet>(group_count: usize) -> Vec<Range<usize>> {
@@ -61,8 +63,12 @@ fn run_loop<I: GfniInstructionSet, const HEIGHT: usize, const HAS_TWO_PLANES: bo
     let mut local_prefetcher = *prefetcher;
     let mut sums = [StripVectors::<I::Vector>::zeroed(); HEIGHT];
     for step_index in 0..step_count {
-        // With a single tile, the scan consumes two new cache lines per step.
-        local_prefetcher.prefetch_next::<2>();
+        // With a single tile of masks, each step consumes new cache lines.
+        local_prefetcher.prefetch_next(if HAS_TWO_PLANES {
+            2
+        } else {
+            size_of::<MatrixStep<I::Vector>>() / CACHE_LINE_BYTES
+        });
         let mut rows = first_plane[step_index];
         if HAS_TWO_PLANES {
             for (sum, &term) in rows.as_flattened_mut().iter_mut().zip(last_plane[step_index].as_flattened()) {
