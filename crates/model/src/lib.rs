@@ -6,5 +6,6 @@
 
 mod checker;
 mod lease;
+mod relayout;
 mod replication;
 mod vote_floor;

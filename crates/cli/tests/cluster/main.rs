@@ -10,6 +10,8 @@ mod load;
 mod lookups;
 mod monitoring;
 mod privacy;
+mod recovery;
+mod relayout;
 mod runbook;
 mod scan;
 mod scan_client;

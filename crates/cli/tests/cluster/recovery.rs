@@ -1,0 +1,66 @@
+//! Stopped mirrors and restored data directories, as a reader sees them.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tpir_testing::files::copy_directory;
+use tpir_testing::wait_until;
+
+use crate::fixture::Fixture;
+
+#[test]
+fn edit_is_visible_while_the_operators_with_stopped_mirrors_still_serve_the_old_version() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.get_value("a", fixture.put_value("a", b"old"));
+    fixture.stop_processes(Signal::KILL, |process| ["mirror-6", "mirror-7"].contains(&&*process.name));
+    fixture.put_value("a", b"new");
+    wait_until("the edit is visible", || fixture.run_command("get a --config client.toml") == b"new");
+    // Their leases have not expired yet, so they can replace two other operators for a new client.
+    fixture.kill_operators(&[1, 2]);
+    let outcome = tokio::runtime::Runtime::new().unwrap().block_on(fixture.create_client().get("a")).unwrap();
+    assert_eq!(outcome.record().unwrap().value, b"old");
+}
+
+#[test]
+fn restored_mirrors_refuse_and_empty_publishers_wait_until_the_newer_copies_return() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.get_value("a", fixture.put_value("a", b"old"));
+    let get_paths = |id| [format!("mirror-{id}/data"), format!("backup-{id}")].map(|path| fixture.get_path(&path));
+    fixture.stop_processes(Signal::KILL, |_| true);
+    (1..=3).map(get_paths).for_each(|[data, backup]| copy_directory(&data, &backup));
+    fixture.start_cluster("");
+    fixture.kill_operators(&[6, 7]);
+    let version = fixture.put_value("a", b"new");
+
+    fixture.stop_processes(Signal::KILL, |_| true);
+    for [data, backup] in (1..=3).map(get_paths) {
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(backup, data).unwrap();
+    }
+    let mut nodes = Vec::new();
+    for index in 0..3 {
+        fs::remove_dir_all(fixture.get_path(&format!("publisher-{index}/data"))).unwrap();
+        fixture.run_command(&format!("node init publisher --config publisher-{index}/config.toml"));
+        nodes.push(fixture.spawn_node("publisher", &format!("publisher-{index}")));
+    }
+    let mut start_operator = |id| {
+        nodes.extend(
+            [("mirror", format!("mirror-{id}")), ("scan", format!("scan-{id}-r0-s0"))]
+                .map(|(role, name)| fixture.spawn_node(role, &name)),
+        );
+    };
+    [1, 2, 3, 6, 7].into_iter().for_each(&mut start_operator);
+    wait_until("the leader reports the missing mirrors", || {
+        let output = fixture.create_command("table recover --config publisher-0/config.toml").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("operators [4, 5]")
+    });
+    fixture.assert_exit_code("get a --config client.toml --timeout 8", 3);
+    fixture.assert_usage_error(
+        "table recover --config publisher-0/config.toml --accept-loss-after 99999",
+        "the leader has version",
+    );
+
+    [4, 5].into_iter().for_each(&mut start_operator);
+    assert_eq!(fixture.get_value("a", version), b"new");
+    assert!(fixture.put_value("b", b"1") > version);
+}
