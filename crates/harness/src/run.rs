@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tpir_bench::history::{Interval, Lookup};
 use tpir_bench::load::{Clock, Generator, LoadOptions, ScheduledLookup};
 use tpir_client::ClientOptions;
@@ -19,6 +19,7 @@ use crate::schedule::{Episode, Schedule, TimedFault};
 const EDIT_TIMEOUT: Duration = Duration::from_secs(100);
 /// Fault-free load before and after each episode.
 const EPISODE_GAP: Duration = Duration::from_secs(1);
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Leaves each generator thread the capacity for the retries that faults cause.
 const LOOKUPS_PER_THREAD_SECOND: f64 = 400.0;
 const COLD_SHARE: f64 = 0.02;
@@ -114,7 +115,11 @@ async fn run_episodes<'a>(
     cluster.wait_until_recovered().await.map(drop)
 }
 
-async fn run_fault(injector: &Injector<'_>, TimedFault { delay, duration, fault }: &TimedFault) -> Result<()> {
+async fn run_fault(injector: &Injector<'_>, TimedFault { step, delay, duration, fault }: &TimedFault) -> Result<()> {
+    if let Some(step) = step {
+        let line = injector.cluster.log.wait_for_line(step.get_log_pattern());
+        timeout(STEP_TIMEOUT, line).await.with_context(|| format!("no relayout reached the step {step:?}"))?;
+    }
     if !delay.is_zero() {
         sleep(*delay).await;
     }

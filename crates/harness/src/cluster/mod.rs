@@ -67,7 +67,8 @@ pub struct TestCluster {
     pub log: Arc<EventLog>,
     pub layout: Cluster,
     pub client_config: ClientConfig,
-    editor_config: EditorConfig,
+    pub editor_config: EditorConfig,
+    executable: PathBuf,
 }
 
 impl ClusterArguments {
@@ -116,6 +117,7 @@ impl TestCluster {
             quorum_log: Arc::new(QuorumLog::new(log.clone())),
             client_config: load_config(&directory.join(CLIENT_CONFIG))?,
             editor_config: load_config(&directory.join(EDITOR_CONFIG))?,
+            executable: executable.into(),
             ports,
             log,
             layout,
@@ -146,6 +148,14 @@ impl TestCluster {
         let generator = Generator::prepare(&self.client_config, &self.editor_config, options, Some(wrapper)).await?;
         self.log.set_clock(generator.clock());
         Ok(generator)
+    }
+
+    /// Runs `tpir` with `arguments` and `config_file`, and returns its standard output.
+    pub async fn run_command(&self, arguments: &[&str], config_file: &Path) -> Result<String> {
+        let mut command = tokio::process::Command::new(&self.executable);
+        let output = command.args(arguments).arg("--config").arg(config_file).kill_on_drop(true).output().await?;
+        ensure!(output.status.success(), "tpir {arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
     }
 
     /// Returns a client of the scan server `node` that bypasses the injected faults.

@@ -57,14 +57,6 @@ impl NodeProcess {
         Ok(tpir_store::locate_high_water_mark(None, self.get_data_directory()?)?)
     }
 
-    /// Runs a `tpir` subcommand with this node's configuration, and returns its standard output.
-    pub async fn run_command(&self, arguments: &[&str]) -> Result<String> {
-        let mut command = Command::new(&self.executable);
-        let output = command.args(arguments).arg("--config").arg(self.layout.get_config_file()).output().await?;
-        ensure!(output.status.success(), "tpir {arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr));
-        Ok(String::from_utf8(output.stdout)?)
-    }
-
     pub fn get_pid(&self) -> Result<Pid> {
         let pid = self.child.lock().as_ref().and_then(Child::id).and_then(|id| Pid::from_raw(id as i32));
         pid.with_context(|| format!("{} is not running", self.name()))

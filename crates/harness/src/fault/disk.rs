@@ -66,7 +66,7 @@ pub async fn inject_fault(
         }
         DiskFault::SecondTable => {
             erase_disk(node, true).await?;
-            node.run_command(&["table", "create", "--synthetic=100x100"]).await?;
+            cluster.run_command(&["table", "create", "--synthetic=100x100"], &node.layout.get_config_file()).await?;
             node.start()?;
             sleep(duration).await;
             erase_disk(node, true).await?;

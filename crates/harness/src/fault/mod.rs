@@ -4,12 +4,13 @@ pub mod clock;
 mod disk;
 mod feed_lag;
 mod memory;
+mod owner;
 pub mod power_loss;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rustix::process::Signal;
@@ -19,6 +20,7 @@ use tpir_node::Node;
 use tpir_pir::OperatorId;
 
 pub use self::disk::DiskFault;
+use self::feed_lag::FeedDelay;
 use crate::cluster::client_routes::Route;
 use crate::cluster::network::{Effect, Rule};
 use crate::cluster::{NodeProcess, PUBLISHER_COUNT, TestCluster};
@@ -67,6 +69,13 @@ pub enum Fault {
     },
     /// The owner runs `tpir table recover --accept-loss-after`. Fails unless the leader is waiting for mirrors.
     OverrideRecovery,
+    /// The owner runs `tpir table relayout`, which must succeed and take at least the fault's duration.
+    Relayout {
+        row_bytes: Option<u32>,
+        allows_missing_operators: bool,
+    },
+    /// The operator's scan servers are not told of any draft.
+    WithholdDrafts(OperatorId),
     /// No client reaches the operator.
     BlockClients(OperatorId),
     /// The operator's scan servers receive each version this long after its mirror.
@@ -128,30 +137,22 @@ impl Injector<'_> {
                 sleep(duration).await;
                 Ok(())
             }
-            Fault::OverrideRecovery => {
-                let node = self.get_node(LEADER);
-                let output = node.run_command(&["table", "recover"]).await?;
-                let (_, version) = output
-                    .split_once("--accept-loss-after ")
-                    .with_context(|| format!("the leader does not wait: {output}"))?;
-                node.run_command(&["table", "recover", "--accept-loss-after", version.trim()]).await.map(drop)
+            Fault::OverrideRecovery => owner::override_recovery(cluster, self.get_node(LEADER)).await,
+            Fault::Relayout { row_bytes, allows_missing_operators } => {
+                owner::run_relayout(cluster, row_bytes, allows_missing_operators, duration).await
             }
             Fault::BlockClients(operator) => {
                 self.route_clients(operator, Route::Blocked, duration).await;
                 Ok(())
             }
-            Fault::Lag(operator, lag) => {
-                let node = self.create_proxy(operator).await?;
-                let redirect = self.redirect_mirror(operator, cluster.find_nodes(operator, Role::Scan), duration);
-                serve_during(&node, feed_lag::serve_delayed_feed(&node, lag, cluster.quorum_log.clone()), redirect)
-                    .await
-            }
+            Fault::Lag(operator, lag) => self.delay_feed(operator, FeedDelay::Versions(lag), duration).await,
+            Fault::WithholdDrafts(operator) => self.delay_feed(operator, FeedDelay::Drafts, duration).await,
             Fault::Lie { operator, lie, ref coalition } => {
                 let liar = Liar::new(self.create_proxy(operator).await?, lie, coalition)?;
                 serve_during(&liar.node, Arc::clone(&liar).serve(), self.expose_liar(operator, lie, duration)).await?;
                 let message_count = liar.count_messages();
                 cluster.log.write_line("harness", format_args!("operator {operator} lied in {message_count} messages"));
-                ensure!(message_count > 0 || lie == Lie::FalseReceipts, "no message reached the lying proxy");
+                ensure!(message_count > 0 || lie.sends_false_receipts(), "no message reached the lying proxy");
                 Ok(())
             }
         }
@@ -173,10 +174,16 @@ impl Injector<'_> {
         impersonate_operator(&self.cluster.layout, operator, self.cluster.get_proxy_address(operator)).await
     }
 
+    async fn delay_feed(&self, operator: OperatorId, delay: FeedDelay, duration: Duration) -> Result<()> {
+        let node = self.create_proxy(operator).await?;
+        let redirect = self.redirect_mirror(operator, self.cluster.find_nodes(operator, Role::Scan), duration);
+        serve_during(&node, feed_lag::serve_delayed_feed(&node, delay, self.cluster.quorum_log.clone()), redirect).await
+    }
+
     /// Sends the traffic that `lie` applies to through the operator's proxy.
     async fn expose_liar(&self, operator: OperatorId, lie: Lie, duration: Duration) {
         let nodes = &self.cluster.nodes;
-        if lie == Lie::PoisonedCatchUp {
+        if matches!(lie, Lie::PoisonedCatchUp | Lie::FalseReadiness) {
             let other_nodes =
                 (0..nodes.len()).filter(|&index| nodes[index].layout.operator != Some(operator)).collect();
             self.redirect_mirror(operator, other_nodes, duration).await;
@@ -235,6 +242,8 @@ impl Fault {
             Self::Link { effect: Effect::BlockConnections, .. } => "link blocked for one initiator".into(),
             Self::Link { .. } => "link slowed".into(),
             Self::OverrideRecovery => "recovery override".into(),
+            Self::Relayout { .. } => "relayout".into(),
+            Self::WithholdDrafts(_) => "drafts withheld".into(),
             Self::BlockClients(_) => "clients blocked".into(),
             Self::Lag(..) => "lag".into(),
             Self::Lie { lie, .. } => format!("lie {lie:?}"),

@@ -53,8 +53,16 @@ pub enum Lie {
     Intermittent,
     /// Send the publishers receipts for versions that were never fetched
     FalseReceipts,
+    /// Send false receipts, and claim to have loaded every draft
+    FalseReadiness,
     /// Give other mirrors false heads, and altered or forged versions and snapshots
     PoisonedCatchUp,
+}
+
+impl Lie {
+    pub fn sends_false_receipts(self) -> bool {
+        matches!(self, Self::FalseReceipts | Self::FalseReadiness)
+    }
 }
 
 pub struct Liar {
@@ -93,7 +101,7 @@ impl Liar {
         let receipts = self.publishers.iter().map(|publisher| self.send_false_receipts(publisher));
         tokio::select! {
             result = self.node.serve(router) => result,
-            _ = futures::future::join_all(receipts), if self.lie == Lie::FalseReceipts => Ok(()),
+            _ = futures::future::join_all(receipts), if self.lie.sends_false_receipts() => Ok(()),
         }
     }
 

@@ -10,16 +10,17 @@ use axum::extract::State;
 use axum::routing::post;
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tpir_bench::load::flip_random_bit;
 use tpir_net::{HttpClient, create_frame_body};
 use tpir_protocol::replication::{
-    EVIDENCE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, SNAPSHOT_PATH, SourceStatus,
-    VERSIONS_PATH, VersionsReply,
+    DraftOrder, EVIDENCE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, SNAPSHOT_PATH,
+    SourceStatus, VERSIONS_PATH, VersionsReply,
 };
 use tpir_protocol::{decode, encode};
 use tpir_table::{GENESIS_VERSION, Manifest};
 
-use super::{Liar, forge_manifest};
+use super::{Liar, Lie, forge_manifest};
 use crate::proxy::{UpstreamError, forward_request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -33,6 +34,22 @@ pub(super) fn create_router() -> Router<Arc<Liar>> {
 }
 
 impl Liar {
+    /// Returns the reply of a mirror that has the leader's head and has loaded its draft.
+    async fn claim_readiness(&self) -> Result<HeadReply> {
+        let mut replies: FuturesUnordered<_> = self
+            .publishers
+            .chunks(1)
+            .map(async |publisher| fetch_head(publisher, &HeadRequest::default()).await)
+            .collect();
+        while let Some(reply) = replies.next().await {
+            let Ok(reply @ HeadReply { draft_order: Some(order), .. }) = reply else { continue };
+            let ready_draft_hash = if let DraftOrder::Load(hash) = order { Some(hash) } else { None };
+            let status = SourceStatus { is_confirmed_leader: false, is_disk_intact: true, ready_draft_hash };
+            return Ok(HeadReply { status, draft_order: None, ..reply });
+        }
+        anyhow::bail!("no publisher leads")
+    }
+
     /// Acknowledges each of `publisher`'s versions as soon as it appears. Never returns.
     pub(super) async fn send_false_receipts(&self, publisher: &HttpClient) {
         let mut request = HeadRequest { wait_ms: 1000, ..HeadRequest::default() };
@@ -54,6 +71,9 @@ async fn fetch_head(sources: &[HttpClient], request: &HeadRequest) -> Result<Hea
 
 async fn serve_false_head(State(liar): State<Arc<Liar>>) -> Result<Vec<u8>, UpstreamError> {
     liar.record_message();
+    if liar.lie == Lie::FalseReadiness {
+        return Ok(encode(&liar.claim_readiness().await?));
+    }
     let mut reply = fetch_head(&liar.publishers, &HeadRequest::default()).await?;
     reply.status = SourceStatus { is_confirmed_leader: true, is_disk_intact: true, ..reply.status };
     if let Some(position) = &mut reply.position {

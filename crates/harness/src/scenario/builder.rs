@@ -12,7 +12,7 @@ use crate::cluster::network::Effect;
 use crate::cluster::{PUBLISHER_COUNT, Shape};
 use crate::fault::{DiskFault, Fault, LEADER, NodeId, SeededRng};
 use crate::liar::Lie;
-use crate::schedule::{TimedFault, choose_one};
+use crate::schedule::{RelayoutStep, TimedFault, choose_one};
 
 pub const LOST_DISK_FAULTS: [DiskFault; 4] =
     [DiskFault::Old, DiskFault::OldMachine, DiskFault::Empty, DiskFault::EmptyMachine];
@@ -28,6 +28,8 @@ pub struct Builder<'a> {
     pub shape: Shape,
     pub rng: &'a mut SeededRng,
     pub faults: Vec<TimedFault>,
+    /// Applies to the faults that are added next.
+    pub step: Option<RelayoutStep>,
 }
 
 pub fn list_publishers() -> Vec<NodeId> {
@@ -66,7 +68,7 @@ impl Builder<'_> {
     pub fn add_fault(&mut self, span: Span, fault: Fault) {
         let [delay, duration] =
             [span.start, span.end - span.start].map(|seconds| Duration::from_millis((seconds * 1e3) as u64));
-        self.faults.push(TimedFault { delay, duration, fault });
+        self.faults.push(TimedFault { step: self.step, delay, duration, fault });
     }
 
     pub fn add_faults(&mut self, span: Span, nodes: Vec<NodeId>, create_fault: impl Fn(NodeId) -> Fault) {
@@ -99,9 +101,10 @@ impl Builder<'_> {
         for &operator in coalition {
             self.add_fault(span, Fault::Lie { operator, lie, coalition: coalition.into() });
         }
-        if lie == Lie::FalseReceipts {
-            // The receipts are false only if the real mirrors do not receive the versions.
-            self.add_partition(span, &list_mirrors(coalition), &list_stateful_nodes());
+        if lie.sends_false_receipts() {
+            // The claims are false only if the real mirrors receive nothing.
+            let (sources, targets) = (list_mirrors(coalition), list_stateful_nodes());
+            self.add_fault(span, Fault::Link { sources, targets, effect: Effect::BlockConnections });
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod builder;
 mod recovery;
+mod relayout;
 
 use std::time::Duration;
 
@@ -84,6 +85,18 @@ pub enum Scenario {
     ForcedRecovery,
     /// One publisher starts with a second `tpir table create`. The others may have lost their disks
     SecondTable,
+    /// Two relayouts, while two operators may lie to clients
+    Relayout,
+    /// At one step of a relayout, a publisher and nodes of two operators stop
+    RelayoutKills,
+    /// At one step of a relayout, every process is killed or loses power
+    RelayoutAllKilled,
+    /// A relayout while operators lag, or without two that are isolated
+    RelayoutLag,
+    /// Two operators claim to have loaded a draft, and a third honestly has not
+    RelayoutLiars,
+    /// A relayout during any faults of the publishers and of two operators
+    RelayoutCombined,
 }
 
 impl Scenario {
@@ -92,7 +105,7 @@ impl Scenario {
         use Scenario::*;
         match self {
             AllKilled | AllKilledDisksLost | ManyLiars | ManyFaults | PoisonedSnapshot | ExpiredLeases
-            | StaleQuorum | RestoredQuorum | OldDisks => Duration::MAX,
+            | StaleQuorum | RestoredQuorum | OldDisks | RelayoutAllKilled => Duration::MAX,
             RecoveryLiveness | WithheldVersion => recovery::RECOVERY_DEADLINE,
             _ => Duration::ZERO,
         }
@@ -102,9 +115,8 @@ impl Scenario {
     pub fn get_edit_outage(self) -> Duration {
         use Scenario::*;
         match self {
-            LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause => {
-                Duration::ZERO
-            }
+            LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause
+            | Relayout | RelayoutKills | RelayoutLag | RelayoutLiars => Duration::ZERO,
             RecoveryLiveness | ForcedRecovery => recovery::RECOVERY_DEADLINE,
             _ => Duration::MAX,
         }
@@ -125,7 +137,7 @@ impl Scenario {
 }
 
 pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -> Episode {
-    let mut builder = Builder { shape, rng, faults: Vec::new() };
+    let mut builder = Builder { shape, rng, faults: Vec::new(), step: None };
     let (operators, span) = (builder.shuffle_operators(), builder.choose_span());
     match scenario {
         Scenario::RestoredQuorum => recovery::add_restored_quorum(&mut builder, &operators),
@@ -134,6 +146,12 @@ pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -
         Scenario::WithheldVersion => recovery::add_withheld_version(&mut builder, &operators),
         Scenario::ForcedRecovery => recovery::add_forced_recovery(&mut builder, &operators),
         Scenario::SecondTable => recovery::add_second_table(&mut builder),
+        Scenario::Relayout => relayout::add_two_relayouts(&mut builder, &operators),
+        Scenario::RelayoutKills => relayout::add_tolerated_kills(&mut builder, &operators),
+        Scenario::RelayoutAllKilled => relayout::add_total_outage(&mut builder, &operators),
+        Scenario::RelayoutLag => relayout::add_lagging_operators(&mut builder, &operators),
+        Scenario::RelayoutLiars => relayout::add_false_readiness(&mut builder, &operators),
+        Scenario::RelayoutCombined => relayout::add_any_faults(&mut builder, &operators),
         _ if scenario.get_lookup_outage().is_zero() => add_tolerated_faults(&mut builder, scenario, &operators, span),
         _ => add_excessive_faults(&mut builder, scenario, &operators, span),
     }
