@@ -38,7 +38,7 @@ pub struct EditSettings {
     /// Versions exceed that cap while they carry fewer small requests a second than this, so that an editor which waits
     /// for each acknowledgment reaches this rate.
     pub sequential_edits_per_second: NonZeroU32,
-    /// The cap on changed rows times row width, which is what an edit costs a scan server.
+    /// The cap on the size of the changed rows, which is what an edit costs a scan server.
     pub max_changed_bytes_per_second: NonZeroU64,
     /// The same cap for requests of up to 16 operations, whose senders wait for the acknowledgment.
     pub max_interactive_bytes_per_second: NonZeroU64,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 use tpir_placement::Planner;
-use tpir_store::{Position, Store, View};
-use tpir_table::{PerMatrix, TableError, Transition};
+use tpir_store::{Position, Store, StoreError, View};
+use tpir_table::{PerMatrix, TableError, Transition, VersionRecord};
 
 pub type Planners = PerMatrix<Planner>;
 
@@ -15,35 +15,44 @@ pub type Planners = PerMatrix<Planner>;
 pub struct LocalTable {
     pub store: Store,
     planners: Arc<Mutex<Option<(Position, Planners)>>>,
-    /// The planners of the version that this replica has proposed last.
-    proposed_planners: Arc<Mutex<Option<(Position, Planners)>>>,
+    /// What this replica computed for its newest proposal, so that it does not compute it again at the commit.
+    proposed: Arc<Mutex<Option<(Transition, Planners)>>>,
 }
 
 impl LocalTable {
     pub fn new(store: Store) -> Self {
-        Self { store, planners: Arc::default(), proposed_planners: Arc::default() }
+        Self { store, planners: Arc::default(), proposed: Arc::default() }
     }
 
-    /// Checks that `transition` is consistent with `planners`, and keeps the result for when the version is committed.
+    /// Checks that `transition` is consistent with `planners`, and keeps both for when the version is committed.
     ///
     /// Mirrors check only the changed rows, so a record lost from another row must be detected before signing.
-    pub fn prepare_planners(&self, planners: &Planners, transition: &Transition) -> Result<(), TableError> {
-        let planners = apply_transition(planners, transition)?;
-        *self.proposed_planners.lock() = Some((Position::from(&transition.manifest), planners));
+    pub fn prepare_commit(&self, planners: &Planners, transition: Transition) -> Result<(), TableError> {
+        let planners = apply_transition(planners, &transition)?;
+        *self.proposed.lock() = Some((transition, planners));
+        Ok(())
+    }
+
+    /// Appends `record` to the store and advances the planners. `write_guard` is dropped once the store has it. Blocks.
+    pub fn append_version<G>(&self, record: &VersionRecord, write_guard: G) -> Result<(), StoreError> {
+        let proposed = self.proposed.lock().take().filter(|(transition, _)| transition.manifest == *record.manifest);
+        let (transition, planners) = proposed.unzip();
+        let transition = self.store.append_prepared(record, transition)?;
+        drop(write_guard);
+        match planners {
+            Some(planners) => *self.planners.lock() = Some((Position::from(&record.manifest), planners)),
+            None => self.advance_planners(&transition),
+        }
         Ok(())
     }
 
     /// Advances the planners over a version that was appended to the store. Blocks during a rebuild.
     pub fn advance_planners(&self, transition: &Transition) {
-        let position = Position::from(&transition.manifest);
-        let proposed = self.proposed_planners.lock().take_if(|(proposed, _)| proposed.version <= position.version);
         let mut cached = self.planners.lock();
-        if let Some(proposed) = proposed.filter(|(proposed, _)| *proposed == position) {
-            *cached = Some(proposed);
-        } else if let Some((_, planners)) = &*cached
+        if let Some((_, planners)) = &*cached
             && let Ok(planners) = apply_transition(planners, transition)
         {
-            *cached = Some((position, planners));
+            *cached = Some((Position::from(&transition.manifest), planners));
         }
     }
 

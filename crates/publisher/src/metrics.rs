@@ -35,7 +35,7 @@ impl Metrics {
             table_damage: add_counter("publisher_table_damage", "Times that the stored table was found damaged"),
             versions: add_counter("publisher_versions", "Versions that this replica committed as leader"),
             relayouts: add_counter("publisher_relayouts", "Relayouts that this replica completed as leader"),
-            changed_bytes: add_counter("publisher_changed_bytes", "Changed rows times row width, over those versions"),
+            changed_bytes: add_counter("publisher_changed_bytes", "The size of the rows that those versions changed"),
             api_requests: node.register_metric(
                 "publisher_api_requests",
                 "Requests to the edit API, by HTTP status",

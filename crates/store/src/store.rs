@@ -172,13 +172,24 @@ impl Store {
     /// If `record` starts the layout of the store's draft, the draft replaces the table, and the result is relative to
     /// the draft. If it starts another layout, the error is [`TableError::LayoutRequired`].
     pub fn append(&self, record: &VersionRecord) -> Result<Transition> {
+        self.append_prepared(record, None)
+    }
+
+    /// Like [`Self::append`], but does not validate the change again if `prepared` was computed from it on the current
+    /// version.
+    pub fn append_prepared(&self, record: &VersionRecord, prepared: Option<Transition>) -> Result<Transition> {
         self.shared.verifier.verify(record.manifest.signed())?;
         if self.get_draft().is_some_and(|draft| draft.get_state().manifest().layout_id == record.manifest.layout_id) {
             return self.switch_layout(record);
         }
         self.shared.with_writer(|view, writer| {
             let read_row = |matrix, row_index| view.read_row(matrix, row_index);
-            let transition = writer.state.verify_version(view.get_manifest(), record, read_row)?;
+            let (manifest, current) = (&*record.manifest, view.get_manifest());
+            let is_successor = manifest.previous_hash == current.hash() && manifest.layout_id == current.layout_id;
+            let transition = match prepared {
+                Some(transition) if is_successor && transition.manifest == *manifest => transition,
+                _ => writer.state.verify_version(current, record, read_row)?,
+            };
             let log = view.files().log.begin_write()?;
             let (entry, segments) = write_version(&log, view, view.get_manifest(), record, &transition)?;
             log.commit()?;

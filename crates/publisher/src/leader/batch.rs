@@ -119,21 +119,28 @@ pub fn build_batch(
         }
         cumulative_bytes[class as usize] = builder.plan.count_changed_bytes();
     }
-    let [interactive_bytes, total_bytes] = cumulative_bytes;
+    let built = is_version_required.then(|| builder.build_proposal(table, &planners, &rows)).transpose()?;
+    let (proposal, total_bytes) = built.map_or((None, 0), |(proposal, total_bytes)| (Some(proposal), total_bytes));
+    // The plan's figures are upper bounds, so they only apportion the total.
+    let [interactive_bound, total_bound] = cumulative_bytes;
+    let interactive_bytes = (total_bytes * interactive_bound).checked_div(total_bound).unwrap_or(0);
     let cost = VersionCost { request_count: replies.len(), interactive_bytes, total_bytes };
-    let proposal = is_version_required.then(|| builder.build_proposal(table, &planners, &rows)).transpose()?;
     Ok(Batch { proposal, replies, cost })
 }
 
 impl BatchBuilder<'_> {
-    fn build_proposal(self, table: &LocalTable, planners: &Planners, rows: &RowCache) -> Result<Proposal> {
+    /// Also returns the size of the changed rows without their padding.
+    fn build_proposal(self, table: &LocalTable, planners: &Planners, rows: &RowCache) -> Result<(Proposal, usize)> {
         let requests = self.body_hashes.into_iter().map(|(id, body_hash)| RequestRecord { id, body_hash }).collect();
         let change = self.plan.finish(requests)?;
         let read_row = |matrix, row_index| rows.read_row(matrix, row_index);
         let transition =
             table.store.with_state(|_, state| state.prepare_version(self.version, &change, read_row))??;
-        table.prepare_planners(planners, &transition).context("the planned version is inconsistent")?;
-        Proposal::new(transition.manifest, &change)
+        let proposal = Proposal::new(transition.manifest.clone(), &change)?;
+        let changed_rows = transition.matrices.values().flat_map(|matrix| &matrix.rows);
+        let changed_bytes = changed_rows.map(|row| row.old_row.len().max(row.new_row.len())).sum();
+        table.prepare_commit(planners, transition).context("the planned version is inconsistent")?;
+        Ok((proposal, changed_bytes))
     }
 
     /// A rejected request leaves the plan unchanged.

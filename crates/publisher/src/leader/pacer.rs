@@ -9,6 +9,8 @@ use crate::session::RequestClass;
 const BURST_SECONDS: f64 = 0.5;
 /// Interactive requests at their own cap take this fraction of the bulk rate, so bulk requests always get the rest.
 const INTERACTIVE_SHARE: f64 = 0.9;
+/// The limit on one version's bulk requests, relative to an even share. Planning counts padding, which is not charged.
+const BULK_LIMIT_FACTOR: f64 = 2.0;
 
 pub struct Pacer {
     versions: TokenBucket,
@@ -23,7 +25,7 @@ pub struct Pacer {
 #[derive(Clone, Copy)]
 pub struct VersionCost {
     pub request_count: usize,
-    /// Changed rows times row width, of the interactive requests and of all.
+    /// The size of the changed rows, of the interactive requests and of all.
     pub interactive_bytes: usize,
     pub total_bytes: usize,
 }
@@ -56,7 +58,7 @@ impl Pacer {
     pub fn compute_budget(&self, class: RequestClass, now: Instant) -> usize {
         let balance = self.get_bucket(class).compute_balance(now);
         // Bulk versions of even size bound the time for which an interactive request waits behind one.
-        let bulk_limit = self.total_bytes.tokens_per_second / self.versions.tokens_per_second;
+        let bulk_limit = BULK_LIMIT_FACTOR * self.total_bytes.tokens_per_second / self.versions.tokens_per_second;
         let budget = if class == RequestClass::Bulk { balance.min(bulk_limit) } else { balance };
         (budget + 1.0).ceil() as usize
     }

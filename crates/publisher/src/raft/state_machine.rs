@@ -47,11 +47,8 @@ impl StateMachine {
             let append = move || {
                 let record = VersionRecord::decode(manifest, &changes)?;
                 let layout_id = table.store.get_view()?.get_manifest().layout_id;
-                let guard = disk_monitor.track_write();
-                let transition = table.store.append(&record)?;
-                drop(guard);
-                table.advance_planners(&transition);
-                if transition.manifest.layout_id != layout_id {
+                table.append_version(&record, disk_monitor.track_write())?;
+                if record.manifest.layout_id != layout_id {
                     table.preload_planners();
                 }
                 Ok(())

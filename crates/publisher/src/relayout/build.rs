@@ -116,7 +116,8 @@ impl BuiltDraft {
         let [old_count, new_count] =
             [&**view.get_manifest(), &transition.manifest].map(|manifest| manifest.matrices.records.record_count);
         ensure!(new_count == old_count, "the new layout has {new_count} records; expected {old_count}");
-        table.prepare_planners(&self.planners, &transition).context("the planned version is inconsistent")?;
-        Proposal::new(transition.manifest, &change)
+        let proposal = Proposal::new(transition.manifest.clone(), &change)?;
+        table.prepare_commit(&self.planners, transition).context("the planned version is inconsistent")?;
+        Ok(proposal)
     }
 }
