@@ -1,36 +1,23 @@
-//! A bounded count of live objects.
+//! An amount that counts towards a shared total while it exists.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Counts itself in a shared counter until it is dropped.
-pub struct CountGuard(Arc<AtomicUsize>);
+pub struct CountGuard {
+    counter: Arc<AtomicUsize>,
+    amount: usize,
+}
 
 impl CountGuard {
-    /// Returns `None` if the counter has reached `max_count`.
-    pub fn try_new(counter: &Arc<AtomicUsize>, max_count: usize) -> Option<Self> {
-        let previous_count = counter.fetch_add(1, Ordering::Relaxed);
-        let guard = Self(counter.clone());
-        (previous_count < max_count).then_some(guard)
+    /// Adds `amount` to `counter` until the guard is dropped.
+    pub fn new(counter: &Arc<AtomicUsize>, amount: usize) -> Self {
+        counter.fetch_add(amount, Relaxed);
+        Self { counter: counter.clone(), amount }
     }
 }
 
 impl Drop for CountGuard {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_dropped_or_refused_guard_releases_its_count() {
-        let counter = Arc::default();
-        let guard = CountGuard::try_new(&counter, 1).unwrap();
-        assert!(CountGuard::try_new(&counter, 1).is_none());
-        drop(guard);
-        assert!(CountGuard::try_new(&counter, 1).is_some());
+        self.counter.fetch_sub(self.amount, Relaxed);
     }
 }

@@ -21,15 +21,15 @@ pub struct Engine {
 
 impl Engine {
     pub fn start(settings: EngineSettings) -> std::io::Result<Self> {
-        let engine = Self { settings, pool: Arc::new(Pool::new(settings.create_pacer())) };
-        for thread_index in 0..settings.thread_count {
+        let engine = Self { settings, pool: Arc::new(Pool::new(settings.core_count.ceil() as usize)) };
+        for _ in 0..settings.thread_count {
             let pool = engine.pool.clone();
             std::thread::Builder::new().name("scan".into()).spawn(move || {
                 // Elsewhere than on Linux, niceness belongs to the whole process. A failure only costs latency.
                 if cfg!(target_os = "linux") {
                     let _ = rustix::process::nice(SCAN_THREAD_NICENESS);
                 }
-                pool.run_thread(thread_index);
+                pool.run_thread();
             })?;
         }
         Ok(engine)

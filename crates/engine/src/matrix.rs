@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tpir_protocol::feed::Shard;
-use tpir_protocol::peer::Backlog;
 
 use crate::count_guard::CountGuard;
 use crate::job::{Job, Progress};
@@ -24,7 +24,8 @@ pub struct ScanMatrix {
     pool: Arc<Pool>,
     key: MatrixKey,
     stripe_statistics: Vec<Arc<StripeStatistics>>,
-    query_count: Arc<AtomicUsize>,
+    /// The sum of [`Product::cost`] over the queries in progress.
+    pending_cost: Arc<AtomicUsize>,
     failure_token: CancellationToken,
 }
 
@@ -38,24 +39,23 @@ impl ScanMatrix {
         });
         let failure_token = CancellationToken::new();
         let key = pool.add_matrix(stripes.collect(), failure_token.clone());
-        Self { shard: settings.shard, pool, key, stripe_statistics, query_count: Arc::default(), failure_token }
+        Self { shard: settings.shard, pool, key, stripe_statistics, pending_cost: Arc::default(), failure_token }
     }
 
     /// Starts a query at an applied version that has not been pruned. `share` must have that version's length.
-    /// Returns `None` if `max_query_count` queries are in progress. The reply has a [`PartLayout`].
+    /// The reply has a [`PartLayout`].
     pub fn submit_query(
         &self,
         MatrixVersion { version, geometry, .. }: MatrixVersion,
         product: Product,
         share: Bytes,
-        max_query_count: usize,
-    ) -> Option<oneshot::Receiver<Vec<u8>>> {
+    ) -> oneshot::Receiver<Vec<u8>> {
         let (sender, receiver) = oneshot::channel();
-        let reply = Some((sender, CountGuard::try_new(&self.query_count, max_query_count)?));
+        let reply = Some((sender, CountGuard::new(&self.pending_cost, product.cost())));
         let layout = PartLayout { shard: self.shard, geometry, product };
         let progress = Progress { answer: Vec::new(), missing_part_count: self.stripe_statistics.len(), reply };
         self.send_command(&Command::Query(Arc::new(Job { version, share, layout, progress: Mutex::new(progress) })));
-        Some(receiver)
+        receiver
     }
 
     /// Frees the deltas that only versions below `oldest_version` need.
@@ -68,13 +68,15 @@ impl ScanMatrix {
         self.failure_token.clone()
     }
 
-    pub fn get_backlog(&self) -> Backlog {
+    /// Returns the time that one more binary query adds to an unpaced pass.
+    pub fn get_query_cost(&self) -> Duration {
         let stripe_count = self.stripe_statistics.len() as u64;
-        Backlog {
-            query_count: self.query_count.load(Relaxed) as u32,
-            query_cost_ns: self.sum_statistic(|statistics| &statistics.query_cost_ns) / stripe_count,
-            pass_overhead_ns: self.sum_statistic(|statistics| &statistics.pass_overhead_ns) / stripe_count,
-        }
+        Duration::from_nanos(self.sum_statistic(|statistics| &statistics.query_cost_ns) / stripe_count)
+    }
+
+    /// Returns the scan time that the queries in progress need.
+    pub fn estimate_delay(&self) -> Duration {
+        self.get_query_cost() * self.pending_cost.load(Relaxed) as u32
     }
 
     pub fn get_matrix_bytes(&self) -> u64 {

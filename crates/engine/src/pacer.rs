@@ -1,66 +1,70 @@
-//! Limits the scan's CPU use on a host that it shares with other servers.
+//! Decides when a stripe's next step is due, and measures what a query costs. It reads no clock.
 //!
-//! Unpaced, a circular scan is always busy: a server on a fast core spends it on small batches, while one on a slow
-//! core falls behind. Paced, it leaves that time to the others. `journal/scan-pacing.md` has the measurements.
+//! Unpaced, a circular scan is always busy, because it reads the whole matrix for however few queries it has. Paced,
+//! it collects larger batches, so its CPU use follows the load. `journal/load-control.md` has the measurements.
 
 use std::time::{Duration, Instant};
 
-/// With fewer queries in progress the host is probably idle, so every thread runs at once.
-const MIN_PACED_QUERY_COUNT: usize = 8;
-/// The part of its cores that a server normally uses. The rest is for other processes and for servers that lag.
-const TARGET_CPU_FRACTION: f64 = 0.67;
-/// A step counts as at most this multiple of its duration, since delaying a cheap scan frees no CPU time.
-const MAX_CPU_TIME_FACTOR: u32 = 2;
-/// A scan that is this far behind its schedule uses twice as many threads.
-const EXTRA_THREAD_LAG: Duration = Duration::from_millis(15);
-/// A scan does not make up for more lost time than this.
-const MAX_LAG: Duration = Duration::from_millis(50);
+/// A matrix uses at most this fraction of the cores, unless its pass would then exceed the target duration.
+const PACED_CPU_FRACTION: f64 = 0.25;
+/// A pass takes at least this fraction of the target duration, so that a small matrix does not use that much.
+const MIN_PASS_FRACTION: f64 = 0.1;
+/// A batch of this many binary queries takes about as long as reading the matrix, so a smaller one is no faster.
+const MEMORY_BOUND_BATCH_COST: usize = 128;
+/// One pass raises the cost estimate by at most this factor, so that a pause of the process sheds no load.
+const MAX_COST_INCREASE: u32 = 2;
 
 /// One completed step of a stripe.
 #[derive(Clone, Copy)]
-pub(crate) struct StepUsage {
-    pub duration: Duration,
-    /// Of the whole process, since the previous step of any stripe.
-    pub cpu_time: Duration,
-    /// The scanned fraction of the server's matrix.
-    pub pass_fraction: f64,
-    /// The number of queries in progress after the step.
-    pub query_count: usize,
+pub(crate) struct Step {
+    /// The scanned fraction of the stripe's rows.
+    pub row_fraction: f64,
+    /// The sum of [`crate::Product::cost`] over the batch.
+    pub batch_cost: usize,
+    pub ends_pass: bool,
 }
 
-/// What the threads may do until the next step completes.
-#[derive(Clone, Copy)]
-pub(crate) struct Schedule {
-    pub next_step_at: Instant,
-    pub thread_count: u32,
-}
-
-impl Schedule {
-    pub fn unlimited(now: Instant) -> Self {
-        Self { next_step_at: now, thread_count: u32::MAX }
-    }
-}
-
-#[derive(Clone, Copy)]
 pub(crate) struct Pacer {
-    pub core_share: f64,
-    /// The scan exceeds its share rather than let a pass take longer than this.
-    pub max_pass_duration: Duration,
+    target_pass_duration: Duration,
+    cores_per_stripe: f64,
+    due_at: Instant,
+    /// The time that this pass has spent running, or due and waiting for a thread. Pacing does not affect it.
+    pass_busy_time: Duration,
+    /// This pass's batch costs, weighted by their row fractions.
+    pass_cost: f64,
+    query_cost: Duration,
 }
 
 impl Pacer {
-    pub(crate) fn advance_schedule(self, schedule: Schedule, step: StepUsage, now: Instant) -> Schedule {
-        if step.query_count < MIN_PACED_QUERY_COUNT {
-            return Schedule::unlimited(now);
-        }
-        let core_count = self.core_share * TARGET_CPU_FRACTION;
-        let cpu_time = step.cpu_time.min(step.duration * MAX_CPU_TIME_FACTOR);
-        let interval = cpu_time.div_f64(core_count).min(self.max_pass_duration.mul_f64(step.pass_fraction));
-        let next_step_at = schedule.next_step_at + interval;
-        let lag = now.saturating_duration_since(next_step_at);
-        Schedule {
-            next_step_at: next_step_at + lag.saturating_sub(MAX_LAG),
-            thread_count: (core_count.ceil() * if lag > EXTRA_THREAD_LAG { 2.0 } else { 1.0 }) as u32,
+    pub fn new(target_pass_duration: Duration, cores_per_stripe: f64, now: Instant) -> Self {
+        let (pass_busy_time, query_cost) = Default::default();
+        Self { target_pass_duration, cores_per_stripe, due_at: now, pass_busy_time, pass_cost: 0.0, query_cost }
+    }
+
+    pub fn due_at(&self) -> Instant {
+        self.due_at
+    }
+
+    /// Returns the time that one more binary query adds to an unpaced pass.
+    pub fn query_cost(&self) -> Duration {
+        self.query_cost
+    }
+
+    /// Records a step that could have started at `ready_at`, had a thread been free.
+    pub fn record_step(&mut self, step: Step, ready_at: Instant, started_at: Instant, finished_at: Instant) {
+        let max_interval = self.target_pass_duration.mul_f64(step.row_fraction);
+        let interval = (finished_at - started_at).div_f64(self.cores_per_stripe * PACED_CPU_FRACTION);
+        // Idle time earns credit for up to one pass, so a lone query runs at full speed.
+        let earliest_due_at = finished_at.checked_sub(self.target_pass_duration).unwrap_or(self.due_at);
+        self.due_at =
+            self.due_at.max(earliest_due_at) + interval.clamp(max_interval.mul_f64(MIN_PASS_FRACTION), max_interval);
+
+        self.pass_busy_time += finished_at - ready_at;
+        self.pass_cost += step.row_fraction * step.batch_cost.max(MEMORY_BOUND_BATCH_COST) as f64;
+        if step.ends_pass && self.pass_cost > 0.0 {
+            let sample = std::mem::take(&mut self.pass_busy_time).div_f64(std::mem::take(&mut self.pass_cost));
+            let max_cost = if self.query_cost.is_zero() { sample } else { self.query_cost * MAX_COST_INCREASE };
+            self.query_cost = sample.min(max_cost);
         }
     }
 }
@@ -69,44 +73,51 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    /// Simulates a pass of ten steps on one thread. Returns its duration in ms and the final thread count.
-    fn simulate_pass(cpu_ms: u64, query_count: usize, initial_lag: Duration) -> (u64, u32) {
-        let pacer = Pacer { core_share: 0.6 / TARGET_CPU_FRACTION, max_pass_duration: Duration::from_millis(150) };
-        let duration = Duration::from_millis(cpu_ms) / 10;
-        let step = StepUsage { duration, cpu_time: duration, pass_fraction: 0.1, query_count };
-        let mut schedule = Schedule::unlimited(Instant::now());
-        let started_at = schedule.next_step_at + initial_lag;
-        let mut now = started_at;
-        for _ in 0..10 {
-            now += step.cpu_time;
-            schedule = pacer.advance_schedule(schedule, step, now);
-            now = now.max(schedule.next_step_at);
+    const STEP_COUNT: u32 = 10;
+
+    /// One stripe on a core of its own, with a target pass of 80 ms.
+    struct Simulation {
+        pacer: Pacer,
+        now: Instant,
+    }
+
+    impl Simulation {
+        fn new() -> Self {
+            let start = Instant::now();
+            Self { pacer: Pacer::new(Duration::from_millis(80), 1.0, start), now: start + Duration::from_secs(60) }
         }
-        (((now - started_at).as_secs_f64() * 1e3).round() as u64, schedule.thread_count)
-    }
 
-    #[test]
-    fn a_pass_stays_within_the_share_until_it_would_exceed_the_maximum_duration() {
-        for (cpu_ms, expected) in [(6, (10, 1)), (60, (100, 1)), (120, (150, 1)), (200, (200, 2))] {
-            assert_eq!(simulate_pass(cpu_ms, 100, Duration::ZERO), expected);
+        /// Returns the duration in ms of a pass that needs `cpu_ms`.
+        fn run_pass(&mut self, cpu_ms: u64, batch_cost: usize) -> u64 {
+            let pass_started_at = self.now;
+            for index in 1..=STEP_COUNT {
+                let step =
+                    Step { row_fraction: 1.0 / f64::from(STEP_COUNT), batch_cost, ends_pass: index == STEP_COUNT };
+                let started_at = self.now.max(self.pacer.due_at());
+                self.now = started_at + Duration::from_millis(cpu_ms) / STEP_COUNT;
+                self.pacer.record_step(step, started_at, started_at, self.now);
+            }
+            ((self.now - pass_started_at).as_secs_f64() * 1e3).round() as u64
         }
     }
 
     #[test]
-    fn a_small_batch_is_not_paced() {
-        assert_eq!(simulate_pass(60, 1, Duration::ZERO), (60, u32::MAX));
+    fn a_lone_pass_runs_at_once_and_continuous_ones_are_paced_up_to_the_target() {
+        for (cpu_ms, expected_ms) in [(1, 8), (10, 40), (30, 80), (79, 80), (200, 200)] {
+            let mut simulation = Simulation::new();
+            assert_eq!(simulation.run_pass(cpu_ms, 1), cpu_ms);
+            assert_eq!((0..100).map(|_| simulation.run_pass(cpu_ms, 1)).last(), Some(expected_ms));
+        }
     }
 
     #[test]
-    fn busy_connections_do_not_delay_a_cheap_scan() {
-        let pacer = Pacer { core_share: 1.0, max_pass_duration: Duration::from_millis(150) };
-        let (duration, cpu_time, now) = (Duration::from_micros(100), Duration::from_secs(1), Instant::now());
-        let step = StepUsage { duration, cpu_time, pass_fraction: 1.0, query_count: 100 };
-        assert!(pacer.advance_schedule(Schedule::unlimited(now), step, now).next_step_at < now + 4 * duration);
-    }
-
-    #[test]
-    fn a_long_pause_gives_bounded_credit() {
-        assert_eq!(simulate_pass(90, 100, Duration::from_secs(60)), (94, 1));
+    fn the_query_cost_excludes_pacing_and_follows_a_pause_only_briefly() {
+        let mut simulation = Simulation::new();
+        for (cpu_ms, batch_cost, expected_us) in
+            [(16, 1, 125), (30, 300, 100), (30, 300, 100), (2030, 300, 200), (30, 300, 100), (400, 4000, 100)]
+        {
+            simulation.run_pass(cpu_ms, batch_cost);
+            assert_eq!((simulation.pacer.query_cost().as_secs_f64() * 1e6).round() as u64, expected_us);
+        }
     }
 }

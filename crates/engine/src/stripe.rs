@@ -17,6 +17,7 @@ use tpir_table::TIER_COUNT;
 use crate::delta_chunk::Query;
 use crate::job::Job;
 use crate::known_answer::CheckFailure;
+use crate::pacer::{Pacer, Step};
 use crate::part::Product;
 use crate::proof::TIER_BLOCK_COUNT;
 use crate::section::Section;
@@ -50,10 +51,8 @@ pub(crate) enum Command {
 
 #[derive(Default)]
 pub(crate) struct StripeStatistics {
-    /// Estimated wall time that one more query adds to a pass at full load.
+    /// See [`Pacer::query_cost`].
     pub query_cost_ns: AtomicU64,
-    /// The part of the last pass that `query_cost_ns` does not explain.
-    pub pass_overhead_ns: AtomicU64,
     pub matrix_bytes: AtomicU64,
     pub delta_bytes: AtomicU64,
 }
@@ -87,7 +86,7 @@ impl ActiveQuery {
 }
 
 pub(crate) struct Stripe {
-    settings: EngineSettings,
+    pacer: Pacer,
     statistics: Arc<StripeStatistics>,
     rows: Section,
     /// Empty except in the last stripe of the shard that holds the proof.
@@ -98,16 +97,14 @@ pub(crate) struct Stripe {
     pending_updates: Vec<Arc<(VersionUpdate, OwnedSemaphorePermit)>>,
     queries: Vec<ActiveQuery>,
     next_step: usize,
-    pass_started_at: Instant,
-    /// The sum of the batch sizes of this pass's steps.
-    pass_query_steps: usize,
 }
 
 impl Stripe {
     pub fn new(settings: EngineSettings, columns: Shard, has_proof: bool, statistics: Arc<StripeStatistics>) -> Self {
         let tier_count = if has_proof { TIER_COUNT } else { 0 };
+        let cores_per_stripe = settings.core_count / f64::from(columns.count);
         Self {
-            settings,
+            pacer: Pacer::new(settings.target_pass_duration, cores_per_stripe, Instant::now()),
             statistics,
             rows: Section::new(settings.kernel, columns),
             tiers: (0..tier_count).map(|_| Section::new(settings.kernel, Shard::WHOLE)).collect(),
@@ -116,8 +113,6 @@ impl Stripe {
             pending_updates: Vec::new(),
             queries: Vec::new(),
             next_step: 0,
-            pass_started_at: Instant::now(),
-            pass_query_steps: 0,
         }
     }
 
@@ -129,19 +124,33 @@ impl Stripe {
         self.queries.len()
     }
 
-    /// Executes `commands`, then one step if any query is in progress. Returns the scanned fraction of the rows.
-    pub fn advance_scan(&mut self, commands: Vec<Command>, scratch: &mut Scratch) -> Result<f64, CheckFailure> {
+    /// Returns the time before which the next step should not start.
+    pub fn due_at(&self) -> Instant {
+        self.pacer.due_at()
+    }
+
+    /// Executes `commands`, then one step if any query is in progress. The stripe has waited since `ready_at`.
+    pub fn advance_scan(
+        &mut self,
+        commands: Vec<Command>,
+        ready_at: Instant,
+        scratch: &mut Scratch,
+    ) -> Result<(), CheckFailure> {
         if self.is_idle() {
-            self.start_pass();
+            self.next_step = 0;
         }
         commands.into_iter().for_each(|command| self.execute_command(command));
-        let row_fraction = if self.is_idle() { 0.0 } else { self.run_step(scratch)? };
+        if !self.is_idle() {
+            let started_at = Instant::now();
+            let step = self.run_step(scratch)?;
+            self.pacer.record_step(step, ready_at, started_at, Instant::now());
+            self.statistics.query_cost_ns.store(self.pacer.query_cost().as_nanos() as u64, Relaxed);
+        }
         if self.is_idle() {
             self.apply_updates();
             self.prune_deltas()?;
-            self.statistics.pass_overhead_ns.store(0, Relaxed);
         }
-        Ok(row_fraction)
+        Ok(())
     }
 
     fn execute_command(&mut self, command: Command) {
@@ -168,7 +177,7 @@ impl Stripe {
         }
     }
 
-    fn run_step(&mut self, scratch: &mut Scratch) -> Result<f64, CheckFailure> {
+    fn run_step(&mut self, scratch: &mut Scratch) -> Result<Step, CheckFailure> {
         let band_index = self.next_step.checked_sub(1);
         match band_index {
             None => self.run_version_step(scratch)?,
@@ -177,16 +186,13 @@ impl Stripe {
                 self.rows.scan_band(band_index, &mut queries, scratch)?;
             }
         }
-        self.pass_query_steps += self.queries.len();
-        self.next_step += 1;
-        if self.next_step > self.rows.band_count() {
-            self.update_query_cost();
-            self.start_pass();
-        }
+        let batch_cost = self.queries.iter().map(|query| query.product.cost()).sum();
+        self.next_step = (self.next_step + 1) % (self.rows.band_count() + 1);
         for query in self.queries.extract_if(.., |query| query.first_step == self.next_step) {
             query.job.submit_part(self.rows.columns(), &query.row_buffer[query.row_offset..], &query.proof);
         }
-        Ok(band_index.map_or(0.0, |index| self.rows.get_band_fraction(index)))
+        let row_fraction = band_index.map_or(0.0, |index| self.rows.get_band_fraction(index));
+        Ok(Step { row_fraction, batch_cost, ends_pass: self.next_step == 0 })
     }
 
     fn run_version_step(&mut self, scratch: &mut Scratch) -> Result<(), CheckFailure> {
@@ -228,11 +234,7 @@ impl Stripe {
             self.tiers.iter_mut().zip(tiers).for_each(|(tier, update)| tier.apply_update(*version, update));
             self.version = *version;
         }
-        let matrix_bytes = self.rows.byte_count() as u64;
-        if self.statistics.matrix_bytes.swap(matrix_bytes, Relaxed) != matrix_bytes {
-            let calibrated_cost_ns = matrix_bytes as f64 / self.settings.estimate_stripe_rate() * 1e9;
-            self.statistics.query_cost_ns.fetch_max(calibrated_cost_ns as u64, Relaxed);
-        }
+        self.statistics.matrix_bytes.store(self.rows.byte_count() as u64, Relaxed);
     }
 
     /// Every active query must already be corrected to its version.
@@ -244,24 +246,6 @@ impl Stripe {
         }
         self.statistics.delta_bytes.store(delta_bytes, Relaxed);
         Ok(())
-    }
-
-    fn start_pass(&mut self) {
-        (self.next_step, self.pass_query_steps, self.pass_started_at) = (0, 0, Instant::now());
-    }
-
-    /// A short pass is bound by memory bandwidth and overstates the cost at full load, so it may only lower the
-    /// estimate. A long pass raises it by at most a quarter, so that one pause of the process sheds no load.
-    fn update_query_cost(&self) {
-        let elapsed = self.pass_started_at.elapsed();
-        let batch_size = (self.pass_query_steps / self.next_step) as u64;
-        let sample_ns = elapsed.as_nanos() as u64 / batch_size;
-        let mut estimate_ns = self.statistics.query_cost_ns.load(Relaxed);
-        if sample_ns < estimate_ns || elapsed > self.settings.max_backlog / 2 {
-            estimate_ns = estimate_ns.midpoint(sample_ns).min(estimate_ns + estimate_ns / 4 + 1);
-        }
-        self.statistics.query_cost_ns.store(estimate_ns, Relaxed);
-        self.statistics.pass_overhead_ns.store(sample_ns.saturating_sub(estimate_ns) * batch_size, Relaxed);
     }
 }
 

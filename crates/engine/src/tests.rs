@@ -24,14 +24,13 @@ const SHARD: Shard = Shard { index: 1, count: 2 };
 const GEOMETRY: Geometry = Geometry { group_count: 64, row_block_count: 6 };
 const CHANGED_ROW_INDEX: usize = 6 * 37 + 4;
 
-fn create_settings() -> EngineSettings {
+pub(crate) fn create_settings() -> EngineSettings {
     EngineSettings {
         kernel: Kernel::detect(),
         shard: SHARD,
         thread_count: 1,
-        core_share: None,
-        scan_bytes_per_second: 1e9,
-        max_backlog: Duration::from_secs(1),
+        core_count: 1.0,
+        target_pass_duration: Duration::from_millis(1),
     }
 }
 
@@ -129,7 +128,7 @@ async fn load_matrix(engine: &Engine, version: MatrixVersion, chunks: &[Bytes]) 
 async fn query_all_rows(matrix: &ScanMatrix, version: MatrixVersion) -> Result<Vec<u8>> {
     let mut share = vec![u8::MAX; version.geometry.share_bytes()];
     share[8] = 1;
-    Ok(matrix.submit_query(version, Product::Full, share.into(), usize::MAX).unwrap().await?)
+    Ok(matrix.submit_query(version, Product::Full, share.into()).await?)
 }
 
 /// Corrupts byte `index`, with an error value that varies with `index`.
@@ -199,7 +198,7 @@ async fn both_products_match_the_reference_at_every_version_in_every_shard() {
             let expected = snapshot.compute_answer(product, &share);
             let mut answer = vec![0; expected.len()];
             for (shard, _, writer) in &shards {
-                let part = writer.matrix().submit_query(snapshot.version, product, share.clone(), usize::MAX).unwrap();
+                let part = writer.matrix().submit_query(snapshot.version, product, share.clone());
                 PartLayout { shard: *shard, geometry, product }.copy_to_answer(&part.await.unwrap(), &mut answer);
             }
             assert!(answer == expected, "{product:?} at version {version} with {count} shards");
@@ -314,8 +313,8 @@ async fn a_matrix_answers_while_others_are_loaded_fail_and_are_dropped() {
 
 #[tokio::test]
 async fn a_paced_engine_answers_every_burst_without_further_commands() {
-    let (shard, max_backlog) = (Shard::WHOLE, Duration::from_micros(1));
-    let settings = EngineSettings { shard, thread_count: 4, core_share: Some(0.5), max_backlog, ..create_settings() };
+    let shard = Shard::WHOLE;
+    let settings = EngineSettings { shard, thread_count: 4, core_count: 0.5, ..create_settings() };
     let engine = Engine::start(settings).unwrap();
     // With one block, one stripe's steps are much longer than the others'.
     let snapshot = Snapshot::new(1, Geometry { group_count: 4096, row_block_count: 1 }, Vec::new());

@@ -104,12 +104,8 @@ impl MatrixLoader {
                 }
             }
         }
-        let reply =
-            queue.matrix.submit_query(target, Product::Binary, vec![0; target.geometry.share_bytes()].into(), 1);
-        reply
-            .expect("no other query is in progress")
-            .await
-            .context("the loaded matrix failed its known-answer check")?;
+        let reply = queue.matrix.submit_query(target, Product::Binary, vec![0; target.geometry.share_bytes()].into());
+        reply.await.context("the loaded matrix failed its known-answer check")?;
         Ok(MatrixWriter { queue, operator, trees })
     }
 }

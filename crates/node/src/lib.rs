@@ -10,13 +10,16 @@ mod client_policy;
 mod config;
 mod connection;
 mod connection_table;
+mod handshake_gate;
 mod logging;
 mod monitoring;
 mod node;
+mod overload;
 mod peer;
 mod server;
 mod signals;
 
 pub use config::{Limits, LogFormat, NodeConfig};
 pub use node::Node;
+pub use overload::{DelayMeter, compute_admitted_fraction};
 pub use peer::{PeerIdentity, PeerVerifier};

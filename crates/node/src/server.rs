@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit};
@@ -16,10 +16,14 @@ use crate::Limits;
 use crate::certificates::{Certificates, ClientKind};
 use crate::connection::{CloseReason, HttpService};
 use crate::connection_table::{ConnectionSlot, ConnectionTable};
+use crate::handshake_gate::HandshakeGate;
 use crate::monitoring::ConnectionMetrics;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
+/// Replies beyond this wait in the process rather than in the kernel, so that admission sees a full network.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Handshakes allowed above `max_connections`, so that other nodes can connect to a full server.
 const RESERVED_PEER_HANDSHAKES: usize = 256;
@@ -33,6 +37,8 @@ pub(crate) enum Transport {
 pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     let listener = socket.bind(address).and_then(|()| socket.listen(ACCEPT_BACKLOG));
     listener.with_context(|| format!("cannot listen on {address}"))
 }
@@ -55,6 +61,7 @@ pub(crate) struct Server {
     certificates: Arc<Certificates>,
     metrics: ConnectionMetrics,
     anonymous_connections: Arc<ConnectionTable>,
+    handshake_gate: HandshakeGate,
     reserved_permits: Arc<Semaphore>,
     /// Bounds the sockets of unauthenticated clients, including those that have lost their slot and are about to close.
     socket_permits: Arc<Semaphore>,
@@ -76,6 +83,7 @@ impl Server {
         Self {
             connection_tasks: TaskTracker::new(),
             anonymous_connections: ConnectionTable::new(max_connections, metrics.evicted.clone()),
+            handshake_gate: HandshakeGate::new(Instant::now()),
             reserved_permits: Arc::new(Semaphore::new(RESERVED_PEER_HANDSHAKES)),
             socket_permits: Arc::new(Semaphore::new(max_connections + RESERVED_PEER_HANDSHAKES)),
             service,
@@ -123,7 +131,9 @@ impl Server {
     }
 
     fn admit_connection(&self, transport: Transport) -> Option<Admission> {
-        match (self.anonymous_connections.admit_connection(Instant::now()), transport) {
+        let now = Instant::now();
+        let is_admitted = self.handshake_gate.is_admitted(now, SystemTime::now());
+        match (is_admitted.then(|| self.anonymous_connections.admit_connection(now)).flatten(), transport) {
             (Some(slot), _) => Some(Admission::AnyClient(slot)),
             (None, Transport::Tls) => {
                 Some(Admission::PeerOnly { _permit: self.reserved_permits.clone().try_acquire_owned().ok()? })
@@ -141,8 +151,6 @@ impl Server {
         socket_permit: &mut Option<OwnedSemaphorePermit>,
     ) -> Result<CloseReason> {
         let (socket, driver) = BufferedSocket::new(stream)?;
-        // The first bytes have usually arrived. Yielding polls for them now instead of after a scan server's poll delay.
-        tokio::task::yield_now().await;
         driver.run_connection(pin!(self.handle_connection(socket, transport, admission, socket_permit))).await
     }
 
@@ -156,11 +164,18 @@ impl Server {
         if let Transport::Plaintext = transport {
             return Ok(self.service.serve_connection(socket, ClientKind::Browser, admission.into_slot()).await);
         }
+        let accepted_at = Instant::now();
+        if let Admission::AnyClient(_) = admission {
+            self.handshake_gate.wait_for_turn().await;
+        }
         let handshake = self.certificates.accept_tls(socket, matches!(admission, Admission::PeerOnly { .. }));
         let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? else {
             return Ok(CloseReason::Rejected);
         };
         let mut slot = admission.into_slot();
+        if slot.is_some() {
+            self.handshake_gate.record_handshake(accepted_at, Instant::now());
+        }
         if let ClientKind::Peer(_) = kind {
             (slot, *socket_permit) = (None, None);
         }

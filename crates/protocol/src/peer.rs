@@ -19,33 +19,18 @@ pub struct Heartbeat {
     pub peer_address: Option<String>,
     pub public_address: Option<String>,
     pub shard: Shard,
-    /// See [`crate::lookup::Endpoint::weight`].
-    pub weight: u32,
     /// `None` while the sender answers at no version.
     pub newest_version: Option<u64>,
     pub is_draining: bool,
-    pub backlog: Backlog,
+    pub load: ReplicaLoad,
     /// The peers that currently respond to the sender.
     pub known_addresses: Vec<String>,
 }
 
-/// The queries that a scan server has admitted and not yet answered.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Backlog {
-    pub query_count: u32,
-    /// Estimated scan time per query at full load.
-    pub query_cost_ns: u64,
-    /// Time by which the last pass exceeded its queries' cost, as it does when memory bandwidth limits it.
-    pub pass_overhead_ns: u64,
-}
-
-impl Backlog {
-    pub fn estimate_scan_time(self) -> Duration {
-        Duration::from_nanos(self.query_cost_ns.saturating_mul(self.query_count.into()))
-    }
-
-    /// Estimates the time to answer one more query.
-    pub fn estimate_latency(self) -> Duration {
-        self.estimate_scan_time() + Duration::from_nanos(self.pass_overhead_ns)
-    }
+pub struct ReplicaLoad {
+    /// The time that the admitted queries need in the scan and on their way to the network.
+    pub delay: Duration,
+    /// See [`crate::lookup::Endpoint::weight`].
+    pub weight: u32,
 }

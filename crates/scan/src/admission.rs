@@ -1,36 +1,78 @@
-//! Load shedding by the attempt's priority, so that operators under equal load refuse the same attempts.
+//! Load shedding by the lookup's priority, so that operators under equal load refuse the same lookups.
+//!
+//! The load is one delay: the time that the admitted queries need in the scan, plus the time that finished answers
+//! wait for an I/O thread and the network. Nothing here reads a clock.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
-use tpir_protocol::peer::Backlog;
-use tpir_table::Geometry;
+use parking_lot::Mutex;
+use tpir_engine::CountGuard;
+use tpir_node::{DelayMeter, compute_admitted_fraction};
+use tpir_protocol::lookup::{QueryKind, Refusal};
 
-/// The share, the stripes' accumulators and the assembled answer of one query are in memory together.
-const ANSWER_COPY_COUNT: usize = 2;
-/// A batch up to this size costs about one pass over memory, so shedding from it would gain nothing.
-const MIN_SHED_QUERY_COUNT: f64 = 64.0;
+use crate::resend_budget::ResendBudget;
+
+/// The target duration of a pass is `max_delay` divided by this.
+const PASSES_PER_MAX_DELAY: u32 = 5;
 /// Shedding by priority starts at this fraction of the memory limit, so that the limit itself is rarely reached.
 const MEMORY_SHED_FRACTION: f64 = 0.4;
 
-#[derive(Clone, Copy)]
-pub(crate) struct AdmissionPolicy {
-    pub max_backlog: Duration,
-    pub max_memory_bytes: usize,
+pub(crate) struct Admission {
+    max_delay: Duration,
+    max_memory_bytes: usize,
+    reserved_bytes: Arc<AtomicUsize>,
+    write_delay: Mutex<DelayMeter>,
+    resend_budget: Mutex<ResendBudget>,
 }
 
-impl AdmissionPolicy {
-    /// Returns the hard limit on queries in progress.
-    pub fn get_max_query_count(self, geometry: Geometry) -> usize {
-        (self.max_memory_bytes / (geometry.share_bytes() + ANSWER_COPY_COUNT * geometry.answer_bytes())).max(1)
+impl Admission {
+    pub fn new(max_delay: Duration, max_memory_bytes: usize, now: Instant) -> Self {
+        Self {
+            max_delay,
+            max_memory_bytes,
+            reserved_bytes: Arc::default(),
+            write_delay: Mutex::new(DelayMeter::new(now)),
+            resend_budget: Mutex::new(ResendBudget::new(now)),
+        }
     }
 
-    /// The admitted fraction falls with the square of the excess backlog. A gradual slope keeps the priority
-    /// threshold steady, and therefore equal between operators, while queries complete in bursts.
-    pub fn is_admitted(self, priority: u8, backlog: Backlog, geometry: Geometry) -> bool {
-        let time_limit = self.max_backlog.as_nanos() as f64 / backlog.query_cost_ns as f64;
-        let memory_limit = self.get_max_query_count(geometry) as f64 * MEMORY_SHED_FRACTION;
-        let limit = time_limit.max(MIN_SHED_QUERY_COUNT).min(memory_limit);
-        f64::from(u8::MAX - priority) < 256.0 * (limit / f64::from(backlog.query_count)).powi(2)
+    pub fn get_target_pass_duration(&self) -> Duration {
+        self.max_delay / PASSES_PER_MAX_DELAY
+    }
+
+    /// Enforces the hard limit on the memory of the queries in progress. One query is admitted whatever its size.
+    pub fn reserve_memory(&self, byte_count: usize) -> Result<CountGuard, Refusal> {
+        let guard = CountGuard::new(&self.reserved_bytes, byte_count);
+        let is_within_limit = self.reserved_bytes.load(Relaxed) <= self.max_memory_bytes.max(byte_count);
+        is_within_limit.then_some(guard).ok_or(Refusal::Overloaded)
+    }
+
+    /// Records that an answer which was ready at `ready_at` has been written to its socket.
+    pub fn record_write(&self, ready_at: Instant, now: Instant) {
+        self.write_delay.lock().record_sample(now - ready_at, now);
+    }
+
+    pub fn get_write_delay(&self, now: Instant) -> Duration {
+        self.write_delay.lock().get_delay(now)
+    }
+
+    /// Decides on a query that would wait for `delay` at the slowest of its shards.
+    pub fn admit_query(&self, priority: u8, kind: QueryKind, delay: Duration, now: Instant) -> Result<(), Refusal> {
+        let memory_load =
+            self.reserved_bytes.load(Relaxed) as f64 / self.max_memory_bytes as f64 / MEMORY_SHED_FRACTION;
+        let admitted_fraction = compute_admitted_fraction(delay.div_duration_f64(self.max_delay).max(memory_load));
+        if f64::from(u8::MAX - priority) >= 256.0 * admitted_fraction {
+            return Err(Refusal::Overloaded);
+        }
+        let mut resend_budget = self.resend_budget.lock();
+        if kind != (QueryKind::Quorum { is_resend: true }) {
+            resend_budget.record_first_attempt();
+        } else if !resend_budget.try_take_token(now) {
+            return Err(Refusal::Overloaded);
+        }
+        Ok(())
     }
 }
 
@@ -38,15 +80,28 @@ impl AdmissionPolicy {
 mod tests {
     use super::*;
 
+    const KIND: QueryKind = QueryKind::Quorum { is_resend: false };
+
+    fn find_lowest_admitted_priority(admission: &Admission, delay_ms: u64) -> Option<u8> {
+        let (delay, now) = (Duration::from_millis(delay_ms), Instant::now());
+        (0..=u8::MAX).find(|&priority| admission.admit_query(priority, KIND, delay, now).is_ok())
+    }
+
     #[test]
-    fn the_lowest_priorities_are_shed_as_the_backlog_grows() {
-        let policy = AdmissionPolicy { max_backlog: Duration::from_millis(400), max_memory_bytes: 1 << 30 };
-        let geometry = Geometry { group_count: 64, row_block_count: 300 };
-        for (query_count, expected_threshold) in [(0, 0), (400, 0), (800, 192), (1600, 240)] {
-            let backlog = Backlog { query_count, query_cost_ns: 1_000_000, pass_overhead_ns: 0 };
-            for priority in 0..=u8::MAX {
-                assert_eq!(policy.is_admitted(priority, backlog, geometry), priority >= expected_threshold);
-            }
+    fn the_lowest_priorities_are_shed_as_the_delay_grows() {
+        let admission = Admission::new(Duration::from_millis(400), 1000, Instant::now());
+        for (delay_ms, expected) in [(0, 0), (400, 0), (800, 192), (1600, 240)] {
+            assert_eq!(find_lowest_admitted_priority(&admission, delay_ms), Some(expected));
         }
+    }
+
+    #[test]
+    fn memory_sheds_by_priority_before_it_refuses_every_query() {
+        let admission = Admission::new(Duration::from_millis(400), 1000, Instant::now());
+        let reservation = admission.reserve_memory(800).unwrap();
+        assert_eq!(find_lowest_admitted_priority(&admission, 0), Some(192));
+        assert!(admission.reserve_memory(201).is_err() && admission.reserve_memory(200).is_ok());
+        drop(reservation);
+        assert!(admission.reserve_memory(5000).is_ok());
     }
 }

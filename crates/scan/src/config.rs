@@ -31,13 +31,13 @@ pub struct ScanSettings {
     pub seed_addresses: Option<Vec<String>>,
     /// Number of scan threads. Default: the number of cores.
     pub thread_count: Option<NonZeroUsize>,
-    /// The number of cores that are this server's share of a host with other busy servers. It enables pacing, which
-    /// lets `thread_count` exceed that share, for a lower idle latency, without a collapse of the peak rate. It is off
-    /// by default, because on a host of its own pacing only adds latency. See `journal/scan-pacing.md`.
+    /// The number of cores that are this server's share of a host with other busy servers. Scan threads beyond it run
+    /// only while there are few queries, which lowers the idle latency. Default: `thread_count`.
     pub core_share: Option<f64>,
     /// Name of the scan kernel. Default: the fastest that the CPU supports.
     pub kernel: Option<String>,
-    /// Queries are shed by priority once the admitted ones need more than this much scan time.
+    /// Queries are shed by priority once the admitted ones need more than this much time in the scan and on their way
+    /// to the network. Under load, a pass takes at least a fifth of it.
     pub max_backlog_ms: NonZeroU32,
     /// Bounds the shares and answers of the queries in progress.
     pub max_query_memory_mib: NonZeroU32,

@@ -1,7 +1,6 @@
 //! Answers a client's query: selects one replica of every shard, admits or sheds, and assembles the parts.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -9,47 +8,25 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tpir_engine::CountGuard;
+use rand::seq::IndexedRandom;
 use tpir_protocol::feed::Shard;
-use tpir_protocol::lookup::{QueryKind, Refusal};
-use tpir_protocol::peer::Backlog;
+use tpir_protocol::lookup::Refusal;
 
 use crate::fallback_monitor::FallbackMonitor;
 use crate::local::LocalShard;
 use crate::membership::{Membership, Peer, PeerHealth};
 use crate::metrics::Metrics;
 use crate::query::Query;
-use crate::resend_budget::ResendBudget;
 use crate::version::Version;
 
-/// Forwarding costs CPU and bandwidth, so a query leaves this replica only if the local queries need this much scan
-/// time and a peer is faster by `FORWARD_LATENCY_RATIO`.
-const MIN_FORWARD_SCAN_TIME: Duration = Duration::from_millis(50);
-const FORWARD_LATENCY_RATIO: f64 = 1.3;
-/// Paced replicas on one host have equal latency until it is saturated, so only a pass that is late by this factor
-/// counts as a difference between them.
-const PACED_FORWARD_FACTOR: f64 = 1.6;
-/// Random scaling of the peers' latencies, so that servers with the same heartbeats do not all select one peer.
-const SELECTION_JITTER: std::ops::Range<f64> = 1.0..1.3;
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(300);
-
-struct Candidate {
-    peer: Arc<Peer>,
-    backlog: Backlog,
-    /// Responsive, not draining, and known to hold the query's version.
-    is_preferred: bool,
-}
 
 pub(crate) struct Dispatcher {
     pub shard: Shard,
-    /// Zero without pacing.
-    pub paced_pass_duration: Duration,
     pub local: Arc<LocalShard>,
     pub membership: Arc<Membership>,
     pub metrics: Metrics,
-    pub resend_budget: Mutex<ResendBudget>,
     pub fallback_monitor: Mutex<FallbackMonitor>,
-    pub request_count: Arc<AtomicUsize>,
 }
 
 impl Dispatcher {
@@ -61,28 +38,18 @@ impl Dispatcher {
         self.list_shards().all(|shard| shard == self.shard || has_replica(shard))
     }
 
-    /// Reserves memory for one client request, which may wait for a version or for other shards.
-    pub fn reserve_request(&self) -> Result<CountGuard, Refusal> {
-        let geometry = self.local.read_table(|table| table.window.newest().manifest.matrices.records.geometry);
-        let max_count = self.local.policy.get_max_query_count(geometry.ok_or(Refusal::Unavailable)?);
-        CountGuard::try_new(&self.request_count, max_count).ok_or(Refusal::Overloaded)
-    }
-
     pub async fn compute_answer(&self, query: &Query, priority: u8) -> Result<Bytes, Refusal> {
-        self.fallback_monitor.lock().record_query(query.kind, Instant::now());
-        let mut part_futures = Vec::with_capacity(self.shard.count as usize);
+        let now = Instant::now();
+        self.fallback_monitor.lock().record_query(query.kind, now);
+        let (mut part_futures, mut max_delay) = (Vec::with_capacity(self.shard.count as usize), Duration::ZERO);
         for shard in self.list_shards() {
-            let (peer, backlog) = self.select_replica(shard, &query.version)?;
-            if !self.local.policy.is_admitted(priority, backlog, query.geometry()) {
-                return Err(Refusal::Overloaded);
-            }
+            let (peer, delay) = self.select_replica(shard, &query.version, now)?;
+            max_delay = max_delay.max(delay);
             part_futures.push(self.compute_part(shard, peer, query));
         }
-        if query.kind != (QueryKind::Quorum { is_resend: true }) {
-            self.resend_budget.lock().record_first_attempt();
-        } else if !self.resend_budget.lock().try_take_token(Instant::now()) {
-            return Err(Refusal::Overloaded);
-        }
+        self.local.admission.admit_query(priority, query.kind, max_delay, now)?;
+        let _gauge_guard =
+            scopeguard::guard(self.metrics.queries_in_progress.inc(), |_| _ = self.metrics.queries_in_progress.dec());
         let mut parts = try_join_all(part_futures).await?;
         if self.shard == Shard::WHOLE {
             return Ok(parts.swap_remove(0));
@@ -98,42 +65,45 @@ impl Dispatcher {
         (0..self.shard.count).map(|index| Shard { index, ..self.shard })
     }
 
-    /// Returns the peer that should compute `shard`, or `None` for this process, and the backlog there.
-    fn select_replica(&self, shard: Shard, version: &Version) -> Result<(Option<Arc<Peer>>, Backlog), Refusal> {
+    /// Returns the peer that should compute `shard`, or `None` for this process, and the delay there.
+    fn select_replica(
+        &self,
+        shard: Shard,
+        version: &Version,
+        now: Instant,
+    ) -> Result<(Option<Arc<Peer>>, Duration), Refusal> {
         if shard != self.shard {
-            let candidate = self.select_peer(shard, version, &[]).ok_or(Refusal::Unavailable)?;
-            return Ok((Some(candidate.peer), candidate.backlog));
+            let (peer, health) = self.select_peer(shard, version, |_, _| true).ok_or(Refusal::Unavailable)?;
+            return Ok((Some(peer), health.load.delay));
         }
-        let backlog = self.local.get_backlog();
-        if backlog.estimate_scan_time() > MIN_FORWARD_SCAN_TIME
-            && backlog.estimate_latency() > self.paced_pass_duration.mul_f64(PACED_FORWARD_FACTOR)
-            && let Some(candidate) = self.select_peer(shard, version, &[])
-            && candidate.is_preferred
-            // Forwarding between saturated replicas only adds to their load.
-            && candidate.backlog.estimate_latency() < self.local.policy.max_backlog / 2
-            && candidate.backlog.estimate_latency().mul_f64(FORWARD_LATENCY_RATIO) < backlog.estimate_latency()
+        let (delay, balance) = (self.local.get_load(now).delay, self.local.balance);
+        let has_capacity =
+            |_: &Arc<Peer>, health: &PeerHealth| is_preferred(health, version) && !balance.is_late(health.load.delay);
+        if rand::random_bool(balance.compute_forwarded_fraction(delay))
+            && let Some((peer, health)) = self.select_peer(shard, version, has_capacity)
         {
-            return Ok((Some(candidate.peer), candidate.backlog));
+            // The answer still leaves through this server's network.
+            return Ok((Some(peer), health.load.delay + self.local.admission.get_write_delay(now)));
         }
-        Ok((None, backlog))
+        Ok((None, delay))
     }
 
-    fn select_peer(&self, shard: Shard, version: &Version, excluded_peers: &[Arc<Peer>]) -> Option<Candidate> {
+    /// Draws by weight one of the healthiest replicas of `shard` that are eligible.
+    fn select_peer(
+        &self,
+        shard: Shard,
+        version: &Version,
+        is_eligible: impl Fn(&Arc<Peer>, &PeerHealth) -> bool,
+    ) -> Option<(Arc<Peer>, PeerHealth)> {
         let peers = self.membership.peers.read();
-        let (peer, health) = peers
-            .iter()
-            .filter(|peer| !excluded_peers.iter().any(|excluded| Arc::ptr_eq(excluded, peer)))
-            .filter_map(|peer| Some((peer, peer.get_health().filter(|health| health.shard == shard)?)))
-            .min_by_key(|(_, health)| {
-                // The constant makes the jitter break ties between idle peers too.
-                let latency = health.backlog.estimate_latency() + Duration::from_millis(1);
-                (
-                    health.is_stalled,
-                    !is_preferred(health, version),
-                    latency.mul_f64(rand::random_range(SELECTION_JITTER)),
-                )
-            })?;
-        Some(Candidate { peer: peer.clone(), backlog: health.backlog, is_preferred: is_preferred(&health, version) })
+        let mut replicas = Vec::from_iter(peers.iter().filter_map(|peer| Some((peer, peer.get_health()?))));
+        replicas.retain(|(peer, health)| health.shard == shard && is_eligible(peer, health));
+        let get_rank = |health: &PeerHealth| (health.is_stalled, !is_preferred(health, version));
+        let best_rank = replicas.iter().map(|(_, health)| get_rank(health)).min()?;
+        replicas.retain(|(_, health)| get_rank(health) == best_rank);
+        let &(peer, health) =
+            replicas.choose_weighted(&mut rand::rng(), |(_, health)| u64::from(health.load.weight) + 1).ok()?;
+        Some((peer.clone(), health))
     }
 
     async fn compute_part(&self, shard: Shard, peer: Option<Arc<Peer>>, query: &Query) -> Result<Bytes, Refusal> {
@@ -171,7 +141,9 @@ impl Dispatcher {
             if shard == self.shard {
                 return Err(refusal);
             }
-            next_peer = self.select_peer(shard, &query.version, &asked_peers).map(|candidate| candidate.peer);
+            let is_unasked =
+                |peer: &Arc<Peer>, _: &PeerHealth| !asked_peers.iter().any(|asked| Arc::ptr_eq(asked, peer));
+            next_peer = self.select_peer(shard, &query.version, is_unasked).map(|(peer, _)| peer);
         }
     }
 }

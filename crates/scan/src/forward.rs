@@ -1,14 +1,11 @@
 //! Sends queries to one peer in batches.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tpir_engine::CountGuard;
 use tpir_net::HttpClient;
 use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QueryOutcome, QueryRequest, Refusal};
 use tpir_protocol::peer::FORWARD_PATH;
@@ -24,22 +21,16 @@ struct ForwardedQuery {
     reply: oneshot::Sender<Result<Bytes, Refusal>>,
 }
 
-/// The queue is bounded by the dispatcher's limit on queries in progress.
+/// The queue is bounded by the limit on the memory of the queries in progress.
 pub(crate) struct Forwarder {
     sender: mpsc::UnboundedSender<ForwardedQuery>,
-    query_count: Arc<AtomicUsize>,
 }
 
 impl Forwarder {
     pub fn start(client: HttpClient) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         tokio::spawn(send_batches(client, receiver));
-        Self { sender, query_count: Arc::default() }
-    }
-
-    /// Returns the number of queries that wait for the peer.
-    pub fn get_query_count(&self) -> u32 {
-        self.query_count.load(Relaxed) as u32
+        Self { sender }
     }
 
     /// Returns the peer's part of the answer.
@@ -47,11 +38,7 @@ impl Forwarder {
         let (reply, receiver) = oneshot::channel();
         // A failed send drops `reply`, which `receiver` reports.
         let _ = self.sender.send(ForwardedQuery { query, reply });
-        let count_guard = CountGuard::try_new(&self.query_count, usize::MAX);
-        async move {
-            let _count_guard = count_guard;
-            receiver.await.unwrap_or(Err(Refusal::Unavailable))
-        }
+        async move { receiver.await.unwrap_or(Err(Refusal::Unavailable)) }
     }
 }
 
@@ -59,7 +46,7 @@ async fn send_batches(client: HttpClient, mut receiver: mpsc::UnboundedReceiver<
     let mut batches = JoinSet::new();
     while let Some(first_query) = receiver.recv().await {
         while batches.try_join_next().is_some() {}
-        // The other queries that arrived during the poll delay join this batch.
+        // The other queries that are ready now join this batch.
         tokio::task::yield_now().await;
         let queued_queries = std::iter::from_fn(|| receiver.try_recv().ok());
         let queries = std::iter::once(first_query).chain(queued_queries).take(MAX_BATCH_QUERY_COUNT).collect();

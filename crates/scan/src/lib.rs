@@ -3,7 +3,7 @@
 //! It has no durable state. `docs/scan-server.md` describes the design.
 
 mod admission;
-mod calibration;
+mod balance;
 mod config;
 mod directory_history;
 mod dispatch;
@@ -11,7 +11,6 @@ mod draft;
 mod fallback_monitor;
 mod feed;
 mod forward;
-mod io_runtime;
 mod layout;
 pub mod lease;
 mod local;

@@ -5,17 +5,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::sync::watch;
-use tpir_engine::{MatrixVersion, ScanMatrix};
-use tpir_protocol::lookup::Refusal;
-use tpir_protocol::peer::Backlog;
+use tpir_engine::{CountGuard, MatrixVersion, PartLayout, ScanMatrix};
+use tpir_protocol::feed::Shard;
+use tpir_protocol::lookup::{QueryRequest, Refusal};
+use tpir_protocol::peer::ReplicaLoad;
 use tpir_table::{Hash, LayoutId, PerMatrix};
 
-use crate::admission::AdmissionPolicy;
+use crate::admission::Admission;
+use crate::balance::BalancePolicy;
 use crate::lease::Timestamp;
 use crate::query::Query;
-use crate::rate::RateMeter;
 use crate::version::Version;
 use crate::window::VersionWindow;
 
@@ -50,8 +50,8 @@ impl LoadedTable {
 pub(crate) struct LocalShard {
     /// `None` while the matrix is being loaded. Only the feed writes it.
     pub table: watch::Sender<Option<LoadedTable>>,
-    pub policy: AdmissionPolicy,
-    pub query_rate: Mutex<RateMeter>,
+    pub admission: Admission,
+    pub balance: BalancePolicy,
 }
 
 impl LocalShard {
@@ -59,20 +59,25 @@ impl LocalShard {
         self.table.borrow().as_ref().map(read)
     }
 
-    pub fn get_backlog(&self) -> Backlog {
-        self.read_table(|table| Some(table.layouts.back()?.matrices.records.get_backlog()))
-            .flatten()
-            .unwrap_or_default()
+    pub fn get_load(&self, now: Instant) -> ReplicaLoad {
+        let scan = self.read_table(|table| {
+            let query_cost = table.layouts.back().map(|layout| layout.matrices.records.get_query_cost());
+            (query_cost.unwrap_or_default(), table.iterate_matrices().map(|matrix| matrix.estimate_delay()).sum())
+        });
+        let (query_cost, scan_delay): (Duration, Duration) = scan.unwrap_or_default();
+        self.balance.describe_load(query_cost, scan_delay + self.admission.get_write_delay(now))
     }
 
-    /// Returns the weight that this server advertises. Under load it follows the rate of queries scanned here,
-    /// forwarded ones included, so clients send queries to where forwarding would have moved them.
-    pub fn compute_weight(&self) -> u32 {
-        const CAPACITY_FRACTION: f64 = 0.25;
-        /// Below this scan cost, the cost of the request dominates.
-        const MIN_QUERY_COST_NS: u64 = 10_000;
-        let capacity = 1e9 / self.get_backlog().query_cost_ns.max(MIN_QUERY_COST_NS) as f64;
-        (self.query_rate.lock().get_rate(Instant::now()) + CAPACITY_FRACTION * capacity).ceil() as u32
+    /// Reserves memory for `request`, which may wait for its version or for other shards.
+    pub fn reserve_memory(&self, request: &QueryRequest) -> Result<CountGuard, Refusal> {
+        let geometry = self.read_table(|table| table.window.newest().manifest.matrices[request.matrix].geometry);
+        let layout = PartLayout {
+            shard: Shard::WHOLE,
+            geometry: geometry.ok_or(Refusal::Unavailable)?,
+            product: request.kind.into(),
+        };
+        // The stripes' sums and the assembled answer are in memory together.
+        self.admission.reserve_memory(request.share.len() + 2 * layout.byte_count())
     }
 
     /// Returns `None` if no version is served.
@@ -100,17 +105,13 @@ impl LocalShard {
     /// Returns this shard's part of the answer.
     pub async fn compute_part(&self, query: &Query) -> Result<Bytes, Refusal> {
         let manifest = &query.version.manifest;
-        self.query_rate.lock().record_event(Instant::now());
         // The feed prunes under the write lock, so a version that is served here outlives the submission.
         let submission = self.read_table(|table| {
             table.window.find_served_version(&manifest.hash(), manifest.version)?;
             let layout =
                 table.layouts.iter().rfind(|layout| layout.id == manifest.layout_id).ok_or(Refusal::VersionExpired)?;
-            let (version, max_query_count) =
-                (MatrixVersion::new(manifest, query.matrix), self.policy.get_max_query_count(query.geometry()));
-            layout.matrices[query.matrix]
-                .submit_query(version, query.kind.into(), query.share.clone(), max_query_count)
-                .ok_or(Refusal::Overloaded)
+            let version = MatrixVersion::new(manifest, query.matrix);
+            Ok(layout.matrices[query.matrix].submit_query(version, query.kind.into(), query.share.clone()))
         });
         submission.ok_or(Refusal::Unavailable)??.await.map(Bytes::from).map_err(|_| Refusal::Unavailable)
     }

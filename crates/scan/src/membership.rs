@@ -11,7 +11,7 @@ use tpir_node::Node;
 use tpir_pir::OperatorId;
 use tpir_protocol::feed::Shard;
 use tpir_protocol::lookup::{Endpoint, MAX_ENDPOINT_COUNT};
-use tpir_protocol::peer::{Backlog, HEARTBEAT_PATH, Heartbeat};
+use tpir_protocol::peer::{HEARTBEAT_PATH, Heartbeat, ReplicaLoad};
 use tpir_protocol::{decode, encode};
 
 use crate::forward::Forwarder;
@@ -23,7 +23,6 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A learned peer is evicted after failing for this long. Seeds are never evicted.
 const PEER_EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
-const PEERS_PER_CONCURRENT_SENDER: usize = 2;
 
 pub(crate) struct Peer {
     client: HttpClient,
@@ -36,10 +35,6 @@ pub(crate) struct Peer {
 struct Report {
     heartbeat: Heartbeat,
     received_at: Instant,
-    /// The number of this server's queries that were waiting for the peer then.
-    forwarded_query_count: u32,
-    /// The estimated number of servers that select the peer on the basis of the same heartbeats.
-    sender_count: u32,
 }
 
 /// What replica selection knows of a peer that answers queries.
@@ -49,19 +44,16 @@ pub(crate) struct PeerHealth {
     pub newest_version: u64,
     pub is_stalled: bool,
     pub is_draining: bool,
-    pub backlog: Backlog,
+    pub load: ReplicaLoad,
 }
 
 impl Peer {
     pub fn get_health(&self) -> Option<PeerHealth> {
         let report = self.report.lock();
-        let Report { ref heartbeat, received_at, forwarded_query_count, sender_count } = *report.as_ref()?;
-        let Heartbeat { shard, newest_version, is_draining, mut backlog, .. } = *heartbeat;
-        // Each sender's part of the backlog has probably changed as this server's has.
-        backlog.query_count = (backlog.query_count.saturating_add(sender_count * self.forwarder.get_query_count()))
-            .saturating_sub(sender_count * forwarded_query_count);
+        let Report { ref heartbeat, received_at } = *report.as_ref()?;
+        let Heartbeat { shard, newest_version, is_draining, load, .. } = *heartbeat;
         let is_stalled = received_at.elapsed() > STALL_TIMEOUT;
-        Some(PeerHealth { shard, newest_version: newest_version?, is_stalled, is_draining, backlog })
+        Some(PeerHealth { shard, newest_version: newest_version?, is_stalled, is_draining, load })
     }
 }
 
@@ -83,8 +75,7 @@ impl Membership {
         Heartbeat {
             newest_version: self.local.get_newest_served_version(),
             is_draining: self.drain_token.is_cancelled(),
-            backlog: self.local.get_backlog(),
-            weight: self.local.compute_weight(),
+            load: self.local.get_load(Instant::now()),
             known_addresses: known_addresses.collect(),
             ..self.identity.clone()
         }
@@ -93,7 +84,7 @@ impl Membership {
     /// Returns the advertised servers, this one included, that clients should use.
     pub fn list_endpoints(&self) -> Vec<Endpoint> {
         let to_endpoint = |heartbeat: &Heartbeat| {
-            Some(Endpoint { address: heartbeat.public_address.clone()?, weight: heartbeat.weight })
+            Some(Endpoint { address: heartbeat.public_address.clone()?, weight: heartbeat.load.weight })
         };
         let own = self.create_heartbeat();
         let peers = self.peers.read();
@@ -141,14 +132,8 @@ impl Membership {
                 heartbeat.instance_id == self.identity.instance_id
                     || heartbeat.peer_address.as_ref().is_some_and(|address| address != peer.client.address())
             };
-            let sender_count = self.peers.read().len().div_ceil(PEERS_PER_CONCURRENT_SENDER) as u32;
-            let forwarded_query_count = peer.forwarder.get_query_count();
-            *peer.report.lock() = (heartbeat.filter(|heartbeat| !is_alias(heartbeat))).map(|heartbeat| Report {
-                heartbeat,
-                received_at: replied_at,
-                forwarded_query_count,
-                sender_count,
-            });
+            let heartbeat = heartbeat.filter(|heartbeat| !is_alias(heartbeat));
+            *peer.report.lock() = heartbeat.map(|heartbeat| Report { heartbeat, received_at: replied_at });
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
         self.peers.write().retain(|other| !Arc::ptr_eq(other, &peer));

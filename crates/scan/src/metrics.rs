@@ -41,7 +41,10 @@ impl Metrics {
             check_failures: register_counter("scan_check_failures", "Failed known-answer checks"),
             matrix_loads: register_counter("scan_matrix_loads", "Completed loads of the matrix from the mirror"),
             version: register_gauge("scan_version", "Newest version in the matrix"),
-            queries_in_progress: register_gauge("scan_queries_in_progress", "Queries in the circular scan"),
+            queries_in_progress: register_gauge(
+                "scan_queries_in_progress",
+                "Client queries that are admitted and not yet answered",
+            ),
             matrix_bytes: register_gauge("scan_matrix_bytes", "Size of this shard's matrix"),
             delta_bytes: register_gauge("scan_delta_bytes", "Size of the row deltas kept for older versions"),
         }

@@ -24,7 +24,7 @@ use tpir_table::{Hash, MAX_GROUP_COUNT};
 
 use crate::dispatch::Dispatcher;
 use crate::forward::MAX_BATCH_QUERY_COUNT;
-use crate::local::LoadedTable;
+use crate::local::{LoadedTable, LocalShard};
 use crate::query::Query;
 
 const MAX_QUERY_BYTES: usize = MAX_GROUP_COUNT as usize / SPAN_GROUP_COUNT * SPAN_BYTES + MAX_ENVELOPE_BYTES;
@@ -33,6 +33,25 @@ const MAX_PEER_REQUEST_BYTES: usize = MAX_BATCH_QUERY_COUNT * MAX_QUERY_BYTES;
 /// A status and its plain-text reason.
 type Rejection = (StatusCode, String);
 type Outcome = Result<Bytes, Refusal>;
+
+/// An encoded answer. The connection drops it once it is written, which admission then records.
+struct TimedAnswer {
+    bytes: Vec<u8>,
+    ready_at: Instant,
+    local: Arc<LocalShard>,
+}
+
+impl AsRef<[u8]> for TimedAnswer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for TimedAnswer {
+    fn drop(&mut self) {
+        self.local.admission.record_write(self.ready_at, Instant::now());
+    }
+}
 
 pub(crate) fn create_router(dispatcher: Arc<Dispatcher>) -> Router {
     Router::new()
@@ -69,25 +88,21 @@ async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) 
     Ok(encode(&reply.unwrap_or(Err(Refusal::Unavailable))))
 }
 
-async fn handle_query(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
+async fn handle_query(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Bytes, Rejection> {
     let body = read_request(body, MAX_QUERY_BYTES).await?;
     let request: QueryRequest = decode_request(&body)?;
     let received_at = Instant::now();
-    let outcome = match dispatcher.reserve_request() {
-        Ok(_reservation) => match resolve_query(&dispatcher, &request, &body).await? {
-            Ok(query) => dispatcher.compute_answer(&query, request.priority).await,
-            Err(refusal) => Err(refusal),
-        },
-        Err(refusal) => Err(refusal),
-    };
+    let compute_answer = async |query| dispatcher.compute_answer(&query, request.priority).await;
+    let outcome = serve_query(&dispatcher, &request, &body, compute_answer).await?;
     dispatcher.metrics.count_query(outcome.as_ref().err().copied());
-    if outcome.is_ok() {
-        dispatcher.metrics.query_duration.observe(received_at.elapsed().as_secs_f64());
+    let status = get_status(&dispatcher, Some(&request.manifest_hash));
+    let bytes = encode(&QueryReply { status, outcome: to_wire_outcome(&outcome) });
+    if outcome.is_err() {
+        return Ok(bytes.into());
     }
-    Ok(encode(&QueryReply {
-        status: get_status(&dispatcher, Some(&request.manifest_hash)),
-        outcome: to_wire_outcome(&outcome),
-    }))
+    let ready_at = Instant::now();
+    dispatcher.metrics.query_duration.observe((ready_at - received_at).as_secs_f64());
+    Ok(Bytes::from_owner(TimedAnswer { bytes, ready_at, local: dispatcher.local.clone() }))
 }
 
 async fn handle_heartbeat(
@@ -108,33 +123,35 @@ async fn handle_forward(
     let requests: Vec<QueryRequest> = decode_request(&body)?;
     let mut outcome_futures = Vec::with_capacity(requests.len());
     for request in &requests {
-        outcome_futures.push(async {
-            Ok::<Outcome, Rejection>(match resolve_query(&dispatcher, request, &body).await? {
-                Ok(query) => dispatcher.local.compute_part(&query).await,
-                Err(refusal) => Err(refusal),
-            })
-        });
+        outcome_futures
+            .push(serve_query(&dispatcher, request, &body, async |query| dispatcher.local.compute_part(&query).await));
     }
     let outcomes = try_join_all(outcome_futures).await?;
     Ok(encode(&outcomes.iter().map(to_wire_outcome).collect::<Vec<_>>()))
 }
 
-/// Resolves the version of `request`, which borrows from `body`. Rejects a share whose length is not that version's.
-async fn resolve_query(
+/// Reserves memory for `request`, which borrows from `body`, resolves its version and calls `compute`. Rejects a share
+/// whose length is not that version's.
+async fn serve_query(
     dispatcher: &Dispatcher,
     request: &QueryRequest<'_>,
     body: &Bytes,
-) -> Result<Result<Query, Refusal>, Rejection> {
-    let QueryRequest { matrix, kind, share, .. } = *request;
-    let result = dispatcher.local.resolve_version(&request.manifest_hash, request.version).await;
-    let result = result.map(|version| Query { version, matrix, kind, share: body.slice_ref(share) });
-    let share_bytes = share.len();
-    match result.as_ref().map(|query| query.geometry().share_bytes()) {
-        Ok(expected_bytes) if share_bytes != expected_bytes => {
-            Err((StatusCode::BAD_REQUEST, format!("share has {share_bytes} bytes, expected {expected_bytes}")))
-        }
-        _ => Ok(result),
+    compute: impl AsyncFnOnce(Query) -> Outcome,
+) -> Result<Outcome, Rejection> {
+    let local = &dispatcher.local;
+    let prepare = async {
+        Ok((local.reserve_memory(request)?, local.resolve_version(&request.manifest_hash, request.version).await?))
+    };
+    let (_reservation, version) = match prepare.await {
+        Ok(prepared) => prepared,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    let query = Query { version, matrix: request.matrix, kind: request.kind, share: body.slice_ref(request.share) };
+    let (share_bytes, expected_bytes) = (query.share.len(), query.geometry().share_bytes());
+    if share_bytes != expected_bytes {
+        return Err((StatusCode::BAD_REQUEST, format!("share has {share_bytes} bytes, expected {expected_bytes}")));
     }
+    Ok(compute(query).await)
 }
 
 fn to_wire_outcome(outcome: &Outcome) -> QueryOutcome<'_> {

@@ -1,12 +1,9 @@
 //! Drives one stripe step by step against a model that keeps every version of the matrix.
 
-use std::time::Duration;
-
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use tokio::sync::{Semaphore, oneshot};
-use tpir_kernel::Kernel;
 use tpir_pir::{BLOCK_BYTES, compute_reference_answer};
 use tpir_table::Geometry;
 
@@ -15,7 +12,7 @@ use crate::count_guard::CountGuard;
 use crate::job::Progress;
 use crate::known_answer::get_share_bytes;
 use crate::part::PartLayout;
-use crate::tests::compute_binary_answer;
+use crate::tests::{compute_binary_answer, create_settings};
 use crate::update::{Delta, Target, create_checksum_delta};
 
 fn generate_bytes(rng: &mut StdRng, length: usize) -> Vec<u8> {
@@ -56,15 +53,7 @@ fn generate_update(rng: &mut StdRng, version: u64, rows: &mut Vec<Vec<u8>>) -> C
 fn queries_that_join_at_any_step_get_their_own_version_while_the_matrix_changes_and_grows() {
     for seed in 0..4 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let settings = EngineSettings {
-            kernel: Kernel::detect(),
-            shard: Shard::WHOLE,
-            thread_count: 1,
-            core_share: None,
-            scan_bytes_per_second: 1e9,
-            max_backlog: Duration::from_secs(1),
-        };
-        let mut stripe = Stripe::new(settings, Shard::WHOLE, false, Arc::default());
+        let mut stripe = Stripe::new(create_settings(), Shard::WHOLE, false, Arc::default());
         let mut rows = vec![vec![0; 2 * BLOCK_BYTES]; 2 * BAND_ROW_COUNT - 64];
         // The concatenated rows and the row width of each version, starting at version 1.
         let mut versions: Vec<(Vec<u8>, usize)> = Vec::new();
@@ -88,7 +77,7 @@ fn queries_that_join_at_any_step_get_their_own_version_while_the_matrix_changes_
                 // The first of two shards has no proof.
                 let geometry = Geometry { group_count: 0, row_block_count: 2 * (row_bytes / BLOCK_BYTES) as u32 };
                 let layout = PartLayout { shard: Shard { index: 0, count: 2 }, geometry, product };
-                let reply = Some((sender, CountGuard::try_new(&Arc::default(), 1).unwrap()));
+                let reply = Some((sender, CountGuard::new(&Arc::default(), 1)));
                 let progress = Mutex::new(Progress { answer: Vec::new(), missing_part_count: 1, reply });
                 let job = Job { version, share: share.into(), layout, progress };
                 stripe.execute_command(Command::Query(Arc::new(job)));
