@@ -148,8 +148,8 @@ impl Dispatcher {
     }
 }
 
-/// Heartbeats trail the versions, so a peer counts as current if it was within a few versions.
+/// Heartbeats trail the versions, so a peer counts as current if it was within half a second of them.
 fn is_preferred(health: &PeerHealth, version: &Version) -> bool {
-    const MAX_VERSION_LAG: u64 = 3;
+    const MAX_VERSION_LAG: u64 = 10;
     !health.is_stalled && !health.is_draining && health.newest_version + MAX_VERSION_LAG >= version.manifest.version
 }
