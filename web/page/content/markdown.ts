@@ -64,6 +64,8 @@ class Renderer {
       case "strong":
       case "emphasis":
         if (this.#isInsideWord(node)) return undefined;
+        // Two footnote marks in different sentences also parse as emphasis.
+        if (node.type === "emphasis" && /[.!?]\s|\n| {3}/.test(this.#getSource(node))) return undefined;
         return createElement(node.type === "strong" ? "strong" : "em", {}, this.renderChildren(node, depth));
       case "link":
         return createLink(node.url, node.children.length > 0 ? this.renderChildren(node, depth) : [node.url]);

@@ -15,6 +15,7 @@ export const LITERAL_PARAGRAPHS = [
   "The dose is 2*3*4 mg",
   "[note]: 5mg",
   "# of doses: 4",
+  "*Ask first. Barley* is unsafe",
   "[run](javascript:alert(1))",
   "Use <5 mg or >2 mg",
 ];
