@@ -15,6 +15,6 @@ cargo run --package tpir-wasm-bindings --target-dir "$CARGO_TARGET_DIR/web" --co
 cd web
 [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --include=dev
 cp ../LICENSE .
-node_modules/.bin/tsx scripts/build-worker.ts
+node_modules/.bin/tsx scripts/build-package.ts
 node_modules/.bin/tsc --project tsconfig.package.json
 node_modules/.bin/tsx scripts/build-site.ts

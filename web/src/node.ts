@@ -14,7 +14,7 @@ export { type Client, DirectoryFloorStore };
 
 const getWorkerPair = createWorkerPairCache((handleFailure) => {
   // The application's options, such as --input-type and --import, do not apply to the workers.
-  const worker = new Worker(new URL("./workers/node-main.js", import.meta.url), { execArgv: [] });
+  const worker = new Worker(new URL("./node-worker.js", import.meta.url), { execArgv: [] });
   worker.on("error", handleFailure).unref();
   return {
     postMessage: (setup, transfer) => worker.postMessage(setup, transfer as unknown as Transferable[]),

@@ -1,4 +1,4 @@
-// The main module of both workers in a browser. `scripts/build-worker.ts` bundles it into a string.
+// The main module of both workers in a browser. `scripts/build-package.ts` bundles it into a string.
 
 import { IndexedDbFloorStore } from "../floor/indexeddb-store.js";
 import { FetchTransport } from "./fetch-transport.js";
