@@ -44,7 +44,8 @@ The cost is one repeated attempt when another tab has passed this tab's version.
 
 A search on a million titles is the slowest thing a reader does: three rounds, 1.4 to 2.1 s on the emulated phone.
 Fetching the index root when the search box gets focus would hide one round, since the root is the same for every term.
-It was rejected unbuilt: operators would see how long the reader typed, which correlates with the term's length.
+It was rejected unbuilt: operators would see how long the reader typed, which correlates with the term's length. The page
+now connects on load instead; see `readers-page.md`.
 
 The delay that hides the work between rounds was first 25 ms. That work took 0.2 to 3.2 ms in most runs and 9 ms at
 worst, which leaves too little margin for a slow phone, so the delay became 50 ms. It now grows from there on a slow

@@ -1,0 +1,68 @@
+# Keeping key-dependent work away from the JavaScript client's network
+
+## Problem
+
+One thread made requests, answered pings, parsed rows, ranked titles and ran the application. In the native client, the
+time to a ping's reply or to the close separated a short term from a long one with an AUC of 0.8, and the Node.js client
+had the same structure. A browser answers pings in another process, but the page's thread still starts each round and
+aborts each oversized reply, so a liar could probe when it was busy rendering.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Decode in a worker, network on the main thread | Not built. Rendering and the application's code still block the network. |
+| Network in a worker, decode on the main thread | Not built. Rendering one guide would delay the next round of a concurrent search, and ranking would delay the application's next call. |
+| **One worker for each, driven by the network worker** | Chosen. With the page's thread in a 3 s busy loop, a search's four queries left at 8 to 131 ms in Chromium and 19 to 215 ms in Firefox. |
+
+Threads alone are not enough, because the application's next call follows the result. So the result is released a fixed
+time after the row verified: 5 ms for a record, and the round delay after a search's last round too.
+
+Wrong first design: start a timer, call the decoder, and await both. libuv waits a whole number of milliseconds from its
+latest wake-up, and the decoder's reply is a wake-up, so the timer would carry the decoding time modulo 1 ms. This comes
+from reasoning about the event loop, not from a measurement. The decoder now holds its reply until asked. The close has
+the same flaw, since `close()` is a message; it sleeps until 2 ms before its deadline and then spins.
+
+A process that exits also closes its sockets, so it stays alive until the time at which `close()` would disconnect.
+
+An attempt to measure the AUC of the close time, old against new, was inconclusive. At a load average near 100 the old
+client gave 0.45 to 0.47 and the new one 0.49 to 0.58, and the observer missed 6 to 22 of each 100 connections, which
+misaligned the labels. The tests therefore assert structure and lower bounds, not distributions.
+
+## Cost
+
+Node.js 20, 2,173 guides, three alternating runs at a load average near 100, floor in memory:
+
+| | One thread | Two workers |
+|---|---|---|
+| `createClient` and first lookup, CPU | 132, 135, 142 ms | 286, 275, 309 ms |
+| The same, elapsed | 143, 130, 129 ms | 234, 224, 242 ms |
+| Later lookups, CPU, mean of 200 | 8.2, 8.0, 8.1 ms | 10.1, 9.8, 10.8 ms |
+| The same, elapsed | 6.8, 7.3, 6.2 ms | 12.7, 12.0, 12.9 ms |
+| Resident memory | 96, 97, 96 MB | 123, 122, 126 MB |
+
+All clients of a process share the workers, so the start and the memory are paid once.
+
+## Loading the worker in a browser
+
+A worker file needs a bundler that understands `new Worker(new URL(...))`, cannot come from another origin, and takes its
+Content Security Policy from its own response, so the page's `meta` policy would not restrict it on a static host. A blob
+URL has none of these problems and saves a round trip. Its price is `worker-src blob:` in a host page's policy.
+
+## Package size
+
+The limit is 220 KB, with about 50 KB reserved for zstd.
+
+| Change | Effect |
+|---|---|
+| Workers, shipped as separate modules | 147 to 174 KB |
+| **Bundle, minify the workers, ship only public types** | 174 to 159 KB |
+| `wasm-opt -Oz` | 3.5 KB less, for a 104 MB build dependency; not used |
+| `opt-level = "z"` | 1.1 KB less; not used |
+
+## Floors
+
+The Node.js floor is a file name, and `v1-TABLE-1234` cut by one character read as 123. Names now end with a checksum,
+and format 1 names migrate on first use. In IndexedDB a stored `null` read as 0; anything but a 64-bit `bigint` is now
+refused. A failure to open the database means blocked storage and a floor in memory, except `VersionError`. Browsers do
+not distinguish a transient failure from a blocked one, so one can also leave a lookup with only the floor in memory.
