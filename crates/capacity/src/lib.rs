@@ -4,6 +4,8 @@
 
 mod calibration;
 mod plan;
+mod sample;
 
 pub use calibration::measure_scan_rate;
 pub use plan::{Faults, Plan, Requirements, compute_plan};
+pub use sample::estimate_table_size;

@@ -2,12 +2,14 @@
 
 use std::collections::HashMap;
 use std::num::{NonZeroU32, NonZeroU64};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use tpir_capacity::{Faults, Requirements, compute_plan, measure_scan_rate};
+use tpir_capacity::{Faults, Requirements, compute_plan, estimate_table_size, measure_scan_rate};
+use tpir_editor::{TableFile, TableFileArgs};
 use tpir_kernel::Kernel;
-use tpir_table::{Geometry, MatrixSize};
+use tpir_table::{Dictionary, Geometry, MAX_VALUE_BYTES, MatrixSize, Record};
 
 use crate::output::print_table;
 
@@ -19,9 +21,12 @@ pub struct Arguments {
     /// Number of records in the table.
     #[arg(long = "records", value_name = "COUNT")]
     record_count: NonZeroU64,
-    /// Mean size of a record's value and title.
-    #[arg(long, value_name = "BYTES")]
-    record_bytes: u32,
+    /// Mean size of a record's value and title, which are taken to be incompressible.
+    #[arg(long, value_name = "BYTES", required_unless_present = "sample", conflicts_with = "sample")]
+    record_bytes: Option<u32>,
+    /// A table file with typical records, from which their compressed size is estimated.
+    #[arg(long, value_name = "FILE")]
+    sample: Option<PathBuf>,
     /// Peak lookups per second.
     #[arg(long, value_name = "N")]
     rate: NonZeroU32,
@@ -49,15 +54,23 @@ pub struct Arguments {
     /// Print the plan as JSON.
     #[arg(long)]
     json: bool,
+    #[command(flatten, next_help_heading = "Sample file")]
+    file_options: TableFileArgs,
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let size =
-        MatrixSize::from_uniform_records(arguments.record_count.get(), arguments.key_bytes, arguments.record_bytes);
+    let record_count = arguments.record_count.get();
+    let (size, dictionary_bytes) = match &arguments.sample {
+        Some(path) => estimate_table_size(&read_samples(path, &arguments.file_options)?, record_count)?,
+        None => (
+            MatrixSize::from_uniform_records(record_count, arguments.key_bytes, arguments.record_bytes.unwrap_or(0)),
+            0,
+        ),
+    };
     let geometry = Geometry::choose(size, None)?;
     let requirements = Requirements {
         geometry,
-        metadata_bytes: geometry.row_count() as f64,
+        metadata_bytes: (geometry.row_count() + dictionary_bytes) as f64,
         cold_share: arguments.cold_share,
         faults: if arguments.no_liars { Faults::TwoDown } else { Faults::TwoLiars },
         lookups_per_second: arguments.rate.get().into(),
@@ -110,4 +123,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     ];
     print_table(["ITEM", "PER OPERATOR"], rows.into_iter().map(|(name, value)| [name.into(), value]))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns evenly spaced records of the file, about as many as training can use.
+fn read_samples(path: &Path, options: &TableFileArgs) -> Result<Vec<Record>> {
+    let file = TableFile::open(path, options)?;
+    let (mut locations, mut byte_count) = (Vec::new(), 0);
+    file.scan(MAX_VALUE_BYTES, |location, record| {
+        locations.push(location);
+        byte_count += record.key.len() + record.value.len();
+    })?;
+    let stride = byte_count.div_ceil(Dictionary::SAMPLE_BYTES).max(1);
+    locations.into_iter().step_by(stride).map(|location| file.read_record(location)).collect()
 }

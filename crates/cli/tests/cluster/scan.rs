@@ -173,6 +173,20 @@ fn plan_provisions_the_requested_rate_within_the_hosts_memory() {
     assert!(get_number("shard_count") >= 3.0 && get_number("scan_server_memory_bytes") <= 2e9, "{plan}");
     assert_eq!(get_number("provisioned_cores"), 64.0 * get_number("shard_count") * get_number("replica_count"));
 
+    assert!(
+        plan["operator_without_liars"]["egress_bytes_per_second"].as_f64().unwrap()
+            < get_number("egress_bytes_per_second")
+    );
+
+    let lines = (0..200)
+        .map(|index| serde_json::json!({ "key": format!("{index}"), "value": "text ".repeat(800) }).to_string() + "\n");
+    fixture.write_file("sample.jsonl", String::from_iter(lines));
+    let sample = fixture.get_path("sample.jsonl");
+    let compressed =
+        fixture.run_json_command(&format!("plan --records 2000000 --rate 1 --sample {}", sample.display()));
+    let get_block_count = |plan: &serde_json::Value| plan["geometry"]["row_block_count"].as_u64().unwrap();
+    assert!(get_block_count(&compressed) < get_block_count(&plan) / 4, "{compressed}");
+
     fixture.assert_usage_error(&format!("{command} --rate 0"), "--rate");
     fixture.assert_exit_code("plan --records 18446744073709551615 --record-bytes 4096 --rate 1", 2);
 }
