@@ -1,37 +1,45 @@
-//! Index pages. The input is a level and an uncompressed body, so that mutations reach the item decoders.
+//! The search index. The input serves as a public page, as a posting list, and as a term and a record's text.
 
-use miniz_oxide::deflate::compress_to_vec;
-use miniz_oxide::inflate::decompress_to_vec;
-use tpir_search::{LOOKUPS_PER_LEVEL, MAX_HIT_COUNT, Search, SearchStep, build_index};
+use tpir_search::{
+    IndexBuilder, IndexError, Indexer, LOOKUP_COUNT, MAX_HIT_COUNT, RecordChange, Search, Vocabulary,
+    VocabularyTrainer, update_index,
+};
+use tpir_table::{MAX_TITLE_BYTES, Record};
 
 use crate::Target;
-
-const FORMAT_VERSION: u8 = 1;
 
 pub(crate) const SEARCH_PAGES: Target = Target { name: "search_pages", check_input, create_seeds };
 
 fn check_input(input: &[u8]) {
-    let Some((&root_level, body)) = input.split_first() else { return };
-    for stream in [&compress_to_vec(body, 0), body] {
-        let mut search = Search::new("heart a");
-        for level in (0..=root_level).rev() {
-            let page = [&[FORMAT_VERSION, level], stream].concat();
-            let values = vec![Some(page); search.list_keys().len()];
-            match search.advance(&values) {
-                Ok(SearchStep::Continue(next)) => search = next,
-                Ok(SearchStep::Done(results)) => {
-                    assert!(level == 0 && results.hits.len() <= MAX_HIT_COUNT);
-                    break;
-                }
-                Err(_) => break,
-            }
-            assert!(level > 0 && search.list_keys().len() == LOOKUPS_PER_LEVEL);
+    let indexer = Indexer::new(Vocabulary::decode(input).unwrap_or_default());
+    let (vocabulary, text) = (indexer.get_vocabulary(), String::from_utf8_lossy(input));
+    for term in ["hart attacks a", &text] {
+        let search = Search::new(term, vocabulary);
+        assert_eq!(search.list_keys().len(), LOOKUP_COUNT);
+        if let Ok(results) = search.rank_results(&vec![Some(input.to_vec()); LOOKUP_COUNT], vocabulary) {
+            assert!(results.hits.len() <= MAX_HIT_COUNT);
         }
     }
+
+    // Whatever the vocabulary and the text, a record's whole title finds it.
+    let title = &text[..text.floor_char_boundary(MAX_TITLE_BYTES)];
+    let record = Record { title: Some(title.into()), ..Record::new("key", input) };
+    let change = RecordChange { old_record: None, new_record: Some(&record) };
+    let edits = update_index::<IndexError>(&indexer, &[change], |_| Ok(None)).unwrap();
+    let search = Search::new(title, vocabulary);
+    let find_value = |key: &Vec<u8>| edits.iter().find(|edit| edit.key == *key)?.value.clone();
+    let results = search.rank_results(&Vec::from_iter(search.list_keys().iter().map(find_value)), vocabulary).unwrap();
+    assert_eq!(results.hits.len(), usize::from(title.chars().any(|character| character > ' ')));
 }
 
 fn create_seeds() -> Vec<Vec<u8>> {
-    let titles = ["Heart attack", "Ménière's disease"].map(|title| (title.as_bytes()[..1].to_vec(), title.to_owned()));
-    let leaf_body = decompress_to_vec(&build_index(titles).unwrap()[0].value[2..]).unwrap();
-    vec![[&[0], &leaf_body[..]].concat(), b"\x02\x02\x01a\x05heart".to_vec()]
+    let records = ["Heart attack", "Heart failure (HF)", "Ménière's disease"]
+        .map(|title| Record { title: Some(title.into()), ..Record::new(title, "An HF is also called weakness.") });
+    let mut trainer = VocabularyTrainer::default();
+    records.iter().for_each(|record| trainer.add_record(record));
+    let builder = IndexBuilder::new(trainer.train_vocabulary(3));
+    records.iter().for_each(|record| builder.add_record(record));
+    let (public_page, lists) = builder.finalize_index();
+    let longest_list = lists.into_iter().map(|list| list.value).max_by_key(Vec::len).unwrap();
+    vec![public_page, longest_list, "糖尿病 ﷺ obsessive-compulsive disorder OCD".into()]
 }

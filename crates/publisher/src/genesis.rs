@@ -33,7 +33,6 @@ pub fn create_table(
     config.validate(&deployment)?;
     let signer = config.load_signer(&deployment)?;
     let value_limit = options.max_value_bytes.unwrap_or(MAX_VALUE_BYTES);
-    // The limit also applies to the records of the search index.
     ensure!(
         (DEFAULT_MAX_VALUE_BYTES..=MAX_VALUE_BYTES).contains(&value_limit),
         "max_value_bytes is {value_limit}; expected {DEFAULT_MAX_VALUE_BYTES} to {MAX_VALUE_BYTES}"

@@ -8,12 +8,15 @@ use tpir_placement::Planner;
 use tpir_store::{Position, Store, StoreError, View};
 use tpir_table::{PerMatrix, TableError, Transition, VersionRecord};
 
+use crate::index::IndexerCache;
+
 pub type Planners = PerMatrix<Planner>;
 
 /// Clones refer to the same table.
 #[derive(Clone)]
 pub struct LocalTable {
     pub store: Store,
+    pub indexers: IndexerCache,
     planners: Arc<Mutex<Option<(Position, Planners)>>>,
     /// What this replica computed for its newest proposal, so that it does not compute it again at the commit.
     proposed: Arc<Mutex<Option<(Transition, Planners)>>>,
@@ -21,7 +24,7 @@ pub struct LocalTable {
 
 impl LocalTable {
     pub fn new(store: Store) -> Self {
-        Self { store, planners: Arc::default(), proposed: Arc::default() }
+        Self { store, indexers: IndexerCache::default(), planners: Arc::default(), proposed: Arc::default() }
     }
 
     /// Checks that `transition` is consistent with `planners`, and keeps both for when the version is committed.

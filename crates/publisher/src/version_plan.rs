@@ -6,10 +6,9 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, RowReader};
+use tpir_search::{IndexEdit, Indexer, RecordChange, is_searchable, update_index};
 use tpir_store::View;
-use tpir_table::{Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError};
-
-use crate::index::{IndexChange, IndexedFields, update_index};
+use tpir_table::{Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError};
 
 /// The limit on the rows that a [`RowCache`] keeps of each matrix.
 const MAX_CACHED_BYTES: usize = 128 << 20;
@@ -25,8 +24,7 @@ pub struct RowCache<'a> {
 pub struct VersionPlan<'a> {
     view: &'a View,
     plans: PerMatrix<Plan<'a>>,
-    /// That of the index matrix, with the edits so far.
-    public_page: Blob,
+    indexer: &'a Indexer,
     pub max_value_bytes: u32,
 }
 
@@ -34,14 +32,15 @@ pub struct VersionPlan<'a> {
 pub struct RecordEdit {
     /// Encoded with [`VersionPlan::get_dictionary`].
     pub edit: Edit,
-    pub old_fields: Option<IndexedFields>,
-    pub new_fields: Option<IndexedFields>,
+    /// `None` if it is absent or not searchable.
+    pub old_record: Option<Record>,
+    /// `None` if it is deleted or not searchable.
+    pub new_record: Option<Record>,
 }
 
 /// Edits that are placed, but not yet part of their plan.
 pub struct PreparedEdits {
     requests: PerMatrix<PreparedRequest>,
-    public_page: Option<Blob>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -79,13 +78,13 @@ impl<'a> RowCache<'a> {
 }
 
 impl<'a> VersionPlan<'a> {
-    /// `planners` are those of the view of `rows`.
-    pub fn new(rows: &'a RowCache<'a>, planners: &'a PerMatrix<Planner>) -> Self {
+    /// `planners` and `indexer` are those of the view of `rows`.
+    pub fn new(rows: &'a RowCache<'a>, planners: &'a PerMatrix<Planner>, indexer: &'a Indexer) -> Self {
         let view = rows.view;
         Self {
             view,
             plans: PerMatrix::from_fn(|matrix| planners[matrix].start_plan(&*rows.readers[matrix])),
-            public_page: view.get_metadata().index.public_page.clone(),
+            indexer,
             max_value_bytes: view.get_manifest().max_value_bytes,
         }
     }
@@ -115,10 +114,10 @@ impl<'a> VersionPlan<'a> {
     /// Gives each of the distinct keys of `records` its record, or deletes it. On error, the plan is unchanged.
     pub fn write_records(&mut self, records: Vec<(Vec<u8>, Option<Record>)>) -> Result<(), PlanError> {
         let create_edit = |(key, record): (Vec<u8>, Option<Record>)| {
-            let old_fields = self.get_record(MatrixId::Records, &key)?.as_ref().and_then(IndexedFields::from_record);
+            let old_record = self.get_record(MatrixId::Records, &key)?.filter(is_searchable);
             let stored = record.as_ref().map(|record| self.get_dictionary().encode_record(record)).transpose()?;
             let edit = stored.map_or(Edit::Delete(key), Edit::Put);
-            Ok(RecordEdit { edit, old_fields, new_fields: record.as_ref().and_then(IndexedFields::from_record) })
+            Ok(RecordEdit { edit, old_record, new_record: record.filter(is_searchable) })
         };
         let edits = records.into_par_iter().map(create_edit).collect::<Result<_, PlanError>>()?;
         let prepared = self.prepare_edits(edits)?;
@@ -128,27 +127,24 @@ impl<'a> VersionPlan<'a> {
 
     /// Places `edits`, whose keys are distinct, and their changes to the search index.
     pub fn prepare_edits(&self, edits: Vec<RecordEdit>) -> Result<PreparedEdits, PlanError> {
-        let (mut record_edits, mut index_changes) = (Vec::new(), Vec::new());
-        for RecordEdit { edit, old_fields, new_fields } in edits {
-            if old_fields != new_fields {
-                index_changes.push(IndexChange { key: get_edit_key(&edit).to_vec(), old_fields, new_fields });
-            }
-            record_edits.push(edit);
-        }
+        let split_edit = |RecordEdit { edit, old_record, new_record }| (edit, (old_record, new_record));
+        let (record_edits, record_pairs): (Vec<_>, Vec<_>) = edits.into_iter().map(split_edit).unzip();
+        let changes =
+            Vec::from_iter(record_pairs.iter().filter(|(old_record, new_record)| old_record != new_record).map(
+                |(old_record, new_record)| RecordChange {
+                    old_record: old_record.as_ref(),
+                    new_record: new_record.as_ref(),
+                },
+            ));
         let (records, index) =
-            rayon::join(|| self.plans.records.prepare_request(record_edits), || self.prepare_index(&index_changes));
-        let (records, (index, public_page)) = (records?, index?);
-        Ok(PreparedEdits { requests: PerMatrix { records, index }, public_page })
+            rayon::join(|| self.plans.records.prepare_request(record_edits), || self.prepare_index(&changes));
+        Ok(PreparedEdits { requests: PerMatrix { records: records?, index: index? } })
     }
 
     /// Adds `edits`, which must have been prepared since this plan last changed.
     pub fn commit_edits(&mut self, edits: PreparedEdits) {
         self.plans.records.commit_request(edits.requests.records);
         self.plans.index.commit_request(edits.requests.index);
-        if let Some(public_page) = edits.public_page {
-            self.plans.index.set_public_page(public_page.clone());
-            self.public_page = public_page;
-        }
     }
 
     /// See [`Plan::reserve`].
@@ -163,17 +159,16 @@ impl<'a> VersionPlan<'a> {
         Ok(TableChange { max_value_bytes: self.max_value_bytes, matrices, requests })
     }
 
-    fn prepare_index(&self, changes: &[IndexChange]) -> Result<(PreparedRequest, Option<Blob>), PlanError> {
-        if changes.is_empty() {
-            return Ok((self.plans.index.prepare_request([])?, None));
-        }
-        let read_record = |key: &[u8]| Ok(self.get_record(MatrixId::Index, key)?);
-        let update = update_index(changes, &self.public_page, read_record).map_err(PlanError::Storage)?;
+    fn prepare_index(&self, changes: &[RecordChange]) -> Result<PreparedRequest, PlanError> {
+        let read_value = |key: &[u8]| anyhow::Ok(self.get_record(MatrixId::Index, key)?.map(|record| record.value));
+        let edits = update_index(self.indexer, changes, read_value).map_err(PlanError::Storage)?;
         let dictionary = &self.view.get_metadata().index.dictionary;
-        let puts = update.puts.par_iter().map(|record| dictionary.encode_record(record).map(Edit::Put));
-        let puts: Vec<Edit> = puts.collect::<Result<_, _>>()?;
-        let edits = puts.into_iter().chain(update.deleted_keys.into_iter().map(Edit::Delete));
-        Ok((self.plans.index.prepare_request(edits)?, update.public_page))
+        let encode_edit = |IndexEdit { key, value }| match value {
+            Some(value) => dictionary.encode_record(&Record::new(key, value)).map(Edit::Put),
+            None => Ok(Edit::Delete(key)),
+        };
+        let edits: Vec<Edit> = edits.into_par_iter().map(encode_edit).collect::<Result<_, _>>()?;
+        Ok(self.plans.index.prepare_request(edits)?)
     }
 }
 
@@ -186,12 +181,5 @@ impl PreparedEdits {
 impl From<TableError> for PlanError {
     fn from(error: TableError) -> Self {
         Self::Placement(error.into())
-    }
-}
-
-fn get_edit_key(edit: &Edit) -> &[u8] {
-    match edit {
-        Edit::Put(record) => &record.key,
-        Edit::Delete(key) => key,
     }
 }

@@ -1,123 +1,102 @@
-//! Measures the index on a file of `key<TAB>title` lines: size, build time, cost of an edit and recall.
+//! Measures the index of one or more tables: `evaluate TABLE.jsonl... [--searches SEARCHES.jsonl...]`.
 //!
-//! Run with `cargo run --release -p tpir-search --example evaluate -- FILE`.
+//! It prints only aggregates, so that held-out searches stay unseen.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
 
 use std::collections::BTreeMap;
-use std::error::Error;
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::time::Instant;
 
-use common::MemoryIndex;
+use common::{MemoryIndex, read_records, read_searches};
 use rand::prelude::*;
-use tpir_search::{TitleChange, select_indexed_words, split_words};
+use rayon::prelude::*;
+use tpir_search::split_words;
+use tpir_table::{Blob, Dictionary, Record};
 
-const SAMPLE_COUNT: usize = 1000;
+const SAMPLE_COUNT: usize = 300;
 
-/// Each word and the sorted indexes of the titles that have it: the exhaustive search that recall is relative to.
-type Postings = BTreeMap<String, Vec<u32>>;
-
-type TermGenerator = fn(Vec<&str>, &mut StdRng) -> String;
-
-const TERM_KINDS: [(&str, TermGenerator); 7] = [
-    ("one word", |words, rng| pick_words(words, 1, usize::MAX, rng)),
-    ("4-letter prefix", |words, rng| pick_words(words, 1, 4, rng)),
-    ("two adjacent words", |words, rng| words.windows(words.len().min(2)).choose(rng).unwrap().join(" ")),
-    ("two words, any order", |words, rng| pick_words(words, 2, usize::MAX, rng)),
-    ("two 5-letter prefixes", |words, rng| pick_words(words, 2, 5, rng)),
-    ("three words, any order", |words, rng| pick_words(words, 3, usize::MAX, rng)),
-    ("all words, any order", |words, rng| pick_words(words, usize::MAX, usize::MAX, rng)),
-];
-
-fn main() -> Result<(), Box<dyn Error>> {
-    let text = std::fs::read_to_string(std::env::args().nth(1).ok_or("usage: evaluate FILE")?)?;
-    let titles: Vec<(String, String)> = text
-        .lines()
-        .filter_map(|line| line.trim().split_once('\t'))
-        .map(|(key, title)| (key.into(), title.into()))
-        .collect();
+fn main() {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let mut path_groups = arguments.split(|argument| argument == "--searches");
+    let table_paths = path_groups.next().unwrap_or_default();
+    let records: Vec<Record> = table_paths.iter().flat_map(|path| read_records(Path::new(path))).collect();
+    let start = Instant::now();
+    let mut index = MemoryIndex::build(&records);
+    println!("{} records, built in {:.2?}", records.len(), start.elapsed());
+    report_sizes(&index);
+    path_groups.flatten().for_each(|path| report_success(&index, Path::new(path)));
     let mut rng = StdRng::seed_from_u64(1);
-    let sample: Vec<&(String, String)> = titles.sample(&mut rng, SAMPLE_COUNT).collect();
-    if sample.is_empty() {
-        return Err("the file has no key<TAB>title line".into());
-    }
+    let sample: Vec<Record> = records.sample(&mut rng, SAMPLE_COUNT).cloned().collect();
+    report_recall(&index, &records, &sample, &mut rng);
 
-    let start = Instant::now();
-    let mut index = MemoryIndex::build(&titles);
-    println!("{} titles built in {:.2?}", titles.len(), start.elapsed());
-    let byte_count: usize = index.records.iter().map(|(key, value)| key.len() + value.len()).sum();
-    println!("{} records, {byte_count} bytes, {} per title", index.records.len(), byte_count / titles.len());
-    println!("lookups per round: {:?}", index.run_search("").1);
-
-    let mut durations: Vec<Duration> = Vec::new();
-    let mut found_count = 0;
-    for (_, title) in &sample {
-        let start = Instant::now();
-        let hits = index.run_search(title).0?.hits;
-        durations.push(start.elapsed());
-        found_count += usize::from(hits.first().is_some_and(|hit| split_words(&hit.title) == split_words(title)));
-    }
-    durations.sort();
-    println!("reader time: median {:.2?}, maximum {:.2?}", durations[sample.len() / 2], durations[sample.len() - 1]);
-    println!("whole title is the first hit: {found_count} of {}", sample.len());
-
-    let postings = build_postings(&titles);
-    for (name, generate_term) in TERM_KINDS {
-        let mut recall_sum = 0.0;
-        for (_, title) in &sample {
-            let term = generate_term(select_indexed_words(&split_words(title)), &mut rng);
-            let results = index.run_search(&term).0?;
-            let hit_count = if results.is_approximate { 0 } else { results.hits.len() };
-            recall_sum += if hit_count >= 10 {
-                1.0
-            } else {
-                hit_count as f64 / count_matches(&postings, &term).clamp(1, 10) as f64
-            };
-        }
-        println!("recall at 10, {name}: {:.1}%", 100.0 * recall_sum / sample.len() as f64);
-    }
-
-    let start = Instant::now();
-    let mut edit_count = 0;
-    for (key, title) in &sample {
-        let change = TitleChange { key: format!("{key}+").into(), old_title: None, new_title: Some(title.clone()) };
-        edit_count += index.apply_changes(&[change])?;
-    }
-    let duration = start.elapsed() / sample.len() as u32;
-    println!("one new title: {:.1} records, {duration:.2?}", edit_count as f64 / sample.len() as f64);
-    Ok(())
+    index.delete_records(&sample);
+    let edit_count: usize = sample.chunks(1).map(|record| index.insert_records(record).len()).sum();
+    println!("index records rewritten per new record: {:.1}", edit_count as f64 / sample.len() as f64);
 }
 
-fn pick_words(mut words: Vec<&str>, word_count: usize, prefix_length: usize, rng: &mut StdRng) -> String {
-    words.shuffle(rng);
-    let prefixes = words.iter().take(word_count).map(|word| word.chars().take(prefix_length).collect());
-    prefixes.collect::<Vec<String>>().join(" ")
-}
-
-fn build_postings(titles: &[(String, String)]) -> Postings {
-    let mut postings = Postings::new();
-    for (title_index, (_, title)) in (0..).zip(titles) {
-        for word in split_words(title) {
-            postings.entry(word).or_default().push(title_index);
-        }
-    }
-    postings
-}
-
-fn count_matches(postings: &Postings, term: &str) -> usize {
-    let list_titles = |prefix: &str| {
-        let lists = postings.range(prefix.to_owned()..).take_while(|(word, _)| word.starts_with(prefix));
-        let mut indexes: Vec<u32> = lists.flat_map(|(_, indexes)| indexes).copied().collect();
-        indexes.sort();
-        indexes.dedup();
-        indexes
+fn report_sizes(index: &MemoryIndex) {
+    let measure_record = |(key, value): (&Vec<u8>, &Vec<u8>)| {
+        Dictionary::default().encode_record(&Record::new(key.clone(), value.clone())).unwrap().encoded_bytes()
     };
-    let intersect =
-        |left: Vec<u32>, right: Vec<u32>| left.into_iter().filter(|index| right.binary_search(index).is_ok()).collect();
-    select_indexed_words(&split_words(term))
-        .into_iter()
-        .map(list_titles)
-        .reduce(intersect)
-        .map_or(0, |indexes| indexes.len())
+    let sizes: Vec<usize> = index.values.par_iter().map(measure_record).collect();
+    println!(
+        "{} index records, {:.1} MB stored, largest {} B; public page {} B",
+        sizes.len(),
+        sizes.iter().sum::<usize>() as f64 / 1e6,
+        sizes.iter().max().unwrap_or(&0),
+        Blob::pack(&index.public_page).unwrap().byte_count(),
+    );
+}
+
+fn report_success(index: &MemoryIndex, path: &Path) {
+    let mut counts: BTreeMap<String, (usize, usize)> = BTreeMap::new();
+    for search in read_searches(path) {
+        let is_successful = index.is_successful(&search);
+        for kind in ["all".to_owned(), search.kind] {
+            let (success_count, search_count) = counts.entry(kind).or_default();
+            *success_count += usize::from(is_successful);
+            *search_count += 1;
+        }
+    }
+    println!("fitting record in the top five, {}:", path.display());
+    for (kind, (success_count, search_count)) in counts {
+        let percentage = 100.0 * success_count as f64 / search_count as f64;
+        println!("  {kind}: {success_count} of {search_count}, {percentage:.1}%");
+    }
+}
+
+/// Searches for words of sampled titles, and compares the first ten hits with a scan of all titles.
+fn report_recall(index: &MemoryIndex, records: &[Record], sample: &[Record], rng: &mut StdRng) {
+    let get_title = |record: &Record| record.title.clone().unwrap_or_default();
+    let is_first_hit = |record: &&Record| {
+        let title = get_title(record);
+        index.run_search(&title).hits.first().is_some_and(|hit| split_words(&hit.title) == split_words(&title))
+    };
+    println!("whole title is the first hit: {} of {}", sample.iter().filter(is_first_hit).count(), sample.len());
+    let fold_title = |title: &str| format!(" {}", split_words(title).join(" "));
+    let folded_titles: Vec<String> = records.par_iter().map(|record| fold_title(&get_title(record))).collect();
+    for (word_count, prefix_length) in [(1, usize::MAX), (1, 4), (2, usize::MAX), (2, 5), (3, usize::MAX)] {
+        let (mut recall_sum, mut found_count, mut term_count) = (0.0, 0, 0);
+        for record in sample {
+            let mut words = split_words(&get_title(record));
+            words.retain(|word| word.len() > 4);
+            if words.len() < word_count {
+                continue;
+            }
+            let shorten_word = |word: &String| format!(" {}", word.chars().take(prefix_length).collect::<String>());
+            let prefixes: Vec<String> = words.sample(rng, word_count).map(shorten_word).collect();
+            let is_match = |title: &str| prefixes.iter().all(|prefix| title.contains(prefix));
+            let expected_count = folded_titles.par_iter().filter(|title| is_match(title)).count().min(10);
+            let hits = index.run_search(&prefixes.concat()).hits;
+            let match_count = hits.iter().filter(|hit| is_match(&fold_title(&hit.title))).count().min(10);
+            recall_sum += match_count as f64 / expected_count as f64;
+            found_count += hits.iter().take(5).any(|hit| is_match(&fold_title(&hit.title))) as usize;
+            term_count += 1;
+        }
+        let form = if prefix_length == usize::MAX { "whole".to_owned() } else { format!("{prefix_length} letters") };
+        let [recall, found] = [recall_sum, found_count as f64].map(|sum| 100.0 * sum / term_count as f64);
+        println!("{word_count} words, {form}: recall at ten {recall:.1}%, a full match in the top five {found:.1}%");
+    }
 }

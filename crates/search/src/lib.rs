@@ -1,40 +1,39 @@
-//! Private title search, without I/O.
+//! Private search, without I/O.
 //!
-//! The index is a B+ tree whose pages are ordinary records. A title has one entry for each of its indexed words,
-//! sorted by the rotation of the title that starts at that word. The publisher calls [`build_index`] and
-//! [`update_index`]. A reader drives a [`Search`], which fetches the root and then [`LOOKUPS_PER_LEVEL`] pages of
-//! every level, whatever the term.
+//! The index is an inverted index with bounded posting lists. Each list is one record of the index matrix, and each
+//! posting carries the key and the title, so one round of lookups yields the results. The matrix's public page is the
+//! [`Vocabulary`], from which a reader weighs, corrects and completes words before choosing [`LOOKUP_COUNT`] lists.
+//!
+//! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
 
-mod entry;
-mod page;
+mod list;
 mod query;
-mod reader;
+mod ranking;
 mod round_delay;
+mod score;
+mod search;
 mod text;
+mod vocabulary;
+#[cfg(not(target_family = "wasm"))]
 mod writer;
 
-pub use page::ROOT_KEY;
-pub use reader::{LOOKUPS_PER_LEVEL, MAX_HIT_COUNT, Search, SearchHit, SearchResults, SearchStep, is_only_page};
 pub use round_delay::measure_round_delay;
-pub use text::{select_indexed_words, split_words};
-pub use writer::{IndexEdit, IndexRecord, TitleChange, build_index, update_index};
-
-/// First byte of every index record's key. No UTF-8 key starts with it.
-pub const INDEX_KEY_PREFIX: u8 = 0xFF;
-
-/// Largest value of an index record.
-pub const MAX_INDEX_VALUE_BYTES: usize = 4096;
-
-/// Largest sum of the lengths of a record's key and title that the index accepts.
-pub const MAX_KEY_AND_TITLE_BYTES: usize = 1536;
+pub use search::{LOOKUP_COUNT, MAX_HIT_COUNT, Search, SearchHit, SearchResults};
+pub use text::split_words;
+pub use vocabulary::Vocabulary;
+#[cfg(not(target_family = "wasm"))]
+pub use writer::{
+    IndexBuilder, IndexEdit, Indexer, RecordChange, STATISTICS_KEY, TRAINING_SAMPLE_COUNT, VocabularyTrainer,
+    is_searchable, needs_rebuild, update_index,
+};
 
 /// Why the index cannot be read or changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IndexError {
     #[error("a search index record is malformed")]
-    MalformedPage,
+    MalformedRecord,
+    #[error("the search vocabulary is malformed")]
+    MalformedVocabulary,
     #[error("search index format version {0} is not supported")]
     UnsupportedFormat(u8),
-    #[error("key and title have {0} bytes in total; the search index accepts at most {MAX_KEY_AND_TITLE_BYTES}")]
-    TitleTooLong(usize),
 }

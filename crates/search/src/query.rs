@@ -1,149 +1,250 @@
-//! What a search term selects: the pages worth fetching and the order of the titles in them.
+//! Interpretation of a search term, and the choice of the lists to fetch.
 
-use std::cmp::Reverse;
+use std::ops::Range;
 
-use crate::entry::{WORD_SEPARATOR, encode_rotation};
-use crate::text::{select_indexed_words, split_words};
+use crate::list::ListKey;
+use crate::score::compute_word_weight;
+use crate::text::{STOP_WORDS, get_prefix, select_content_words, split_words, stem_word};
+use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 
-/// Words of a term after this many are ignored, which bounds the work between rounds.
-const MAX_WORD_COUNT: usize = 64;
+/// Later bytes of a term are ignored. It exceeds the longest title.
+const MAX_TERM_BYTES: usize = 1024;
 
-/// Bytes of a term after this many are ignored, for the same reason. No title is as long.
-const MAX_TERM_BYTES: usize = 4096;
+/// Later content words only select the title list. It bounds the work that depends on the term.
+pub(crate) const MAX_WORD_COUNT: usize = 12;
 
-/// Orders other than the typed one are tried for this many leading words.
-const MAX_PERMUTED_WORD_COUNT: usize = 4;
+/// Later completions of a word, in alphabetical order, are reached only through its prefix list.
+const MAX_COMPLETION_COUNT: usize = 256;
 
-/// The sort keys that a page covers.
-#[derive(Clone, Default)]
-pub(crate) struct KeyRange {
-    pub lower_bound: Vec<u8>,
-    /// Exclusive. `None` for the last page of a level.
-    pub upper_bound: Option<Vec<u8>>,
+/// The completions and corrections of one word whose lists compete for the lookups.
+const MAX_READING_COUNT: usize = 6;
+
+/// Reduces the quality of completions and corrections of a word that the vocabulary has.
+pub(crate) const KNOWN_WORD_FACTOR: f32 = 0.6;
+
+/// Relative likelihoods that each kind of list has the records that a word means.
+struct Likelihoods {
+    literal: f32,
+    /// The best completion or correction.
+    reading: f32,
+    /// Each half of a joined word.
+    split: f32,
+    prefix: f32,
+    /// The prefix list of a word that has completions in the vocabulary.
+    completed_prefix: f32,
 }
 
-/// How well a title matches. Better matches sort first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Rank {
-    /// Indexed words of the term that start no word of the title.
-    pub missing_word_count: usize,
-    differs_from_term: bool,
-    /// Words of the term, stop words included, that equal no word of the title.
-    inexact_word_count: usize,
-    title_word_count: usize,
+const KNOWN_WORD_LIKELIHOODS: Likelihoods =
+    Likelihoods { literal: 1.0, reading: 0.3, split: 0.4, prefix: 0.35, completed_prefix: 0.35 };
+const UNKNOWN_WORD_LIKELIHOODS: Likelihoods =
+    Likelihoods { literal: 0.7, reading: 0.9, split: 0.8, prefix: 0.55, completed_prefix: 0.85 };
+
+/// The quality of a match with a word that starts with the typed one.
+pub(crate) const PREFIX_QUALITY: f32 = 0.85;
+
+/// A content word of the term.
+pub(crate) struct QueryWord {
+    pub text: String,
+    pub stem: String,
+    pub weight: f32,
+    /// Whether the vocabulary has the stem, which makes a misspelling or an unfinished word unlikely.
+    pub is_known: bool,
+}
+
+/// A list that may hold matches.
+pub(crate) struct ListChoice {
+    pub key: ListKey,
+    /// The words of the query that the list's term stands for.
+    pub word_indexes: Range<usize>,
+    /// How well the list's term matches these words.
+    pub quality: f32,
+    /// The expected use of fetching the list.
+    priority: f32,
 }
 
 /// A folded search term. It has no `Debug`, so that it cannot reach a log.
 pub(crate) struct Query {
-    words: Vec<String>,
+    /// Stop words included.
+    pub all_words: Vec<String>,
+    pub words: Vec<QueryWord>,
+    pub title_list_key: ListKey,
+    choices: Vec<ListChoice>,
+}
+
+/// A term whose titles do not fit in one list, with its rarity.
+pub(crate) type FrequentTerm = (u8, String);
+
+/// Removes and returns the rarest of `terms`, with all its duplicates.
+pub(crate) fn take_rarest_term(terms: &mut Vec<FrequentTerm>) -> Option<String> {
+    let (_, stem) = terms.iter().max()?.clone();
+    terms.retain(|(_, other)| *other != stem);
+    Some(stem)
 }
 
 impl Query {
-    pub fn new(term: &str) -> Self {
-        let mut words = split_words(&term[..term.floor_char_boundary(MAX_TERM_BYTES)]);
-        words.truncate(MAX_WORD_COUNT);
-        Self { words }
-    }
-
-    /// Returns the `count` most promising of the sorted `ranges`, in their original order.
-    ///
-    /// The range in which the term would be a whole title is always selected. Each order of the term's words then
-    /// divides its weight evenly among the ranges that can hold a rotation starting with those words.
-    pub fn select_ranges(&self, ranges: &[KeyRange], count: usize) -> Vec<KeyRange> {
-        let words = select_indexed_words(&self.words);
-        let mut scores = vec![0u64; ranges.len()];
-        for (order, weight) in list_word_orders(&words) {
-            let is_candidate =
-                |range: &KeyRange| can_contain(Some(&range.lower_bound), range.upper_bound.as_deref(), &order);
-            let indexes: Vec<usize> = (0..ranges.len()).filter(|&index| is_candidate(&ranges[index])).collect();
-            for &index in &indexes {
-                scores[index] += weight / indexes.len() as u64;
-            }
-        }
-        let title_key = encode_rotation(&words, 0);
-        if let Some(index) = ranges.iter().rposition(|range| range.lower_bound <= title_key) {
-            scores[index] = u64::MAX;
-        }
-        let mut is_selected = vec![false; ranges.len()];
-        for _ in 0..count {
-            let unselected = (0..ranges.len()).filter(|&index| !is_selected[index]);
-            if let Some(index) = unselected.min_by_key(|&index| Reverse(scores[index])) {
-                is_selected[index] = true;
-            }
-        }
-        (0..ranges.len()).filter(|&index| is_selected[index]).map(|index| ranges[index].clone()).collect()
-    }
-
-    /// Returns whether the sorted `ranges` hold every entry of some word of the term, and so every matching title.
-    pub fn is_covered_by(&self, ranges: &[KeyRange]) -> bool {
-        let words = select_indexed_words(&self.words);
-        let mut runs = ranges.chunk_by(|left, right| left.upper_bound.as_ref() == Some(&right.lower_bound));
-        let covers_word = |run: &[KeyRange], word: &[u8]| {
-            let upper_bound = run[run.len() - 1].upper_bound.as_deref();
-            *run[0].lower_bound <= *word && upper_bound.is_none_or(|bound| word < bound && !bound.starts_with(word))
+    pub fn new(term: &str, vocabulary: &Vocabulary) -> Self {
+        let all_words = split_words(&term[..term.floor_char_boundary(MAX_TERM_BYTES)]);
+        let content_words = select_content_words(&all_words);
+        let stems: Vec<_> = content_words.iter().map(|word| stem_word(word)).collect();
+        let stems: Vec<&str> = stems.iter().map(AsRef::as_ref).collect();
+        let mut query = Self {
+            all_words: Vec::new(),
+            words: Vec::new(),
+            title_list_key: ListKey::for_title(&stems, &vocabulary.parameters),
+            choices: Vec::new(),
         };
-        words.is_empty() || runs.any(|run| words.iter().any(|word| covers_word(run, word.as_bytes())))
+        let mut frequent_terms = Vec::new();
+        for (text, stem) in content_words.iter().zip(stems).take(MAX_WORD_COUNT) {
+            frequent_terms.extend(query.add_word(text, stem, vocabulary));
+        }
+        query.add_joined_words(vocabulary);
+        // If a word is rare, its own list is complete and the pair adds little.
+        let likelihood = if frequent_terms.len() == query.words.len() { 1.1 } else { 0.5 };
+        if vocabulary.parameters.paired_term_count > 1
+            && let Some(first) = take_rarest_term(&mut frequent_terms)
+            && let Some(second) = take_rarest_term(&mut frequent_terms)
+        {
+            let priority = compute_priority(likelihood, query.words.iter().map(|word| word.weight).fold(0.0, f32::max));
+            let key = ListKey::for_pair([&first, &second]).0;
+            query.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority });
+        }
+        Self { all_words, ..query }
     }
 
-    /// Returns `None` if `title` matches fewer than half of the term's indexed words.
-    pub fn rank_title(&self, title: &str) -> Option<Rank> {
-        let title_words = split_words(title);
-        let words = select_indexed_words(&self.words);
-        let missing_word_count =
-            words.iter().filter(|&&word| !title_words.iter().any(|title_word| title_word.starts_with(word))).count();
-        (!words.is_empty() && missing_word_count * 2 <= words.len()).then(|| Rank {
-            missing_word_count,
-            differs_from_term: title_words != self.words,
-            inexact_word_count: self.words.iter().filter(|word| !title_words.contains(word)).count(),
-            title_word_count: title_words.len(),
-        })
+    /// Adds a word with the lists of its readings. Returns its likeliest reading if that is a frequent term.
+    fn add_word(&mut self, text: &str, stem: &str, vocabulary: &Vocabulary) -> Option<FrequentTerm> {
+        let statistics = vocabulary.find_statistics(text, stem);
+        let is_known = statistics.is_some();
+        let likelihoods = if is_known { &KNOWN_WORD_LIKELIHOODS } else { &UNKNOWN_WORD_LIKELIHOODS };
+        let completions = vocabulary.find_completions(text).iter().filter(|word| word.is_title_word());
+        let mut readings: Vec<_> = completions.take(MAX_COMPLETION_COUNT).map(|word| (word, PREFIX_QUALITY)).collect();
+        let prefix_likelihood = if readings.is_empty() { likelihoods.prefix } else { likelihoods.completed_prefix };
+        // Each element is a list, the quality of its term as a match, and the likelihood that it helps.
+        let mut choices = vec![(ListKey::for_term(stem), 1.0, likelihoods.literal)];
+        if statistics.is_none_or(|statistics| statistics.title_frequency == TitleFrequency::Never) {
+            readings.extend(list_corrections(text, vocabulary));
+            let parts = find_split(text, vocabulary).into_iter().flatten();
+            choices.extend(parts.map(|part| (ListKey::for_term(&stem_word(part)), 0.5, likelihoods.split)));
+        }
+
+        let mut likeliest = statistics.map(|statistics| (statistics, stem.to_owned()));
+        let mut likelihood = likelihoods.reading;
+        let take_reading = |_| take_best(&mut readings, |&(word, quality)| estimate_likelihood(word, quality));
+        for (word, quality) in (0..MAX_READING_COUNT).map_while(take_reading) {
+            let stem = stem_word(&word.text);
+            let key = ListKey::for_term(&stem);
+            if choices.iter().all(|(other, ..)| *other != key) {
+                choices.push((key, if is_known { quality * KNOWN_WORD_FACTOR } else { quality }, likelihood));
+                likelihood *= 0.8;
+                likeliest.get_or_insert((word.statistics, stem.into_owned()));
+            }
+        }
+        let initial_key = ListKey::for_initial(text);
+        let prefix_key = ListKey::for_prefix(text, &vocabulary.parameters).unwrap_or_else(|| initial_key.clone());
+        choices.extend([(prefix_key, 0.0, prefix_likelihood), (initial_key, 0.0, 0.01)]);
+
+        let weight = compute_word_weight(likeliest.as_ref().map(|(statistics, _)| *statistics), vocabulary);
+        let index = self.words.len();
+        self.choices.extend(choices.into_iter().map(|(key, quality, likelihood)| ListChoice {
+            key,
+            word_indexes: index..index + 1,
+            quality,
+            priority: compute_priority(likelihood, weight),
+        }));
+        self.words.push(QueryWord { text: text.to_owned(), stem: stem.to_owned(), weight, is_known });
+        let (WordStatistics { rarity, title_frequency }, stem) = likeliest?;
+        (title_frequency == TitleFrequency::Frequent).then_some((rarity, stem))
+    }
+
+    /// Adds the lists of adjacent words written as one: "gall stones".
+    fn add_joined_words(&mut self, vocabulary: &Vocabulary) {
+        for (index, pair) in self.words.windows(2).enumerate() {
+            let joined = [&*pair[0].text, &pair[1].text].concat();
+            let stem = stem_word(&joined);
+            let likelihood = if vocabulary.find_statistics(&joined, &stem).is_some() { 1.0 } else { 0.14 };
+            let priority = compute_priority(likelihood, pair[0].weight + pair[1].weight);
+            let key = ListKey::for_term(&stem);
+            self.choices.push(ListChoice { key, word_indexes: index..index + 2, quality: 1.0, priority });
+        }
+    }
+
+    /// Returns the keys of up to `count` different lists, the most useful first.
+    pub fn choose_lists(&self, count: usize) -> Vec<ListKey> {
+        let mut remaining: Vec<&ListChoice> = self.choices.iter().collect();
+        let mut keys = Vec::new();
+        while keys.len() < count
+            && let Some(choice) = take_best(&mut remaining, |choice| choice.priority)
+        {
+            if !keys.contains(&choice.key) {
+                keys.push(choice.key.clone());
+            }
+        }
+        keys
+    }
+
+    /// Returns the ways in which the term of the list `key` stands for words of the query.
+    pub fn list_choices<'a>(&'a self, key: &'a ListKey) -> impl Iterator<Item = &'a ListChoice> {
+        self.choices.iter().filter(move |choice| choice.key == *key)
+    }
+
+    /// Returns whether the lists of `complete_keys` hold every title that has some one word of the query, as a stem
+    /// or as a prefix, and so every title that has all of them.
+    pub fn is_covered_by(&self, complete_keys: &[&ListKey], vocabulary: &Vocabulary) -> bool {
+        let is_complete = |key: ListKey| complete_keys.contains(&&key);
+        let has_completions = |text: &str| {
+            let mut completions = vocabulary.find_completions(text).iter().filter(|word| word.is_title_word());
+            ListKey::for_prefix(text, &vocabulary.parameters).is_some_and(is_complete)
+                || (is_complete(ListKey::for_initial(text))
+                    && completions.all(|word| is_complete(ListKey::for_term(&stem_word(&word.text)))))
+        };
+        let is_covered = |word: &QueryWord| {
+            is_complete(ListKey::for_term(&word.stem))
+                && has_completions(&word.text)
+                && !STOP_WORDS.iter().any(|stop_word| stop_word.starts_with(&word.text))
+        };
+        self.words.is_empty() || self.words.iter().any(is_covered)
     }
 }
 
-/// Returns orders in which a title may have `words`, with weights that estimate how likely each is.
-fn list_word_orders<'a>(words: &[&'a str]) -> Vec<(Vec<&'a str>, u64)> {
-    const TOTAL_WEIGHT: u64 = 1 << 32;
-    let mut permutations: Vec<Vec<&str>> = vec![Vec::new()];
-    for &word in words.iter().take(MAX_PERMUTED_WORD_COUNT) {
-        permutations = permutations
-            .iter()
-            .flat_map(|order| (0..=order.len()).map(move |index| [&order[..index], &[word], &order[index..]].concat()))
-            .collect();
+/// Returns the quality of a match with a word at edit distance `distance` from the typed one.
+pub(crate) fn get_correction_quality(distance: usize) -> f32 {
+    match distance {
+        1 => 0.8,
+        2 => 0.6,
+        _ => 0.4,
     }
-    let suffixes: Vec<Vec<&str>> = (0..words.len()).map(|index| words[index..].to_vec()).collect();
-    let assign_weights = |orders: Vec<Vec<&'a str>>| {
-        let order_count = orders.len() as u64;
-        orders.into_iter().map(move |order| (order, TOTAL_WEIGHT / order_count))
+}
+
+/// The constant gives a common word's own list precedence over an unlikely reading of a rare word.
+fn compute_priority(likelihood: f32, weight: f32) -> f32 {
+    likelihood * (weight + 6.0)
+}
+
+/// Removes and returns the first of the `items` with the highest score.
+pub(crate) fn take_best<T>(items: &mut Vec<T>, get_score: impl Fn(&T) -> f32) -> Option<T> {
+    let scores = items.iter().map(get_score).enumerate();
+    let (index, _) = scores.reduce(|best, next| if next.1 > best.1 { next } else { best })?;
+    Some(items.remove(index))
+}
+
+fn list_corrections<'a>(text: &str, vocabulary: &'a Vocabulary) -> Vec<(&'a Word, f32)> {
+    let rate_correction = |(word, distance): (&'a Word, usize)| {
+        let has_same_initial = get_prefix(&word.text, 1) == get_prefix(text, 1);
+        (word, get_correction_quality(distance) * if has_same_initial { 1.0 } else { 0.85 })
     };
-    assign_weights(permutations).chain(assign_weights(suffixes)).collect()
+    vocabulary.find_corrections(text).into_iter().map(rate_correction).collect()
 }
 
-/// Returns whether a sort key between the bounds can start with words that have `prefixes`, in that order.
-fn can_contain(lower_bound: Option<&[u8]>, upper_bound: Option<&[u8]>, prefixes: &[&str]) -> bool {
-    let Some((prefix, later_prefixes)) = prefixes.split_first() else { return true };
-    let prefix = prefix.as_bytes();
-    if lower_bound.is_some_and(|bound| prefix < bound && !bound.starts_with(prefix))
-        || upper_bound.is_some_and(|bound| bound <= prefix)
-    {
-        return false;
-    }
-    // A bound that continues after its first word divides the entries of that word between two pages, and the later
-    // words decide between them. Other completions of `prefix` are assumed only if no bound shows one.
-    let lower = lower_bound.and_then(split_first_word).filter(|(word, _)| word.starts_with(prefix));
-    let upper = upper_bound.and_then(split_first_word).filter(|(word, _)| word.starts_with(prefix));
-    match (lower, upper) {
-        (None, None) => true,
-        (Some((lower_word, lower_rest)), Some((upper_word, upper_rest))) if lower_word == upper_word => {
-            can_contain(Some(lower_rest), Some(upper_rest), later_prefixes)
-        }
-        _ => {
-            lower.is_some_and(|(_, rest)| can_contain(Some(rest), None, later_prefixes))
-                || upper.is_some_and(|(word, rest)| word != prefix || can_contain(None, Some(rest), later_prefixes))
-        }
-    }
+/// Prefers close readings, then words of titles, then common words.
+fn estimate_likelihood(word: &Word, quality: f32) -> f32 {
+    quality + 0.15 * f32::from(u8::from(word.is_title_word())) - 0.005 * f32::from(word.statistics.rarity)
 }
 
-fn split_first_word(bound: &[u8]) -> Option<(&[u8], &[u8])> {
-    let length = bound.iter().position(|&byte| byte <= WORD_SEPARATOR)?;
-    Some((&bound[..length], if bound[length] == WORD_SEPARATOR { &bound[length + 1..] } else { &[] }))
+/// Returns the most even split of `text` into two words of the vocabulary: "hayfever".
+fn find_split<'a>(text: &'a str, vocabulary: &Vocabulary) -> Option<[&'a str; 2]> {
+    let is_known = |part: &str| vocabulary.find_statistics(part, &stem_word(part)).is_some();
+    let splits = text.char_indices().skip(1).take(16).map(|(offset, _)| [&text[..offset], &text[offset..]]);
+    let splits =
+        splits.filter(|[first, second]| second.len() > 2 && vocabulary.find_word(first).is_some() && is_known(second));
+    splits.max_by_key(|[first, second]| first.len().min(second.len()))
 }

@@ -1,58 +1,46 @@
-//! The delay that hides the term-dependent work between the rounds of a search. See `journal/search.md`.
+//! The delay that hides how long a search's term-dependent work took.
 
 use std::hint::black_box;
 use std::time::Duration;
 
-use crate::LOOKUPS_PER_LEVEL;
-use crate::entry::encode_rotation;
-use crate::page::MAX_ITEM_COUNT;
-use crate::query::{KeyRange, Query};
-use crate::text::MAX_INDEXED_WORD_COUNT;
+use crate::list::Entry;
+use crate::query::{MAX_WORD_COUNT, Query};
+use crate::ranking::{Candidate, rate_candidate};
+use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 
-/// Every delay is a multiple of this, so operators learn little about the device's speed.
-const DELAY_STEP: Duration = Duration::from_millis(50);
+/// Operators learn the device's speed only in these steps.
+const DELAY_STEP_MS: u64 = 25;
 
-/// The delay exceeds this multiple of the reference workload's duration.
-const SAFETY_FACTOR: u32 = 4;
+/// The reference workload is a fraction of the costliest search, and a device's speed varies.
+const SAFETY_FACTOR: u32 = 16;
 
-/// Returns the time from the end of one round's lookups to the start of the next round's, for this device.
+const REFERENCE_WORD_COUNT: u32 = 512;
+const REFERENCE_TITLE_COUNT: usize = 24;
+
+/// Returns how long after the start of [`crate::Search::new`] or [`crate::Search::rank_results`] anything observable
+/// may happen, so that its time does not depend on the term. It times a fixed workload with the longest term.
 ///
-/// The duration of [`crate::Search::advance`] depends on the term. A driver hides it by starting a timer of this
-/// length before the call. The length comes from timing a fixed workload with the monotonic clock `get_time`, so it is
-/// independent of the term. Blocks for a few milliseconds.
-pub fn measure_round_delay(mut get_time: impl FnMut() -> Duration) -> Duration {
-    let mut measure_workload = || {
-        let start_time = get_time();
-        run_reference_workload();
-        get_time().saturating_sub(start_time)
+/// `read_clock` returns the time since any fixed instant.
+pub fn measure_round_delay(read_clock: impl Fn() -> Duration) -> Duration {
+    // Words of two letters pass the letter masks, so that most comparisons compute an edit distance.
+    let create_word = |number: u32| (0..10).rev().map(|bit| if number >> bit & 1 == 0 { 'e' } else { 's' }).collect();
+    let statistics = WordStatistics { rarity: 8, title_frequency: TitleFrequency::Rare };
+    let words = (0..REFERENCE_WORD_COUNT).map(|number| Word::new(create_word(number), statistics)).collect();
+    let vocabulary = Vocabulary { words, ..Vocabulary::default() };
+    let join_words = |count: usize, suffix: &str| -> String {
+        vocabulary.words.iter().step_by(37).take(count).flat_map(|word| [&word.text, suffix]).collect()
     };
-    // One run may include JIT compilation or preemption.
-    let duration = measure_workload().min(measure_workload());
-    DELAY_STEP * (1 + (duration * SAFETY_FACTOR).div_duration_f64(DELAY_STEP) as u32)
-}
-
-/// Selects among the most ranges that a round can have, for a term with the most indexed words.
-fn run_reference_workload() {
-    let words = Vec::from_iter((0..MAX_INDEXED_WORD_COUNT).map(|index| format!("word{index:x}")));
-    let words = Vec::from_iter(words.iter().map(String::as_str));
-    let rotation = encode_rotation(&words, 0);
-    let create_bound = |index: usize| [&rotation[..], &index.to_be_bytes()].concat();
-    let create_range =
-        |index| KeyRange { lower_bound: create_bound(index), upper_bound: Some(create_bound(index + 1)) };
-    let ranges = Vec::from_iter((0..LOOKUPS_PER_LEVEL * (MAX_ITEM_COUNT + 1)).map(create_range));
-    black_box(Query::new(&words.join(" ")).select_ranges(black_box(&ranges), LOOKUPS_PER_LEVEL));
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_delay_grows_in_steps_with_the_faster_run() {
-        for (first_ms, second_ms, expected_ms) in [(0, 0, 50), (3, 3, 50), (9000, 3, 50), (60, 60, 250), (61, 900, 250)]
-        {
-            let mut times = [0, first_ms, first_ms, first_ms + second_ms].map(Duration::from_millis).into_iter();
-            assert_eq!(measure_round_delay(|| times.next().unwrap()), Duration::from_millis(expected_ms));
+    let (term, title) = (join_words(MAX_WORD_COUNT, "x "), join_words(2, " "));
+    let entry = Entry { title: &title, key: &[], keywords: "", rank: 0 };
+    let time_workload = || {
+        let start = read_clock();
+        let query = Query::new(black_box(&term), &vocabulary);
+        for _ in 0..REFERENCE_TITLE_COUNT {
+            black_box(rate_candidate(&Candidate { entry, text_matches: Vec::new() }, &query, &vocabulary));
         }
-    }
+        read_clock().saturating_sub(start)
+    };
+    // The first run also pays for compilation and cache misses.
+    let duration = time_workload().min(time_workload()) * SAFETY_FACTOR;
+    Duration::from_millis((duration.as_millis() as u64 / DELAY_STEP_MS + 1) * DELAY_STEP_MS)
 }

@@ -153,7 +153,9 @@ impl MatrixState {
 
     /// Decodes `record` as a client would, so that no signed row fails only for its own readers.
     fn validate_content(&self, record: StoredRecordRef, max_value_bytes: u32) -> Result<(), TableError> {
-        self.metadata.dictionary.decode_record(record)?.validate(max_value_bytes)
+        let is_index_record = record.key.first() == Some(&crate::INDEX_KEY_PREFIX);
+        let limit = if is_index_record { crate::MAX_INDEX_VALUE_BYTES as u32 } else { max_value_bytes };
+        self.metadata.dictionary.decode_record(record)?.validate(limit)
     }
 
     /// Applies `patch` to `old_row` and updates the totals of `manifest`.

@@ -13,6 +13,8 @@ pub const MAX_KEYWORD_BYTES: usize = 1024;
 /// The upper bound on a table's `max_value_bytes`.
 pub const MAX_VALUE_BYTES: u32 = 1 << 20;
 pub const DEFAULT_MAX_VALUE_BYTES: u32 = 4096;
+/// The limit on the value of a search index record, whatever the table's `max_value_bytes`.
+pub const MAX_INDEX_VALUE_BYTES: usize = 6144;
 /// The first byte of the keys of search index records. It never occurs in UTF-8, so never in a user's key.
 pub const INDEX_KEY_PREFIX: u8 = 0xFF;
 /// The first byte of the keys of editor credential records. It never occurs in UTF-8 either.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use serde_bytes::{ByteBuf, Bytes};
+use serde_bytes::ByteBuf;
 use tpir_client::SearchError;
-use tpir_client::sans_io::TitleSearch;
+use tpir_client::sans_io::{FIRST_SEARCH_KEYS, TitleSearch};
 use tpir_search::measure_round_delay;
 use wasm_bindgen::prelude::*;
 
@@ -23,7 +23,7 @@ export type SearchStep =
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "camelCase")]
 enum SearchStep<'a> {
-    Continue { keys: Vec<&'a Bytes> },
+    Continue { keys: Vec<ByteBuf> },
     Done { results: SearchResults },
     Refused { code: &'a str, message: String },
 }
@@ -49,13 +49,17 @@ extern "C" {
 }
 
 #[wasm_bindgen]
-pub struct Search(Option<TitleSearch>);
+pub struct Search {
+    term: String,
+    /// `None` before the first round has ended.
+    search: Option<TitleSearch>,
+}
 
 #[wasm_bindgen]
 impl Search {
     #[wasm_bindgen(constructor)]
     pub fn new(term: &str) -> Self {
-        Self(Some(TitleSearch::new(term)))
+        Self { term: term.into(), search: None }
     }
 
     #[wasm_bindgen(js_name = measureRoundDelayMs)]
@@ -66,7 +70,7 @@ impl Search {
     /// Returns the keys of the first round, which are the same for every term.
     #[wasm_bindgen(js_name = listFirstKeys, unchecked_return_type = "Uint8Array[]")]
     pub fn list_first_keys() -> Result<JsValue, JsValue> {
-        convert_to_js(&list_keys(&TitleSearch::new("")))
+        convert_to_js(&Vec::from_iter(FIRST_SEARCH_KEYS.map(ByteBuf::from)))
     }
 
     /// Consumes the fetched row of each key of the round, in order.
@@ -77,18 +81,14 @@ impl Search {
     ) -> Result<JsValue, JsValue> {
         let rows: Vec<ByteBuf> = serde_wasm_bindgen::from_value(rows)?;
         let rows = rows.iter().map(|row| parse_row(row)).collect::<Result<Vec<_>, _>>()?;
-        let search = self.0.take().ok_or_else(|| JsError::new("the search has ended"))?;
-        if !search.is_last_round(&rows) {
-            return convert_to_js(&SearchStep::Continue { keys: list_keys(self.0.insert(search.advance(rows))) });
-        }
-        match search.finish(rows) {
-            Ok(tpir_search::SearchResults { hits, is_exhaustive, is_approximate }) => {
-                let hits = hits
-                    .into_iter()
-                    .map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title });
-                let results = SearchResults { hits: hits.collect(), is_exhaustive, is_approximate };
-                convert_to_js(&SearchStep::Done { results })
-            }
+        let step = match self.search.take() {
+            None => TitleSearch::new(&self.term, rows).map(|search| SearchStep::Continue {
+                keys: self.search.insert(search).list_keys().into_iter().map(ByteBuf::from).collect(),
+            }),
+            Some(search) => search.rank_titles(rows).map(|results| SearchStep::Done { results: results.into() }),
+        };
+        match step {
+            Ok(step) => convert_to_js(&step),
             Err(SearchError::Refused(refusal)) => {
                 convert_to_js(&SearchStep::Refused { code: refusal.reason.get_code(), message: refusal.to_string() })
             }
@@ -97,6 +97,10 @@ impl Search {
     }
 }
 
-fn list_keys(search: &TitleSearch) -> Vec<&Bytes> {
-    search.keys().iter().map(|key| Bytes::new(key)).collect()
+impl From<tpir_search::SearchResults> for SearchResults {
+    fn from(tpir_search::SearchResults { hits, is_exhaustive, is_approximate }: tpir_search::SearchResults) -> Self {
+        let hits =
+            hits.into_iter().map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title });
+        Self { hits: hits.collect(), is_exhaustive, is_approximate }
+    }
 }

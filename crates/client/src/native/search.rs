@@ -8,12 +8,13 @@ use tpir_search::{SearchResults, measure_round_delay};
 
 use super::PinnedReader;
 use super::worker::run_off_thread;
-use crate::sans_io::TitleSearch;
+use crate::sans_io::{FIRST_SEARCH_KEYS, TitleSearch};
 use crate::{Client, FetchedRow, Refusal, SearchError};
 
-/// The verified rows of a search's last round. Nothing has parsed them yet.
+/// The verified rows of a search. Nothing has parsed them yet.
 pub struct FetchedSearch {
-    search: TitleSearch,
+    /// An error if the public page is malformed.
+    search: Result<TitleSearch, SearchError>,
     rows: Vec<FetchedRow>,
     round_delay: Duration,
 }
@@ -22,7 +23,7 @@ impl FetchedSearch {
     /// Ranks the titles. The running time depends on the term, so do not call this on a thread that serves
     /// connections, and let no request or close wait for it.
     pub fn rank_titles(self) -> Result<SearchResults, SearchError> {
-        self.search.finish(self.rows)
+        self.search?.rank_titles(self.rows)
     }
 }
 
@@ -50,21 +51,18 @@ impl Client {
             measure_round_delay(|| started_at.elapsed())
         };
         let round_delay = run_off_thread(Duration::ZERO, measure_delay).shared();
-        self.read_at_one_version(|reader| fetch_rounds(reader, TitleSearch::new(term), round_delay.clone())).await
+        self.read_at_one_version(|reader| fetch_rounds(reader, term.to_owned(), round_delay.clone())).await
     }
 }
 
 async fn fetch_rounds(
     reader: PinnedReader,
-    mut search: TitleSearch,
-    round_delay: impl Future<Output = Duration> + Clone,
+    term: String,
+    round_delay: impl Future<Output = Duration>,
 ) -> Result<FetchedSearch, Refusal> {
-    loop {
-        let rows = reader.fetch_rows(search.keys()).await?;
-        let round_delay = round_delay.clone().await;
-        if search.is_last_round(&rows) {
-            return Ok(FetchedSearch { search, rows, round_delay });
-        }
-        search = run_off_thread(round_delay, move || search.advance(rows)).await;
-    }
+    let first_rows = reader.fetch_rows(&FIRST_SEARCH_KEYS).await?;
+    let round_delay = round_delay.await;
+    let search = run_off_thread(round_delay, move || TitleSearch::new(&term, first_rows)).await;
+    let rows = reader.fetch_rows(&search.as_ref().map(TitleSearch::list_keys).unwrap_or_default()).await?;
+    Ok(FetchedSearch { search, rows, round_delay })
 }

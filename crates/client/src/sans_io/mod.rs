@@ -31,5 +31,5 @@ pub use floor::Floor;
 pub use lookup::{Lookup, LookupOptions, Step};
 pub use request::{Event, Request, RequestContext};
 pub use session::{InvalidConfig, Session};
-pub use title_search::{SearchError, TitleSearch};
+pub use title_search::{FIRST_SEARCH_KEYS, SearchError, TitleSearch};
 pub use version_pin::VersionPin;

@@ -1,4 +1,4 @@
-//! Searches while every version moves the boundaries of the index's pages.
+//! Searches while every version changes the index and its vocabulary.
 
 use std::collections::HashSet;
 use std::sync::mpsc;
@@ -43,10 +43,9 @@ async fn expired_version_restarts_the_search_in_the_same_way_for_every_term() {
         let first_version = get_version_at(START_TIME);
         // The operators change version once, so that the versions do not depend on the measured round delay.
         let transport = SimulatedTransport::new(move |request| {
-            let is_root_round = request.time < START_TIME + Duration::from_millis(50);
-            let is_expired =
-                !is_root_round && request.decode_query().is_some_and(|query| query.version == first_version);
-            let time = if is_root_round { START_TIME } else { START_TIME + Duration::from_secs(1) };
+            let is_first_round = request.time < START_TIME + Duration::from_millis(25);
+            let is_expired = request.decode_query().is_some_and(|query| query.version == first_version);
+            let time = if is_first_round { START_TIME } else { START_TIME + Duration::from_secs(1) };
             let refusal = is_expired.then_some(lookup::Refusal::VersionExpired);
             let server = Server { table: Table::Titled, refusal, ..Server::default() };
             server.handle_request(&SentRequest { time, ..request.clone() })
@@ -96,7 +95,7 @@ async fn results_are_returned_a_fixed_time_after_the_last_answer() {
     assert_eq!(get_time_since_last_answer(), Duration::from_millis(1));
     client.search("zzzz").await.unwrap();
     let delay_ms = get_time_since_last_answer().as_millis();
-    assert!(delay_ms > 0 && delay_ms % 50 == 0, "{delay_ms}");
+    assert!(delay_ms > 0 && delay_ms % 25 == 0, "{delay_ms}");
 }
 
 #[test]

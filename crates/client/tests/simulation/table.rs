@@ -6,7 +6,7 @@ use std::time::Duration;
 use tpir_client::ClientConfig;
 use tpir_pir::{GROUP_ROW_COUNT, OperatorId, PLANE_COUNT, add_row, compute_reference_answer};
 use tpir_protocol::deployment::OperatorDescriptor;
-use tpir_search::{ROOT_KEY, build_index};
+use tpir_search::{IndexBuilder, VocabularyTrainer};
 use tpir_table::synthetic::{generate_key, generate_value, parse_key};
 use tpir_table::{
     Blob, DEFAULT_MAX_VALUE_BYTES, Dictionary, Directory, Geometry, LEVELS_PER_TIER, LayoutId, Manifest,
@@ -29,9 +29,9 @@ pub static SIGNER: LazyLock<ManifestSigner> = LazyLock::new(|| ManifestSigner::n
 pub enum Table {
     #[default]
     Untitled,
-    /// Has a search index of two levels. Every version adds titles, which moves the boundaries of its leaves.
+    /// Has a search index. Every version adds titles and has another vocabulary.
     Titled,
-    /// The row of one leaf is signed but does not parse.
+    /// Every tenth row of the index is signed but does not parse.
     TitledWithMalformedRow,
 }
 
@@ -126,13 +126,18 @@ fn build_version(table: Table, version: u64) -> Version {
     let record_rows = place_records(&directory, records);
 
     let title_count = if table == Table::Untitled { 0 } else { TITLE_COUNT + 7 * version };
-    let pages = build_index((0..title_count).map(|index| (generate_key(index).into_bytes(), format_title(index))));
-    let mut index_rows =
-        place_records(&directory, pages.unwrap().into_iter().map(|page| Record::new(page.key, page.value)));
+    let titled_records = Vec::from_iter(
+        (0..title_count)
+            .map(|index| Record { title: Some(format_title(index)), ..Record::new(generate_key(index), "") }),
+    );
+    let mut trainer = VocabularyTrainer::default();
+    titled_records.iter().for_each(|record| trainer.add_record(record));
+    let builder = IndexBuilder::new(trainer.train_vocabulary(title_count));
+    titled_records.iter().for_each(|record| builder.add_record(record));
+    let (vocabulary_page, lists) = builder.finalize_index();
+    let mut index_rows = place_records(&directory, lists.into_iter());
     if table == Table::TitledWithMalformedRow {
-        let root_row_index = directory.locate_variable_time(&ROOT_KEY) as usize;
-        let rows = index_rows.iter_mut().enumerate().filter(|(index, row)| *index != root_row_index && !row.is_empty());
-        rows.take(1).for_each(|(_, row)| row.fill(0xFF));
+        index_rows.iter_mut().step_by(10).for_each(|row| row.fill(0xFF));
     }
     let index_block_count = index_rows.iter().map(Vec::len).max().unwrap().div_ceil(64).max(1) as u32;
 
@@ -140,7 +145,8 @@ fn build_version(table: Table, version: u64) -> Version {
         |public_page| MatrixMetadata { directory: directory.clone(), dictionary: Dictionary::default(), public_page };
     let (records_manifest, records) = build_matrix(GEOMETRY, create_metadata(Blob::default()), record_rows);
     let index_geometry = Geometry { row_block_count: index_block_count, ..GEOMETRY };
-    let public_page = Blob::pack(&format_public_page(version)).unwrap();
+    let public_page = if table == Table::Untitled { format_public_page(version) } else { vocabulary_page };
+    let public_page = Blob::pack(&public_page).unwrap();
     let (index_manifest, index) = build_matrix(index_geometry, create_metadata(public_page), index_rows);
     let matrices = PerMatrix { records: records_manifest, index: index_manifest };
     let genesis = Manifest::create_genesis(TABLE_ID, LayoutId([4; 16]), DEFAULT_MAX_VALUE_BYTES, matrices);

@@ -10,8 +10,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use rayon::prelude::*;
+use tpir_search::{IndexBuilder, TRAINING_SAMPLE_COUNT, Vocabulary, VocabularyTrainer};
 use tpir_store::{StagedTable, TableBuilder};
 use tpir_table::{
     Blob, Dictionary, Geometry, MatrixId, MatrixManifest, MatrixMetadata, MatrixSize, MatrixState, PerMatrix, Record,
@@ -19,14 +19,15 @@ use tpir_table::{
 };
 
 use self::matrix_plan::MatrixPlan;
-use crate::index::{IndexedFields, build_index};
 
 /// Bounds the training sample of a table of tiny records.
 const MAX_SAMPLE_RECORD_COUNT: usize = 100_000;
+/// Each task counts words in a map of its own, and merging the maps costs more than filling them.
+const VOCABULARY_TASK_COUNT: usize = 64;
 
 /// The user and credential records of a table, with distinct keys, in chunks of any size: one record, or one row.
 ///
-/// Every chunk is read once, and some once more for training. An error from `read_chunk` stops the build.
+/// Every chunk is read once, and some up to twice more for training. An error from `read_chunk` stops the build.
 pub struct RecordSource<'a> {
     pub chunk_count: usize,
     pub read_chunk: &'a (dyn Fn(usize) -> Result<Vec<Record>> + Sync),
@@ -42,15 +43,15 @@ impl TablePlan {
     /// `row_bytes` overrides the automatic row width of the records matrix. The compressed records wait in an unlinked
     /// file in `spill_directory`.
     pub fn new(source: &RecordSource, row_bytes: Option<u32>, spill_directory: &Path) -> Result<Self> {
-        let dictionary = Dictionary::train(&sample_records(source)?);
-        let (index_entries, largest_value_bytes) = (Mutex::new(Vec::new()), AtomicU32::new(0));
+        let (sample, record_count) = sample_records(source)?;
+        let (dictionary, vocabulary) =
+            rayon::join(move || Dictionary::train(&sample), || train_vocabulary(source, record_count));
+        let (index_builder, largest_value_bytes) = (IndexBuilder::new(vocabulary?), AtomicU32::new(0));
         let read_chunk = |chunk_index| {
             let records = (source.read_chunk)(chunk_index)?;
             for record in &records {
                 largest_value_bytes.fetch_max(record.value.len().try_into()?, Ordering::Relaxed);
-                if let Some(fields) = IndexedFields::from_record(record) {
-                    index_entries.lock().push((record.key.clone(), fields));
-                }
+                index_builder.add_record(record);
             }
             Ok(records)
         };
@@ -58,12 +59,10 @@ impl TablePlan {
         let records =
             MatrixPlan::new(MatrixId::Records, &source, dictionary, Blob::default(), row_bytes, spill_directory)?;
 
-        let mut index_entries = index_entries.into_inner();
-        index_entries.par_sort_unstable_by(|(left_key, _), (right_key, _)| left_key.cmp(right_key));
-        let content = build_index(index_entries)?;
-        let read_chunk = |record_index: usize| Ok(vec![content.records[record_index].clone()]);
-        let source = RecordSource { chunk_count: content.records.len(), read_chunk: &read_chunk };
-        let public_page = content.public_page.clone();
+        let (public_page, index_records) = index_builder.finalize_index();
+        let read_chunk = |record_index: usize| Ok(vec![index_records[record_index].clone()]);
+        let source = RecordSource { chunk_count: index_records.len(), read_chunk: &read_chunk };
+        let public_page = Blob::pack(&public_page)?;
         let index =
             MatrixPlan::new(MatrixId::Index, &source, Dictionary::default(), public_page, None, spill_directory)?;
         Ok(Self { matrices: PerMatrix { records, index }, largest_value_bytes: largest_value_bytes.into_inner() })
@@ -102,22 +101,44 @@ impl TablePlan {
     }
 }
 
-/// Returns the user records of chunks from all over `source`. The same source gives the same sample.
-fn sample_records(source: &RecordSource) -> Result<Vec<Record>> {
-    let index_bit_count = source.chunk_count.next_power_of_two().trailing_zeros();
-    // Every prefix of the bit-reversed order is spread evenly.
-    let chunk_indices = (0..1usize << index_bit_count)
-        .map(|index| index.reverse_bits().unbounded_shr(usize::BITS - index_bit_count))
-        .filter(|&chunk_index| chunk_index < source.chunk_count);
-    let (mut sample, mut sample_bytes) = (Vec::new(), 0);
-    for chunk_index in chunk_indices {
+/// Returns the indices below `chunk_count` in bit-reversed order, every prefix of which is spread evenly.
+fn spread_chunk_indices(chunk_count: usize) -> impl Iterator<Item = usize> {
+    let index_bit_count = chunk_count.next_power_of_two().trailing_zeros();
+    (0..1usize << index_bit_count)
+        .map(move |index| index.reverse_bits().unbounded_shr(usize::BITS - index_bit_count))
+        .filter(move |&chunk_index| chunk_index < chunk_count)
+}
+
+/// Returns the user records of chunks from all over `source`, and an estimate of its record count. The same source
+/// gives the same sample.
+fn sample_records(source: &RecordSource) -> Result<(Vec<Record>, usize)> {
+    let (mut sample, mut sample_bytes, mut read_count) = (Vec::new(), 0, 0);
+    for chunk_index in spread_chunk_indices(source.chunk_count) {
         for record in (source.read_chunk)(chunk_index)?.into_iter().filter(|record| is_user_key(&record.key)) {
             sample_bytes += record.value.len();
             sample.push(record);
         }
+        read_count += 1;
         if sample_bytes >= Dictionary::SAMPLE_BYTES || sample.len() >= MAX_SAMPLE_RECORD_COUNT {
             break;
         }
     }
-    Ok(sample)
+    let record_count = sample.len() * source.chunk_count / read_count.max(1);
+    Ok((sample, record_count))
+}
+
+/// Reads a larger sample than the dictionary's, and keeps only the counts of its words.
+fn train_vocabulary(source: &RecordSource, record_count: usize) -> Result<Vocabulary> {
+    let sampled_chunk_count = (TRAINING_SAMPLE_COUNT * source.chunk_count).div_ceil(record_count.max(1));
+    let chunk_indices = Vec::from_iter(spread_chunk_indices(source.chunk_count).take(sampled_chunk_count));
+    let count_words = |chunk_indices: &[usize]| {
+        let mut trainer = VocabularyTrainer::default();
+        for &chunk_index in chunk_indices {
+            (source.read_chunk)(chunk_index)?.iter().for_each(|record| trainer.add_record(record));
+        }
+        anyhow::Ok(trainer)
+    };
+    let trainers = chunk_indices.par_chunks(chunk_indices.len() / VOCABULARY_TASK_COUNT + 1).map(count_words);
+    let trainer = trainers.try_reduce(VocabularyTrainer::default, |left, right| Ok(left.merge_counts(right)))?;
+    Ok(trainer.train_vocabulary(record_count as u64))
 }

@@ -10,13 +10,13 @@ use tpir_placement::{Edit, PlacementError};
 use tpir_protocol::edit::{
     ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_content_hash, compute_value_hash,
 };
+use tpir_search::is_searchable;
 use tpir_store::{Position, View};
 use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, TableError};
 
 use super::pacer::VersionCost;
 use super::row_width::Growth;
 use crate::config::EditSettings;
-use crate::index::IndexedFields;
 use crate::local_table::{LocalTable, Planners};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
@@ -81,7 +81,8 @@ pub fn build_batch(
     let (view, planners) = table.load_planners()?;
     ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
     let rows = RowCache::new(&view);
-    let plan = VersionPlan::new(&rows, &planners);
+    let indexer = table.indexers.load_indexer(&view)?;
+    let plan = VersionPlan::new(&rows, &planners, &indexer);
     let mut builder = BatchBuilder { view: &view, settings, plan, version, body_hashes: BTreeMap::new() };
 
     let (mut replies, mut cumulative_bytes) = (Vec::new(), [0; 2]);
@@ -222,18 +223,17 @@ impl BatchBuilder<'_> {
         let old_record = self.plan.get_record(MatrixId::Records, edit.get_key())?;
         check_precondition(edit.precondition, old_record.as_ref())
             .map_err(|error| error.with_operation_index(operation_index))?;
-        let old_fields = old_record.as_ref().and_then(IndexedFields::from_record);
-        match edit.action {
+        let (edit, new_record) = match edit.action {
             EditAction::Put(mut put) => {
                 let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
                 put.inherit_fields(old_record.as_ref());
                 put.record.validate(self.plan.max_value_bytes).map_err(convert_error)?;
-                let new_fields = IndexedFields::from_record(&put.record);
-                let edit = Edit::Put(put.into_stored_record(self.view).map_err(convert_error)?);
-                Ok(RecordEdit { edit, old_fields, new_fields })
+                let new_record = is_searchable(&put.record).then(|| put.record.clone());
+                (Edit::Put(put.into_stored_record(self.view).map_err(convert_error)?), new_record)
             }
-            EditAction::Delete(key) => Ok(RecordEdit { edit: Edit::Delete(key), old_fields, new_fields: None }),
-        }
+            EditAction::Delete(key) => (Edit::Delete(key), None),
+        };
+        Ok(RecordEdit { edit, old_record: old_record.filter(is_searchable), new_record })
     }
 
     /// Runs before the first step only, since the steps themselves raise the row count.

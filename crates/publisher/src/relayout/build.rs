@@ -13,6 +13,7 @@ use tpir_table::{MatrixId, Record, decode_row};
 use super::policy::is_worth_switching;
 use super::tail::Tail;
 use crate::build::{RecordSource, TablePlan};
+use crate::index::is_index_outdated;
 use crate::local_table::{LocalTable, Planners, build_planners};
 use crate::raft::Proposal;
 use crate::replica::Replica;
@@ -88,7 +89,9 @@ fn stage_draft(
     session
         .relayout
         .update_job(job.layout_id, |job| (job.new_layout, is_automatic) = (Some(figures), job.is_automatic));
-    if job.request.dry_run || (is_automatic && !is_worth_switching(job.old_layout, figures)) {
+    if job.request.dry_run
+        || (is_automatic && !is_worth_switching(job.old_layout, figures) && !is_index_outdated(view)?)
+    {
         return Ok(None);
     }
     ensure!(!cancellation.is_cancelled(), "the relayout was cancelled");
@@ -106,7 +109,8 @@ impl BuiltDraft {
         ensure!(is_stored, "the store no longer has the draft");
 
         let rows = RowCache::new(self.draft.get_view());
-        let mut plan = VersionPlan::new(&rows, &self.planners);
+        let indexer = table.indexers.load_indexer(self.draft.get_view())?;
+        let mut plan = VersionPlan::new(&rows, &self.planners, &indexer);
         plan.max_value_bytes = view.get_manifest().max_value_bytes;
         plan.write_records(records).context("cannot apply the edits that arrived during the relayout")?;
         let change = plan.finish(Vec::new())?;

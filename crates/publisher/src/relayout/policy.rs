@@ -1,4 +1,5 @@
-//! When the leader starts a relayout by itself: to train a dictionary, or to give up space that is mostly empty.
+//! When the leader starts a relayout by itself: to train a dictionary, to rebuild the search index, or to give up
+//! space that is mostly empty.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use tpir_store::View;
 use tpir_table::{Dictionary, Geometry, Manifest, MatrixId, MatrixSize, Record, is_user_key};
 
 use super::build::read_row_records;
+use crate::index::is_index_outdated;
 use crate::replica::Replica;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
@@ -28,6 +30,8 @@ const WASTE_RATIO: u64 = 2;
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(600);
 /// Finding out that one large record needs the space costs a whole build.
 const WASTE_CHECK_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// Limits the relayouts of a small table whose titles change constantly.
+const MIN_INDEX_LIFETIME: Duration = Duration::from_secs(60);
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 pub struct RelayoutPolicy {
@@ -35,6 +39,7 @@ pub struct RelayoutPolicy {
     evaluated_record_bytes: u64,
     geometry: Geometry,
     next_waste_check_at: Instant,
+    next_index_check_at: Instant,
     next_attempt_at: Instant,
     retry_delay: Duration,
 }
@@ -51,6 +56,7 @@ impl RelayoutPolicy {
             evaluated_record_bytes: 0,
             geometry,
             next_waste_check_at: now + RESERVATION_LIFETIME,
+            next_index_check_at: now,
             next_attempt_at: now,
             retry_delay: FIRST_RETRY_DELAY,
         })
@@ -78,6 +84,10 @@ impl RelayoutPolicy {
             if now >= self.next_waste_check_at && is_wasteful(view.get_manifest()) {
                 return Ok(view);
             }
+            let index_view = view.clone();
+            if now >= self.next_index_check_at && run_blocking(move || is_index_outdated(&index_view)).await? {
+                return Ok(view);
+            }
             if matrix.record_bytes >= MIN_RECORD_BYTES.max(2 * self.evaluated_record_bytes) {
                 let trial_view = view.clone();
                 if run_blocking(move || does_new_dictionary_help(&trial_view)).await? {
@@ -98,6 +108,7 @@ impl RelayoutPolicy {
             self.evaluated_record_bytes = manifest.matrices.records.record_bytes;
             self.next_waste_check_at =
                 now + if *phase == RelayoutPhase::Planned { WASTE_CHECK_INTERVAL } else { RESERVATION_LIFETIME };
+            self.next_index_check_at = now + MIN_INDEX_LIFETIME;
             self.retry_delay = FIRST_RETRY_DELAY;
         }
     }

@@ -206,9 +206,18 @@ fn edits_leave_the_same_search_index_as_building_it_from_their_result() {
         .iter()
         .flat_map(|row| decode_row(row).unwrap())
         .map(|stored| metadata.dictionary.decode_record(stored).unwrap());
-    let expected = tpir_search::build_index([(b"a".to_vec(), "Allergic rhinitis".into())]).unwrap();
-    assert_eq!(
-        BTreeMap::from_iter(pages.map(|page| (page.key, page.value))),
-        BTreeMap::from_iter(expected.into_iter().map(|page| (page.key, page.value))),
+    let builder = tpir_search::IndexBuilder::new(
+        tpir_search::Vocabulary::decode(&metadata.public_page.unpack().unwrap()).unwrap(),
     );
+    builder.add_record(&tpir_table::Record {
+        title: Some("Allergic rhinitis".into()),
+        ..tpir_table::Record::new("a", "")
+    });
+    let collect_lists = |records: Vec<tpir_table::Record>| {
+        let lists = records.into_iter().filter(|record| record.key != tpir_search::STATISTICS_KEY);
+        BTreeMap::from_iter(lists.map(|record| (record.key, record.value)))
+    };
+    let expected = collect_lists(builder.finalize_index().1);
+    assert!(!expected.is_empty());
+    assert_eq!(collect_lists(pages.collect()), expected);
 }

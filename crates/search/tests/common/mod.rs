@@ -1,43 +1,104 @@
-//! An index in memory, for tests and for the `evaluate` example.
+//! An index in memory, and the labelled searches. The tests and the `evaluate` example share them.
+#![allow(dead_code)]
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
-use tpir_search::{IndexError, Search, SearchResults, SearchStep, TitleChange, build_index, update_index};
+use rayon::prelude::*;
+use serde_json::Value;
+use tpir_search::{
+    IndexBuilder, IndexEdit, IndexError, Indexer, RecordChange, STATISTICS_KEY, Search, SearchResults,
+    TRAINING_SAMPLE_COUNT, Vocabulary, VocabularyTrainer, needs_rebuild, update_index,
+};
+use tpir_table::Record;
 
 pub struct MemoryIndex {
-    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub public_page: Vec<u8>,
+    pub indexer: Indexer,
+    pub values: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
 impl MemoryIndex {
-    pub fn build(titles: &[(String, String)]) -> Self {
-        let records = build_index(titles.iter().map(|(key, title)| (key.clone().into_bytes(), title.clone()))).unwrap();
-        Self { records: records.into_iter().map(|record| (record.key, record.value)).collect() }
-    }
-
-    /// Returns the number of index records that changed.
-    pub fn apply_changes(&mut self, changes: &[TitleChange]) -> Result<usize, IndexError> {
-        let edits = update_index(changes, |key| Ok::<_, IndexError>(self.records.get(key).cloned()))?;
-        for edit in &edits {
-            match &edit.value {
-                Some(value) => drop(self.records.insert(edit.key.clone(), value.clone())),
-                None => assert!(self.records.remove(&edit.key).is_some(), "an absent record was deleted"),
-            }
-        }
-        Ok(edits.len())
-    }
-
-    /// Returns the outcome and the number of lookups in each round.
-    pub fn run_search(&self, term: &str) -> (Result<SearchResults, IndexError>, Vec<usize>) {
-        let mut search = Search::new(term);
-        let mut lookup_counts = Vec::new();
-        loop {
-            let values: Vec<_> = search.list_keys().iter().map(|key| self.records.get(key).cloned()).collect();
-            lookup_counts.push(values.len());
-            match search.advance(&values) {
-                Ok(SearchStep::Continue(next)) => search = next,
-                Ok(SearchStep::Done(results)) => return (Ok(results), lookup_counts),
-                Err(error) => return (Err(error), lookup_counts),
-            }
+    pub fn build(records: &[Record]) -> Self {
+        let step = records.len().div_ceil(TRAINING_SAMPLE_COUNT).max(1);
+        let add_record = |mut trainer: VocabularyTrainer, record| {
+            trainer.add_record(record);
+            trainer
+        };
+        let trainers = records.par_iter().step_by(step).with_min_len(512).fold(VocabularyTrainer::default, add_record);
+        let trainer = trainers.reduce(VocabularyTrainer::default, VocabularyTrainer::merge_counts);
+        let builder = IndexBuilder::new(trainer.train_vocabulary(records.len() as u64));
+        records.par_iter().for_each(|record| builder.add_record(record));
+        let (public_page, index_records) = builder.finalize_index();
+        Self {
+            indexer: Indexer::new(Vocabulary::decode(&public_page).unwrap()),
+            public_page,
+            values: index_records.into_iter().map(|record| (record.key, record.value)).collect(),
         }
     }
+
+    pub fn apply_changes(&mut self, changes: &[RecordChange]) -> Vec<IndexEdit> {
+        let read_value = |key: &[u8]| Ok::<_, IndexError>(self.values.get(key).cloned());
+        let edits = update_index(&self.indexer, changes, read_value).unwrap();
+        for edit in edits.clone() {
+            match edit.value {
+                Some(value) => self.values.insert(edit.key, value),
+                None => self.values.remove(&edit.key),
+            };
+        }
+        edits
+    }
+
+    pub fn insert_records(&mut self, records: &[Record]) -> Vec<IndexEdit> {
+        let changes = records.iter().map(|record| RecordChange { old_record: None, new_record: Some(record) });
+        self.apply_changes(&changes.collect::<Vec<_>>())
+    }
+
+    pub fn delete_records(&mut self, records: &[Record]) -> Vec<IndexEdit> {
+        let changes = records.iter().map(|record| RecordChange { old_record: Some(record), new_record: None });
+        self.apply_changes(&changes.collect::<Vec<_>>())
+    }
+
+    pub fn needs_rebuild(&self) -> bool {
+        needs_rebuild(self.values.get(&STATISTICS_KEY[..]).map(Vec::as_slice)).unwrap()
+    }
+
+    pub fn run_search(&self, term: &str) -> SearchResults {
+        let vocabulary = self.indexer.get_vocabulary();
+        let search = Search::new(term, vocabulary);
+        let values: Vec<_> = search.list_keys().iter().map(|key| self.values.get(key).cloned()).collect();
+        search.rank_results(&values, vocabulary).unwrap()
+    }
+
+    /// Returns whether a fitting record is among the first five hits.
+    pub fn is_successful(&self, search: &LabelledSearch) -> bool {
+        let hits = self.run_search(&search.query).hits;
+        hits.iter().take(5).any(|hit| search.fitting_keys.iter().any(|key| key.as_bytes() == hit.key))
+    }
+}
+
+#[derive(serde::Deserialize)]
+pub struct LabelledSearch {
+    pub query: String,
+    pub kind: String,
+    pub fitting_keys: Vec<String>,
+}
+
+pub fn read_searches(path: &Path) -> Vec<LabelledSearch> {
+    std::fs::read_to_string(path).unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// Reads JSON Lines with the fields `key`, `title` and `value`, or MedQuAD's `id`, `question` and `answer`.
+pub fn read_records(path: &Path) -> Vec<Record> {
+    let parse_line = |line: &str| {
+        let object: Value = serde_json::from_str(line).unwrap();
+        let [key, title, value] = [["key", "id"], ["title", "question"], ["value", "answer"]]
+            .map(|names| names.iter().find_map(|name| object[name].as_str()).unwrap_or_default());
+        create_record(key, title, value)
+    };
+    std::fs::read_to_string(path).unwrap().par_lines().map(parse_line).collect()
+}
+
+pub fn create_record(key: &str, title: &str, value: &str) -> Record {
+    Record { title: Some(title.to_owned()), ..Record::new(key, value) }
 }

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 
 use foldhash::{HashMap, HashSet};
-use rayon::prelude::*;
 use tpir_table::Record;
 
 use super::indexer::{OwnedEntry, list_keyword_words};
@@ -50,18 +49,7 @@ pub struct VocabularyTrainer {
 }
 
 impl VocabularyTrainer {
-    /// Adds part of the sample, in parallel.
-    pub fn add_records(&mut self, records: &[Record]) {
-        let count_chunk = |chunk: &[Record]| {
-            let mut trainer = Self::default();
-            chunk.iter().for_each(|record| trainer.add_record(record));
-            trainer
-        };
-        let counts = records.par_chunks(512).map(count_chunk).reduce(Self::default, Self::merge_counts);
-        *self = std::mem::take(self).merge_counts(counts);
-    }
-
-    fn add_record(&mut self, record: &Record) {
+    pub fn add_record(&mut self, record: &Record) {
         self.sample_count += 1;
         let Some(entry) = OwnedEntry::new(record) else { return };
         let posting_bytes = measure_posting(&entry.to_ref()) as u64;
@@ -81,7 +69,8 @@ impl VocabularyTrainer {
         });
     }
 
-    fn merge_counts(mut self, mut other: Self) -> Self {
+    /// Combines parts of the sample that were counted in parallel.
+    pub fn merge_counts(mut self, mut other: Self) -> Self {
         if self.words.len() < other.words.len() {
             std::mem::swap(&mut self.words, &mut other.words);
         }

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 
 use common::{MemoryIndex, create_record};
 use rand::prelude::*;
-use tpir_index::{IndexBuilder, MAX_HIT_COUNT, MAX_INDEX_VALUE_BYTES, RecordChange, Vocabulary, split_words};
-use tpir_table::{MAX_KEY_BYTES, MAX_TITLE_BYTES, Record, SearchHints};
+use tpir_search::{MAX_HIT_COUNT, RecordChange, split_words};
+use tpir_table::{MAX_INDEX_VALUE_BYTES, MAX_KEY_BYTES, MAX_TITLE_BYTES, Record, SearchHints};
 
 /// Short words over few letters share prefixes, and their frequencies differ widely.
 fn generate_word(rng: &mut StdRng) -> String {
@@ -77,24 +77,12 @@ fn results_are_current_and_exhaustive_when_they_claim_it() {
 }
 
 #[test]
-fn index_does_not_depend_on_the_batches() {
-    let rng = &mut StdRng::seed_from_u64(4);
-    let records: Vec<Record> = (0..2000).map(|key_index| generate_record(rng, key_index)).collect();
-    let index = MemoryIndex::build(&records);
-    let mut builder = IndexBuilder::new(Vocabulary::decode(&index.public_page).unwrap());
-    records.chunks(37).for_each(|batch| builder.add_records(batch));
-    let (public_page, index_records) = builder.finalize_index();
-    assert_eq!(public_page, index.public_page);
-    assert!(index_records.into_iter().map(|record| (record.key, record.value)).eq(index.values));
-}
-
-#[test]
 fn table_without_titles_has_no_index() {
     let records =
         [Record::new("a", "Some text"), Record { title: Some("Editor".into()), ..Record::new(*b"\xFEa", "") }];
     let mut index = MemoryIndex::build(&records);
     assert!(index.public_page.is_empty() && index.values.is_empty());
-    assert!(index.delete_records(&records).edits.is_empty());
+    assert!(index.delete_records(&records).is_empty());
 }
 
 #[test]
@@ -102,7 +90,7 @@ fn edit_rewrites_only_lists_whose_postings_change() {
     let old_record = create_record("a", "Acne", "Pimples form in 2 weeks.");
     let mut index = MemoryIndex::build(std::slice::from_ref(&old_record));
     let mut count_edits = |old_record, new_record| {
-        index.apply_changes(&[RecordChange { old_record: Some(old_record), new_record: Some(new_record) }]).edits.len()
+        index.apply_changes(&[RecordChange { old_record: Some(old_record), new_record: Some(new_record) }]).len()
     };
     let renumbered = create_record("a", "Acne", "Pimples form in 3 weeks!");
     assert_eq!(count_edits(&old_record, &renumbered), 0);
@@ -141,8 +129,10 @@ fn copies_of_a_title_do_not_displace_another_title() {
 fn growth_asks_for_a_rebuild() {
     let records = create_numbered_records(300, |index| format!("Guide {index}"));
     let mut index = MemoryIndex::build(&records[..200]);
-    assert!(!index.insert_records(&records[200..299]).needs_rebuild);
-    assert!(index.insert_records(&records[299..]).needs_rebuild);
+    index.insert_records(&records[200..299]);
+    assert!(!index.needs_rebuild());
+    index.insert_records(&records[299..]);
+    assert!(index.needs_rebuild());
 }
 
 #[test]
@@ -150,14 +140,12 @@ fn deleting_the_kept_postings_of_a_list_asks_for_a_rebuild() {
     let records = create_numbered_records(2000, |index| format!("Guide {index}"));
     let mut index = MemoryIndex::build(&records);
     let mut deleted_count = 0;
-    loop {
+    while !index.needs_rebuild() {
         let results = index.run_search("guide");
         assert!(!results.hits.is_empty() && !results.is_exhaustive);
         let record = records.iter().find(|record| record.key == results.hits[0].key).unwrap();
         deleted_count += 1;
-        if index.delete_records(std::slice::from_ref(record)).needs_rebuild {
-            break;
-        }
+        index.delete_records(std::slice::from_ref(record));
     }
     assert!((50..500).contains(&deleted_count), "{deleted_count} deletions");
 }

@@ -2,10 +2,10 @@
 
 use foldhash::HashMap;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
-use tpir_table::{INDEX_KEY_PREFIX, Record};
+use tpir_table::Record;
 
 use super::indexer::{Indexer, OwnedEntry, OwnedPosting};
+use super::statistics::{STATISTICS_KEY, Statistics};
 use super::truncation::{LIST_BYTES, is_text_posting, measure_posting, select_postings};
 use crate::IndexError;
 use crate::list::{ListKey, PostingList};
@@ -25,55 +25,20 @@ pub struct IndexEdit {
     pub value: Option<Vec<u8>>,
 }
 
-#[derive(Default)]
-pub struct IndexUpdate {
-    /// Sorted by key, with at most one edit for each.
-    pub edits: Vec<IndexEdit>,
-    /// Whether this update changed titles or hints, and a rebuild would now give clearly better results.
-    pub needs_rebuild: bool,
-}
-
-/// How far the table has moved from the one that the index was built for. Only the publisher reads this record.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Statistics {
-    built_record_count: u64,
-    /// Insertions, deletions and changes of titles or hints.
-    change_count: u64,
-    /// Truncated lists that deletions have nearly emptied, and title lists that lost a title.
-    degraded_list_count: u64,
-}
-
-impl Statistics {
-    pub const KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0];
-
-    pub fn new(built_record_count: u64) -> Self {
-        Self { built_record_count, ..Self::default() }
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a Vec has no limit")
-    }
-
-    fn needs_rebuild(&self) -> bool {
-        const MIN_CHANGE_COUNT: u64 = 32;
-        self.change_count >= MIN_CHANGE_COUNT.max(self.built_record_count / 2)
-            || self.degraded_list_count > self.built_record_count / 10_000
-    }
-}
-
 enum ListChange {
     Remove(OwnedPosting),
     Insert(OwnedPosting),
 }
 
-/// Returns the edits that bring the index up to date with `changes`, which apply in order.
+/// Returns the edits that bring the index up to date with `changes`, which apply in order. They are
+/// sorted by key, with at most one for each.
 ///
 /// `read_value` returns the value of a record of the index matrix. It is called in parallel, once for each key.
 pub fn update_index<E: From<IndexError> + Send>(
     indexer: &Indexer,
     changes: &[RecordChange],
     read_value: impl Fn(&[u8]) -> Result<Option<Vec<u8>>, E> + Sync,
-) -> Result<IndexUpdate, E> {
+) -> Result<Vec<IndexEdit>, E> {
     let list_changes: Vec<_> = changes.par_iter().map(|change| list_changes(indexer, change)).collect();
     let mut lists: HashMap<ListKey, Vec<ListChange>> = HashMap::default();
     for (key, change) in list_changes.into_iter().flatten() {
@@ -87,25 +52,20 @@ pub fn update_index<E: From<IndexError> + Send>(
     let outcomes: Vec<(Option<IndexEdit>, bool)> =
         Vec::from_iter(lists).into_par_iter().map(update_list).collect::<Result<_, E>>()?;
     let degraded_list_count = outcomes.iter().filter(|(_, is_degraded)| *is_degraded).count();
-    let mut update =
-        IndexUpdate { edits: outcomes.into_iter().filter_map(|(edit, _)| edit).collect(), needs_rebuild: false };
+    let mut edits: Vec<IndexEdit> = outcomes.into_iter().filter_map(|(edit, _)| edit).collect();
 
     let changes_entry = |change: &&RecordChange| {
         change.old_record.and_then(OwnedEntry::new) != change.new_record.and_then(OwnedEntry::new)
     };
     let change_count = changes.par_iter().filter(changes_entry).count();
     if change_count + degraded_list_count > 0 {
-        let mut statistics: Statistics = match read_value(&Statistics::KEY)? {
-            Some(value) => postcard::from_bytes(&value).map_err(|_| IndexError::MalformedRecord)?,
-            None => Statistics::default(),
-        };
+        let mut statistics = Statistics::decode(read_value(&STATISTICS_KEY)?.as_deref())?;
         statistics.change_count += change_count as u64;
         statistics.degraded_list_count += degraded_list_count as u64;
-        update.needs_rebuild = statistics.needs_rebuild();
-        update.edits.push(IndexEdit { key: Statistics::KEY.to_vec(), value: Some(statistics.encode()) });
+        edits.push(IndexEdit { key: STATISTICS_KEY.to_vec(), value: Some(statistics.encode()) });
     }
-    update.edits.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
-    Ok(update)
+    edits.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    Ok(edits)
 }
 
 fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListChange)> {

@@ -2,6 +2,7 @@
 
 mod build;
 mod indexer;
+mod statistics;
 mod text_terms;
 mod training;
 mod truncation;
@@ -9,6 +10,6 @@ mod update;
 
 pub use build::IndexBuilder;
 pub use indexer::{Indexer, is_searchable};
+pub use statistics::{STATISTICS_KEY, needs_rebuild};
 pub use training::{TRAINING_SAMPLE_COUNT, VocabularyTrainer};
-pub use truncation::MAX_INDEX_VALUE_BYTES;
-pub use update::{IndexEdit, IndexUpdate, RecordChange, update_index};
+pub use update::{IndexEdit, RecordChange, update_index};

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use common::{MemoryIndex, create_record, read_records, read_searches};
-use tpir_index::{IndexError, LOOKUP_COUNT, Search, Vocabulary, measure_planning_delay};
+use tpir_search::{IndexError, LOOKUP_COUNT, Search, Vocabulary, measure_round_delay};
 use tpir_table::{Record, SearchHints};
 
 fn create_indexes(records: &[Record]) -> [MemoryIndex; 2] {
@@ -156,12 +156,12 @@ fn every_term_has_the_same_number_of_lookups() {
 }
 
 #[test]
-fn planning_delay_grows_in_steps_on_a_slow_device() {
+fn round_delay_grows_in_steps_on_a_slow_device() {
     let measure_delay = |step_us| {
         let now = Cell::new(Duration::ZERO);
-        measure_planning_delay(&Vocabulary::default(), || now.replace(now.get() + Duration::from_micros(step_us)))
+        measure_round_delay(|| now.replace(now.get() + Duration::from_micros(step_us)))
     };
-    assert_eq!([0, 1_900, 9_000].map(measure_delay), [10, 10, 50].map(Duration::from_millis));
+    assert_eq!([0, 1_500, 9_000].map(measure_delay), [25, 25, 150].map(Duration::from_millis));
 }
 
 #[test]

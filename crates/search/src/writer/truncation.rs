@@ -3,14 +3,12 @@
 use std::cmp::Reverse;
 
 use foldhash::HashMap;
+use tpir_table::MAX_INDEX_VALUE_BYTES;
 
 use crate::list::{ABBREVIATION_STRENGTH, Entry, ListKey, ListKind, Posting};
 
 /// The capacity of every list but a title list, before compression.
 pub(super) const LIST_BYTES: usize = 4096;
-
-/// The capacity of a title list. It is built about a third full, so that a distinct title practically always fits.
-pub const MAX_INDEX_VALUE_BYTES: usize = 6144;
 
 const HEADER_BYTES: usize = 2;
 
@@ -68,6 +66,7 @@ pub(super) fn select_postings(key: &ListKey, postings: &[Posting]) -> Selection 
     }
     turns.sort_by_key(|&(turn, _)| turn);
 
+    // A title list is built about a third full, so that a distinct title practically always fits.
     let capacity = if is_title_list { MAX_INDEX_VALUE_BYTES } else { LIST_BYTES };
     let mut selection = Selection { is_kept: vec![false; postings.len()], is_truncated: false, loses_title: false };
     let mut list_bytes = HEADER_BYTES;

@@ -1,0 +1,40 @@
+//! How far the table has moved from the one that the index was built for. Only the publisher reads this record.
+
+use serde::{Deserialize, Serialize};
+use tpir_table::INDEX_KEY_PREFIX;
+
+use crate::IndexError;
+
+pub const STATISTICS_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0];
+
+/// Fewer records are found as well without a vocabulary.
+const MIN_CHANGE_COUNT: u64 = 32;
+
+/// An index tolerates one degraded list for this many records.
+const RECORDS_PER_DEGRADED_LIST: u64 = 10_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Statistics {
+    pub built_record_count: u64,
+    /// Insertions, deletions and changes of titles or hints.
+    pub change_count: u64,
+    /// Truncated lists that deletions have nearly emptied, and title lists that lost a title.
+    pub degraded_list_count: u64,
+}
+
+impl Statistics {
+    pub fn decode(value: Option<&[u8]>) -> Result<Self, IndexError> {
+        value.map_or(Ok(Self::default()), postcard::from_bytes).map_err(|_| IndexError::MalformedRecord)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a Vec has no limit")
+    }
+}
+
+/// Returns whether a rebuild would give clearly better results. `value` is that of [`STATISTICS_KEY`].
+pub fn needs_rebuild(value: Option<&[u8]>) -> Result<bool, IndexError> {
+    let Statistics { built_record_count, change_count, degraded_list_count } = Statistics::decode(value)?;
+    Ok(change_count >= MIN_CHANGE_COUNT.max(built_record_count / 2)
+        || degraded_list_count > built_record_count / RECORDS_PER_DEGRADED_LIST)
+}
