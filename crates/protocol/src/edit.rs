@@ -65,6 +65,8 @@ pub struct Operation {
     pub precondition: Option<Precondition>,
     /// Confirms a put whose record is so large that it makes every lookup much larger.
     pub allow_wider_rows: bool,
+    /// A record that is not in the search index yet enters it only at the next relayout.
+    pub defer_index: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,7 +87,7 @@ pub enum Precondition {
 
 impl Operation {
     pub fn new(key: impl Into<String>, action: Action) -> Self {
-        Self { key: key.into(), action, precondition: None, allow_wider_rows: false }
+        Self { key: key.into(), action, precondition: None, allow_wider_rows: false, defer_index: false }
     }
 
     /// Replaces the whole record, so a `title` of `None` removes the title.
@@ -135,6 +137,8 @@ struct WireOperation {
     if_content_hash: Option<HexHash>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     allow_wider_rows: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    defer_index: bool,
 }
 
 impl TryFrom<Object<WireOperation>> for Operation {
@@ -163,12 +167,18 @@ impl TryFrom<Object<WireOperation>> for Operation {
             (false, false, hash) => hash.map(Precondition::ContentHash),
             _ => return Err("if_absent, if_present and if_content_hash are mutually exclusive".into()),
         };
-        Ok(Self { key: wire.key, action, precondition, allow_wider_rows: wire.allow_wider_rows })
+        Ok(Self {
+            key: wire.key,
+            action,
+            precondition,
+            allow_wider_rows: wire.allow_wider_rows,
+            defer_index: wire.defer_index,
+        })
     }
 }
 
 impl From<Operation> for WireOperation {
-    fn from(Operation { key, action, precondition, allow_wider_rows }: Operation) -> Self {
+    fn from(Operation { key, action, precondition, allow_wider_rows, defer_index }: Operation) -> Self {
         let (op, title, keep_title, value_base64) = match action {
             Action::Put { title, keep_title, value } => {
                 (OperationKind::Put, title, keep_title, Some(BASE64.encode(value)))
@@ -192,6 +202,7 @@ impl From<Operation> for WireOperation {
             if_present,
             if_content_hash,
             allow_wider_rows,
+            defer_index,
         }
     }
 }
@@ -276,6 +287,10 @@ pub struct TableInfo {
     /// The compression `Dictionary`, in the format of [`crate::encode`].
     #[serde(rename = "dictionary_base64", with = "base64_bytes")]
     pub dictionary: Vec<u8>,
+    /// The records added with [`Operation::defer_index`] since the last relayout.
+    pub unindexed_record_count: u64,
+    /// Whether automatic relayouts are on and the leader has receipts from all seven mirrors.
+    pub can_relayout: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tpir_search::{Indexer, STATISTICS_KEY, Vocabulary};
 use tpir_store::View;
-use tpir_table::{Blob, MatrixId};
+use tpir_table::{Blob, INDEX_KEY_PREFIX, MatrixId, Record};
+
+/// The record of the index matrix that counts the records added with `defer_index`. A relayout drops it.
+const UNINDEXED_COUNT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFF];
 
 /// Keeps the indexer of the last public page, which changes only in a relayout. Clones share it.
 #[derive(Clone, Default)]
@@ -26,8 +29,21 @@ impl IndexerCache {
     }
 }
 
-/// Returns whether so many titles have changed that a relayout would improve the results of searches. Blocks.
+/// Returns an upper bound on the searchable records that the index lacks. Blocks.
+pub fn read_unindexed_count(view: &View) -> Result<u64> {
+    let Some(record) = view.read_record(MatrixId::Index, &UNINDEXED_COUNT_KEY)? else { return Ok(0) };
+    Ok(u64::from_le_bytes(record.value.try_into().ok().context("the count of unindexed records is malformed")?))
+}
+
+pub fn create_unindexed_count_record(count: u64) -> Record {
+    Record::new(UNINDEXED_COUNT_KEY, count.to_le_bytes())
+}
+
+/// Returns whether a relayout would improve the results of searches. Blocks.
 pub fn is_index_outdated(view: &View) -> Result<bool> {
+    if read_unindexed_count(view)? > 0 {
+        return Ok(true);
+    }
     let statistics = view.read_record(MatrixId::Index, &STATISTICS_KEY)?;
     Ok(tpir_search::needs_rebuild(statistics.as_ref().map(|record| &record.value[..]))?)
 }

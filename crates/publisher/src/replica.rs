@@ -78,6 +78,11 @@ impl Replica {
         self.source.wait_for_receipts(version, self.config.edits.ack_quorum).await;
     }
 
+    /// Returns whether a relayout may start without the owner's request, and every operator could take part.
+    pub fn can_relayout(&self) -> bool {
+        self.config.edits.automatic_relayout && self.source.get_receipt_versions().iter().all(Option::is_some)
+    }
+
     pub fn get_status(&self) -> ReplicaStatus {
         let version = self.table.store.get_position().map(|position| position.version);
         ReplicaStatus {

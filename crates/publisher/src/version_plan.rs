@@ -10,6 +10,8 @@ use tpir_search::{IndexEdit, Indexer, RecordChange, is_searchable, update_index}
 use tpir_store::View;
 use tpir_table::{Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError};
 
+use crate::index::{create_unindexed_count_record, read_unindexed_count};
+
 /// The limit on the rows that a [`RowCache`] keeps of each matrix.
 const MAX_CACHED_BYTES: usize = 128 << 20;
 
@@ -25,6 +27,9 @@ pub struct VersionPlan<'a> {
     view: &'a View,
     plans: PerMatrix<Plan<'a>>,
     indexer: &'a Indexer,
+    /// The changes of committed edits that the index does not reflect yet. Updating a list once serves them all.
+    pending_changes: Vec<RecordPair>,
+    deferred_count: u64,
     pub max_value_bytes: u32,
 }
 
@@ -36,12 +41,21 @@ pub struct RecordEdit {
     pub old_record: Option<Record>,
     /// `None` if it is deleted or not searchable.
     pub new_record: Option<Record>,
+    /// A record that is not in the search index stays out of it until the next relayout.
+    pub defer_index: bool,
 }
 
 /// Edits that are placed, but not yet part of their plan.
 pub struct PreparedEdits {
-    requests: PerMatrix<PreparedRequest>,
+    pub records: PreparedRequest,
+    /// Set by [`VersionPlan::prepare_index`].
+    index: Option<PreparedRequest>,
+    changes: Vec<RecordPair>,
+    deferred_count: u64,
 }
+
+/// A searchable record before and after an edit.
+type RecordPair = (Option<Record>, Option<Record>);
 
 #[derive(Debug, thiserror::Error)]
 pub enum PlanError {
@@ -85,6 +99,8 @@ impl<'a> VersionPlan<'a> {
             view,
             plans: PerMatrix::from_fn(|matrix| planners[matrix].start_plan(&*rows.readers[matrix])),
             indexer,
+            pending_changes: Vec::new(),
+            deferred_count: 0,
             max_value_bytes: view.get_manifest().max_value_bytes,
         }
     }
@@ -106,7 +122,7 @@ impl<'a> VersionPlan<'a> {
         record.map_err(|error| PlanError::Storage(error.into()))
     }
 
-    /// The size of the rows that the version rewrites, in both matrices.
+    /// The size of the rows that the version rewrites, in both matrices, without the pending index changes.
     pub fn count_changed_bytes(&self) -> usize {
         self.plans.values().map(Plan::changed_bytes).sum()
     }
@@ -117,7 +133,7 @@ impl<'a> VersionPlan<'a> {
             let old_record = self.get_record(MatrixId::Records, &key)?.filter(is_searchable);
             let stored = record.as_ref().map(|record| self.get_dictionary().encode_record(record)).transpose()?;
             let edit = stored.map_or(Edit::Delete(key), Edit::Put);
-            Ok(RecordEdit { edit, old_record, new_record: record.filter(is_searchable) })
+            Ok(RecordEdit { edit, old_record, new_record: record.filter(is_searchable), defer_index: false })
         };
         let edits = records.into_par_iter().map(create_edit).collect::<Result<_, PlanError>>()?;
         let prepared = self.prepare_edits(edits)?;
@@ -125,26 +141,56 @@ impl<'a> VersionPlan<'a> {
         Ok(())
     }
 
-    /// Places `edits`, whose keys are distinct, and their changes to the search index.
+    /// Places `edits`, whose keys are distinct, in the records matrix.
     pub fn prepare_edits(&self, edits: Vec<RecordEdit>) -> Result<PreparedEdits, PlanError> {
-        let split_edit = |RecordEdit { edit, old_record, new_record }| (edit, (old_record, new_record));
-        let (record_edits, record_pairs): (Vec<_>, Vec<_>) = edits.into_iter().map(split_edit).unzip();
-        let changes =
-            Vec::from_iter(record_pairs.iter().filter(|(old_record, new_record)| old_record != new_record).map(
-                |(old_record, new_record)| RecordChange {
-                    old_record: old_record.as_ref(),
-                    new_record: new_record.as_ref(),
-                },
-            ));
-        let (records, index) =
-            rayon::join(|| self.plans.records.prepare_request(record_edits), || self.prepare_index(&changes));
-        Ok(PreparedEdits { requests: PerMatrix { records: records?, index: index? } })
+        let (mut record_edits, mut changes, mut deferred_count) = (Vec::new(), Vec::new(), 0);
+        for RecordEdit { edit, old_record, new_record, defer_index } in edits {
+            record_edits.push(edit);
+            // Deferring only additions leaves the index incomplete, but never with an entry of a former record.
+            if defer_index && old_record.is_none() {
+                deferred_count += u64::from(new_record.is_some());
+            } else if old_record != new_record {
+                changes.push((old_record, new_record));
+            }
+        }
+        let records = self.plans.records.prepare_request(record_edits)?;
+        Ok(PreparedEdits { records, index: None, changes, deferred_count })
+    }
+
+    /// Places the index changes of `edits` now instead of later, and returns the size of the rows that they rewrite.
+    pub fn prepare_index(&self, edits: &mut PreparedEdits) -> Result<usize, PlanError> {
+        if edits.changes.is_empty() {
+            return Ok(0);
+        }
+        let request = self.place_index_changes(self.pending_changes.iter().chain(&edits.changes))?;
+        Ok(edits.index.insert(request).count_changed_bytes())
     }
 
     /// Adds `edits`, which must have been prepared since this plan last changed.
     pub fn commit_edits(&mut self, edits: PreparedEdits) {
-        self.plans.records.commit_request(edits.requests.records);
-        self.plans.index.commit_request(edits.requests.index);
+        self.plans.records.commit_request(edits.records);
+        self.deferred_count += edits.deferred_count;
+        match edits.index {
+            Some(request) => {
+                self.plans.index.commit_request(request);
+                self.pending_changes.clear();
+            }
+            None => self.pending_changes.extend(edits.changes),
+        }
+    }
+
+    pub fn count_pending_index_changes(&self) -> usize {
+        self.pending_changes.len()
+    }
+
+    /// Applies the pending changes to the search index.
+    pub fn flush_index_changes(&mut self) -> Result<(), PlanError> {
+        let changes = std::mem::take(&mut self.pending_changes);
+        if !changes.is_empty() {
+            let request = self.place_index_changes(changes.iter())?;
+            self.plans.index.commit_request(request);
+        }
+        Ok(())
     }
 
     /// See [`Plan::reserve`].
@@ -152,16 +198,25 @@ impl<'a> VersionPlan<'a> {
         Ok(self.plans.records.reserve(record_count, stored_bytes)?)
     }
 
-    pub fn finish(self, requests: Vec<RequestRecord>) -> Result<TableChange, PlanError> {
-        let PerMatrix { records, index } = self.plans;
-        let (records, index) = rayon::join(|| records.finish(), || index.finish());
-        let matrices = PerMatrix { records: records?, index: index? };
+    pub fn finish(mut self, requests: Vec<RequestRecord>) -> Result<TableChange, PlanError> {
+        self.flush_index_changes()?;
+        if self.deferred_count > 0 {
+            let count = read_unindexed_count(self.view).map_err(PlanError::Storage)? + self.deferred_count;
+            let record = StoredRecord::from_uncompressed(&create_unindexed_count_record(count));
+            self.plans.index.add_request([Edit::Put(record)])?;
+        }
+        let matrices = self.plans.try_map(|_, plan| plan.finish())?;
         Ok(TableChange { max_value_bytes: self.max_value_bytes, matrices, requests })
     }
 
-    fn prepare_index(&self, changes: &[RecordChange]) -> Result<PreparedRequest, PlanError> {
+    fn place_index_changes<'b>(
+        &self,
+        pairs: impl Iterator<Item = &'b RecordPair>,
+    ) -> Result<PreparedRequest, PlanError> {
+        let changes =
+            Vec::from_iter(pairs.map(|(old, new)| RecordChange { old_record: old.as_ref(), new_record: new.as_ref() }));
         let read_value = |key: &[u8]| anyhow::Ok(self.get_record(MatrixId::Index, key)?.map(|record| record.value));
-        let edits = update_index(self.indexer, changes, read_value).map_err(PlanError::Storage)?;
+        let edits = update_index(self.indexer, &changes, read_value).map_err(PlanError::Storage)?;
         let dictionary = &self.view.get_metadata().index.dictionary;
         let encode_edit = |IndexEdit { key, value }| match value {
             Some(value) => dictionary.encode_record(&Record::new(key, value)).map(Edit::Put),
@@ -169,12 +224,6 @@ impl<'a> VersionPlan<'a> {
         };
         let edits: Vec<Edit> = edits.into_par_iter().map(encode_edit).collect::<Result<_, _>>()?;
         Ok(self.plans.index.prepare_request(edits)?)
-    }
-}
-
-impl PreparedEdits {
-    pub fn get_requests(&self) -> &PerMatrix<PreparedRequest> {
-        &self.requests
     }
 }
 

@@ -7,13 +7,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tpir_editor::{
-    ApiClient, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
+    ApiClient, ApiError, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
 };
+use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 
+use super::relayout::follow_job;
 use crate::editing::{EditorArguments, run_editor_task, start_progress};
 
 /// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The first attempt may join a relayout that began before the last records were written.
+const MAX_RELAYOUT_COUNT: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -67,9 +71,38 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                         counts.count_edits()
                     )
                 })?;
+            progress.finish_and_clear();
+            version = version.max(index_deferred_records(&client).await?.unwrap_or(0));
         }
         print_summary(&arguments, counts, version)
     })
+}
+
+/// Runs a relayout if the search index lacks records, and then returns a version in which it has them.
+async fn index_deferred_records(client: &ApiClient) -> Result<Option<u64>> {
+    let mut reason = "other imports or changes of leader interrupted each relayout".to_owned();
+    let mut table = client.get_table_info().await?;
+    if table.unindexed_record_count == 0 {
+        return Ok(None);
+    }
+    for _ in 0..MAX_RELAYOUT_COUNT {
+        if !table.can_relayout {
+            reason = "a relayout needs all seven operators, and edits.automatic_relayout".into();
+            break;
+        }
+        let phase = follow_job(client, RelayoutRequest::default()).await?.map(|job| job.phase);
+        if let Some(RelayoutPhase::Failed { error }) = phase {
+            reason = format!("the relayout failed: {error}");
+        }
+        table = client.get_table_info().await?;
+        if table.unindexed_record_count == 0 {
+            return Ok(Some(table.version));
+        }
+    }
+    Err(ApiError::Unavailable(reason)).context(format!(
+        "every record is written, but searches miss {} of them until `tpir table relayout` succeeds",
+        table.unindexed_record_count
+    ))
 }
 
 async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments) -> Result<ImportPlan> {

@@ -59,7 +59,7 @@ pub fn run(Arguments { dry_run, row_bytes, allow_missing_operators, editor }: Ar
 }
 
 /// Returns the job's last known state once it has ended or its layout is in use, or `None` if it was lost.
-async fn follow_job(client: &ApiClient, request: RelayoutRequest) -> Result<Option<RelayoutJob>> {
+pub(super) async fn follow_job(client: &ApiClient, request: RelayoutRequest) -> Result<Option<RelayoutJob>> {
     let Some(mut job) = client.start_relayout(request).await?.job else { bail!("the publisher started no relayout") };
     let (progress, mut logged_step) = (start_progress("relayout", None), String::new());
     while job.phase.is_running() {

@@ -10,12 +10,12 @@ const MAX_BATCH_CONTENT_BYTES: u64 = 1 << 20;
 /// The limit on the total width of the rows that a request's keys map to.
 const MAX_BATCH_ROW_BYTES: u64 = 2 << 20;
 /// The limit on the estimated total width of the search index rows that a request rewrites. It is high because the
-/// titles of one request share index pages.
-const MAX_BATCH_INDEX_BYTES: u64 = 64 << 20;
-/// A title has an index entry for each word.
-const INDEX_ROWS_PER_TITLE: u64 = 8;
-/// The whole index has about one page for this many titles.
-const TITLES_PER_INDEX_PAGE: u64 = 20;
+/// titles of one request share lists.
+const MAX_BATCH_INDEX_BYTES: u64 = 48 << 20;
+/// A title has a posting in about 20 lists, each in its own row.
+const INDEX_BYTES_PER_TITLE_CHANGE: u64 = 100_000;
+/// The size of the whole index, for each record.
+const INDEX_BYTES_PER_RECORD: u64 = 500;
 /// Multiplies the other limits of a request whose cost is mostly that of the index.
 const TITLE_BATCH_SCALE: u64 = 5;
 
@@ -56,13 +56,13 @@ struct BatchSize {
 
 impl BatchSize {
     fn is_full(&self, row_bytes: u64, record_count: u64) -> bool {
-        let index_row_count =
-            (self.title_change_count * INDEX_ROWS_PER_TITLE).min(record_count / TITLES_PER_INDEX_PAGE);
-        let scale = if index_row_count > self.row_count { TITLE_BATCH_SCALE } else { 1 };
+        let index_bytes =
+            (self.title_change_count * INDEX_BYTES_PER_TITLE_CHANGE).min(record_count * INDEX_BYTES_PER_RECORD);
+        let scale = if index_bytes > self.row_count * row_bytes { TITLE_BATCH_SCALE } else { 1 };
         self.edit_count as u64 >= scale * MAX_BATCH_EDIT_COUNT
             || self.content_bytes >= scale * MAX_BATCH_CONTENT_BYTES
             || self.row_count * row_bytes >= scale * MAX_BATCH_ROW_BYTES
-            || index_row_count * row_bytes >= MAX_BATCH_INDEX_BYTES
+            || index_bytes >= MAX_BATCH_INDEX_BYTES
     }
 }
 
@@ -91,7 +91,7 @@ mod tests {
         assert!(batches.iter().map(count_rows).sum::<usize>() < 1000 + batches.len());
 
         edits.iter_mut().for_each(|edit| edit.title_change_count = 2);
-        assert_eq!(split_into_batches(&mut edits, &directory, 20_000, 1_000_000)[0].len(), 210);
+        assert_eq!(split_into_batches(&mut edits, &directory, 20_000, 1_000_000)[0].len(), 252);
         assert_eq!(split_into_batches(&mut edits, &directory, 20_000, 20_000).len(), 4);
     }
 }

@@ -57,14 +57,14 @@ fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, Erro
             return Err(error.with_operation_index(index));
         }
     }
-    let edits = operations.into_iter().map(|Operation { key, action, precondition, allow_wider_rows }| {
+    let edits = operations.into_iter().map(|Operation { key, action, precondition, allow_wider_rows, defer_index }| {
         let action = match action {
             Action::Put { title, keep_title, value } => {
                 EditAction::Put(Put::new(Record { title, ..Record::new(key, value) }, keep_title))
             }
             Action::Delete => EditAction::Delete(key.into_bytes()),
         };
-        ConditionalEdit { action, precondition, allow_wider_rows }
+        ConditionalEdit { action, precondition, allow_wider_rows, defer_index }
     });
     Ok(Change::Edits(edits.collect()))
 }
@@ -80,7 +80,7 @@ fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> 
             (EditAction::Delete(create_credential_key(&name)), Some(Precondition::Present))
         }
     };
-    Ok(Change::Edits(vec![ConditionalEdit { action, precondition, allow_wider_rows: false }]))
+    Ok(Change::Edits(vec![ConditionalEdit { action, precondition, allow_wider_rows: false, defer_index: false }]))
 }
 
 fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {

@@ -9,6 +9,7 @@ use super::authentication::Caller;
 use super::error::ApiResult;
 use super::state::run_blocking;
 use super::validation::parse_json;
+use crate::index::read_unindexed_count;
 use crate::rejection::convert_table_error;
 
 pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ReadReply>> {
@@ -29,6 +30,8 @@ pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) 
 
 pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<Json<TableInfo>> {
     let view = caller.read_current_view().await?;
+    let index_view = view.clone();
+    let unindexed_record_count = run_blocking(move || read_unindexed_count(&index_view)).await?;
     let manifest = view.get_manifest();
     let (matrix, metadata) = (&manifest.matrices.records, &view.get_metadata().records);
     Ok(Json(TableInfo {
@@ -40,5 +43,7 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         manifest: tpir_protocol::encode(manifest.signed()),
         directory: metadata.directory.to_bytes(),
         dictionary: tpir_protocol::encode(&metadata.dictionary),
+        unindexed_record_count,
+        can_relayout: caller.state.replica.can_relayout(),
     }))
 }

@@ -28,6 +28,8 @@ use crate::version_plan::{PlanError, RecordEdit, RowCache, VersionPlan};
 const MAX_REQUEST_ROW_BYTES: usize = 256 << 20;
 /// The same for the search index. Its patches are nearly as large as its changed rows, and a version's size is limited.
 const MAX_REQUEST_INDEX_BYTES: usize = 64 << 20;
+/// The interactive requests of a version update the index together. Each change rewrites up to about 30 lists.
+const MAX_PENDING_INDEX_CHANGE_COUNT: usize = 256;
 /// A version takes no more requests of a class after this time, since bytes do not measure the cost of placement.
 const MAX_PLANNING_TIME: Duration = Duration::from_millis(200);
 
@@ -92,6 +94,7 @@ pub fn build_batch(
         let byte_limit = builder.plan.count_changed_bytes() + budgets[class as usize];
         let deadline = Instant::now() + MAX_PLANNING_TIME;
         while builder.plan.count_changed_bytes() < byte_limit
+            && builder.plan.count_pending_index_changes() < MAX_PENDING_INDEX_CHANGE_COUNT
             && Instant::now() < deadline
             && let Some(mut queued) = requests.next()
         {
@@ -118,6 +121,7 @@ pub fn build_batch(
             };
             replies.push((queued.reply, outcome));
         }
+        builder.plan.flush_index_changes()?;
         cumulative_bytes[class as usize] = builder.plan.count_changed_bytes();
     }
     let built = is_version_required.then(|| builder.build_proposal(table, &planners, &rows)).transpose()?;
@@ -156,8 +160,9 @@ impl BatchBuilder<'_> {
         {
             return Ok(Decision::Duplicate { version });
         }
+        let class = request.get_class();
         let decision = match &mut request.change {
-            Change::Edits(edits) => self.add_edits(std::mem::take(edits))?,
+            Change::Edits(edits) => self.add_edits(std::mem::take(edits), class)?,
             Change::Reserve(reservation) => {
                 if !request.is_partly_applied {
                     self.check_reservation(*reservation)?;
@@ -186,7 +191,11 @@ impl BatchBuilder<'_> {
         }
     }
 
-    fn add_edits(&mut self, conditional_edits: Vec<ConditionalEdit>) -> Result<Decision, RequestError> {
+    fn add_edits(
+        &mut self,
+        conditional_edits: Vec<ConditionalEdit>,
+        class: RequestClass,
+    ) -> Result<Decision, RequestError> {
         self.check_row_bytes(&conditional_edits)?;
         let confirmations = Vec::from_iter(conditional_edits.iter().map(|edit| edit.allow_wider_rows));
         let edits = conditional_edits.into_par_iter().with_min_len(16).enumerate();
@@ -199,21 +208,27 @@ impl BatchBuilder<'_> {
         });
         let largest_unconfirmed_put = unconfirmed_puts.max();
 
-        let prepared = self.plan.prepare_edits(edits)?;
-        let (old_plan, requests) = (self.plan.get_records_plan(), prepared.get_requests());
-        let new_size = requests.records.get_size();
+        let mut prepared = self.plan.prepare_edits(edits)?;
+        let old_plan = self.plan.get_records_plan();
+        let new_size = prepared.records.get_size();
         if new_size.record_bytes > old_plan.get_record_bytes() {
             self.check_table_bytes(new_size.record_bytes)?;
         }
         if let Some((stored_bytes, operation_index)) = largest_unconfirmed_put {
             let growth = Growth {
                 old_geometry: old_plan.get_geometry(),
-                new_geometry: requests.records.get_geometry(),
+                new_geometry: prepared.records.get_geometry(),
                 new_size,
             };
             growth.check_record(stored_bytes).map_err(|error| error.with_operation_index(operation_index))?;
         }
-        check_rewritten_bytes("search index rows", requests.index.count_changed_bytes(), MAX_REQUEST_INDEX_BYTES)?;
+        if class == RequestClass::Bulk {
+            check_rewritten_bytes(
+                "search index rows",
+                self.plan.prepare_index(&mut prepared)?,
+                MAX_REQUEST_INDEX_BYTES,
+            )?;
+        }
         self.plan.commit_edits(prepared);
         Ok(Decision::Applied)
     }
@@ -223,6 +238,7 @@ impl BatchBuilder<'_> {
         let old_record = self.plan.get_record(MatrixId::Records, edit.get_key())?;
         check_precondition(edit.precondition, old_record.as_ref())
             .map_err(|error| error.with_operation_index(operation_index))?;
+        let defer_index = edit.defer_index;
         let (edit, new_record) = match edit.action {
             EditAction::Put(mut put) => {
                 let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
@@ -233,7 +249,7 @@ impl BatchBuilder<'_> {
             }
             EditAction::Delete(key) => (Edit::Delete(key), None),
         };
-        Ok(RecordEdit { edit, old_record: old_record.filter(is_searchable), new_record })
+        Ok(RecordEdit { edit, old_record: old_record.filter(is_searchable), new_record, defer_index })
     }
 
     /// Runs before the first step only, since the steps themselves raise the row count.

@@ -74,10 +74,9 @@ impl RelayoutPolicy {
             }
             let changed_row_count =
                 (replica.metrics.changed_bytes.get() - previous_changed_bytes) / matrix.geometry.row_bytes() as u64;
-            let can_start = replica.config.edits.automatic_relayout
+            let can_start = replica.can_relayout()
                 && now >= self.next_attempt_at
-                && changed_row_count <= MAX_CHANGED_ROWS_PER_SECOND * CHECK_INTERVAL.as_secs()
-                && replica.source.get_receipt_versions().iter().all(Option::is_some);
+                && changed_row_count <= MAX_CHANGED_ROWS_PER_SECOND * CHECK_INTERVAL.as_secs();
             if !can_start {
                 continue;
             }

@@ -9,6 +9,7 @@ pub struct ConditionalEdit {
     pub action: EditAction,
     pub precondition: Option<Precondition>,
     pub allow_wider_rows: bool,
+    pub defer_index: bool,
 }
 
 pub enum EditAction {
