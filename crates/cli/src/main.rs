@@ -57,6 +57,9 @@ enum Command {
     /// Set up one node of a real deployment.
     #[command(subcommand)]
     Node(commands::node::Arguments),
+    /// Upgrade a real deployment from the table format of release 0.1.0.
+    #[command(subcommand)]
+    Migrate(commands::migrate::Arguments),
     /// Run a publisher replica.
     Publisher(commands::serve::Arguments),
     /// Run a mirror.
@@ -84,6 +87,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Operator(arguments) => commands::operator::run(arguments),
         Command::Owner(arguments) => commands::owner::run(arguments),
         Command::Node(arguments) => commands::node::run(arguments),
+        Command::Migrate(arguments) => commands::migrate::run(arguments),
         Command::Publisher(arguments) => commands::serve::run(Role::Publisher, arguments),
         Command::Mirror(arguments) => commands::serve::run(Role::Mirror, arguments),
         Command::Scan(arguments) => commands::serve::run(Role::Scan, arguments),

@@ -4,6 +4,7 @@ mod benchmark_chain;
 mod files;
 mod keys;
 pub mod local;
+mod migration;
 mod node_directory;
 mod operator;
 mod owner;
@@ -11,6 +12,7 @@ mod role;
 
 pub use benchmark_chain::install_benchmark_chain;
 pub use keys::CertificateOptions;
+pub use migration::{MigrationOptions, MigrationReport, fetch_existing_manifests, migrate_table};
 pub use node_directory::{NodeOptions, create_node_directory, renew_certificate};
 pub use operator::{OperatorOptions, create_operator};
 pub use owner::{create_owner, update_deployment};

@@ -148,6 +148,15 @@ impl RoleConfig {
         }
     }
 
+    pub(crate) fn locate_high_water_mark(&self) -> Result<Option<PathBuf>> {
+        let (configured_path, data_directory) = match self {
+            Self::Publisher(config) => (&config.high_water_mark_file, &config.data_directory),
+            Self::Mirror(config) => (&config.high_water_mark_file, &config.data_directory),
+            Self::Scan(_) => return Ok(None),
+        };
+        Ok(Some(tpir_store::locate_high_water_mark(configured_path.as_deref(), data_directory)?))
+    }
+
     /// Creates an empty store, which the node fills from the other nodes.
     pub fn initialize_data_directory(&self) -> Result<()> {
         match self {

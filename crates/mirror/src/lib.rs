@@ -11,9 +11,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use tpir_migration::open_mirror_store;
 use tpir_node::Node;
 use tpir_replication::{Evidence, Source, SourceStatus, run_blocking};
-use tpir_store::{Store, StoreOptions, locate_high_water_mark};
+use tpir_store::{StoreOptions, locate_high_water_mark};
 
 pub use crate::config::Config;
 use crate::metrics::Metrics;
@@ -33,14 +34,16 @@ pub fn initialize_data_directory(config: &Config) -> Result<()> {
 pub async fn run(config: Config) -> Result<()> {
     let node = Node::start("mirror", &config.node).await?;
     let operator = node.get_operator_id()?;
-    let verifier = node.deployment().create_verifier();
     let (path, options) =
-        (config.data_directory.clone(), StoreOptions { history_version_count: config.history_version_count });
-    let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &path)?;
-    let open_store = move || Store::open_with_options(&path, verifier, options)?.with_high_water_mark(&mark_path);
-    let store = run_blocking(open_store)
-        .await
-        .with_context(|| format!("cannot open the store in {}", config.data_directory.display()))?;
+        (&config.data_directory, StoreOptions { history_version_count: config.history_version_count });
+    let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), path)?;
+    let open_store = async {
+        let (store, archived_data) = open_mirror_store(&config.node, path, options).await?;
+        anyhow::Ok((run_blocking(move || store.with_high_water_mark(&mark_path)).await?, archived_data))
+    };
+    let Some(result) = node.drain_token().run_until_cancelled(Box::pin(open_store)).await else { return Ok(()) };
+    let (store, archived_data) = result.with_context(|| format!("cannot open the store in {}", path.display()))?;
+    let _retirement = archived_data.map(|data| data.spawn_retirement(store.clone()));
     let Evidence { head, high_water_mark } = Evidence::from(&store);
     let [version, high_water_mark] = [head, high_water_mark].map(|position| Some(position?.version));
     tracing::info!(version, high_water_mark, "opened the store");

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use axum::middleware::map_request_with_state;
+use tpir_migration::ArchivedData;
 use tpir_node::Node;
 
 use crate::config::Config;
@@ -18,7 +19,12 @@ use crate::{api, raft};
 pub async fn run(config: Config) -> Result<()> {
     let node = Node::start("publisher", &config.node).await?;
     let opening_node = node.clone();
-    let replica = Arc::new(tokio::task::spawn_blocking(move || Replica::open(&opening_node, config)).await??);
+    let open_replica = move || {
+        let archived_data = ArchivedData::create(&config.data_directory, &opening_node.deployment().create_verifier())?;
+        anyhow::Ok((Arc::new(Replica::open(&opening_node, config)?), archived_data))
+    };
+    let (replica, archived_data) = tokio::task::spawn_blocking(open_replica).await??;
+    let _retirement = archived_data.map(|data| data.spawn_retirement(replica.table.store.clone()));
     replica.is_table_published.store(find_unpublished_genesis(&replica.table.store).is_none(), Ordering::SeqCst);
     let monitored_replica = replica.clone();
     node.set_readiness_check(move || monitored_replica.check_readiness());

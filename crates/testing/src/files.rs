@@ -1,8 +1,9 @@
 //! Disk faults.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
@@ -13,6 +14,15 @@ pub fn copy_directory(source: &Path, target: &Path) {
             fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
         }
     }
+}
+
+/// Returns every file below `directory` with its content.
+pub fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let read_entry = |path: PathBuf| {
+        if path.is_dir() { read_files(&path) } else { [(path.clone(), fs::read(path).unwrap())].into() }
+    };
+    paths.flat_map(read_entry).collect()
 }
 
 /// Changes the file in place, so that a process that has it open sees the change.

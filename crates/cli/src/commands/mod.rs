@@ -7,6 +7,7 @@ pub mod editor;
 pub mod export;
 pub mod get;
 pub mod import;
+pub mod migrate;
 pub mod node;
 pub mod operator;
 pub mod owner;

@@ -8,6 +8,7 @@ mod fixture;
 mod lifecycle;
 mod load;
 mod lookups;
+mod migration;
 mod monitoring;
 mod privacy;
 mod recovery;

@@ -3,6 +3,7 @@
 
 mod layout;
 mod lifecycle;
+mod migration;
 mod process;
 
 use std::path::{Path, PathBuf};

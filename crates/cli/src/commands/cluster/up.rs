@@ -14,6 +14,7 @@ use tpir_deploy::file_names::CLIENT_CONFIG;
 use tpir_deploy::local::{Cluster, ClusterOptions, Launcher};
 use tpir_kernel::Kernel;
 
+use crate::commands::migrate::describe_migration;
 use crate::commands::table::TableSource;
 use crate::runtime::block_on;
 
@@ -34,7 +35,7 @@ pub struct Arguments {
     /// Return once lookups work. Otherwise stay in the foreground and stop the cluster on Ctrl-C.
     #[arg(long)]
     detach: bool,
-    /// Create DIR but start nothing.
+    /// Create or migrate DIR, but start nothing.
     #[arg(long, conflicts_with = "detach")]
     no_start: bool,
     /// Fail if lookups do not work this long after the processes start.
@@ -78,7 +79,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { directory, detach, no_start, timeout, layout } = arguments;
     let cluster = if Cluster::exists(&directory) {
         eprintln!("Using the existing table and configuration in {}.", directory.display());
-        Cluster::open(&directory)?
+        let cluster = Cluster::open(&directory)?;
+        let report = cluster.migrate(|| eprintln!("Stopping the cluster and migrating its format 1 table."))?;
+        report.iter().for_each(|report| eprintln!("{}", describe_migration(report)));
+        cluster
     } else {
         create_cluster(directory, layout)?
     };
