@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tpir_pir::{QUORUM_SIZE, Quorum, decode_answers, generate_shares};
+use tpir_pir::{QUORUM_SIZE, Quorum, combine_mask_answers, decode_answers, generate_masks, generate_shares};
 use tpir_table::synthetic::generate_value;
-use tpir_table::{MatrixId, SigningKey, TableError, verify_half};
+use tpir_table::{MatrixId, SigningKey, TableError, verify_half, verify_row};
 
 use crate::empty_table::create_empty_table;
 
@@ -23,7 +23,7 @@ fn print_median_time<T>(name: &str, mut run_step: impl FnMut() -> T) {
         started_at.elapsed()
     });
     durations.sort();
-    println!("  {name:<8} {:.1?}", durations[SAMPLE_COUNT / 2]);
+    println!("  {name:<20} {:.1?}", durations[SAMPLE_COUNT / 2]);
 }
 
 fn main() -> Result<(), TableError> {
@@ -37,10 +37,20 @@ fn main() -> Result<(), TableError> {
 
         println!("{record_count} x {value_bytes} B, {geometry:?}");
         print_median_time("locate", || metadata.directory.locate(black_box(b"key-1")));
-        print_median_time("share", || generate_shares(geometry.group_count, black_box(1), &mut rng));
+        let quorum = quorums.next().expect("the cycle is endless");
+        print_median_time("masks", || generate_masks(quorum, geometry.group_count, black_box(1), &mut rng));
+        let rows = answers.each_ref().map(|answer| &answer[..geometry.answer_bytes()]);
+        print_median_time("combine and verify", || {
+            verify_row(&manifest, MatrixId::Records, black_box(1), combine_mask_answers(rows)).is_some()
+        });
+        print_median_time("full: share", || generate_shares(geometry.group_count, black_box(1), &mut rng));
         let answers = answers.each_ref().map(Vec::as_slice);
-        print_median_time("decode", || quorums.next().map(|quorum| decode_answers(quorum, answers, black_box(1))));
-        print_median_time("verify", || verify_half(&manifest, MatrixId::Records, black_box(1), answers[0]).is_some());
+        print_median_time("full: decode", || {
+            quorums.next().map(|quorum| decode_answers(quorum, answers, black_box(1)))
+        });
+        print_median_time("full: verify", || {
+            verify_half(&manifest, MatrixId::Records, black_box(1), answers[0]).is_some()
+        });
     }
     Ok(())
 }

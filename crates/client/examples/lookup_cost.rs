@@ -22,11 +22,11 @@ use tpir_net::IdentityFiles;
 use tpir_node::{Node, NodeConfig};
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
-use tpir_protocol::encode;
 use tpir_protocol::lookup::{
-    DirectoryContent, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataUpdate, QUERY_PATH, QueryOutcome,
-    QueryReply, ServedRange, ServerStatus,
+    DirectoryContent, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataUpdate, QUERY_PATH, QueryKind,
+    QueryOutcome, QueryReply, QueryRequest, ServedRange, ServerStatus,
 };
+use tpir_protocol::{decode, encode};
 use tpir_table::SigningKey;
 use tpir_testing::PortRange;
 
@@ -47,8 +47,16 @@ fn create_router(signing_key: &SigningKey, operator: OperatorId, is_liar: bool) 
         is_draining: false,
         reports_fallbacks: false,
     };
-    let mut answer = vec![0; manifest.matrices.records.geometry.full_answer_bytes()];
-    answer[operator.index()] = is_liar.into();
+    let geometry = manifest.matrices.records.geometry;
+    let [quorum_reply, full_reply] = [geometry.answer_bytes(), geometry.full_answer_bytes()].map(|answer_bytes| {
+        let mut answer = vec![0; answer_bytes];
+        answer[operator.index()] = is_liar.into();
+        Bytes::from(encode(&QueryReply { status: create_status(None), outcome: QueryOutcome::Answer(&answer) }))
+    });
+    let answer_query = move |body: Bytes| async move {
+        let is_full = matches!(decode(&body), Ok(QueryRequest { kind: QueryKind::Full { .. }, .. }));
+        if is_full { full_reply } else { quorum_reply }
+    };
     let (manifest, directory) = (manifest.signed().clone(), DirectoryContent::Whole(metadata.directory.pack()));
     let replies = [
         (HEAD_PATH, encode(&HeadReply { status: create_status(Some(manifest.clone())), endpoints: Vec::new() })),
@@ -56,9 +64,8 @@ fn create_router(signing_key: &SigningKey, operator: OperatorId, is_liar: bool) 
             METADATA_PATH,
             encode(&MetadataReply::Ok(MetadataUpdate { manifest, directory, dictionary: None, public_page: None })),
         ),
-        (QUERY_PATH, encode(&QueryReply { status: create_status(None), outcome: QueryOutcome::Answer(&answer) })),
     ];
-    Ok(replies.into_iter().fold(Router::new(), |router, (path, reply)| {
+    Ok(replies.into_iter().fold(Router::new().route(QUERY_PATH, post(answer_query)), |router, (path, reply)| {
         let reply = Bytes::from(reply);
         router.route(path, post(move |_: Bytes| async move { reply }))
     }))

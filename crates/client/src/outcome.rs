@@ -27,7 +27,7 @@ impl Outcome {
         self.record
     }
 
-    /// The number of times that the lookup sent a query to all seven operators.
+    /// The number of times that the lookup shared its query anew, among five operators or all seven. Resends do not count.
     pub fn attempt_count(&self) -> u32 {
         self.attempt_count
     }

@@ -1,29 +1,21 @@
 //! Recovery of the selected row from five answers.
 
-use std::array;
-
-use subtle::{Choice, ConditionallySelectable};
-
 use crate::field::{Block, Element};
-use crate::{BLOCK_BYTES, OPERATOR_COUNT, OperatorId, PLANE_COUNT, QUORUM_SIZE};
+use crate::share::select_by_half;
+use crate::{BLOCK_BYTES, QUORUM_SIZE, Quorum};
 
-/// Five distinct operators, in increasing order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Quorum([OperatorId; QUORUM_SIZE]);
-
-impl Quorum {
-    /// Iterates over the 21 quorums in a fixed order.
-    pub fn all() -> impl Iterator<Item = Self> {
-        (0u8..1 << OPERATOR_COUNT).filter(|mask| mask.count_ones() as usize == QUORUM_SIZE).map(|mask| {
-            let mut members = OperatorId::all().filter(|operator| mask >> operator.index() & 1 == 1);
-            Self(array::from_fn(|_| members.next().expect("mask has QUORUM_SIZE set bits")))
-        })
-    }
-
-    /// Returns the five operators.
-    pub fn members(self) -> [OperatorId; QUORUM_SIZE] {
-        self.0
-    }
+/// Recovers the selected row from the answers to the five masks of one sharing. The result is unverified.
+///
+/// It does not depend on which row was selected, so neither does the effect of errors in the answers.
+///
+/// # Panics
+///
+/// If the answers differ in length.
+pub fn combine_mask_answers(answers: [&[u8]; QUORUM_SIZE]) -> Vec<u8> {
+    assert!(answers.iter().all(|answer| answer.len() == answers[0].len()), "answers must have the same length");
+    let [first, second, third, fourth, fifth] = answers;
+    let columns = first.iter().zip(second).zip(third).zip(fourth).zip(fifth);
+    columns.map(|((((a, b), c), d), e)| a ^ b ^ c ^ d ^ e).collect()
 }
 
 /// Recovers the blocks of the half that contains `row_index` from `answers`, given in the order of
@@ -41,13 +33,8 @@ pub fn decode_answers(quorum: Quorum, answers: [&[u8]; QUORUM_SIZE], row_index: 
         answer_bytes.is_multiple_of(BLOCK_BYTES) && answers.iter().all(|answer| answer.len() == answer_bytes),
         "answers must have the same whole block count"
     );
-    let points_product = multiply_all(quorum.0.iter().map(|member| member.to_point()));
-    let half = Choice::from((row_index / PLANE_COUNT as u32) as u8 & 1);
-    let scale = Element(u8::conditional_select(&points_product.0, &Element::ONE.0, half));
-    let weights = quorum.0.map(|member| {
-        let others = quorum.0.iter().filter(|&&other| other != member);
-        multiply_all(others.map(|other| other.to_point() + member.to_point())).invert()
-    });
+    let scale = select_by_half(row_index, [quorum.multiply_points(), Element::ONE]);
+    let weights = quorum.members().map(|member| quorum.compute_weight(member));
 
     let mut decoded = vec![0; answer_bytes];
     for (block_index, target) in decoded.chunks_exact_mut(BLOCK_BYTES).enumerate() {
@@ -62,8 +49,4 @@ pub fn decode_answers(quorum: Quorum, answers: [&[u8]; QUORUM_SIZE], row_index: 
         (coefficient * scale).store(target);
     }
     decoded
-}
-
-fn multiply_all(factors: impl Iterator<Item = Element>) -> Element {
-    factors.fold(Element::ONE, |product, factor| product * factor)
 }

@@ -51,6 +51,23 @@ pub fn compute_reference_answer(share: &[u8], groups: &[u8], group_bytes: usize)
     answer
 }
 
+/// Computes the XOR of the planes of `groups` that `mask` names: [`PLANE_BYTES`] bytes for each block of a group. This
+/// is the specification of an answer to a quorum query, for tests and simulations.
+///
+/// # Panics
+///
+/// As [`compute_reference_answer`].
+pub fn compute_reference_mask_answer(mask: &[u8], groups: &[u8], group_bytes: usize) -> Vec<u8> {
+    let mut answer = vec![0; group_bytes / PLANE_COUNT];
+    for (group_index, group) in groups.chunks_exact(group_bytes).enumerate() {
+        let Element(bits) = get_symbol(mask, group_index);
+        for (_, plane) in split_planes(group).iter().enumerate().filter(|(index, _)| bits >> index & 1 == 1) {
+            answer.iter_mut().zip(plane).for_each(|(target, byte)| *target ^= byte);
+        }
+    }
+    answer
+}
+
 fn get_symbol(share: &[u8], group_index: usize) -> Element {
     let span = Span::load(&share[group_index / SPAN_GROUP_COUNT * SPAN_BYTES..]);
     let [low, middle, high] = span.0.map(|[plane]| (plane >> (group_index % SPAN_GROUP_COUNT) & 1) as u8);

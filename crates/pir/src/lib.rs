@@ -8,7 +8,12 @@
 //! The operator answers a share `s` with the sum over `i` of `s_i * (a_i + x_j * b_i)`. Any three shares are uniform
 //! and independent of the selected row, and any five answers determine the half of the group that contains it.
 //!
-//! A share is a sequence of spans. A span holds the symbols of 64 groups as three little-endian `u64` planes.
+//! That is the *full query*. In the *quorum query*, the client names five operators first and sends each a *mask*: a
+//! share times its Lagrange weight, written in the dual basis. The operator XORs the stored planes that the mask names,
+//! and the XOR of the five answers is one row. This is trace decoding, as in Guruswami and Wootters's repair of
+//! Reed-Solomon codes.
+//!
+//! A share or mask is a sequence of spans. A span holds the symbols of 64 groups as three little-endian `u64` planes.
 //!
 //! This crate performs no I/O. No branch or memory address depends on the selected row.
 
@@ -18,12 +23,14 @@ mod decode;
 mod field;
 mod group;
 mod operator;
+mod quorum;
 mod share;
 
-pub use decode::{Quorum, decode_answers};
-pub use group::{add_row, compute_reference_answer, split_planes};
-pub use operator::{InvalidOperatorId, OperatorId};
-pub use share::{Share, fold_share, fold_spans, generate_shares};
+pub use decode::{combine_mask_answers, decode_answers};
+pub use group::{add_row, compute_reference_answer, compute_reference_mask_answer, split_planes};
+pub use operator::{InvalidOperatorId, OperatorId, OperatorSet};
+pub use quorum::Quorum;
+pub use share::{Share, fold_share, fold_spans, generate_masks, generate_shares};
 
 /// Number of operators, which is the number of non-zero elements of GF(8).
 pub const OPERATOR_COUNT: usize = 7;

@@ -1,6 +1,7 @@
-//! Operator identifiers and their evaluation points.
+//! Operator identifiers, sets of them, and their evaluation points.
 
 use std::fmt;
+use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 
 use serde::{Deserialize, Serialize};
 
@@ -60,5 +61,72 @@ impl From<OperatorId> for u8 {
 impl fmt::Display for OperatorId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
+    }
+}
+
+/// A set of operators. `|`, `&` and `-` are union, intersection and difference.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct OperatorSet(pub(crate) u8);
+
+impl OperatorSet {
+    pub const ALL: Self = Self((1 << OPERATOR_COUNT) - 1);
+
+    pub fn contains(self, operator: OperatorId) -> bool {
+        self.0 >> operator.index() & 1 == 1
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Iterates over the members in increasing order.
+    pub fn iter(self) -> impl Iterator<Item = OperatorId> {
+        OperatorId::all().filter(move |&operator| self.contains(operator))
+    }
+
+    /// Returns the members that satisfy `predicate`.
+    #[must_use]
+    pub fn filter(self, mut predicate: impl FnMut(OperatorId) -> bool) -> Self {
+        self.iter().filter(|&operator| predicate(operator)).collect()
+    }
+}
+
+impl FromIterator<OperatorId> for OperatorSet {
+    fn from_iter<I: IntoIterator<Item = OperatorId>>(operators: I) -> Self {
+        Self(operators.into_iter().fold(0, |bits, operator| bits | 1 << operator.index()))
+    }
+}
+
+impl BitOr for OperatorSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitOrAssign for OperatorSet {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}
+
+impl BitAnd for OperatorSet {
+    type Output = Self;
+
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+}
+
+impl Sub for OperatorSet {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 }

@@ -1,14 +1,16 @@
-//! Generation and folding of query shares.
+//! Generation and folding of shares and masks.
 
 use std::{array, fmt};
 
 use rand_core::CryptoRng;
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 
-use crate::field::{Element, Span};
-use crate::{GROUP_ROW_COUNT, OPERATOR_COUNT, OperatorId, PLANE_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
+use crate::field::{Element, Span, Vector};
+use crate::{
+    GROUP_ROW_COUNT, OPERATOR_COUNT, OperatorId, PLANE_COUNT, QUORUM_SIZE, Quorum, SPAN_BYTES, SPAN_GROUP_COUNT,
+};
 
-/// One operator's share of a query. Four shares of one query reveal the selected row, so `Debug`
+/// One operator's share or mask of a query. Four shares of one query reveal the selected row, so `Debug`
 /// prints none of the contents.
 pub struct Share(Vec<u8>);
 
@@ -40,29 +42,76 @@ pub fn generate_shares(
     row_index: u32,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> [Share; OPERATOR_COUNT] {
-    let span_count = (group_count as usize).div_ceil(SPAN_GROUP_COUNT);
-    let mut coefficients = vec![0; 3 * SPAN_BYTES * span_count];
-    rng.fill_bytes(&mut coefficients);
+    let sharing = Sharing::draw(group_count, row_index, rng);
+    let mut operators = OperatorId::all();
+    array::from_fn(|_| {
+        let point = operators.next().expect("there are OPERATOR_COUNT operators").to_point();
+        let selector = select_by_half(row_index, [point.invert(), point * point * point]);
+        sharing.evaluate(point, selector, |span| span)
+    })
+}
 
+/// Generates the masks that select row `row_index`, in the order of [`Quorum::members`].
+///
+/// Each is a share as in [`generate_shares`], whose selector also carries the dual basis element of the row's plane
+/// and, for half 0, the product of the quorum's points. The share `s` is multiplied by its Lagrange weight and sent as
+/// the bits `Tr(s z^p)`. Both steps are bijections, so any three masks are uniform too.
+pub fn generate_masks(
+    quorum: Quorum,
+    group_count: u32,
+    row_index: u32,
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> [Share; QUORUM_SIZE] {
+    // Tr(s), Tr(s z) and Tr(s z^2) are the coefficients of 1, z^2 and z in s, so the dual basis is 1, z^2, z.
+    let dual_element = Element((0x241_u32 >> (4 * (row_index % PLANE_COUNT as u32))) as u8 & 7);
+    let sharing = Sharing::draw(group_count, row_index, rng);
+    quorum.members().map(|member| {
+        let (point, weight) = (member.to_point(), quorum.compute_weight(member));
+        let selector = select_by_half(row_index, [quorum.multiply_points() * point.invert(), point * point * point]);
+        sharing.evaluate(point, selector * dual_element, |span| {
+            let Vector([low, middle, high]) = span * weight;
+            Vector([low, high, middle])
+        })
+    })
+}
+
+/// Returns the element for the half that contains `row_index`.
+pub(crate) fn select_by_half(row_index: u32, elements: [Element; 2]) -> Element {
     let half = Choice::from((row_index / PLANE_COUNT as u32) as u8 & 1);
-    let group_index = row_index as usize / GROUP_ROW_COUNT;
-    let (selected_span, selected_bit) = (group_index / SPAN_GROUP_COUNT, 1u64 << (group_index % SPAN_GROUP_COUNT));
-    let selection_masks: Vec<u64> = (0..span_count)
-        .map(|span_index| u64::conditional_select(&0, &selected_bit, span_index.ct_eq(&selected_span)))
-        .collect();
+    Element(u8::conditional_select(&elements[0].0, &elements[1].0, half))
+}
 
-    let mut shares = array::from_fn(|_| Share(vec![0; SPAN_BYTES * span_count]));
-    for (operator, share) in OperatorId::all().zip(&mut shares) {
-        let point = operator.to_point();
-        let selector = Element(u8::conditional_select(&point.invert().0, &(point * point * point).0, half));
-        let polynomials = coefficients.chunks_exact(3 * SPAN_BYTES).zip(&selection_masks);
-        for (target, (polynomial, &mask)) in share.0.chunks_exact_mut(SPAN_BYTES).zip(polynomials) {
+/// One uniform polynomial of degree at most 2 for each group, and the selected group.
+struct Sharing {
+    coefficients: Vec<u8>,
+    /// For each span, the bit of the selected group, or zero.
+    selection_masks: Vec<u64>,
+}
+
+impl Sharing {
+    fn draw(group_count: u32, row_index: u32, rng: &mut (impl CryptoRng + ?Sized)) -> Self {
+        let span_count = (group_count as usize).div_ceil(SPAN_GROUP_COUNT);
+        let mut coefficients = vec![0; 3 * SPAN_BYTES * span_count];
+        rng.fill_bytes(&mut coefficients);
+        let group_index = row_index as usize / GROUP_ROW_COUNT;
+        let (selected_span, selected_bit) = (group_index / SPAN_GROUP_COUNT, 1u64 << (group_index % SPAN_GROUP_COUNT));
+        let select_mask =
+            |span_index: usize| u64::conditional_select(&0, &selected_bit, span_index.ct_eq(&selected_span));
+        Self { coefficients, selection_masks: (0..span_count).map(select_mask).collect() }
+    }
+
+    /// Evaluates every polynomial at `point`, adds `selector` to the selected group's, and applies `convert`.
+    #[inline]
+    fn evaluate(&self, point: Element, selector: Element, convert: impl Fn(Span) -> Span) -> Share {
+        let mut share = vec![0; SPAN_BYTES * self.selection_masks.len()];
+        let polynomials = self.coefficients.chunks_exact(3 * SPAN_BYTES).zip(&self.selection_masks);
+        for (target, (polynomial, &mask)) in share.chunks_exact_mut(SPAN_BYTES).zip(polynomials) {
             let load_coefficient = |degree: usize| Span::load(&polynomial[degree * SPAN_BYTES..]);
             let noise = (load_coefficient(2) * point + load_coefficient(1)) * point + load_coefficient(0);
-            (noise + Span::from_mask(mask) * selector).store(target);
+            convert(noise + Span::from_mask(mask) * selector).store(target);
         }
+        Share(share)
     }
-    shares
 }
 
 /// Sums each span of `share` into one symbol, which yields the share that selects group

@@ -1,9 +1,12 @@
-//! Exhaustive privacy checks of the share generator and the decoder.
+//! Exhaustive privacy checks of the share and mask generators and the decoder.
 
 use std::convert::Infallible;
 
 use rand_core::{TryCryptoRng, TryRng};
-use tpir_pir::{BLOCK_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, SPAN_BYTES, Share, decode_answers, generate_shares};
+use tpir_pir::{
+    BLOCK_BYTES, OPERATOR_COUNT, PLANE_BYTES, Quorum, SPAN_BYTES, Share, decode_answers, generate_masks,
+    generate_shares,
+};
 
 const GROUP_COUNT: usize = 128;
 /// Three coefficients of three bits.
@@ -42,13 +45,13 @@ fn encode_polynomial(polynomial: usize) -> Vec<u8> {
     (0..RANDOM_BYTES).map(|index| 0xFF * (polynomial >> (index / 8 % RANDOM_BITS_PER_GROUP) & 1) as u8).collect()
 }
 
-/// Returns the seven symbols of one group, three bits each.
-fn get_symbols(shares: &[Share; OPERATOR_COUNT], group_index: usize) -> u32 {
+/// Returns the symbols of one group, three bits each.
+fn get_symbols(shares: &[Share], group_index: usize) -> u32 {
     let get_bit = |bit: usize| {
         let byte_index = group_index / 64 * SPAN_BYTES + bit % 3 * 8 + group_index % 64 / 8;
         u32::from(shares[bit / 3].as_bytes()[byte_index] >> (group_index % 8) & 1) << bit
     };
-    (0..3 * OPERATOR_COUNT).map(get_bit).sum()
+    (0..3 * shares.len()).map(get_bit).sum()
 }
 
 /// Returns, for each coalition of `size` operators, the mask of its bits in [`get_symbols`].
@@ -151,4 +154,65 @@ fn errors_cancel_for_both_halves_or_for_neither() {
 #[test]
 fn debug_output_omits_the_share() {
     assert_eq!(format!("{:?}", generate_scripted_shares(0, &[7; RANDOM_BYTES])[0]), "Share { .. }");
+}
+
+fn generate_scripted_masks(quorum: Quorum, row_index: u32, randomness: &[u8]) -> [Share; 5] {
+    generate_masks(quorum, GROUP_COUNT as u32, row_index, &mut ScriptedRng(randomness))
+}
+
+/// A coalition's other members receive nothing, and a resend repeats a member's own mask.
+#[test]
+fn any_three_members_of_any_quorum_see_uniform_masks_and_any_four_do_not() {
+    let polynomials: Vec<_> = (0..POLYNOMIAL_COUNT).map(encode_polynomial).collect();
+    let list_member_masks = |size| list_coalition_masks(size).into_iter().filter(|mask| mask >> 15 == 0);
+    for quorum in Quorum::all() {
+        for row_index in (0..6).chain(6 * 70..6 * 71) {
+            let sharings =
+                Vec::from_iter(polynomials.iter().map(|bytes| generate_scripted_masks(quorum, row_index, bytes)));
+            let [selected, unselected] = [row_index as usize / 6, 1]
+                .map(|group_index| Vec::from_iter(sharings.iter().map(|masks| get_symbols(masks, group_index))));
+            assert_eq!((list_member_masks(3).count(), list_member_masks(4).count()), (10, 5));
+            for mask in list_member_masks(3) {
+                let view_counts = [&selected, &unselected].map(|symbols| list_distinct_views(symbols, mask).len());
+                assert_eq!(view_counts, [POLYNOMIAL_COUNT; 2], "{quorum:?}, row_index {row_index}");
+            }
+            for mask in list_member_masks(4) {
+                assert_ne!(list_distinct_views(&selected, mask), list_distinct_views(&unselected, mask));
+            }
+        }
+    }
+}
+
+/// With the test above, this makes a coalition's whole view uniform, not only each group's.
+#[test]
+fn each_random_bit_affects_the_masks_of_exactly_one_group() {
+    for quorum in Quorum::all() {
+        let baseline = generate_scripted_masks(quorum, 5, &[0; RANDOM_BYTES]);
+        let mut bit_counts = [0; GROUP_COUNT];
+        for bit_index in 0..8 * RANDOM_BYTES {
+            let mut randomness = [0; RANDOM_BYTES];
+            randomness[bit_index / 8] = 1 << (bit_index % 8);
+            let masks = generate_scripted_masks(quorum, 5, &randomness);
+            let mut changed_groups =
+                (0..GROUP_COUNT).filter(|&index| get_symbols(&masks, index) != get_symbols(&baseline, index));
+            bit_counts[changed_groups.next().unwrap()] += 1;
+            assert_eq!(changed_groups.next(), None, "bit_index {bit_index}");
+        }
+        assert_eq!(bit_counts, [RANDOM_BITS_PER_GROUP; GROUP_COUNT]);
+    }
+}
+
+#[test]
+fn masks_match_the_stored_vectors() {
+    let lines = include_str!("mask_vectors.txt").lines().filter(|line| !line.starts_with('#'));
+    // The first digit has the lowest bits.
+    let parse_digits = |digits: &str| digits.bytes().rev().fold(0, |value, digit| value << 3 | u32::from(digit - b'0'));
+    assert_eq!(lines.clone().count(), 21 * 6);
+    for line in lines {
+        let [members, position, polynomial, expected] = Vec::from_iter(line.split(' ')).try_into().unwrap();
+        let quorum = Quorum::new(members.bytes().map(|digit| (digit - b'0').try_into().unwrap()).collect()).unwrap();
+        let randomness = encode_polynomial(parse_digits(polynomial) as usize);
+        let masks = generate_scripted_masks(quorum, 6 * 70 + parse_digits(position), &randomness);
+        assert_eq!(get_symbols(&masks, 70), parse_digits(expected), "{line}");
+    }
 }

@@ -3,12 +3,44 @@
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tpir_pir::{
-    OperatorId, PLANE_BYTES, Quorum, add_row, compute_reference_answer, decode_answers, fold_share, generate_shares,
-    split_planes,
+    OperatorId, PLANE_BYTES, Quorum, add_row, combine_mask_answers, compute_reference_answer,
+    compute_reference_mask_answer, decode_answers, fold_share, generate_masks, generate_shares, split_planes,
 };
 
 const ROW_BYTES: usize = 2 * PLANE_BYTES;
 const GROUP_BYTES: usize = 3 * ROW_BYTES;
+
+fn combine_rows(operator: OperatorId, rows: &[u8]) -> Vec<u8> {
+    let mut groups = vec![0; rows.len() / 2];
+    for (index, row) in rows.chunks(ROW_BYTES).enumerate() {
+        add_row(operator, index % 6, row, &mut groups[index / 6 * GROUP_BYTES..][..GROUP_BYTES]);
+    }
+    groups
+}
+
+#[test]
+fn masks_and_folded_masks_of_every_quorum_select_every_position() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let mut rows = vec![0; 6 * 192 * ROW_BYTES];
+    rng.fill_bytes(&mut rows);
+    let groups = Vec::from_iter(OperatorId::all().map(|operator| combine_rows(operator, &rows)));
+    for quorum in Quorum::all() {
+        for row_index in [0, 63, 64, 191].into_iter().flat_map(|group_index| 6 * group_index..6 * group_index + 6) {
+            let masks = generate_masks(quorum, 192, row_index as u32, &mut rng).map(|mask| mask.into_bytes());
+            let folded_masks = masks.each_ref().map(|mask| fold_share(mask));
+            for (masks, group_count, index) in
+                [(masks, 192, row_index), (folded_masks, 3, row_index / 384 * 6 + row_index % 6)]
+            {
+                let answers: [_; 5] = std::array::from_fn(|member_index| {
+                    let groups = &groups[quorum.members()[member_index].index()][..group_count * GROUP_BYTES];
+                    compute_reference_mask_answer(&masks[member_index], groups, GROUP_BYTES)
+                });
+                let row = combine_mask_answers(answers.each_ref().map(Vec::as_slice));
+                assert!(row == rows[index * ROW_BYTES..][..ROW_BYTES], "{quorum:?}, row_index {row_index}");
+            }
+        }
+    }
+}
 
 /// Asserts that every quorum decodes `row_index` of a random table from the answers to `shares`.
 fn assert_retrieves(shares: &[Vec<u8>], group_count: usize, row_index: u32, rng: &mut StdRng) {
@@ -16,11 +48,7 @@ fn assert_retrieves(shares: &[Vec<u8>], group_count: usize, row_index: u32, rng:
     rng.fill_bytes(&mut rows);
     let answers: Vec<Vec<u8>> = OperatorId::all()
         .map(|operator| {
-            let mut groups = vec![0; group_count * GROUP_BYTES];
-            for (index, row) in rows.chunks(ROW_BYTES).enumerate() {
-                add_row(operator, index % 6, row, &mut groups[index / 6 * GROUP_BYTES..][..GROUP_BYTES]);
-            }
-            compute_reference_answer(&shares[operator.index()], &groups, GROUP_BYTES)
+            compute_reference_answer(&shares[operator.index()], &combine_rows(operator, &rows), GROUP_BYTES)
         })
         .collect();
     for quorum in Quorum::all() {

@@ -17,7 +17,9 @@ use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason}
 
 /// [`Client::get`] returns this long after the row has verified. Finding a key in a row takes microseconds.
 const FIND_RECORD_DELAY: Duration = Duration::from_millis(1);
-const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Progress is first checked after this long, and then at intervals of an eighth of the request's age.
+const FIRST_PROGRESS_CHECK_DELAY: Duration = Duration::from_millis(160);
+const MAX_PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Fewer bytes are no progress: a server that withholds its reply still acknowledges a ping each second.
 const MIN_PROGRESS_BYTES: u64 = 1024;
 
@@ -145,7 +147,7 @@ impl Client {
         }
     }
 
-    /// Waits until no request is outstanding. A lookup returns on five answers and leaves two requests running.
+    /// Waits until no request is outstanding. A lookup returns on five answers and leaves any other request running.
     pub async fn wait_until_idle(&self) {
         self.shared.request_tasks.wait().await;
     }
@@ -165,10 +167,12 @@ impl Shared {
         let sent_at = Instant::now();
         let (mut progress_at, mut progress_bytes) = (sent_at, self.transport.count_received_bytes(operator, endpoint));
         let mut reply = self.transport.post(operator, endpoint, path, request.body.clone(), max_reply_bytes);
+        let mut check_interval = FIRST_PROGRESS_CHECK_DELAY;
         loop {
-            if let Ok(result) = timeout(PROGRESS_CHECK_INTERVAL, &mut reply).await {
+            if let Ok(result) = timeout(check_interval, &mut reply).await {
                 return result;
             }
+            check_interval = MAX_PROGRESS_CHECK_INTERVAL.min(sent_at.elapsed() / 8);
             let received_bytes = self.transport.count_received_bytes(operator, endpoint);
             if received_bytes.abs_diff(progress_bytes) >= MIN_PROGRESS_BYTES {
                 (progress_at, progress_bytes) = (Instant::now(), received_bytes);

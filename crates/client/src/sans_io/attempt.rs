@@ -1,51 +1,77 @@
 //! One sharing of a query. This is the only module that handles the secret row index.
 
-use rand::RngExt;
 use rand::rngs::StdRng;
-use tpir_pir::{QUORUM_SIZE, Quorum, decode_answers, generate_shares};
+use tpir_pir::{
+    OperatorId, OperatorSet, QUORUM_SIZE, Quorum, Share, combine_mask_answers, decode_answers, generate_masks,
+    generate_shares,
+};
 use tpir_protocol::encode;
 use tpir_protocol::lookup::{QueryKind, QueryRequest};
-use tpir_table::{VerifiedRow, verify_half};
+use tpir_table::{VerifiedRow, verify_half, verify_row};
 
 use super::metadata_cache::Snapshot;
-use super::request::{Request, RequestContext};
+use super::request::RequestKind;
 use super::round::Round;
+
+/// Which query an attempt sends. It is chosen without the key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Plan {
+    Quorum(Quorum),
+    Full { is_fallback: bool },
+}
 
 pub(super) struct Attempt {
     pub(super) snapshot: Snapshot,
+    pub(super) plan: Plan,
     pub(super) round: Round,
+    priority: u8,
     row_index: u32,
+    /// Each operator only ever receives its own, however often it is sent.
+    shares: Vec<(OperatorId, Share)>,
     rejected_quorums: Vec<Quorum>,
 }
 
 impl Attempt {
-    /// Shares the query for `key` with new randomness, and returns one request per context.
-    pub(super) fn start(
+    /// Shares the query for `key` with new randomness. `round` has no members yet.
+    pub(super) fn new(
         snapshot: Snapshot,
         key: &[u8],
-        contexts: Vec<RequestContext>,
+        plan: Plan,
+        priority: u8,
+        round: Round,
         rng: &mut StdRng,
-    ) -> (Self, Vec<Request>) {
-        let Snapshot { manifest, matrix, metadata } = &snapshot;
-        let mut round = Round::new(&contexts);
-        let row_index = metadata.directory.locate(key);
-        let (priority, version, manifest_hash) = (rng.random(), manifest.version, manifest.hash());
-        let shares = generate_shares(snapshot.geometry().group_count, row_index, rng);
-        let create_request = |context: RequestContext| {
-            let share = shares[context.operator.index()].as_bytes();
-            let kind = QueryKind::Full { is_fallback: false };
-            Request::new(
-                context,
-                encode(&QueryRequest { priority, version, manifest_hash, matrix: *matrix, kind, share }).into(),
-            )
+    ) -> Self {
+        let (row_index, group_count) = (snapshot.metadata.directory.locate(key), snapshot.geometry().group_count);
+        let shares = match plan {
+            Plan::Quorum(quorum) => {
+                quorum.members().into_iter().zip(generate_masks(quorum, group_count, row_index, rng)).collect()
+            }
+            Plan::Full { .. } => OperatorId::all().zip(generate_shares(group_count, row_index, rng)).collect(),
         };
-        let requests: Vec<_> = contexts.into_iter().map(create_request).collect();
-        round.idle_timeout = requests[0].idle_timeout;
-        (Self { snapshot, round, row_index, rejected_quorums: Vec::new() }, requests)
+        Self { snapshot, plan, round, priority, row_index, shares, rejected_quorums: Vec::new() }
     }
 
     pub(super) fn version(&self) -> u64 {
         self.snapshot.manifest.version
+    }
+
+    pub(super) fn list_members(&self) -> OperatorSet {
+        self.shares.iter().map(|&(operator, _)| operator).collect()
+    }
+
+    /// Returns the kind and the body of the request to `member`.
+    pub(super) fn encode_request(&self, member: OperatorId, is_resend: bool) -> (RequestKind, Vec<u8>) {
+        let (_, share) = self.shares.iter().find(|(operator, _)| *operator == member).expect("a member has a share");
+        let Snapshot { manifest, matrix, .. } = &self.snapshot;
+        let (kind, answer_bytes) = match self.plan {
+            Plan::Quorum(_) => (QueryKind::Quorum { is_resend }, self.snapshot.geometry().answer_bytes()),
+            Plan::Full { is_fallback } => {
+                (QueryKind::Full { is_fallback }, self.snapshot.geometry().full_answer_bytes())
+            }
+        };
+        let (priority, version, manifest_hash) = (self.priority, manifest.version, manifest.hash());
+        let request = QueryRequest { priority, version, manifest_hash, matrix: *matrix, kind, share: share.as_bytes() };
+        (RequestKind::Query { manifest: manifest.clone(), answer_bytes, is_resend }, encode(&request))
     }
 
     /// Decodes each untried quorum of the answers so far, and returns the first row that verifies.
@@ -53,14 +79,21 @@ impl Attempt {
         if self.round.count_successes() < QUORUM_SIZE {
             return None;
         }
+        let Snapshot { manifest, matrix, .. } = &self.snapshot;
         for quorum in Quorum::all() {
             let answers = quorum.members().map(|operator| self.round.get_answer(operator));
             if answers.iter().any(Option::is_none) || self.rejected_quorums.contains(&quorum) {
                 continue;
             }
-            let decoded = decode_answers(quorum, answers.map(Option::unwrap_or_default), self.row_index);
-            if let Some(row) = verify_half(&self.snapshot.manifest, self.snapshot.matrix, self.row_index, &decoded) {
-                return Some(row);
+            let answers = answers.map(Option::unwrap_or_default);
+            let row = match self.plan {
+                Plan::Quorum(_) => verify_row(manifest, *matrix, self.row_index, combine_mask_answers(answers)),
+                Plan::Full { .. } => {
+                    verify_half(manifest, *matrix, self.row_index, &decode_answers(quorum, answers, self.row_index))
+                }
+            };
+            if row.is_some() {
+                return row;
             }
             self.rejected_quorums.push(quorum);
         }

@@ -12,14 +12,14 @@ const STICKY_DURATION: Duration = Duration::from_secs(60);
 /// An unhealthy endpoint is avoided for this long, unless it serves a request first.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 /// A silent endpoint is stalled once other operators have answered requests sent this much later.
-const STALL_MARGIN: Duration = Duration::from_millis(300);
+pub(super) const STALL_MARGIN: Duration = Duration::from_millis(300);
 /// Bounds the connection attempts that false advertisements can cause.
 const MAX_PROBE_COUNT: usize = 2;
 
 /// How a client distributes requests over one operator's endpoints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum EndpointPolicy {
-    /// Keeps one endpoint while it is healthy, so that the client needs seven connections.
+    /// Keeps one endpoint while it is healthy, so that the client needs one connection to each operator.
     #[default]
     Sticky,
     /// Draws an endpoint by weight for every request. For clients whose load exceeds one replica.
@@ -66,12 +66,18 @@ impl EndpointPool {
     }
 
     /// Chooses the endpoint of a request sent at `now`. Other operators have answered requests sent at
-    /// `progress_time`. Some endpoint is always chosen, since an operator is never excluded.
-    pub(super) fn choose_endpoint(&mut self, now: Duration, progress_time: Duration, rng: &mut StdRng) -> Arc<str> {
-        let is_usable = |entry: &Entry| {
-            (entry.health == Health::Serving || now >= entry.health_updated_at + AVOIDANCE_DURATION)
-                && !entry.is_stalled(progress_time)
-        };
+    /// `progress_time`. Some endpoint is always chosen, and `avoided` only if no other is usable.
+    pub(super) fn choose_endpoint(
+        &mut self,
+        avoided: Option<&str>,
+        now: Duration,
+        progress_time: Duration,
+        rng: &mut StdRng,
+    ) -> Arc<str> {
+        let is_serving = |entry: &Entry| entry.is_healthy(Health::Serving, now) && !entry.is_stalled(progress_time);
+        let is_other = |entry: &Entry| avoided != Some(&entry.address);
+        let has_other = self.entries.iter().any(|entry| is_serving(entry) && is_other(entry));
+        let is_usable = |entry: &Entry| is_serving(entry) && (is_other(entry) || !has_other);
         let sticky_index = (self.sticky_endpoint.as_ref())
             .filter(|(_, expires_at)| self.policy != EndpointPolicy::Spread && now < *expires_at)
             .and_then(|(address, _)| self.find_index(address))
@@ -97,6 +103,13 @@ impl EndpointPool {
         let mut entries: Vec<_> = self.entries.iter().filter(is_unhealthy).collect();
         entries.sort_unstable_by_key(|entry| entry.health_updated_at);
         entries.iter().take(MAX_PROBE_COUNT).map(|entry| entry.address.clone()).collect()
+    }
+
+    /// Returns whether some endpoint has not failed, and has not been silent since before `waiting_limit`.
+    pub(super) fn is_available(&self, now: Duration, waiting_limit: Duration) -> bool {
+        self.entries.iter().any(|entry| {
+            entry.is_healthy(Health::Draining, now) && entry.waiting_since.is_none_or(|since| since >= waiting_limit)
+        })
     }
 
     pub(super) fn has_live_endpoint(&self) -> bool {
@@ -163,6 +176,10 @@ impl Entry {
             health_requested_at: Duration::ZERO,
             waiting_since: None,
         }
+    }
+
+    fn is_healthy(&self, worst_health: Health, now: Duration) -> bool {
+        self.health <= worst_health || now >= self.health_updated_at + AVOIDANCE_DURATION
     }
 
     fn is_stalled(&self, progress_time: Duration) -> bool {

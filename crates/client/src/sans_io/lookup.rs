@@ -4,18 +4,19 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use bytes::Bytes;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tpir_pir::{MAX_FAULT_COUNT, QUORUM_SIZE};
+use rand::{RngExt, SeedableRng};
+use tpir_pir::{MAX_FAULT_COUNT, OperatorSet, QUORUM_SIZE};
 use tpir_table::{INDEX_KEY_PREFIX, MatrixId, VerifiedManifest, validate_key};
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Plan};
 use super::fetched_row::{Content, FetchedRow, PUBLIC_PAGE_KEY};
 use super::floor::{Floor, Registration};
+use super::heads::HeadRound;
 use super::metadata_cache::Snapshot;
 use super::metadata_fetch::MetadataFetch;
-use super::request::{Event, Request, RequestKind};
+use super::request::{Event, Request};
+use super::resend::{self, Action};
 use super::retry::RetryPolicy;
 use super::round::Round;
 use super::session::Session;
@@ -27,12 +28,6 @@ use crate::{Refusal, RefusalReason};
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(3);
 /// The interval grows with the lookup's age, so that a backlog of lookups does not spend the CPU on polling.
 const RECHECK_AGE_DIVISOR: u32 = 64;
-/// If most of the chosen endpoints are silent, there is no latency to adapt to. Others are tried after this long.
-const MIN_HEAD_TIMEOUT: Duration = Duration::from_millis(2500);
-/// After the fifth head, the last two get as long again, within these bounds. Their ranges let the client choose
-/// a version that all seven serve.
-const MIN_HEAD_GRACE: Duration = Duration::from_millis(2);
-const MAX_HEAD_GRACE: Duration = Duration::from_millis(25);
 /// A result waits for concurrent lookups at lower versions for this multiple of its own latency.
 const HOLD_LATENCY_FACTOR: u32 = 2;
 const MIN_HOLD_TIMEOUT: Duration = Duration::from_millis(50);
@@ -78,6 +73,7 @@ pub struct Lookup {
     started_at: Duration,
     deadline: Duration,
     rng: StdRng,
+    priority: u8,
     phase: Phase,
     outbox: VecDeque<Request>,
     candidates: Candidates,
@@ -89,11 +85,13 @@ pub struct Lookup {
     registration: Option<Registration>,
     /// Whether five operators replied to the latest head round without a usable common version.
     lacks_common_version: bool,
+    /// Only the first head round of a lookup may leave operators out.
+    needs_all_heads: bool,
 }
 
 enum Phase {
     ChoosingVersion,
-    AwaitingHeads(Box<Round>),
+    AwaitingHeads(Box<HeadRound>),
     AwaitingMetadata(VerifiedManifest),
     AwaitingAnswers {
         round_id: u64,
@@ -127,6 +125,7 @@ impl Lookup {
         seed: [u8; 32],
         now: Duration,
     ) -> Self {
+        let mut rng = StdRng::from_seed(seed);
         Self {
             session,
             floor,
@@ -137,24 +136,26 @@ impl Lookup {
             needs_stored_floor: false,
             started_at: now,
             deadline: now.saturating_add(options.timeout),
-            rng: StdRng::from_seed(seed),
+            priority: rng.random(),
             phase: validate_key(key).map_or(Phase::Refused(RefusalReason::InvalidKey), |()| Phase::ChoosingVersion),
             outbox: VecDeque::new(),
             candidates: Candidates::default(),
             metadata_fetch: MetadataFetch::default(),
-            retry_policy: RetryPolicy::new(),
+            retry_policy: RetryPolicy::new(&mut rng),
             attempts: Vec::new(),
             attempt_count: 0,
             registration: None,
             lacks_common_version: false,
+            needs_all_heads: false,
+            rng,
         }
     }
 
     /// Makes this lookup read the version of `pin`. Call it before the first poll.
     #[must_use]
     pub fn with_pin(self, pin: VersionPin) -> Self {
-        let (candidates, needs_stored_floor) = (pin.add_lookup(self.started_at), !pin.has_floor());
-        Self { candidates, needs_stored_floor, pin: Some(pin), ..self }
+        let (candidates, priority) = pin.add_lookup(self.priority, self.started_at);
+        Self { candidates, priority, needs_stored_floor: !pin.has_floor(), pin: Some(pin), ..self }
     }
 
     /// The time at which the lookup is refused if no row has verified.
@@ -174,7 +175,7 @@ impl Lookup {
 
     /// Records the reply to one of this lookup's requests. Poll afterwards.
     pub fn handle_event(&mut self, event: Event) {
-        let head_round = if let Phase::AwaitingHeads(round) = &mut self.phase { Some(&mut **round) } else { None };
+        let head_round = if let Phase::AwaitingHeads(heads) = &mut self.phase { Some(&mut heads.round) } else { None };
         let mut rounds = self.attempts.iter_mut().map(|attempt| &mut attempt.round).chain(head_round);
         match rounds.find(|round| round.id() == event.round_id) {
             Some(round) => round.handle_event(event),
@@ -213,11 +214,16 @@ impl Lookup {
         }
         Ok(match phase {
             Phase::BackingOff { until, .. } if now < until => (phase, Some(Step::WaitUntil(until))),
-            Phase::BackingOff { needs_heads: true, .. } => (self.start_head_round(now), None),
+            Phase::BackingOff { needs_heads, .. }
+                if needs_heads || self.retry_policy.take_probe(&self.session.lock(), now) =>
+            {
+                self.needs_all_heads = true;
+                (self.start_head_round(now), None)
+            }
             Phase::ChoosingVersion | Phase::BackingOff { .. } => {
                 (self.choose_version(now)?.unwrap_or_else(|| self.start_head_round(now)), None)
             }
-            Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
+            Phase::AwaitingHeads(heads) => self.await_heads(heads, now)?,
             Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
             Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
             Phase::Holding { ref row, until } if now < until && self.floor.would_overtake_lookup(row.version) => {
@@ -277,7 +283,7 @@ impl Lookup {
             let content = Content::Row(row, snapshot.metadata.dictionary.clone());
             return Ok(Some(self.accept_content(&snapshot.manifest, content, latency, now)));
         }
-        self.attempts.iter().try_for_each(|attempt| RetryPolicy::check_final_refusal(&attempt.round))?;
+        self.attempts.iter().try_for_each(|attempt| self.retry_policy.check_final_refusal(&attempt.round))?;
         Ok(None)
     }
 
@@ -306,10 +312,25 @@ impl Lookup {
             Some(manifest) if manifest.version < min_version => {
                 return Err(RefusalReason::NoCommonVersion { min_version });
             }
-            Some(manifest) => Some(manifest),
+            Some(manifest) => {
+                let statuses = &self.session.lock().statuses;
+                let refusers = OperatorSet::ALL.filter(|id| statuses.is_refused_by(id, manifest.version, now));
+                match &self.pin {
+                    Some(pin) if refusers.len() > MAX_FAULT_COUNT => {
+                        return Err(pin.select_expiry_refusal(self.get_timeout(), now));
+                    }
+                    _ => Some(manifest),
+                }
+            }
             None => {
                 let session = &mut *self.session.lock();
-                self.candidates.choose_version(&session.statuses, &mut session.verifier, min_version, now)
+                self.candidates.choose_version(
+                    &session.statuses,
+                    &mut session.verifier,
+                    min_version,
+                    self.retry_policy.excluded,
+                    now,
+                )
             }
         };
         self.lacks_common_version &= manifest.is_none();
@@ -317,13 +338,10 @@ impl Lookup {
     }
 
     fn start_head_round(&mut self, now: Duration) -> Phase {
-        let timeout = self.get_timeout();
+        let (timeout, age, asks_all) =
+            (self.get_timeout(), self.get_age(now), mem::replace(&mut self.needs_all_heads, true));
         let mut session = self.session.lock();
-        let contexts = session.create_round_contexts(RequestKind::Head, &mut self.rng, now);
-        let mut round = Box::new(Round::new(&contexts));
-        // Later rounds wait as long as the lookup has run, so that a slow link does not restart them forever.
-        round.idle_timeout = self.get_age(now).clamp(MIN_HEAD_TIMEOUT, round.idle_timeout);
-        self.outbox.extend(contexts.into_iter().map(|context| Request::new(context, Bytes::new())));
+        let heads = HeadRound::start(&mut session, asks_all, age, &mut self.outbox, &mut self.rng, now);
         // Saves a cold client one round trip: this metadata is the chosen version's, or a small diff from it.
         if session.matrices[self.matrix].cache.get_latest().is_none() {
             self.metadata_fetch = MetadataFetch::default();
@@ -336,24 +354,23 @@ impl Lookup {
                 now,
             ));
         }
-        Phase::AwaitingHeads(round)
+        Phase::AwaitingHeads(Box::new(heads))
     }
 
-    fn await_heads(&mut self, round: Box<Round>, now: Duration) -> Result<Transition, RefusalReason> {
-        let deadline = match round.get_quorum_latency() {
-            Some(latency) => round.started_at() + latency + latency.clamp(MIN_HEAD_GRACE, MAX_HEAD_GRACE),
-            None => round.compute_stall_deadline(&self.session.lock().statuses),
-        };
-        if round.can_progress() && now < deadline {
-            return Ok((Phase::AwaitingHeads(round), Some(Step::WaitUntil(deadline))));
+    fn await_heads(&mut self, mut heads: Box<HeadRound>, now: Duration) -> Result<Transition, RefusalReason> {
+        if let Some(deadline) = heads.poll(&mut self.session.lock(), &mut self.outbox, &mut self.rng, now) {
+            return Ok((Phase::AwaitingHeads(heads), Some(Step::WaitUntil(deadline))));
         }
+        let round = &heads.round;
         self.lacks_common_version = round.count_successes() >= QUORUM_SIZE;
         if self.lacks_common_version
             && let Some(phase) = self.choose_version(now)?
         {
+            self.retry_policy.check_overload(round, &self.session.lock())?;
             return Ok((phase, None));
         }
-        Ok((handle_failed_round(&round, &self.session, &mut self.retry_policy, now)?, None))
+        let needs_heads = self.retry_policy.record_failed_round(round, &mut self.session.lock(), now)?;
+        Ok((Phase::BackingOff { until: now + self.retry_policy.take_backoff(), needs_heads }, None))
     }
 
     fn await_metadata(&mut self, manifest: VerifiedManifest, now: Duration) -> Result<Transition, RefusalReason> {
@@ -402,44 +419,82 @@ impl Lookup {
 
     fn start_attempt(&mut self, snapshot: Snapshot, now: Duration) -> Phase {
         self.register_version(snapshot.manifest.version);
-        let kind = RequestKind::Query {
-            manifest: snapshot.manifest.clone(),
-            answer_bytes: snapshot.geometry().full_answer_bytes(),
-        };
         let mut session = self.session.lock();
-        self.outbox.extend(session.create_refresh_requests(&mut self.rng, now));
-        let contexts = session.create_round_contexts(kind, &mut self.rng, now);
+        let plan = self.retry_policy.choose_plan(&session, snapshot.manifest.version, &mut self.rng, now);
+        self.outbox.extend(session.record_attempt(&mut self.rng, now));
+        let round_id = session.allocate_round_id();
         drop(session);
 
-        let (attempt, requests) = Attempt::start(snapshot, &self.key, contexts, &mut self.rng);
-        let round_id = attempt.round.id();
-        self.outbox.extend(requests);
+        let attempt = Attempt::new(snapshot, &self.key, plan, self.priority, Round::new(round_id, now), &mut self.rng);
+        let members = attempt.list_members();
         self.attempts.retain(|attempt| attempt.round.can_progress());
         self.attempts.push(attempt);
+        self.send_queries(self.attempts.len() - 1, members, now);
         self.attempt_count += 1;
         self.metadata_fetch = MetadataFetch::default();
         Phase::AwaitingAnswers { round_id }
     }
 
+    /// Sends each of `members` its share of an attempt. A resend goes to another replica if there is one.
+    fn send_queries(&mut self, attempt_index: usize, members: OperatorSet, now: Duration) {
+        let attempt = &mut self.attempts[attempt_index];
+        for member in members.iter() {
+            let previous_endpoint = attempt.round.get_member(member).map(|member| &*member.endpoint);
+            let (kind, body) = attempt.encode_request(member, previous_endpoint.is_some());
+            let context = self.session.lock().create_context(
+                member,
+                previous_endpoint,
+                attempt.round.id(),
+                kind,
+                &mut self.rng,
+                now,
+            );
+            let request = Request::new(context, body.into());
+            attempt.round.idle_timeout = request.idle_timeout;
+            attempt.round.add_request(&request);
+            self.outbox.push_back(request);
+        }
+    }
+
     fn await_answers(&mut self, round_id: u64, now: Duration) -> Result<Transition, RefusalReason> {
-        let Some(attempt) = self.attempts.iter().find(|attempt| attempt.round.id() == round_id) else {
+        let Some(index) = self.attempts.iter().position(|attempt| attempt.round.id() == round_id) else {
             return Ok(self.restart_above_floor());
         };
-        let stall_deadline = attempt.round.compute_stall_deadline(&self.session.lock().statuses);
-        let started_at = attempt.round.started_at();
-        let expiry = (self.pin.as_ref().filter(|_| attempt.round.has_version_refusal())).and_then(|pin| {
-            Some((pin, started_at + pin.compute_expiry_timeout(attempt.version(), stall_deadline - started_at)?))
-        });
-        let deadline = expiry.map_or(stall_deadline, |(_, expires_at)| expires_at);
-        if attempt.round.can_progress() && now < deadline {
-            return Ok((Phase::AwaitingAnswers { round_id }, Some(Step::WaitUntil(deadline))));
+        let phase = Phase::AwaitingAnswers { round_id };
+        match self.choose_action(&self.attempts[index], now)? {
+            Action::WaitUntil(time) => Ok((phase, Some(Step::WaitUntil(time)))),
+            Action::Resend(members) => {
+                self.send_queries(index, members, now);
+                Ok((phase, None))
+            }
+            Action::Escalate => {
+                let attempt = &self.attempts[index];
+                let needs_heads = self.retry_policy.record_failed_attempt(attempt, &mut self.session.lock(), now)?;
+                // Only the full query shows that some honest operator does not serve a version.
+                if matches!(attempt.plan, Plan::Full { .. }) {
+                    self.registration = None;
+                    self.candidates.reject_version(&attempt.snapshot.manifest);
+                }
+                let backoff = self.retry_policy.take_backoff_after(attempt);
+                Ok((Phase::BackingOff { until: now + backoff, needs_heads }, None))
+            }
         }
-        if let Some((pin, _)) = expiry {
-            return Err(pin.select_expiry_refusal(self.get_timeout(), now));
+    }
+
+    fn choose_action(&self, attempt: &Attempt, now: Duration) -> Result<Action, RefusalReason> {
+        let (session, round) = (self.session.lock(), &attempt.round);
+        if let Plan::Quorum(_) = attempt.plan {
+            return Ok(resend::choose_action(round, &session, self.retry_policy.list_usable(&session, now), now));
         }
-        self.registration = None;
-        self.candidates.reject_version(&attempt.snapshot.manifest);
-        Ok((handle_failed_round(&attempt.round, &self.session, &mut self.retry_policy, now)?, None))
+        let stall_timeout = round.compute_stall_deadline(&session.statuses) - round.started_at();
+        let expiry = (self.pin.as_ref().filter(|_| !round.list_version_refusers().is_empty()))
+            .and_then(|pin| Some((pin, pin.compute_expiry_timeout(attempt.version(), stall_timeout)?)));
+        let deadline = round.started_at() + expiry.map_or(stall_timeout, |(_, timeout)| timeout);
+        match expiry {
+            _ if round.can_progress() && now < deadline => Ok(Action::WaitUntil(deadline)),
+            Some((pin, _)) => Err(pin.select_expiry_refusal(self.get_timeout(), now)),
+            None => Ok(Action::Escalate),
+        }
     }
 
     /// Repeats a lookup that the floor has overtaken.
@@ -453,20 +508,4 @@ impl Lookup {
         self.registration = None;
         (Phase::Refused(RefusalReason::TimedOut), Some(Step::Done(result)))
     }
-}
-
-fn handle_failed_round(
-    round: &Round,
-    session: &Session,
-    retry_policy: &mut RetryPolicy,
-    now: Duration,
-) -> Result<Phase, RefusalReason> {
-    let mut session = session.lock();
-    if now >= round.compute_stall_deadline(&session.statuses) {
-        session.mark_pending_endpoints_failed(round, now);
-    }
-    retry_policy.record_failure(round, &session)?;
-    // Heads detect recovery without making the remaining operators scan for an attempt that cannot succeed.
-    let needs_heads = round.list_failed().len() > MAX_FAULT_COUNT;
-    Ok(Phase::BackingOff { until: now + retry_policy.take_backoff(), needs_heads })
 }

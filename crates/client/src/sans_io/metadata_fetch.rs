@@ -79,6 +79,7 @@ impl MetadataFetch {
                     is_idle,
                     is_served_by(operator, target),
                     is_timely,
+                    session.operators.contacted.contains(operator),
                     is_served_by(operator, base_manifest),
                     rng.random::<u32>(),
                 )
@@ -103,7 +104,7 @@ impl MetadataFetch {
             public_page_hash: base_hashes.and_then(|base| base.public_page_hash),
         });
         let kind = RequestKind::Metadata { matrix, manifest_hash, base: base.map(|base| base.metadata) };
-        Some(Request::new(session.create_context(source, round_id, kind, rng, now), body.into()))
+        Some(Request::new(session.create_context(source, None, round_id, kind, rng, now), body.into()))
     }
 
     pub(super) fn handle_event(&mut self, event: &Event) {

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tpir_table::MatrixId;
 
+use super::heads::HeadRound;
 use super::lookup::LookupOptions;
 use super::metadata_fetch::MetadataFetch;
-use super::request::{Request, RequestKind};
+use super::request::Request;
 use super::session::Session;
 
 impl Session {
-    /// Returns the requests that connect to every operator and fetch the public state that the session lacks, so that
+    /// Returns the requests that connect to five operators and fetch the public state that the session lacks, so that
     /// a later lookup starts sooner. `seed` selects endpoints and is not secret.
     ///
     /// The driver runs each request as it does a lookup's, and drops the event of its reply. Nothing is retried: a
@@ -25,8 +25,8 @@ impl Session {
         let rng = &mut StdRng::from_seed(seed);
         let timeout = LookupOptions::default().timeout;
         let mut session = self.lock();
-        let contexts = session.create_round_contexts(RequestKind::Head, rng, now);
-        let mut requests = Vec::from_iter(contexts.into_iter().map(|context| Request::new(context, Bytes::new())));
+        let mut requests = Vec::new();
+        HeadRound::start(&mut session, false, Duration::ZERO, &mut requests, rng, now);
         for matrix in [MatrixId::Index, MatrixId::Records] {
             if session.matrices[matrix].cache.get_latest().is_none() {
                 requests.extend(MetadataFetch::default().create_request(&mut session, matrix, None, timeout, rng, now));

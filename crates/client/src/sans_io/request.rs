@@ -48,6 +48,7 @@ pub struct Event {
     pub(super) operator: OperatorId,
     pub(super) round_id: u64,
     pub(super) received_at: Duration,
+    pub(super) is_resend: bool,
     pub(super) reply: Reply,
 }
 
@@ -55,7 +56,7 @@ pub struct Event {
 pub(super) enum RequestKind {
     Head,
     Metadata { matrix: MatrixId, manifest_hash: Option<Hash>, base: Option<Arc<MatrixMetadata>> },
-    Query { manifest: VerifiedManifest, answer_bytes: usize },
+    Query { manifest: VerifiedManifest, answer_bytes: usize, is_resend: bool },
 }
 
 pub(super) enum Reply {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
 use tpir_protocol::browser_url::{BrowserUrlError, validate_browser_urls};
 use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::lookup::{
@@ -19,12 +19,15 @@ use super::endpoints::{EndpointPolicy, EndpointPool, Health};
 use super::manifests::ManifestCache;
 use super::metadata_cache::{MetadataCache, Snapshot};
 use super::metadata_fetch::PendingDownload;
+use super::operators::Operators;
 use super::request::{Event, Reply, Request, RequestContext, RequestKind};
 use super::round::Round;
 use super::statuses::{ClaimedRange, Statuses};
 
 /// A busy client sends heads this often, to learn of added, drained and recovered endpoints.
 const HEAD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many attempts a client is busy: connections to all seven operators cost it little for each lookup.
+const BUSY_ATTEMPT_COUNT: u64 = 16;
 /// While newer metadata downloads, lookups use the previous choice of version for at most this long.
 const MAX_FALLBACK_AGE: Duration = Duration::from_secs(1);
 
@@ -48,7 +51,8 @@ pub(super) struct SessionState {
     pub(super) matrices: PerMatrix<MatrixKnowledge>,
     /// The latest metadata sources that were too slow, newest first. Others are preferred.
     pub(super) slow_sources: [Option<OperatorId>; MAX_FAULT_COUNT],
-    endpoint_pools: Vec<EndpointPool>,
+    pub(super) operators: Operators,
+    attempt_count: u64,
     next_refresh_at: Duration,
     last_round_id: u64,
 }
@@ -84,7 +88,8 @@ impl Session {
             }),
             matrices: PerMatrix::default(),
             slow_sources: Default::default(),
-            endpoint_pools: config.operators.iter().map(create_pool).collect::<Result<_, _>>()?,
+            operators: Operators::new(config.operators.iter().map(create_pool).collect::<Result<_, _>>()?),
+            attempt_count: 0,
             next_refresh_at: Duration::ZERO,
             last_round_id: 0,
         }))))
@@ -102,9 +107,10 @@ impl Session {
             (_, Some(_)) => Some(Health::Serving),
             (_, None) => None,
         };
-        state.endpoint_pools[context.operator.index()].record_reply(&context.endpoint, health, context.sent_at, now);
+        state.operators.get_endpoints(context.operator).record_reply(&context.endpoint, health, context.sent_at, now);
+        let reports_fallbacks = status.as_ref().is_some_and(|status| status.reports_fallbacks);
         if let Some(range) = status.and_then(|status| resolve_range(status, &context.kind)) {
-            state.statuses.record_range(context.operator, range, context.sent_at, now);
+            state.statuses.record_status(context.operator, range, reports_fallbacks, context.sent_at, now);
         }
         if let RequestKind::Metadata { matrix, .. } = context.kind {
             let is_success = matches!(reply, Reply::Success(_));
@@ -112,7 +118,11 @@ impl Session {
                 .pending_download
                 .take_if(|pending| is_success || pending.round_id == context.round_id);
         }
-        Event { operator: context.operator, round_id: context.round_id, received_at: now, reply }
+        if matches!((&context.kind, &reply), (RequestKind::Query { .. }, Reply::Success(_))) {
+            state.operators.record_answer(context.operator, context.sent_at);
+        }
+        let is_resend = matches!(context.kind, RequestKind::Query { is_resend: true, .. });
+        Event { operator: context.operator, round_id: context.round_id, received_at: now, is_resend, reply }
     }
 
     /// Records that part of the reply to a request has arrived. A lookup then waits longer before it repeats requests.
@@ -151,55 +161,66 @@ impl SessionState {
         self.last_round_id
     }
 
+    pub(super) fn is_busy(&self) -> bool {
+        self.attempt_count >= BUSY_ATTEMPT_COUNT
+    }
+
     pub(super) fn create_context(
         &mut self,
         operator: OperatorId,
+        avoided_endpoint: Option<&str>,
         round_id: u64,
         kind: RequestKind,
         rng: &mut StdRng,
         now: Duration,
     ) -> RequestContext {
+        self.operators.contacted |= OperatorSet::from_iter([operator]);
         let progress_time = self.statuses.get_progress_time();
-        let endpoint = self.endpoint_pools[operator.index()].choose_endpoint(now, progress_time, rng);
+        let endpoint =
+            self.operators.get_endpoints(operator).choose_endpoint(avoided_endpoint, now, progress_time, rng);
         RequestContext { operator, endpoint, sent_at: now, round_id, kind }
     }
 
-    /// Returns one context per operator, in operator order, with a new round id.
-    pub(super) fn create_round_contexts(
+    pub(super) fn create_head_requests(
         &mut self,
-        kind: RequestKind,
+        operators: OperatorSet,
+        round_id: u64,
         rng: &mut StdRng,
         now: Duration,
-    ) -> Vec<RequestContext> {
-        if matches!(kind, RequestKind::Head) {
-            self.next_refresh_at = now + HEAD_REFRESH_INTERVAL;
-        }
-        let round_id = self.allocate_round_id();
-        OperatorId::all().map(|operator| self.create_context(operator, round_id, kind.clone(), rng, now)).collect()
+    ) -> Vec<Request> {
+        self.next_refresh_at = now + HEAD_REFRESH_INTERVAL;
+        let contexts = operators.iter().map(|id| self.create_context(id, None, round_id, RequestKind::Head, rng, now));
+        contexts.map(|context| Request::new(context, Bytes::new())).collect()
     }
 
-    /// Returns the periodic head requests if they are due. No lookup waits for them.
-    pub(super) fn create_refresh_requests(&mut self, rng: &mut StdRng, now: Duration) -> Vec<Request> {
-        if now < self.next_refresh_at {
+    /// Counts an attempt, and returns a busy client's periodic head requests if they are due. No lookup waits for them.
+    pub(super) fn record_attempt(&mut self, rng: &mut StdRng, now: Duration) -> Vec<Request> {
+        self.attempt_count += 1;
+        if !self.is_busy() || now < self.next_refresh_at && self.operators.contacted == OperatorSet::ALL {
             return Vec::new();
         }
-        let mut contexts = self.create_round_contexts(RequestKind::Head, rng, now);
-        for (operator, pool) in OperatorId::all().zip(&self.endpoint_pools) {
-            for endpoint in pool.choose_probe_targets(self.statuses.get_progress_time()) {
-                let round_id = self.last_round_id;
-                contexts.push(RequestContext { operator, endpoint, sent_at: now, round_id, kind: RequestKind::Head });
+        let round_id = self.allocate_round_id();
+        let mut requests = self.create_head_requests(OperatorSet::ALL, round_id, rng, now);
+        for operator in OperatorId::all() {
+            for endpoint in
+                self.operators.get_endpoints(operator).choose_probe_targets(self.statuses.get_progress_time())
+            {
+                let context = RequestContext { operator, endpoint, sent_at: now, round_id, kind: RequestKind::Head };
+                requests.push(Request::new(context, Bytes::new()));
             }
         }
-        contexts.into_iter().map(|context| Request::new(context, Bytes::new())).collect()
-    }
-
-    pub(super) fn has_live_endpoint(&self, operator: OperatorId) -> bool {
-        self.endpoint_pools[operator.index()].has_live_endpoint()
+        requests
     }
 
     pub(super) fn mark_pending_endpoints_failed(&mut self, round: &Round, now: Duration) {
-        for (operator, endpoint) in round.iter_pending() {
-            self.endpoint_pools[operator.index()].record_reply(endpoint, Some(Health::Failed), round.started_at(), now);
+        for operator in round.list_pending().iter() {
+            let Some(member) = round.get_member(operator) else { continue };
+            self.operators.get_endpoints(operator).record_reply(
+                &member.endpoint,
+                Some(Health::Failed),
+                member.sent_at,
+                now,
+            );
         }
     }
 
@@ -241,7 +262,7 @@ impl SessionState {
         match &context.kind {
             RequestKind::Head => {
                 let HeadReply { status, endpoints } = decode(body).ok()?;
-                self.endpoint_pools[context.operator.index()].set_advertised(&endpoints);
+                self.operators.get_endpoints(context.operator).set_advertised(&endpoints);
                 self.statuses.record_head_latency(context.operator, now.saturating_sub(context.sent_at));
                 status
                     .range

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
 use tpir_table::SignedManifest;
 
 /// An older claim is ignored, so a client that has been idle for this long starts with a head round.
@@ -27,16 +27,24 @@ pub(super) struct ClaimedRange {
 
 struct Status {
     range: ClaimedRange,
+    reports_fallbacks: bool,
     sent_at: Duration,
     received_at: Duration,
 }
 
 impl Statuses {
     /// Records the reply to a request sent at `sent_at`, unless a later request has been answered.
-    pub(super) fn record_range(&mut self, operator: OperatorId, range: ClaimedRange, sent_at: Duration, now: Duration) {
+    pub(super) fn record_status(
+        &mut self,
+        operator: OperatorId,
+        range: ClaimedRange,
+        reports_fallbacks: bool,
+        sent_at: Duration,
+        now: Duration,
+    ) {
         let latest = &mut self.latest[operator.index()];
         if latest.as_ref().is_none_or(|status| status.sent_at <= sent_at) {
-            *latest = Some(Status { range, sent_at, received_at: now });
+            *latest = Some(Status { range, reports_fallbacks, sent_at, received_at: now });
         }
     }
 
@@ -58,9 +66,46 @@ impl Statuses {
         select_third_latest(self.transfer_times)
     }
 
+    /// Returns when part of a reply last arrived from an operator that has answered no request sent since `sent_at`.
+    /// A connection on which later requests complete is not what delays an earlier one.
+    pub(super) fn get_slow_transfer_time(&self, sent_at: Duration) -> Duration {
+        let operators = OperatorId::all().filter(|&operator| !self.has_answered_since(operator, sent_at));
+        operators.filter_map(|operator| self.transfer_times[operator.index()]).max().unwrap_or_default()
+    }
+
+    pub(super) fn has_replied(&self, operator: OperatorId) -> bool {
+        self.latest[operator.index()].is_some()
+    }
+
+    pub(super) fn has_replied_since(&self, operator: OperatorId, time: Duration) -> bool {
+        self.latest[operator.index()].as_ref().is_some_and(|status| status.received_at >= time)
+    }
+
+    /// Returns whether `operator` has answered a request sent at or after `sent_at`.
+    fn has_answered_since(&self, operator: OperatorId, sent_at: Duration) -> bool {
+        self.latest[operator.index()].as_ref().is_some_and(|status| status.sent_at >= sent_at)
+    }
+
+    fn get_recent_status(&self, operator: OperatorId, now: Duration) -> Option<&Status> {
+        self.latest[operator.index()].as_ref().filter(|status| now < status.received_at + MAX_STATUS_AGE)
+    }
+
     pub(super) fn get_range(&self, operator: OperatorId, now: Duration) -> Option<&ClaimedRange> {
-        let status = self.latest[operator.index()].as_ref()?;
-        (now < status.received_at + MAX_STATUS_AGE).then_some(&status.range)
+        self.get_recent_status(operator, now).map(|status| &status.range)
+    }
+
+    pub(super) fn is_feed_stalled(&self, operator: OperatorId, now: Duration) -> bool {
+        self.get_range(operator, now).is_some_and(|range| range.is_feed_stalled)
+    }
+
+    pub(super) fn count_fallback_reports(&self, now: Duration) -> usize {
+        let statuses = OperatorId::all().filter_map(|operator| self.get_recent_status(operator, now));
+        statuses.filter(|status| status.reports_fallbacks).count()
+    }
+
+    /// Returns whether `operator` has recently claimed a range without `version`.
+    pub(super) fn is_refused_by(&self, operator: OperatorId, version: u64, now: Duration) -> bool {
+        self.get_range(operator, now).is_some() && !self.is_served_by(operator, version, now)
     }
 
     pub(super) fn is_served_by(&self, operator: OperatorId, version: u64, now: Duration) -> bool {
@@ -73,13 +118,10 @@ impl Statuses {
         OperatorId::all().filter(|&operator| self.is_served_by(operator, version, now)).count()
     }
 
-    /// Like [`Self::count_support`], without the operators whose feed has stalled. They would otherwise hold every
+    /// Like [`Self::count_support`] among `operators`, without those whose feed has stalled. They would otherwise hold every
     /// lookup at their last version until their leases expire.
-    pub(super) fn count_advancing_support(&self, version: u64, now: Duration) -> usize {
-        let is_advancing = |operator| self.get_range(operator, now).is_some_and(|range| !range.is_feed_stalled);
-        OperatorId::all()
-            .filter(|&operator| is_advancing(operator) && self.is_served_by(operator, version, now))
-            .count()
+    pub(super) fn count_advancing_support(&self, operators: OperatorSet, version: u64, now: Duration) -> usize {
+        operators.filter(|id| !self.is_feed_stalled(id, now) && self.is_served_by(id, version, now)).len()
     }
 
     /// Returns the latest time such that three operators, so one honest one, have answered a request sent since.

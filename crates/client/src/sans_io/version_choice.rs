@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 use tpir_table::VerifiedManifest;
 
 use super::manifests::ManifestCache;
@@ -26,17 +26,19 @@ enum Candidate {
 
 impl Candidates {
     /// Returns the untried candidate at or above `min_version` that five operators serve, the most of them with a
-    /// working feed, and the newest among those. If none remains, starts again from the current claims.
+    /// working feed and not `excluded`, and the newest among those.
+    /// If none remains, starts again from the current claims.
     pub(super) fn choose_version(
         &mut self,
         statuses: &Statuses,
         verifier: &mut ManifestCache,
         min_version: u64,
+        excluded: OperatorSet,
         now: Duration,
     ) -> Option<VerifiedManifest> {
-        self.find_best(statuses, verifier, min_version, now).or_else(|| {
+        self.find_best(statuses, verifier, min_version, excluded, now).or_else(|| {
             *self = Self::default();
-            self.find_best(statuses, verifier, min_version, now)
+            self.find_best(statuses, verifier, min_version, excluded, now)
         })
     }
 
@@ -53,6 +55,7 @@ impl Candidates {
         statuses: &Statuses,
         verifier: &mut ManifestCache,
         min_version: u64,
+        excluded: OperatorSet,
         now: Duration,
     ) -> Option<VerifiedManifest> {
         for (operator, candidate) in OperatorId::all().zip(&mut self.0) {
@@ -66,7 +69,7 @@ impl Candidates {
                 let version = range.newest_version;
                 let support = statuses.count_support(version, now);
                 (version >= min_version && support >= QUORUM_SIZE).then_some((
-                    (statuses.count_advancing_support(version, now), version),
+                    (statuses.count_advancing_support(OperatorSet::ALL - excluded, version, now), version),
                     index,
                     range,
                 ))

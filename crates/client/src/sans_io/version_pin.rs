@@ -33,6 +33,8 @@ struct PinState {
     /// The pinned version, and the highest latency of an attempt that verified at it.
     pinned: Option<(VerifiedManifest, Duration)>,
     candidates: Candidates,
+    /// Overloaded servers then shed the whole group or none of it.
+    priority: Option<u8>,
     renewal_count: u32,
 }
 
@@ -48,11 +50,11 @@ impl VersionPin {
         Self(Arc::new(Mutex::new(state)))
     }
 
-    /// Adds a lookup that starts at `now`, and returns its candidate versions.
-    pub(super) fn add_lookup(&self, now: Duration) -> Candidates {
+    /// Adds a lookup that starts at `now`, and returns its candidate versions and the group's priority.
+    pub(super) fn add_lookup(&self, priority: u8, now: Duration) -> (Candidates, u8) {
         let mut state = self.0.lock();
         state.started_at.get_or_insert(now);
-        state.candidates.clone()
+        (state.candidates.clone(), *state.priority.get_or_insert(priority))
     }
 
     pub(super) fn has_floor(&self) -> bool {

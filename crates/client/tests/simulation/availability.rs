@@ -1,14 +1,15 @@
 //! Round trips, latency and refusals when operators are slow, lagging, down or overloaded.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
-use tpir_pir::{OperatorId, Quorum};
+use tpir_pir::{OperatorId, OperatorSet, Quorum};
 use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH, Refusal};
 
-use crate::driver::{Response, START_TIME, Simulation};
+use crate::driver::{Response, START_TIME, SentRequest, Simulation};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
 use crate::table::get_version_at;
 
@@ -17,7 +18,7 @@ fn cold_lookup_takes_two_round_trips_and_warm_lookup_takes_one() {
     let mut simulation = Simulation::new(1, respond_honestly);
     assert_eq!(simulation.run_lookup("key-1").latency, ROUND_TRIP + QUERY_LATENCY);
     assert_eq!(simulation.run_lookup("absent").latency, QUERY_LATENCY);
-    assert_eq!([HEAD_PATH, METADATA_PATH, QUERY_PATH].map(|path| simulation.count_requests(path)), [7, 1, 14]);
+    assert_eq!([HEAD_PATH, METADATA_PATH, QUERY_PATH].map(|path| simulation.count_requests(path)), [5, 1, 10]);
 }
 
 #[test]
@@ -89,12 +90,13 @@ fn three_silent_operators_cause_a_refusal_at_the_timeout() {
 }
 
 #[test]
-fn lagging_operators_are_queried_at_a_version_that_all_seven_serve() {
+fn lagging_operators_are_queried_at_a_version_that_all_contacted_ones_serve() {
     let get_lag = |operator_id: u8| Duration::from_secs(3) * u32::from(operator_id);
     let mut simulation =
         Simulation::new(1, |request| Server::with_lag(get_lag(request.operator.get())).handle_request(request));
     let completion = simulation.run_lookup("key-1");
-    assert_eq!(completion.get_outcome().version(), get_version_at(START_TIME - get_lag(7)));
+    let max_lag = simulation.requests.iter().map(|request| get_lag(request.operator.get())).max().unwrap();
+    assert_eq!(completion.get_outcome().version(), get_version_at(START_TIME - max_lag));
     assert_eq!(completion.get_outcome().attempt_count(), 1);
 }
 
@@ -156,17 +158,61 @@ fn slow_link_causes_no_retry_and_no_second_download() {
 }
 
 #[test]
-fn overload_is_refused_quickly_with_at_most_one_retry() {
-    for (dead_count, expected_attempt_count) in [(0, 1), (1, 2), (2, 2)] {
-        let mut simulation = Simulation::new(1, |request| match request.operator.get() {
+fn overload_is_refused_quickly_without_a_full_query() {
+    for (seed, dead_count) in (0..90).zip([0, 1, 2].into_iter().cycle()) {
+        let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
             id if id <= dead_count => Response::CONNECTION_REFUSED,
             1..=3 => Server::with_refusal(Refusal::Overloaded).handle_request(request),
             _ => respond_honestly(request),
         });
         let completion = simulation.run_lookup("key-1");
-        assert!(completion.latency <= QUERY_LATENCY, "{completion:?}");
-        let refusal = completion.result.unwrap_err();
-        assert_eq!((refusal.reason, refusal.attempt_count), (RefusalReason::Overloaded, expected_attempt_count));
+        assert!(completion.latency < 2 * QUERY_LATENCY, "seed {seed}: {completion:?}");
+        assert_eq!(completion.result.unwrap_err().reason, RefusalReason::Overloaded);
+        assert!(!simulation.requests.iter().any(SentRequest::is_full_query), "seed {seed}");
+    }
+}
+
+#[test]
+fn new_reader_contacts_five_operators_and_every_quorum_is_used() {
+    let mut quorums = HashSet::new();
+    for seed in 0..200 {
+        let mut simulation = Simulation::new(seed, respond_honestly);
+        simulation.run_lookups(3, Duration::from_secs(10));
+        let operators = OperatorSet::from_iter(simulation.requests.iter().map(|request| request.operator));
+        assert_eq!(operators.len(), 5);
+        quorums.insert(operators);
+    }
+    assert_eq!(quorums.len(), 21);
+}
+
+#[test]
+fn late_member_gets_the_same_mask_again_and_is_then_replaced() {
+    for (answers_resend, expected_counts) in [(true, (1, 6)), (false, (2, 11))] {
+        let mut late_member = None;
+        let mut simulation = Simulation::new(1, |request| {
+            let is_late = request.is_query() && *late_member.get_or_insert(request.operator) == request.operator;
+            if is_late && !(answers_resend && request.is_resend()) {
+                Response::SILENCE
+            } else {
+                respond_honestly(request)
+            }
+        });
+        let attempt_count = simulation.run_lookup("key-1").get_outcome().attempt_count();
+        assert_eq!((attempt_count, simulation.count_requests(QUERY_PATH)), expected_counts);
+        assert!(!simulation.has_repeated_share());
+    }
+}
+
+#[test]
+fn three_fallback_reports_make_most_lookups_start_with_the_full_query() {
+    for (report_count, expected_range) in [(2, 0..=0), (3, 340..=395)] {
+        let mut simulation = Simulation::new(1, |request| {
+            Server { reports_fallbacks: request.operator.index() < report_count, ..Server::default() }
+                .handle_request(request)
+        });
+        simulation.run_lookups(400, Duration::from_millis(10));
+        let full_count = simulation.requests.iter().filter(|request| request.is_full_query()).count() / 7;
+        assert!(expected_range.contains(&full_count), "{full_count}");
     }
 }
 

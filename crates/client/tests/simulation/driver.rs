@@ -1,6 +1,6 @@
 //! A discrete-event driver for one client. It checks P2, P4 and the sharing rules on every run.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,8 +8,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, RequestContext, Session, Step};
 use tpir_client::{EndpointPolicy, FetchedRow, Outcome, Refusal};
-use tpir_pir::{OPERATOR_COUNT, OperatorId};
-use tpir_protocol::lookup::{QUERY_PATH, QueryRequest};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_protocol::lookup::{QUERY_PATH, QueryKind, QueryRequest};
 use tpir_table::synthetic::generate_key;
 
 use crate::table::{RECORD_COUNT, create_config, get_expected_record};
@@ -30,6 +30,18 @@ pub struct SentRequest {
 impl SentRequest {
     pub fn is_query(&self) -> bool {
         self.path == QUERY_PATH
+    }
+
+    pub fn get_query_kind(&self) -> Option<QueryKind> {
+        self.decode_query().map(|query| query.kind)
+    }
+
+    pub fn is_resend(&self) -> bool {
+        self.get_query_kind() == Some(QueryKind::Quorum { is_resend: true })
+    }
+
+    pub fn is_full_query(&self) -> bool {
+        matches!(self.get_query_kind(), Some(QueryKind::Full { .. }))
     }
 
     pub fn decode_query(&self) -> Option<QueryRequest<'_>> {
@@ -65,14 +77,27 @@ impl Completion {
     }
 }
 
+/// Who makes a lookup.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reader {
+    /// The simulation's one client.
+    Same,
+    /// A new reader that shares the simulation's session, as a fork does.
+    Warm,
+    /// A new reader with no state.
+    Cold,
+}
+
 enum Action {
-    Start(String),
+    Start { key: String, reader: Reader },
     Wake,
-    Deliver(RequestContext, Option<Bytes>),
+    Deliver(Session, RequestContext, Option<Bytes>),
 }
 
 struct RunningLookup {
     lookup: Lookup,
+    session: Session,
+    reader: Reader,
     key: String,
     started_at: Duration,
     wake_at: Option<Duration>,
@@ -117,7 +142,7 @@ impl<'a> Simulation<'a> {
     }
 
     pub fn run_lookup(&mut self, key: &str) -> Completion {
-        self.schedule_lookup(self.now, key.into());
+        self.schedule_lookup(self.now, key.into(), Reader::Same);
         self.run_until_complete().remove(0)
     }
 
@@ -125,7 +150,20 @@ impl<'a> Simulation<'a> {
     pub fn run_lookups(&mut self, count: u32, interval: Duration) -> Vec<Completion> {
         for index in 0..count {
             let key = generate_key(self.rng.random_range(0..RECORD_COUNT * 5 / 4));
-            self.schedule_lookup(self.now + interval * index, key);
+            self.schedule_lookup(self.now + interval * index, key, Reader::Same);
+        }
+        let completions = self.run_until_complete();
+        assert!(!self.has_repeated_share());
+        completions
+    }
+
+    /// Like [`Self::run_lookups`], with Poisson arrivals at `rate` per second.
+    pub fn run_poisson_lookups(&mut self, rate: f64, duration_seconds: f64, reader: Reader) -> Vec<Completion> {
+        let mut seconds = 0.0;
+        while seconds < duration_seconds {
+            let key = generate_key(self.rng.random_range(0..RECORD_COUNT * 5 / 4));
+            self.schedule_lookup(self.now + Duration::from_secs_f64(seconds), key, reader);
+            seconds -= (1.0 - self.rng.random::<f64>()).ln() / rate;
         }
         let completions = self.run_until_complete();
         assert!(!self.has_repeated_share());
@@ -136,14 +174,20 @@ impl<'a> Simulation<'a> {
         self.requests.iter().filter(|request| request.path == path).count()
     }
 
+    /// Resends do not count, provided that they repeat what the same operator has received.
     pub fn has_repeated_share(&self) -> bool {
-        let mut shares = HashSet::new();
-        !self.requests.iter().filter_map(SentRequest::decode_query).all(|query| shares.insert(query.share))
+        let mut recipients = HashMap::new();
+        self.requests.iter().any(|request| {
+            let expected_recipient = request.is_resend().then_some(request.operator);
+            request
+                .decode_query()
+                .is_some_and(|query| recipients.insert(query.share, request.operator) != expected_recipient)
+        })
     }
 
-    fn schedule_lookup(&mut self, time: Duration, key: String) {
+    fn schedule_lookup(&mut self, time: Duration, key: String, reader: Reader) {
         self.unfinished_count += 1;
-        self.schedule_action(time, self.action_count, Action::Start(key));
+        self.schedule_action(time, self.action_count, Action::Start { key, reader });
     }
 
     fn schedule_action(&mut self, time: Duration, lookup_id: usize, action: Action) {
@@ -157,13 +201,23 @@ impl<'a> Simulation<'a> {
             let ((now, _), (lookup_id, action)) = self.queue.pop_first().expect("an unfinished lookup has a timer");
             self.now = now;
             match action {
-                Action::Start(key) => {
-                    let (session, floor) = (self.session.clone(), self.floor.clone());
-                    let lookup = Lookup::new(session, floor, key.as_bytes(), self.options, self.rng.random(), now);
-                    self.lookups.insert(lookup_id, RunningLookup { lookup, key, started_at: now, wake_at: None });
+                Action::Start { key, reader } => {
+                    let (session, floor) = match reader {
+                        Reader::Cold => {
+                            (Session::new(&create_config(), EndpointPolicy::Sticky).unwrap(), Floor::default())
+                        }
+                        Reader::Warm => (self.session.clone(), Floor::default()),
+                        Reader::Same => (self.session.clone(), self.floor.clone()),
+                    };
+                    let lookup =
+                        Lookup::new(session.clone(), floor, key.as_bytes(), self.options, self.rng.random(), now);
+                    self.lookups.insert(
+                        lookup_id,
+                        RunningLookup { lookup, session, reader, key, started_at: now, wake_at: None },
+                    );
                 }
-                Action::Deliver(context, body) => {
-                    let event = self.session.handle_reply(context, body, now);
+                Action::Deliver(session, context, body) => {
+                    let event = session.handle_reply(context, body, now);
                     self.lookups.entry(lookup_id).and_modify(|running| running.lookup.handle_event(event));
                 }
                 Action::Wake if self.lookups.get(&lookup_id).is_some_and(|running| running.wake_at == Some(now)) => {}
@@ -171,7 +225,7 @@ impl<'a> Simulation<'a> {
             }
             let first_request_index = self.requests.len();
             completions.extend(self.poll_lookup(lookup_id));
-            assert_queries_reach_all_operators(&self.requests[first_request_index..]);
+            assert_attempts_are_complete(&self.requests[first_request_index..]);
         }
         completions
     }
@@ -180,7 +234,7 @@ impl<'a> Simulation<'a> {
         let mut running = self.lookups.remove(&lookup_id)?;
         loop {
             match running.lookup.poll(self.now) {
-                Step::Send(request) => self.send_request(lookup_id, request),
+                Step::Send(request) => self.send_request(lookup_id, running.session.clone(), request),
                 Step::PersistFloor(_) => {}
                 Step::WaitUntil(time) => {
                     assert!(time > self.now, "the lookup would busy-loop");
@@ -193,7 +247,10 @@ impl<'a> Simulation<'a> {
                     let result = row.and_then(FetchedRow::find_record);
                     if let Ok(outcome) = &result {
                         assert_eq!(outcome.record(), get_expected_record(&running.key, outcome.version()).as_ref());
-                        assert!(outcome.version() >= self.last_returned_version, "the version went backwards");
+                        assert!(
+                            running.reader != Reader::Same || outcome.version() >= self.last_returned_version,
+                            "the version went backwards"
+                        );
                         self.last_returned_version = outcome.version();
                     }
                     self.unfinished_count -= 1;
@@ -204,21 +261,27 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    fn send_request(&mut self, lookup_id: usize, request: Request) {
+    fn send_request(&mut self, lookup_id: usize, session: Session, request: Request) {
         let Request { operator, endpoint, path, body, max_reply_bytes, idle_timeout: timeout, context, .. } = request;
         let sent = SentRequest { time: self.now, operator, endpoint: endpoint.to_string(), path: path.into(), body };
         let Response { delay, body } = (self.respond)(&sent);
         let body = body.filter(|body| delay <= timeout && body.len() <= max_reply_bytes).map(Bytes::from);
-        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(context, body));
+        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(session, context, body));
         self.requests.push(sent);
     }
 }
 
-fn assert_queries_reach_all_operators(requests: &[SentRequest]) {
-    let queries: Vec<_> = requests.iter().filter(|request| request.is_query()).collect();
-    for attempt in queries.chunks(OPERATOR_COUNT) {
-        assert!(attempt.iter().map(|request| request.operator).eq(OperatorId::all()));
+/// Checks the requests of one poll: a quorum query reaches five operators, and a full query all seven.
+fn assert_attempts_are_complete(requests: &[SentRequest]) {
+    let queries: Vec<_> = requests.iter().filter(|request| request.is_query() && !request.is_resend()).collect();
+    let mut queries = &queries[..];
+    while let Some(first) = queries.first() {
+        let attempt = queries.split_off(..if first.is_full_query() { OPERATOR_COUNT } else { QUORUM_SIZE }).unwrap();
+        assert!(attempt.is_sorted_by(|left, right| left.operator < right.operator));
         let queries = attempt.iter().filter_map(|request| request.decode_query());
-        assert_eq!(queries.map(|query| (query.priority, query.manifest_hash)).collect::<HashSet<_>>().len(), 1);
+        assert_eq!(
+            queries.map(|query| (query.priority, query.manifest_hash, query.kind)).collect::<HashSet<_>>().len(),
+            1
+        );
     }
 }

@@ -9,7 +9,8 @@ use tpir_client::{EndpointPolicy, RefusalReason};
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::encode;
 use tpir_protocol::lookup::{
-    DirectoryContent, Endpoint, HEAD_PATH, METADATA_PATH, MetadataReply, MetadataUpdate, Refusal, ServedRange,
+    DirectoryContent, Endpoint, HEAD_PATH, METADATA_PATH, MetadataReply, MetadataUpdate, QueryKind, Refusal,
+    ServedRange,
 };
 use tpir_table::{Manifest, ManifestSigner, SigningKey, TableId};
 
@@ -171,7 +172,7 @@ impl<'a> Scenario<'a> {
                         .matrices
                         .records
                         .rows
-                        .compute_answer(request.operator, request.decode_query().unwrap().share);
+                        .compute_answer(request.operator, &request.decode_query().unwrap());
                 });
             }
             Behavior::FlipReplyBit => flip_bit(body),
@@ -226,19 +227,27 @@ fn three_to_seven_liars_cause_refusals_but_no_wrong_record() {
 }
 
 #[test]
-fn wrong_answers_alone_never_cause_a_retry() {
+fn wrong_answers_cause_one_full_query() {
     for liar_count in 1..=OPERATOR_COUNT {
-        let mut simulation = Simulation::new(1, |request| match request.operator.index() {
-            index if index < liar_count => {
+        // The liars include the first operator that is queried.
+        let mut first_index = None;
+        let mut get_rank = |request: &SentRequest| {
+            (OPERATOR_COUNT + request.operator.index() - *first_index.get_or_insert(request.operator.index()))
+                % OPERATOR_COUNT
+        };
+        let mut simulation = Simulation::new(1, |request| match request.is_query().then(|| get_rank(request)) {
+            Some(index) if index < liar_count => {
                 alter_answer(request, respond_honestly(request), |answer| answer[index] ^= 1)
             }
             _ => respond_honestly(request),
         });
         let completion = simulation.run_lookup("key-1");
-        assert!(completion.latency < 2 * QUERY_LATENCY);
+        assert!(completion.latency < 3 * QUERY_LATENCY);
         let result = completion.result.map(|outcome| outcome.attempt_count());
-        let expected = if liar_count <= 2 { Ok(1) } else { Err((RefusalReason::Unverifiable, 1)) };
+        let expected = if liar_count <= 2 { Ok(2) } else { Err((RefusalReason::Unverifiable, 2)) };
         assert_eq!(result.map_err(|refusal| (refusal.reason, refusal.attempt_count)), expected);
+        let last_kind = simulation.requests.last().unwrap().get_query_kind();
+        assert_eq!(last_kind, Some(QueryKind::Full { is_fallback: true }));
     }
 }
 

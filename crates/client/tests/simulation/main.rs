@@ -10,6 +10,7 @@ mod transport;
 mod availability;
 mod endpoints;
 mod liars;
+mod load;
 #[cfg(feature = "native")]
 mod native;
 mod ordering;

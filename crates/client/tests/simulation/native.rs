@@ -34,7 +34,7 @@ async fn lookups_beyond_the_bound_wait_without_traffic_until_their_timeout() {
             .iter()
             .all(|result| result.as_ref().is_err_and(|refusal| refusal.reason == RefusalReason::TimedOut))
     );
-    assert_eq!(transport.count_requests(QUERY_PATH), 6 * 7);
+    assert_eq!(transport.count_requests(QUERY_PATH), 6 * 5);
 }
 
 #[tokio::test(start_paused = true)]
@@ -54,17 +54,20 @@ async fn lookup_that_is_overtaken_while_its_row_is_parsed_is_repeated() {
 
 #[tokio::test(start_paused = true)]
 async fn requests_complete_after_success_after_cancellation_and_after_the_client_is_dropped() {
-    let transport = SimulatedTransport::new(|request| match request.operator.get() {
-        1 | 2 if request.is_query() => respond_honestly(request).with_delay(Duration::from_secs(5)),
-        _ => respond_honestly(request),
+    // The first request to each lookup's first member is slow, so a resend completes the lookup.
+    let mut previous_time = Duration::ZERO;
+    let transport = SimulatedTransport::new(move |request| {
+        let is_first = request.is_query() && std::mem::replace(&mut previous_time, request.time) < request.time;
+        let response = respond_honestly(request);
+        if is_first && !request.is_resend() { response.with_delay(Duration::from_secs(5)) } else { response }
     });
     let client = create_client(transport.clone(), None);
     client.get("key-1").await.unwrap();
-    assert_eq!(transport.count_distinct_shares(), 5);
+    assert_eq!(transport.completed_requests.lock().iter().filter(|request| request.is_query()).count(), 5);
     assert!(timeout(QUERY_LATENCY / 2, client.get("key-1")).await.is_err());
     drop(client);
     sleep(Duration::from_secs(6)).await;
-    assert_eq!(transport.count_distinct_shares(), 14);
+    assert_eq!(transport.completed_requests.lock().iter().filter(|request| request.is_query()).count(), 6 + 5);
     assert_eq!(Arc::strong_count(&transport), 1);
 }
 
@@ -76,7 +79,7 @@ async fn clones_forks_and_new_clients_never_repeat_a_share() {
         client.get("key-1").await.unwrap();
         client.wait_until_idle().await;
     }
-    assert_eq!(transport.count_distinct_shares(), 4 * 7);
+    assert_eq!(transport.count_distinct_shares(), 4 * 5);
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,15 +110,21 @@ async fn logs_and_debug_output_are_identical_for_different_keys() {
     let mut outputs = Vec::new();
     for key in ["key-1", "an absent key"] {
         let log_path = directory.path().join("log");
-        let subscriber = tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).without_time();
+        let subscriber =
+            tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).without_time().with_ansi(false);
         let _guard =
             tracing::subscriber::set_default(subscriber.with_writer(File::create(&log_path).unwrap()).finish());
         let transport = SimulatedTransport::new(|request| match request.operator.get() {
-            1 if request.is_query() => Response::CONNECTION_REFUSED,
+            1 | 2 => Response::CONNECTION_REFUSED,
+            3 if request.is_query() && !request.is_resend() => Response::CONNECTION_REFUSED,
             _ => respond_honestly(request),
         });
         let result = create_client(transport, None).get(key).await;
-        outputs.push(format!("{result:?} {}", fs::read_to_string(log_path).unwrap()));
+        // Which of the operators that are down receive a head is random.
+        let log = fs::read_to_string(log_path).unwrap();
+        let log =
+            Vec::from_iter(log.lines().filter(|line| !line.contains("operator=1") && !line.contains("operator=2")));
+        outputs.push(format!("{result:?} {log:?}"));
     }
     assert!(outputs[0].contains("request failed"));
     assert_eq!(outputs[0], outputs[1]);

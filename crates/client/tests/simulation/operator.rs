@@ -70,7 +70,7 @@ impl Server {
                 if let Some(refusal) = self.refusal.or(version_refusal) {
                     (ROUND_TRIP, encode(&QueryReply { status, outcome: QueryOutcome::Refused(refusal) }))
                 } else {
-                    let answer = version.matrices[query.matrix].rows.compute_answer(request.operator, query.share);
+                    let answer = version.matrices[query.matrix].rows.compute_answer(request.operator, &query);
                     (QUERY_LATENCY, encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) }))
                 }
             }

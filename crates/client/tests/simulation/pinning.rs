@@ -66,7 +66,7 @@ async fn liars_cannot_keep_pinning_versions_that_only_three_honest_operators_ser
             _ => respond_honestly(request),
         });
         read_two_rounds(&transport.create_client(Default::default()), 1).await.unwrap();
-        assert!(transport.count_requests(QUERY_PATH) > 4 * 7, "the liars must cause a restart");
+        assert!(transport.count_requests(QUERY_PATH) > 4 * 5, "the liars must cause a restart");
         assert!(transport.get_age() < Duration::from_secs(3), "{:?}", transport.get_age());
     }
 }
@@ -109,7 +109,7 @@ async fn concurrent_lookups_that_raise_the_floor_do_not_restart_a_group() {
     };
     let (version, ()) = tokio::join!(read_two_rounds(&client, 1), run_lookups);
     assert!(version.unwrap() < client.get_floor());
-    assert_eq!(transport.count_requests(QUERY_PATH), (4 + 10) * 7);
+    assert_eq!(transport.count_requests(QUERY_PATH), (4 + 10) * 5);
 }
 
 #[tokio::test(start_paused = true)]

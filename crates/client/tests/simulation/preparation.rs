@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tpir_protocol::lookup::{DIRECTORY_PATH, HEAD_PATH};
+use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH};
 
 use crate::driver::{Response, SentRequest, Simulation};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, respond_honestly};
@@ -23,11 +23,11 @@ fn run_preparation(simulation: &mut Simulation, respond: impl Fn(&SentRequest) -
 #[test]
 fn prepared_lookup_takes_one_round_trip() {
     let mut simulation = Simulation::new(1, respond_honestly);
-    assert_eq!(run_preparation(&mut simulation, respond_honestly), [&[HEAD_PATH; 7][..], &[DIRECTORY_PATH]].concat());
+    assert_eq!(run_preparation(&mut simulation, respond_honestly), [&[HEAD_PATH; 5][..], &[METADATA_PATH; 2]].concat());
     let completion = simulation.run_lookup("key-1");
     assert!(completion.result.is_ok());
     assert_eq!(completion.latency, QUERY_LATENCY);
-    assert_eq!(run_preparation(&mut simulation, respond_honestly), [HEAD_PATH; 7]);
+    assert_eq!(run_preparation(&mut simulation, respond_honestly), [HEAD_PATH; 5]);
 }
 
 #[test]
@@ -42,8 +42,11 @@ fn lookup_succeeds_after_a_failed_preparation() {
 #[test]
 fn lookup_does_not_wait_long_for_a_preparation_whose_replies_never_arrive() {
     let mut simulation = Simulation::new(1, respond_honestly);
-    let _outstanding_requests = simulation.session.prepare([1; 32], simulation.now);
+    let outstanding_requests = simulation.session.prepare([1; 32], simulation.now);
     let completion = simulation.run_lookup("key-1");
     assert!(completion.result.is_ok());
     assert!(completion.latency < Duration::from_secs(1), "{:?}", completion.latency);
+    let is_connected =
+        |sent: &SentRequest| outstanding_requests.iter().any(|request| request.operator == sent.operator);
+    assert!(simulation.requests.iter().all(is_connected));
 }

@@ -8,16 +8,16 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tpir_client::RefusalReason;
-use tpir_pir::OPERATOR_COUNT;
+use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_table::PROOF_BYTES;
 use tpir_table::synthetic::generate_key;
 
 use crate::driver::{Response, START_TIME, SentRequest, Simulation};
 use crate::liars::create_share_independent_liars;
-use crate::operator::{alter_answer, respond_honestly};
+use crate::operator::{Server, alter_answer};
 use crate::table::{GEOMETRY, LARGE_VALUE_INDEX, RECORD_COUNT, Rows, get_version, get_version_at};
 
-/// Four samples for each of the 512 views that a coalition can have of one pair.
+/// Four samples for each of the 512 views that a coalition can have of one group. It is inside 2 quorums of 7.
 const SAMPLE_COUNT: usize = 2048;
 /// With 511 degrees of freedom, the mean is 511 and the standard deviation is 32.
 const MAX_CHI_SQUARE: f64 = 740.0;
@@ -49,30 +49,56 @@ fn capture_trace(requests: &[SentRequest]) -> Trace {
 
 /// Keeps the table at one version, so that each test key stays in its row.
 fn respond_at_start_time(request: &SentRequest) -> Response {
-    respond_honestly(&SentRequest { time: START_TIME, ..request.clone() })
+    respond_with_reports(false, request)
 }
 
-/// Returns the largest chi-square statistic against the uniform distribution, over all 35 coalitions and all pairs.
+/// With `reports_fallbacks`, most lookups start with the full query.
+fn respond_with_reports(reports_fallbacks: bool, request: &SentRequest) -> Response {
+    Server { reports_fallbacks, ..Server::default() }
+        .handle_request(&SentRequest { time: START_TIME, ..request.clone() })
+}
+
+/// Returns the share or mask that each operator received in each attempt.
+fn list_sharings(requests: &[SentRequest]) -> Vec<[Option<&[u8]>; OPERATOR_COUNT]> {
+    let mut queries = requests.iter().filter(|request| request.is_query() && !request.is_resend()).peekable();
+    let mut sharings = Vec::new();
+    while let Some(is_full) = queries.peek().map(|query| query.is_full_query()) {
+        let mut shares = [None; OPERATOR_COUNT];
+        for query in queries.by_ref().take(if is_full { OPERATOR_COUNT } else { QUORUM_SIZE }) {
+            shares[query.operator.index()] = Some(query.decode_query().unwrap().share);
+        }
+        sharings.push(shares);
+    }
+    sharings
+}
+
+/// Returns the largest chi-square statistic against the uniform distribution, over all 35 coalitions and all groups.
 fn compute_max_chi_square(requests: &[SentRequest]) -> f64 {
-    let shares: Vec<_> = requests.iter().filter_map(|request| Some(request.decode_query()?.share)).collect();
-    let expected_count = (shares.len() / OPERATOR_COUNT) as f64 / 512.0;
+    let sharings = list_sharings(requests);
     let coalitions = (0..7)
         .flat_map(|first| (0..first).flat_map(move |second| (0..second).map(move |third| [first, second, third])));
     let mut maximum = 0.0f64;
-    for pair_index in 0..GEOMETRY.group_count as usize {
+    for group_index in 0..GEOMETRY.group_count as usize {
         let get_bit =
-            |share: &[u8], plane: usize| usize::from(share[8 * plane + pair_index / 8] >> (pair_index % 8) & 1);
-        let symbols: Vec<usize> =
-            shares.iter().map(|share| (0..3).map(|plane| get_bit(share, plane) << plane).sum()).collect();
-        for [first, second, third] in coalitions.clone() {
+            |share: &[u8], plane: usize| usize::from(share[8 * plane + group_index / 8] >> (group_index % 8) & 1);
+        let get_symbol = |share: &[u8]| (0..3).map(|plane| get_bit(share, plane) << plane).sum::<usize>();
+        let symbols = Vec::from_iter(sharings.iter().map(|shares| shares.map(|share| share.map(get_symbol))));
+        for coalition in coalitions.clone() {
             let mut counts = [0u32; 512];
-            for attempt in symbols.chunks_exact(OPERATOR_COUNT) {
-                counts[attempt[first] << 6 | attempt[second] << 3 | attempt[third]] += 1;
+            for attempt in &symbols {
+                if let [Some(first), Some(second), Some(third)] = coalition.map(|index: usize| attempt[index]) {
+                    counts[first << 6 | second << 3 | third] += 1;
+                }
+            }
+            let expected_count = f64::from(counts.iter().sum::<u32>()) / 512.0;
+            if expected_count < 0.75 {
+                continue;
             }
             let squared_error: f64 = counts.iter().map(|&count| (f64::from(count) - expected_count).powi(2)).sum();
             maximum = maximum.max(squared_error / expected_count);
         }
     }
+    assert!(maximum > 0.0, "some coalition must have enough samples");
     maximum
 }
 
@@ -96,7 +122,7 @@ fn traffic_other_than_shares_is_identical_for_every_key() {
 #[test]
 fn every_coalition_receives_uniform_shares_for_every_key() {
     for (seed, key) in (0..).zip(list_test_keys()) {
-        let mut simulation = Simulation::new(seed, respond_at_start_time);
+        let mut simulation = Simulation::new(seed, |request| respond_with_reports(seed % 4 == 0, request));
         for _ in 0..SAMPLE_COUNT {
             simulation.run_lookup(&key);
         }
@@ -118,41 +144,55 @@ fn share_checks_detect_a_driver_that_uses_each_seed_twice() {
 
 /// Operators 1 to 3 answer the first attempt from a table with `columns` of `row_indices` inverted, and operator 7
 /// is down, so the coalition sees a retry whenever verification fails. The errors are a function of the coalition's
-/// shares. Asserts that those shares are uniform and that the traffic is a function of the errors alone.
+/// shares. Asserts that those shares are uniform, and that the traffic is a function of the errors and the recipients
+/// of the first attempt, for quorum queries and for full ones.
 fn assert_corruption_reveals_nothing(row_indices: impl Iterator<Item = usize>, columns: Range<usize>) {
     let mut delta = Rows(vec![vec![0; GEOMETRY.answer_bytes()]; GEOMETRY.row_count()]);
     for row_index in row_indices {
         delta.0[row_index][columns.clone()].fill(0xFF);
     }
     let mut observations_by_errors = HashMap::new();
-    for (seed, key) in (0..).zip(list_test_keys()) {
-        let errors = RefCell::new(Vec::new());
-        let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
-            1..=3 if errors.borrow().len() < 3 => alter_answer(request, respond_at_start_time(request), |answer| {
-                let error = delta.compute_answer(request.operator, request.decode_query().unwrap().share);
-                answer.iter_mut().zip(&error).for_each(|(byte, error_byte)| *byte ^= error_byte);
-                errors.borrow_mut().push(error);
-            }),
-            7 => Response::CONNECTION_REFUSED,
-            _ => respond_at_start_time(request),
+    let runs = list_test_keys().into_iter().flat_map(|key| [false, true].map(|is_reported| (key.clone(), is_reported)));
+    for (seed, (key, reports_fallbacks)) in (0..).zip(runs) {
+        let (errors, first_query_time) = (RefCell::new(Vec::new()), Cell::new(None));
+        let mut simulation = Simulation::new(seed, |request| {
+            let response = respond_with_reports(reports_fallbacks, request);
+            first_query_time.set(first_query_time.get().or(request.is_query().then_some(request.time)));
+            match request.operator.get() {
+                1..=3 if first_query_time.get() == Some(request.time) => alter_answer(request, response, |answer| {
+                    let error = delta.compute_answer(request.operator, &request.decode_query().unwrap());
+                    answer.iter_mut().zip(&error).for_each(|(byte, error_byte)| *byte ^= error_byte);
+                    errors.borrow_mut().push(error);
+                }),
+                7 => Response::CONNECTION_REFUSED,
+                _ => response,
+            }
         });
-        simulation.run_lookup(&key);
+        // The client becomes busy, and learns that operator 7 is down.
+        simulation.run_lookups(20, Duration::from_millis(100));
         for _ in 0..SAMPLE_COUNT / 2 {
             errors.take();
+            first_query_time.take();
             let first_index = simulation.requests.len();
             let completion = simulation.run_lookup(&key);
             let queries = simulation.requests[first_index..].iter().filter(|request| request.is_query());
-            let trace: Vec<_> =
-                queries.map(|query| (query.time - completion.started_at, query.operator, query.body.len())).collect();
-            let observation = (completion.latency, trace);
-            let expected = observations_by_errors.entry(errors.take()).or_insert_with(|| observation.clone());
+            let (first_queries, later_queries): (Vec<_>, Vec<_>) =
+                queries.partition(|query| query.time == completion.started_at);
+            let recipients = Vec::from_iter(first_queries.iter().map(|query| query.operator));
+            // The members of a quorum that follows a failed full query are random.
+            let describe_query = |query: &SentRequest| (query.time - completion.started_at, query.body.len());
+            let observation = (completion.latency, later_queries.first().copied().map(describe_query));
+            let expected = observations_by_errors.entry((recipients, errors.take())).or_insert(observation);
             assert_eq!(&observation, expected, "{key}");
         }
         assert!(compute_max_chi_square(&simulation.requests) < MAX_CHI_SQUARE && !simulation.has_repeated_share());
     }
-    assert!(observations_by_errors.len() <= 512, "error patterns must recur across keys");
-    let query_counts: HashSet<_> = observations_by_errors.values().map(|(_, trace)| trace.len()).collect();
-    assert_eq!(query_counts, HashSet::from([7, 14]), "the first attempt must both succeed and fail");
+    assert!(observations_by_errors.len() <= 512 + 6 * 8, "error patterns must recur across keys");
+    let outcomes: HashSet<_> = observations_by_errors
+        .iter()
+        .map(|((recipients, _), (_, retry))| (recipients.len(), retry.is_some()))
+        .collect();
+    assert_eq!(outcomes.len(), 4, "each kind of first attempt must both succeed and fail");
 }
 
 #[test]
@@ -180,7 +220,8 @@ fn error_in_any_byte_fails_verification_for_every_key() {
         let mut simulation = Simulation::new(1, |request| {
             alter_answer(request, respond_at_start_time(request), |answer| {
                 if let index @ 0..3 = request.operator.index() {
-                    answer[byte_index.get()] ^= 1 << ((byte_index.get() + index) % 8);
+                    let length = answer.len();
+                    answer[byte_index.get() % length] ^= 1 << ((byte_index.get() + index) % 8);
                 }
             })
         });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tpir_client::{ClientOptions, RefusalReason};
-use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH};
+use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH};
 
 use crate::driver::{Response, START_TIME};
 use crate::operator::respond_honestly;
@@ -51,8 +51,10 @@ async fn ping_acknowledgments_are_no_progress() {
     let transport = SimulatedTransport::with_byte_rates(
         |_| 39,
         |request| {
-            if request.is_query() && request.operator.get() == 1 {
+            if request.is_query() && request.operator.get() == 3 && !request.is_resend() {
                 Response::SILENCE
+            } else if request.operator.get() <= 2 {
+                Response::CONNECTION_REFUSED
             } else {
                 respond_honestly(request)
             }
@@ -78,7 +80,7 @@ async fn two_liars_that_never_stop_sending_fail_no_lookup_and_hold_no_request_pa
                         respond_honestly(request).with_delay(Duration::from_millis(head_latency_ms))
                     }
                     1 | 2 => Response::SILENCE,
-                    3..=5 if request.is_query() && lost_query_count < 3 => {
+                    _ if request.is_query() && lost_query_count < 3 => {
                         lost_query_count += 1;
                         Response::SILENCE
                     }
@@ -86,7 +88,7 @@ async fn two_liars_that_never_stop_sending_fail_no_lookup_and_hold_no_request_pa
                 },
             );
             let client = transport.create_client(create_options(30));
-            assert_eq!(client.get("key-1").await.unwrap().attempt_count(), 2);
+            client.get("key-1").await.unwrap();
             client.wait_until_idle().await;
             let last_sent_at = transport.sent_requests.lock().last().unwrap().time - START_TIME;
             let max_age = Duration::from_secs(30).max(last_sent_at + Duration::from_secs(10));
@@ -100,4 +102,19 @@ async fn progress_does_not_extend_the_lookup_timeout() {
     let transport = SimulatedTransport::with_byte_rates(|_| 1 << 20, |_| Response::SILENCE);
     let refusal = transport.create_client(create_options(30)).get("key-1").await.unwrap_err();
     assert_eq!((refusal.reason, transport.get_age()), (RefusalReason::TimedOut, Duration::from_secs(30)));
+}
+
+/// The link delivers one answer after another, so the fifth arrives 1.6 times as late as the third.
+#[tokio::test(start_paused = true)]
+async fn answers_that_share_a_slow_link_are_not_resent() {
+    let mut answer_count = 0;
+    let transport = SimulatedTransport::with_byte_rates(
+        |_| 200_000 / 5,
+        move |request| {
+            answer_count += u32::from(request.is_query());
+            respond_honestly(request).with_delay(Duration::from_millis(150) + Duration::from_millis(600) * answer_count)
+        },
+    );
+    transport.create_client(create_options(30)).get("key-1").await.unwrap();
+    assert_eq!(transport.count_requests(QUERY_PATH), 5);
 }

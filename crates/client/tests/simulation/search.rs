@@ -47,7 +47,13 @@ async fn expired_version_restarts_the_search_in_the_same_way_for_every_term() {
             let is_expired = request.decode_query().is_some_and(|query| query.version == first_version);
             let time = if is_first_round { START_TIME } else { START_TIME + Duration::from_secs(1) };
             let refusal = is_expired.then_some(lookup::Refusal::VersionExpired);
-            let server = Server { table: Table::Titled, refusal, ..Server::default() };
+            let newest = Table::Titled.get_version(get_version_at(time)).manifest.signed().clone();
+            let range = lookup::ServedRange {
+                oldest_version: get_version_at(time),
+                newest: Some(newest),
+                is_feed_stalled: false,
+            };
+            let server = Server { table: Table::Titled, refusal, claimed_range: Some(range), ..Server::default() };
             server.handle_request(&SentRequest { time, ..request.clone() })
         });
         let results = transport.create_client(ClientOptions::default()).search(&term).await.unwrap();
@@ -59,7 +65,7 @@ async fn expired_version_restarts_the_search_in_the_same_way_for_every_term() {
                 .lock()
                 .iter()
                 .filter(|request| request.is_query())
-                .map(|request| (request.operator, request.body.len())),
+                .map(|request| request.body.len()),
         ));
     }
     assert_eq!(traces.len(), 1);
@@ -74,7 +80,7 @@ async fn malformed_row_does_not_shorten_a_search() {
         });
         let result = transport.create_client(ClientOptions::default()).fetch_search(&format_title(index)).await;
         let result = result.expect("fetching does not parse a row that depends on the term").rank_titles();
-        assert_eq!(transport.count_requests(QUERY_PATH), 4 * 7);
+        assert_eq!(transport.count_requests(QUERY_PATH), 4 * 5);
         if let Err(error) = result {
             assert!(matches!(error, SearchError::Refused(Refusal { reason: RefusalReason::Unverifiable, .. })));
             refusal_count += 1;
@@ -108,7 +114,8 @@ fn no_row_is_parsed_on_the_thread_that_serves_connections() {
             let client = client.clone();
             async move { client.search("zzzz").await }
         });
-        while transport.count_requests(QUERY_PATH) < 4 * 7 {
+        while transport.count_requests(QUERY_PATH) < 4 * 5 {
+            assert!(!search.is_finished());
             sleep(Duration::from_millis(1)).await;
         }
         // From the search's last round on, the only other thread is busy.
@@ -123,7 +130,7 @@ fn no_row_is_parsed_on_the_thread_that_serves_connections() {
             advance(Duration::from_millis(10)).await;
             yield_now().await;
         }
-        assert_eq!(transport.count_distinct_shares(), 5 * 7);
+        assert_eq!(transport.count_distinct_shares(), 5 * 5);
         assert!(client.wait_until_idle().now_or_never().is_some());
         assert!(!search.is_finished() && !lookup.is_finished());
         drop(release_sender);

@@ -4,8 +4,11 @@ use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use tpir_client::ClientConfig;
-use tpir_pir::{GROUP_ROW_COUNT, OperatorId, PLANE_COUNT, add_row, compute_reference_answer};
+use tpir_pir::{
+    GROUP_ROW_COUNT, OperatorId, PLANE_COUNT, add_row, compute_reference_answer, compute_reference_mask_answer,
+};
 use tpir_protocol::deployment::OperatorDescriptor;
+use tpir_protocol::lookup::{QueryKind, QueryRequest};
 use tpir_search::{IndexBuilder, VocabularyTrainer};
 use tpir_table::synthetic::{generate_key, generate_value, parse_key};
 use tpir_table::{
@@ -57,7 +60,7 @@ pub struct Matrix {
 pub struct Rows(pub Vec<Vec<u8>>);
 
 impl Rows {
-    pub fn compute_answer(&self, operator: OperatorId, share: &[u8]) -> Vec<u8> {
+    pub fn compute_answer(&self, operator: OperatorId, &QueryRequest { kind, share, .. }: &QueryRequest) -> Vec<u8> {
         // Groups with equal symbols are summed first, into the group whose index is that symbol. This is much faster.
         let mut sums = vec![vec![0; self.0[0].len()]; 8 * GROUP_ROW_COUNT];
         for (group_index, rows) in self.0.chunks(GROUP_ROW_COUNT).enumerate() {
@@ -74,7 +77,10 @@ impl Rows {
             add_row(operator, row_index % GROUP_ROW_COUNT, row, group);
         }
         let symbols = [0xAA_u64, 0xCC, 0xF0].map(u64::to_le_bytes);
-        compute_reference_answer(symbols.as_flattened(), &groups, group_bytes)
+        match kind {
+            QueryKind::Quorum { .. } => compute_reference_mask_answer(symbols.as_flattened(), &groups, group_bytes),
+            QueryKind::Full { .. } => compute_reference_answer(symbols.as_flattened(), &groups, group_bytes),
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tpir_client::{Client, ClientFactory, ClientOptions, NetError, Transport};
-use tpir_pir::OperatorId;
+use tpir_pir::{OperatorId, QUORUM_SIZE};
 
 use crate::driver::{Response, START_TIME, SentRequest};
 use crate::table::create_config;
@@ -59,11 +59,12 @@ impl SimulatedTransport {
         self.sent_requests.lock().iter().filter(|request| request.path == path).count()
     }
 
-    /// Returns the version of each attempt, in order.
+    /// Returns the version of each attempt, in order. All must be quorum queries without resends.
     pub fn list_query_versions(&self) -> Vec<u64> {
         let requests = self.sent_requests.lock();
-        let requests = requests.iter().filter(|request| request.operator.index() == 0);
-        requests.filter_map(|request| Some(request.decode_query()?.version)).collect()
+        let queries = Vec::from_iter(requests.iter().filter(|request| request.is_query()));
+        assert!(queries.iter().all(|query| !query.is_resend() && !query.is_full_query()));
+        queries.iter().step_by(QUORUM_SIZE).map(|query| query.decode_query().unwrap().version).collect()
     }
 
     pub fn count_distinct_shares(&self) -> usize {
