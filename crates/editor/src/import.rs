@@ -15,8 +15,8 @@ use self::plan::PendingEdit;
 pub use self::plan::{ImportCounts, ImportOptions, ImportPlan, ScannedFile};
 use crate::{ApiClient, ApiError, TableFile};
 
-/// Enough to fill the publisher's next version while earlier ones await their receipts.
-const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// Enough for three versions: one being compressed, one being committed, and one that awaits its receipts.
+const CONCURRENT_REQUEST_COUNT: usize = 40;
 /// A relayout indexes new titles if there are at least this many, and one for this many existing records. Indexing a
 /// title in place costs about as much as a relayout of 40 records.
 const MIN_DEFERRED_TITLE_COUNT: u64 = 2000;

@@ -142,3 +142,30 @@ fn import_keeps_missing_titles_unless_an_option_deletes_them() {
         assert_eq!(run_edit(&fixture, &format!("import {name} {option}")).1, Value::Null, "{name}");
     }
 }
+
+/// Imports 2,500 titles that start with `word`, and returns whether that changed the layout.
+fn import_many_titles(fixture: &Fixture, word: &str) -> bool {
+    let rows = (0..2500).map(|index| format!("{word}-{index},{word} number{index},text\n"));
+    fixture.write_file("many.csv", format!("key,title,value\n{}", String::from_iter(rows)));
+    let output = fixture.create_command("import many.csv --config editor.toml").output().unwrap();
+    let messages = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{messages}");
+    wait_until("a search finds a new title", || {
+        let report = fixture.run_json_command("search number1234 --config client.toml");
+        report["hits"].as_array().unwrap().iter().any(|hit| hit["key"] == format!("{word}-1234"))
+    });
+    messages.contains("building the new layout")
+}
+
+#[test]
+fn a_large_import_is_indexed_by_a_relayout_unless_operators_are_down() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("--synthetic 0x0");
+    assert!(import_many_titles(&fixture, "asthma"));
+    fixture.kill_operators(&[2, 5]);
+    let client =
+        tpir_editor::ApiClient::new(&tpir_net::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_until("the receipts have expired", || !runtime.block_on(client.get_table_info()).unwrap().can_relayout);
+    assert!(!import_many_titles(&fixture, "burns"));
+}

@@ -17,7 +17,7 @@ const INDEX_BYTES_PER_TITLE_CHANGE: u64 = 100_000;
 /// The size of the whole index, for each record.
 const INDEX_BYTES_PER_RECORD: u64 = 500;
 /// Multiplies the other limits of a request whose cost is mostly that of the index.
-const TITLE_BATCH_SCALE: u64 = 5;
+const TITLE_BATCH_SCALE: u64 = 4;
 
 /// Sorts `edits` by row and splits them. A batch ends with the edit that reaches a limit.
 ///
@@ -92,6 +92,6 @@ mod tests {
 
         edits.iter_mut().for_each(|edit| edit.title_change_count = 2);
         assert_eq!(split_into_batches(&mut edits, &directory, 20_000, 1_000_000)[0].len(), 252);
-        assert_eq!(split_into_batches(&mut edits, &directory, 20_000, 20_000).len(), 4);
+        assert_eq!(split_into_batches(&mut edits, &directory, 20_000, 20_000).len(), 5);
     }
 }

@@ -71,6 +71,8 @@ impl RelayoutPolicy {
             let matrix = view.get_manifest().matrices.records.clone();
             if std::mem::replace(&mut self.geometry, matrix.geometry) != matrix.geometry {
                 self.next_waste_check_at = self.next_waste_check_at.max(now + RESERVATION_LIFETIME);
+                // An import may have begun too recently to show in the rate.
+                continue;
             }
             let changed_row_count =
                 (replica.metrics.changed_bytes.get() - previous_changed_bytes) / matrix.geometry.row_bytes() as u64;

@@ -65,6 +65,21 @@ fn wait_for_switch(fixture: &Fixture) -> u64 {
     version
 }
 
+#[test]
+fn deferred_records_are_counted_until_an_automatic_relayout_indexes_them() {
+    let fixture = Fixture::start();
+    let get_unindexed_count = || fixture.run_request(fixture.client.get_table_info()).unwrap().unindexed_record_count;
+    let create_titled = |key| Operation::put(key, Some("Asthma".into()), Vec::new());
+    fixture.apply_edits(vec![create_titled("indexed")], None).unwrap();
+    let operations =
+        [create_titled("indexed"), create_titled("new"), create_titled("key-0"), create_put("untitled", "")];
+    let operations = operations.map(|operation| Operation { defer_index: true, ..operation });
+    fixture.apply_edits(operations.into(), None).unwrap();
+    assert_eq!(get_unindexed_count(), 2);
+    start_scan_servers(&fixture, 7);
+    wait_until("a relayout has indexed the records", || get_unindexed_count() == 0);
+}
+
 fn export_records(fixture: &Fixture) -> BTreeSet<String> {
     let (_, body) = fixture.send_raw_request("GET", tpir_protocol::edit::EXPORT_PATH, &fixture.token, "");
     body.lines().filter(|line| line.contains("\"key\"")).map(String::from).collect()
