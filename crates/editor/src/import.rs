@@ -117,9 +117,12 @@ fn build_request(
     defer_index: bool,
 ) -> Result<EditRequest> {
     let operations = batch.iter().map(|edit| match edit.location {
-        Some(location) => file.read_record(location).map(|record| match record.title {
-            None if !options.delete_missing_titles => Operation::put_value(&*edit.key, record.value),
-            title => Operation::put(&*edit.key, title, record.value),
+        Some(location) => file.read_record(location).map(|record| {
+            let operation = match record.title {
+                None if !options.delete_missing_titles => Operation::put_value(&*edit.key, record.value),
+                title => Operation::put(&*edit.key, title, record.value),
+            };
+            operation.with_hints(file.get_hint_changes(record.hints))
         }),
         None => Ok(Operation::delete(&*edit.key)),
     });

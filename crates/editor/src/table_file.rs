@@ -4,6 +4,7 @@ mod arguments;
 mod cell_parser;
 mod delimited;
 mod header;
+mod hints;
 mod json;
 mod json_array;
 mod key_index;
@@ -17,10 +18,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tpir_table::{MAX_VALUE_BYTES, Record};
+use tpir_protocol::edit::HintChanges;
+use tpir_table::{MAX_VALUE_BYTES, Record, SearchHints};
 
 pub use self::arguments::{FileFormat, Quoting, TableFileArgs};
 use self::delimited::DelimitedDecoder;
+use self::hints::StatedHints;
 use self::json::JsonDecoder;
 use self::key_index::KeyIndex;
 use self::line_reader::{LineReader, Position};
@@ -72,6 +75,8 @@ trait RowDecoder: Send + Sync {
 
     fn decode_row(&self, row: &str) -> Result<DecodedRow>;
 
+    fn get_stated_hints(&self) -> StatedHints;
+
     fn describe_mapping(&self) -> String;
 }
 
@@ -84,6 +89,15 @@ impl TableFile {
     /// Returns one line that names the format and the selected fields.
     pub fn describe_mapping(&self) -> String {
         self.decoder.describe_mapping()
+    }
+
+    /// Returns what importing a record of this file with `hints` sets. The other hints of the record stay.
+    pub fn get_hint_changes(&self, SearchHints { keywords, rank }: SearchHints) -> HintChanges {
+        let StatedHints { has_keywords, has_rank } = self.decoder.get_stated_hints();
+        HintChanges {
+            keywords: (has_keywords || !keywords.is_empty()).then_some(keywords),
+            rank: (has_rank || rank != 0).then_some(rank),
+        }
     }
 
     pub fn get_byte_count(&self) -> Result<u64> {

@@ -36,8 +36,8 @@ fn check_import_file(input: &[u8]) {
         for format in FORMATS {
             let mut exported = Vec::new();
             let mut writer = TableFileWriter::new(&mut exported, format).unwrap();
-            for Record { key, title, value, .. } in records.clone() {
-                writer.write_record(&UserRecord { key: String::from_utf8(key).unwrap(), title, value }).unwrap();
+            for record in records.clone() {
+                writer.write_record(&UserRecord::new(String::from_utf8(record.key.clone()).unwrap(), record)).unwrap();
             }
             writer.finish().unwrap();
             assert_eq!(import_records(&exported, format).as_ref(), Some(&records), "{format:?}");

@@ -3,6 +3,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
+use tpir_table::{Record, SearchHints};
 
 use crate::strict_json::{Object, deserialize_non_null};
 
@@ -45,9 +46,16 @@ pub fn compute_value_hash(value: &[u8]) -> HexHash {
     HexHash(blake3::hash(value).into())
 }
 
-/// Returns the hash that identifies a record's title and value. Without a title it is `value_hash`.
-pub fn compute_content_hash(title: Option<&str>, value_hash: HexHash) -> HexHash {
-    title.map_or(value_hash, |title| HexHash(blake3::keyed_hash(&value_hash.0, title.as_bytes()).into()))
+/// Returns the hash that identifies a record's title, hints and value. Without a title and hints it is `value_hash`.
+pub fn compute_content_hash(title: Option<&str>, hints: &SearchHints, value_hash: HexHash) -> HexHash {
+    let extend_hash = |hash: HexHash, bytes: &[u8]| HexHash(blake3::keyed_hash(&hash.0, bytes).into());
+    let hash = title.map_or(value_hash, |title| extend_hash(value_hash, title.as_bytes()));
+    // No title starts with 0xFF, which is not UTF-8.
+    if *hints == SearchHints::default() { hash } else { extend_hash(hash, &crate::encode(&(0xFFu8, hints))) }
+}
+
+pub fn compute_record_hash(record: &Record) -> HexHash {
+    compute_content_hash(record.title.as_deref(), &record.hints, compute_value_hash(&record.value))
 }
 
 /// Operations on distinct keys, applied in one version or not at all.
@@ -72,9 +80,24 @@ pub struct Operation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Inserts or replaces the record. If `title` is `None` and `keep_title` is set, a replaced record's title stays.
-    Put { title: Option<String>, keep_title: bool, value: Vec<u8> },
+    /// The hints that `hints` omits stay too, unless the put removes the title.
+    Put { title: Option<String>, keep_title: bool, hints: HintChanges, value: Vec<u8> },
     /// Removes the record if it exists.
     Delete,
+}
+
+/// The search hints that a put sets.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HintChanges {
+    pub keywords: Option<Vec<String>>,
+    pub rank: Option<i16>,
+}
+
+impl HintChanges {
+    pub fn apply_to(&self, old_hints: &SearchHints) -> SearchHints {
+        let keywords = self.keywords.as_ref().unwrap_or(&old_hints.keywords).clone();
+        SearchHints { keywords, rank: self.rank.unwrap_or(old_hints.rank) }
+    }
 }
 
 /// The compare step of compare-and-set.
@@ -90,18 +113,26 @@ impl Operation {
         Self { key: key.into(), action, precondition: None, allow_wider_rows: false, defer_index: false }
     }
 
-    /// Replaces the whole record, so a `title` of `None` removes the title.
+    /// Replaces the title and the value. A `title` of `None` removes the title and the hints.
     pub fn put(key: impl Into<String>, title: Option<String>, value: Vec<u8>) -> Self {
-        Self::new(key, Action::Put { title, keep_title: false, value })
+        Self::new(key, Action::Put { title, keep_title: false, hints: HintChanges::default(), value })
     }
 
     /// Replaces only the value. A new record has no title.
     pub fn put_value(key: impl Into<String>, value: Vec<u8>) -> Self {
-        Self::new(key, Action::Put { title: None, keep_title: true, value })
+        Self::new(key, Action::Put { title: None, keep_title: true, hints: HintChanges::default(), value })
     }
 
     pub fn delete(key: impl Into<String>) -> Self {
         Self::new(key, Action::Delete)
+    }
+
+    /// Has no effect on a deletion.
+    pub fn with_hints(mut self, changes: HintChanges) -> Self {
+        if let Action::Put { hints, .. } = &mut self.action {
+            *hints = changes;
+        }
+        self
     }
 
     pub fn with_precondition(self, precondition: Precondition) -> Self {
@@ -126,6 +157,10 @@ struct WireOperation {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     keep_title: bool,
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    keywords: Option<Vec<String>>,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    rank: Option<i16>,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     value: Option<String>,
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
@@ -149,17 +184,20 @@ impl TryFrom<Object<WireOperation>> for Operation {
         if keep_title && !matches!((&wire.op, &wire.title), (OperationKind::Put, None)) {
             return Err("keep_title requires a put without a title".into());
         }
+        let hints = HintChanges { keywords: wire.keywords, rank: wire.rank };
         let action = match (wire.op, wire.title, wire.value, wire.value_base64) {
             (OperationKind::Put, title, Some(text), None) => {
-                Action::Put { title, keep_title, value: text.into_bytes() }
+                Action::Put { title, keep_title, hints, value: text.into_bytes() }
             }
             (OperationKind::Put, title, None, Some(encoded)) => {
                 let value = BASE64.decode(encoded).map_err(|error| format!("invalid value_base64: {error}"))?;
-                Action::Put { title, keep_title, value }
+                Action::Put { title, keep_title, hints, value }
             }
             (OperationKind::Put, ..) => return Err("put requires exactly one of value and value_base64".into()),
-            (OperationKind::Delete, None, None, None) => Action::Delete,
-            (OperationKind::Delete, ..) => return Err("delete takes no title, value or value_base64".into()),
+            (OperationKind::Delete, None, None, None) if hints == HintChanges::default() => Action::Delete,
+            (OperationKind::Delete, ..) => {
+                return Err("delete takes no title, keywords, rank, value or value_base64".into());
+            }
         };
         let precondition = match (wire.if_absent, wire.if_present, wire.if_content_hash) {
             (true, false, None) => Some(Precondition::Absent),
@@ -179,11 +217,11 @@ impl TryFrom<Object<WireOperation>> for Operation {
 
 impl From<Operation> for WireOperation {
     fn from(Operation { key, action, precondition, allow_wider_rows, defer_index }: Operation) -> Self {
-        let (op, title, keep_title, value_base64) = match action {
-            Action::Put { title, keep_title, value } => {
-                (OperationKind::Put, title, keep_title, Some(BASE64.encode(value)))
+        let (op, title, keep_title, HintChanges { keywords, rank }, value_base64) = match action {
+            Action::Put { title, keep_title, hints, value } => {
+                (OperationKind::Put, title, keep_title, hints, Some(BASE64.encode(value)))
             }
-            Action::Delete => (OperationKind::Delete, None, false, None),
+            Action::Delete => (OperationKind::Delete, None, false, HintChanges::default(), None),
         };
         let (if_absent, if_present, if_content_hash) = match precondition {
             None => (false, false, None),
@@ -196,6 +234,8 @@ impl From<Operation> for WireOperation {
             key,
             title,
             keep_title,
+            keywords,
+            rank,
             value: None,
             value_base64,
             if_absent,
@@ -241,14 +281,29 @@ pub struct ReadReply {
     pub content_hash: Option<HexHash>,
 }
 
-/// A record written by an editor, in the form of a line of a JSON Lines table file.
+/// A record written by an editor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UserRecord {
     pub key: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub title: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keywords: Vec<String>,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub rank: i16,
     #[serde(rename = "value_base64", with = "base64_bytes")]
     pub value: Vec<u8>,
+}
+
+impl UserRecord {
+    /// `key` is that of `record`, as text.
+    pub fn new(key: String, Record { title, value, hints: SearchHints { keywords, rank }, .. }: Record) -> Self {
+        Self { key, title, keywords, rank, value }
+    }
+}
+
+fn is_zero(rank: &i16) -> bool {
+    *rank == 0
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -259,6 +314,10 @@ pub struct KeyEntry {
     pub value_hash: HexHash,
     /// See [`compute_content_hash`].
     pub content_hash: HexHash,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keywords: Vec<String>,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub rank: i16,
 }
 
 /// One line of a streamed reply. A stream that lacks the `End` line is truncated.

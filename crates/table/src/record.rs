@@ -41,6 +41,15 @@ pub struct SearchHints {
     pub rank: i16,
 }
 
+impl SearchHints {
+    pub fn validate(&self) -> Result<(), TableError> {
+        match self.keywords.iter().map(|keyword| keyword.len() + 1).sum() {
+            0..=MAX_KEYWORD_BYTES => Ok(()),
+            keyword_bytes => Err(TableError::KeywordsTooLarge(keyword_bytes)),
+        }
+    }
+}
+
 impl Record {
     /// Creates a record without a title or hints.
     pub fn new(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Self {
@@ -53,10 +62,7 @@ impl Record {
         if let Some(title) = self.title.as_ref().filter(|title| title.len() > MAX_TITLE_BYTES) {
             return Err(TableError::TitleTooLarge(title.len()));
         }
-        let keyword_bytes = self.hints.keywords.iter().map(|keyword| keyword.len() + 1).sum();
-        if keyword_bytes > MAX_KEYWORD_BYTES {
-            return Err(TableError::KeywordsTooLarge(keyword_bytes));
-        }
+        self.hints.validate()?;
         if self.value.len() > max_value_bytes as usize {
             return Err(TableError::ValueTooLarge { value_bytes: self.value.len(), max_value_bytes });
         }

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tpir_editor::ApiError;
-use tpir_protocol::edit::{ErrorCode, Operation, Precondition};
-use tpir_table::{MAX_TITLE_BYTES, MAX_VALUE_BYTES, TableError};
+use tpir_protocol::edit::{ErrorCode, HintChanges, Operation, Precondition};
+use tpir_table::{MAX_TITLE_BYTES, MAX_VALUE_BYTES, SearchHints, TableError};
 
 use crate::editing::OperationArguments;
 
@@ -26,9 +26,18 @@ pub struct Arguments {
     /// The searchable title. Without it, an existing record keeps its title.
     #[arg(long)]
     title: Option<String>,
-    /// Remove the record's title, and so its search entry.
+    /// Remove the record's title, keywords and rank, and so its search entry.
     #[arg(long, conflicts_with = "title")]
     no_title: bool,
+    /// Further words that find the record; repeatable. Without it, an existing record keeps its keywords.
+    #[arg(long, alias = "keyword", value_name = "WORDS")]
+    keywords: Vec<String>,
+    /// Remove the record's keywords.
+    #[arg(long, conflicts_with = "keywords")]
+    no_keywords: bool,
+    /// A higher rank comes first among similar search results. A new record has 0, and an existing one keeps its rank.
+    #[arg(long, allow_negative_numbers = true)]
+    rank: Option<i16>,
     /// Refuse if the key exists.
     #[arg(long, conflicts_with = "if_content_hash")]
     if_absent: bool,
@@ -46,12 +55,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let (title_bytes, value_bytes) = (arguments.title.as_ref().map_or(0, String::len), value.len());
     ensure!(title_bytes <= MAX_TITLE_BYTES, TableError::TitleTooLarge(title_bytes));
+    let keywords = (arguments.no_keywords || !arguments.keywords.is_empty()).then_some(arguments.keywords);
+    let hints = HintChanges { keywords, rank: arguments.rank };
+    hints.apply_to(&SearchHints::default()).validate()?;
     let precondition = arguments.if_absent.then_some(Precondition::Absent);
     let operation = match arguments.title {
         None if !arguments.no_title => Operation::put_value(arguments.key, value),
         title => Operation::put(arguments.key, title, value),
     };
-    let operation = Operation { precondition, allow_wider_rows: arguments.allow_wider_rows, ..operation };
+    let operation =
+        Operation { precondition, allow_wider_rows: arguments.allow_wider_rows, ..operation.with_hints(hints) };
     arguments.operation.apply_operation(operation).map_err(|error| match error.downcast_ref() {
         Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::TooLarge => {
             anyhow!("{error:#}; `tpir import --max-value-bytes {value_bytes}` raises it")

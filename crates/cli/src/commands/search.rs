@@ -1,4 +1,4 @@
-//! `tpir search`: one private title search.
+//! `tpir search`: one private search.
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -12,7 +12,7 @@ use crate::reader::{ReaderArguments, run_reader};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Words of a title, or their beginnings, in any order.
+    /// A topic, a question, or words of a title or their beginnings.
     #[arg(required = true)]
     words: Vec<String>,
     #[command(flatten)]
@@ -48,7 +48,7 @@ fn print_lines(results: &SearchResults) -> io::Result<()> {
     if results.hits.is_empty() {
         eprintln!("no titles found");
     } else if results.is_approximate {
-        eprintln!("no title found with all the words; these have some of them");
+        eprintln!("no record has all the words as typed; these are the closest");
     } else if !results.is_exhaustive {
         eprintln!("more titles may match; type more of the title");
     }

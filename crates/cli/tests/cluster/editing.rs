@@ -124,6 +124,33 @@ fn put_keeps_the_title_unless_no_title_is_set() {
 }
 
 #[test]
+fn keywords_and_ranks_reach_searches_and_stay_until_an_edit_sets_them() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let find_keys = |term: &str| {
+        let report = fixture.run_json_command(&format!("search {term} --config client.toml"));
+        String::from_iter(report["hits"].as_array().unwrap().iter().map(|hit| hit["key"].as_str().unwrap()))
+    };
+    fixture.write_file("towns.csv", "id,name,value,town,beds\na,Memorial,one,Peoria,1\nb,Memorial,two,Carthage,9\n");
+    let import = "import towns.csv --keywords-field town --rank-field beds";
+    run_edit(&fixture, import);
+    assert_eq!([find_keys("peoria"), find_keys("memorial")], ["a", "ba"]);
+    assert_eq!(run_edit(&fixture, import).0["changed"], 0);
+    assert_eq!(run_edit(&fixture, "import towns.csv").0["changed"], 0);
+
+    run_edit(&fixture, "put a --value three --title Memorial --rank 20");
+    assert_eq!([find_keys("peoria"), find_keys("memorial")], ["a", "ab"]);
+    fixture.run_command("export saved.csv --config editor.toml");
+    run_edit(&fixture, "put a --value three --keywords Chester --keywords Illinois");
+    fixture.assert_exit_code("search peoria --config client.toml", 1);
+    assert_eq!([find_keys("illinois"), find_keys("memorial")], ["a", "ab"]);
+    assert_eq!(run_edit(&fixture, "import saved.csv").0["changed"], 1);
+    assert_eq!(find_keys("peoria"), "a");
+
+    run_edit(&fixture, "put a --value three --no-title");
+    fixture.assert_exit_code("search peoria --config client.toml", 1);
+}
+
+#[test]
 fn import_keeps_missing_titles_unless_an_option_deletes_them() {
     let fixture = Fixture::with_synthetic_cluster("");
     for (name, content, option) in [

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use serde::Serialize;
-use tpir_protocol::edit::{HexHash, KeyEntry, compute_content_hash, compute_value_hash};
+use tpir_protocol::edit::{HexHash, HintChanges, KeyEntry, compute_content_hash, compute_value_hash};
+use tpir_table::SearchHints;
 
 use crate::{ApiClient, ApiError, RecordLocation, TableFile};
 
@@ -17,6 +18,7 @@ pub struct ScannedFile {
 struct ScannedRecord {
     location: RecordLocation,
     title: Option<Box<str>>,
+    hint_changes: HintChanges,
     value_hash: HexHash,
     value_bytes: u32,
     content_bytes: u32,
@@ -75,6 +77,7 @@ impl ScannedFile {
             let scanned_record = ScannedRecord {
                 location,
                 title: record.title.as_deref().map(Box::from),
+                hint_changes: file.get_hint_changes(record.hints),
                 value_hash: compute_value_hash(&record.value),
                 value_bytes: record.value.len() as u32,
                 content_bytes: (record.key.len() + record.title.as_ref().map_or(0, String::len) + record.value.len())
@@ -99,7 +102,10 @@ impl ImportPlan {
                 Some((key, record)) => {
                     let is_title_kept = record.title.is_none() && has_title(&entry) && !options.delete_missing_titles;
                     counts.kept_titles += u64::from(is_title_kept);
-                    let title_change_count = if is_title_kept { 0 } else { record.count_title_changes(Some(&entry)) };
+                    let title_change_count = match record.count_title_changes(Some(&entry)) {
+                        count if count > 0 && !is_title_kept => count,
+                        _ => 2 * u8::from(record.changes_hints(&entry, options)),
+                    };
                     if record.value_hash == entry.value_hash && title_change_count == 0 {
                         counts.unchanged += 1;
                         continue;
@@ -149,7 +155,13 @@ impl ImportCounts {
 
 impl ScannedRecord {
     fn has_same_title(&self, entry: &KeyEntry) -> bool {
-        compute_content_hash(self.title.as_deref(), entry.value_hash) == entry.content_hash
+        compute_content_hash(self.title.as_deref(), &get_hints(entry), entry.value_hash) == entry.content_hash
+    }
+
+    fn changes_hints(&self, entry: &KeyEntry, options: ImportOptions) -> bool {
+        let (old_hints, no_hints) = (get_hints(entry), SearchHints::default());
+        let removes_title = self.title.is_none() && options.delete_missing_titles;
+        self.hint_changes.apply_to(if removes_title { &no_hints } else { &old_hints }) != old_hints
     }
 
     fn count_title_changes(&self, replaced_entry: Option<&KeyEntry>) -> u8 {
@@ -165,5 +177,9 @@ impl ScannedRecord {
 }
 
 fn has_title(entry: &KeyEntry) -> bool {
-    compute_content_hash(None, entry.value_hash) != entry.content_hash
+    compute_content_hash(None, &get_hints(entry), entry.value_hash) != entry.content_hash
+}
+
+fn get_hints(entry: &KeyEntry) -> SearchHints {
+    SearchHints { keywords: entry.keywords.clone(), rank: entry.rank }
 }

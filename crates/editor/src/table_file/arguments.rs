@@ -67,6 +67,15 @@ pub struct TableFileArgs {
     /// Store no titles
     #[arg(long, conflicts_with = "title_field")]
     pub no_title: bool,
+    /// Field with further words that find the record, such as a town; repeatable [default: keywords]
+    #[arg(long = "keywords-field", value_name = "NAME")]
+    pub keyword_fields: Vec<String>,
+    /// Store no keywords
+    #[arg(long, conflicts_with = "keyword_fields")]
+    pub no_keywords: bool,
+    /// Field with an integer; a higher one comes first among similar search results [default: search_rank]
+    #[arg(long, value_name = "NAME")]
+    pub rank_field: Option<String>,
 }
 
 impl FileFormat {

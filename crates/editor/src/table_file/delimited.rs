@@ -11,7 +11,7 @@ use super::header::Header;
 use super::line_reader::LineReader;
 use super::mapping::{FieldMapping, Fields, find_field_index, is_same_name};
 use super::writer::{ESCAPE_CHARACTER, ESCAPED_FIELDS_FIELD};
-use super::{DecodedRow, FileFormat, RowDecoder, TableFileArgs};
+use super::{DecodedRow, FileFormat, RowDecoder, StatedHints, TableFileArgs};
 
 pub(super) struct DelimitedDecoder {
     header: Header,
@@ -65,6 +65,10 @@ impl RowDecoder for DelimitedDecoder {
         }
         row.remove_escapes()?;
         self.mapping.build_record(&row).map(DecodedRow::Record)
+    }
+
+    fn get_stated_hints(&self) -> StatedHints {
+        self.mapping.hints.stated_hints
     }
 
     fn describe_mapping(&self) -> String {

@@ -11,9 +11,9 @@ use tpir_table::Record;
 use super::json_array::{enter_array, read_element, remove_whitespace};
 use super::line_reader::LineReader;
 use super::mapping::{
-    FieldMapping, Fields, find_field_index, is_default_title_or_value, is_same_name, list_names, normalize_name,
+    FieldMapping, Fields, find_field_index, is_default_field, is_same_name, list_names, normalize_name,
 };
-use super::{DecodedRow, RowDecoder, TableFileArgs, decode_text};
+use super::{DecodedRow, RowDecoder, StatedHints, TableFileArgs, decode_text};
 
 /// The number of objects whose field names select the defaults. Reading all would parse every file twice.
 const SAMPLED_OBJECT_COUNT: usize = 100;
@@ -55,8 +55,9 @@ impl JsonDecoder {
     /// Collects the names of the first objects, and reads on until it has found each field that an option names.
     /// Returns the number of objects read.
     fn sample_names(&mut self, reader: &mut LineReader) -> Result<usize> {
-        let TableFileArgs { title_field, value_fields, .. } = &self.arguments;
-        let mut missing_names = Vec::from_iter(title_field.iter().chain(value_fields));
+        let TableFileArgs { title_field, value_fields, keyword_fields, rank_field, .. } = &self.arguments;
+        let mut missing_names =
+            Vec::from_iter(title_field.iter().chain(value_fields).chain(keyword_fields).chain(rank_field));
         let (mut object_count, mut row) = (0, Vec::new());
         while object_count < SAMPLED_OBJECT_COUNT || !missing_names.is_empty() {
             let line_number = reader.position().line_number;
@@ -87,9 +88,9 @@ impl JsonDecoder {
         FieldMapping::resolve(&Vec::from_iter(names), &self.arguments)
     }
 
-    /// A field that the sample lacks may supply a title, but must not replace a field that `mapping` has selected.
+    /// A field that the sample lacks may supply a title or a hint, but must not replace a field that `mapping` has selected.
     fn build_record(&self, object: &Object, mapping: &FieldMapping) -> Result<Record> {
-        let is_new_default = |name: &&str| !self.names.contains(name) && is_default_title_or_value(name);
+        let is_new_default = |name: &&str| !self.names.contains(name) && is_default_field(name);
         let new_names = Vec::from_iter(object.list_names().filter(is_new_default));
         if new_names.is_empty() {
             return mapping.build_record(object);
@@ -114,6 +115,10 @@ impl RowDecoder for JsonDecoder {
         let row = if self.is_array { Cow::Owned(remove_whitespace(row)) } else { row.into() };
         let (Some(mapping), Some(object)) = (&self.mapping, Object::parse(&row)?) else { return Ok(DecodedRow::Blank) };
         self.build_record(&object, mapping).map(DecodedRow::Record)
+    }
+
+    fn get_stated_hints(&self) -> StatedHints {
+        self.mapping.as_ref().map(|mapping| mapping.hints.stated_hints).unwrap_or_default()
     }
 
     fn describe_mapping(&self) -> String {

@@ -11,6 +11,7 @@ use serde::Serialize;
 use tpir_table::Record;
 
 use super::TableFileArgs;
+use super::hints::{HintMapping, KEYWORDS_FIELD, RANK_FIELD};
 
 pub(super) const KEY_FIELD: &str = "key";
 pub(super) const TITLE_FIELD: &str = "title";
@@ -50,6 +51,7 @@ pub(super) struct FieldMapping {
     key_field: String,
     title_field: Option<String>,
     value_source: ValueSource,
+    pub hints: HintMapping,
 }
 
 #[derive(PartialEq)]
@@ -81,7 +83,7 @@ impl FieldMapping {
             [name] => ValueSource::Field(name.clone()),
             _ => ValueSource::Fields(value_fields),
         };
-        Ok(Self { key_field, title_field, value_source })
+        Ok(Self { key_field, title_field, value_source, hints: HintMapping::resolve(names, arguments)? })
     }
 
     /// Returns true if `other` selects the same value, and the same title if `self` has one.
@@ -104,14 +106,18 @@ impl FieldMapping {
             // Sorted, so that reordering a file's columns changes no value.
             ValueSource::WholeRow => encode_fields(fields, BTreeSet::from_iter(fields.collect_names()?))?,
         };
-        Ok(Record { title: title.map(Cow::into_owned), ..Record::new(key.into_owned(), value) })
+        Ok(Record {
+            title: title.map(Cow::into_owned),
+            hints: self.hints.build_hints(fields)?,
+            ..Record::new(key.into_owned(), value)
+        })
     }
 }
 
 impl fmt::Display for FieldMapping {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let title = self.title_field.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
-        write!(formatter, "key: {:?}; title: {title}; value: ", self.key_field)?;
+        write!(formatter, "key: {:?}; title: {title}; {}value: ", self.key_field, self.hints)?;
         match &self.value_source {
             ValueSource::TextOrBase64 => write!(formatter, "{VALUE_FIELD:?} or {BASE64_FIELD:?}"),
             ValueSource::Field(name) => write!(formatter, "{name:?}"),
@@ -136,9 +142,13 @@ pub(super) fn names_value_field(names: &[&str], arguments: &TableFileArgs) -> bo
     }
 }
 
-/// Returns true if a field called `name` can be the default title or value.
-pub(super) fn is_default_title_or_value(name: &str) -> bool {
-    DEFAULT_TITLE_FIELDS.iter().chain(&DEFAULT_VALUE_FIELDS).any(|default| is_same_name(name, default))
+/// Returns true if a field called `name` can be the default title, value or hint.
+pub(super) fn is_default_field(name: &str) -> bool {
+    DEFAULT_TITLE_FIELDS
+        .iter()
+        .chain(&DEFAULT_VALUE_FIELDS)
+        .chain(&[KEYWORDS_FIELD, RANK_FIELD])
+        .any(|default| is_same_name(name, default))
         || find_by_last_word(&[name], "name").is_some()
 }
 
@@ -184,13 +194,13 @@ fn decode_text_or_base64(fields: &impl Fields) -> Result<Vec<u8>> {
     }
 }
 
-fn require_field(names: &[&str], name: &str, option: &str) -> Result<String> {
+pub(super) fn require_field(names: &[&str], name: &str, option: &str) -> Result<String> {
     let index = find_field_index(names.iter().copied(), name)?;
     Ok(names[index.with_context(|| format!("{option} {name:?} is not one of the fields {}", list_names(names)))?]
         .to_owned())
 }
 
-fn find_default_field(names: &[&str], defaults: &[&str]) -> Option<String> {
+pub(super) fn find_default_field(names: &[&str], defaults: &[&str]) -> Option<String> {
     defaults
         .iter()
         .find_map(|default| names.iter().find(|name| is_same_name(name, default)))

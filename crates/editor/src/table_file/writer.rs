@@ -5,9 +5,11 @@ use std::io::Write;
 use anyhow::Result;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use serde_json::Value;
 use tpir_protocol::edit::UserRecord;
 
 use super::FileFormat;
+use super::hints::{KEYWORDS_FIELD, RANK_FIELD, format_keywords};
 use super::line_reader::BYTE_ORDER_MARK;
 use super::mapping::{BASE64_FIELD, KEY_FIELD, TITLE_FIELD, VALUE_FIELD, encode_members};
 
@@ -36,7 +38,7 @@ impl<W: Write> TableFileWriter<W> {
         output.write_all(BYTE_ORDER_MARK)?;
         let mut writer =
             csv::WriterBuilder::new().delimiter(delimiter).quote_style(csv::QuoteStyle::Always).from_writer(output);
-        writer.write_record(FIELD_NAMES.into_iter().chain([ESCAPED_FIELDS_FIELD]))?;
+        writer.write_record(FIELD_NAMES.into_iter().chain([ESCAPED_FIELDS_FIELD, KEYWORDS_FIELD, RANK_FIELD]))?;
         Ok(Self(Output::Delimited(Box::new(writer))))
     }
 
@@ -49,21 +51,27 @@ impl<W: Write> TableFileWriter<W> {
             FIELD_NAMES.into_iter().zip([Some(record.key.as_str()), record.title.as_deref(), text, encoded.as_deref()]);
         match &mut self.0 {
             Output::JsonLines(output) => {
-                output.write_all(&encode_members(&Vec::from_iter(fields.filter(|(_, text)| text.is_some())))?)?;
+                let mut members = Vec::from_iter(fields.filter_map(|(name, text)| Some((name, Value::from(text?)))));
+                members.extend((!record.keywords.is_empty()).then(|| (KEYWORDS_FIELD, record.keywords.clone().into())));
+                members.extend((record.rank != 0).then(|| (RANK_FIELD, record.rank.into())));
+                output.write_all(&encode_members(&members)?)?;
                 output.write_all(b"\n")?;
             }
             Output::Delimited(writer) => {
                 let mut escaped_fields = Vec::new();
-                for (name, text) in fields {
-                    match text {
-                        Some(text) if needs_escape(name, text) => {
-                            escaped_fields.push(name);
-                            writer.write_field(format!("{ESCAPE_CHARACTER}{text}"))?;
-                        }
-                        _ => writer.write_field(text.unwrap_or_default())?,
+                let mut escape_text = |name, text: Option<&str>| match text {
+                    Some(text) if needs_escape(name, text) => {
+                        escaped_fields.push(name);
+                        format!("{ESCAPE_CHARACTER}{text}")
                     }
+                    _ => text.unwrap_or_default().to_owned(),
+                };
+                for (name, text) in fields {
+                    writer.write_field(escape_text(name, text))?;
                 }
-                writer.write_record([escaped_fields.join(" ")])?;
+                let keywords = escape_text(KEYWORDS_FIELD, format_keywords(&record.keywords).as_deref());
+                let rank = if record.rank == 0 { String::new() } else { record.rank.to_string() };
+                writer.write_record([escaped_fields.join(" "), keywords, rank])?;
             }
         }
         Ok(())

@@ -1,4 +1,5 @@
 mod headers;
+mod hints;
 mod json;
 mod quoting;
 mod sources;
@@ -190,8 +191,8 @@ fn a_file_that_changes_after_validation_is_not_read() {
 fn export_records(records: &[Record], format: FileFormat) -> String {
     let mut output = Vec::new();
     let mut writer = TableFileWriter::new(&mut output, format).unwrap();
-    for Record { key, title, value, .. } in records.iter().cloned() {
-        writer.write_record(&UserRecord { key: String::from_utf8(key).unwrap(), title, value }).unwrap();
+    for record in records.iter().cloned() {
+        writer.write_record(&UserRecord::new(String::from_utf8(record.key.clone()).unwrap(), record)).unwrap();
     }
     writer.finish().unwrap();
     String::from_utf8(output).unwrap()

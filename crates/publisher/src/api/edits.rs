@@ -59,8 +59,8 @@ fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, Erro
     }
     let edits = operations.into_iter().map(|Operation { key, action, precondition, allow_wider_rows, defer_index }| {
         let action = match action {
-            Action::Put { title, keep_title, value } => {
-                EditAction::Put(Put::new(Record { title, ..Record::new(key, value) }, keep_title))
+            Action::Put { title, keep_title, hints, value } => {
+                EditAction::Put(Put::new(Record { title, ..Record::new(key, value) }, keep_title, hints))
             }
             Action::Delete => EditAction::Delete(key.into_bytes()),
         };
@@ -74,7 +74,7 @@ fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> 
     validate_name(name).map_err(create_invalid_error)?;
     let (action, precondition) = match request {
         CredentialRequest::Issue { name, token_hash } => {
-            (EditAction::Put(Put::new(Credential { name, token_hash }.to_record(), false)), None)
+            (EditAction::Put(Put::new(Credential { name, token_hash }.to_record(), false, Default::default())), None)
         }
         CredentialRequest::Revoke { name } => {
             (EditAction::Delete(create_credential_key(&name)), Some(Precondition::Present))

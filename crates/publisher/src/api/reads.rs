@@ -2,7 +2,7 @@
 
 use axum::body::Body;
 use axum::{Extension, Json};
-use tpir_protocol::edit::{ReadReply, ReadRequest, TableInfo, UserRecord, compute_content_hash, compute_value_hash};
+use tpir_protocol::edit::{ReadReply, ReadRequest, TableInfo, UserRecord, compute_record_hash};
 use tpir_table::{MatrixId, validate_key};
 
 use super::authentication::Caller;
@@ -18,13 +18,10 @@ pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) 
     validate_key(key.as_bytes()).map_err(convert_table_error)?;
     let view = caller.read_current_view().await?;
     let version = view.get_position().version;
-    let record = run_blocking(move || {
-        let record = view.read_record(MatrixId::Records, key.as_bytes())?;
-        Ok(record.map(|record| UserRecord { key, title: record.title, value: record.value }))
-    })
-    .await?;
-    let content_hash =
-        record.as_ref().map(|record| compute_content_hash(record.title.as_deref(), compute_value_hash(&record.value)));
+    let key_bytes = key.clone().into_bytes();
+    let record = run_blocking(move || Ok(view.read_record(MatrixId::Records, &key_bytes)?)).await?;
+    let content_hash = record.as_ref().map(compute_record_hash);
+    let record = record.map(|record| UserRecord::new(key, record));
     Ok(Json(ReadReply { version, record, content_hash }))
 }
 

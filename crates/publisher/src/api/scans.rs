@@ -15,7 +15,7 @@ use tpir_protocol::edit::{
     EditorList, ErrorReply, KeyEntry, StreamLine, UserRecord, compute_content_hash, compute_value_hash,
 };
 use tpir_store::View;
-use tpir_table::{MatrixId, Record, decode_row};
+use tpir_table::{MatrixId, Record, SearchHints, decode_row};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
@@ -31,14 +31,15 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 pub async fn list_keys(Extension(caller): Extension<Caller>) -> ApiResult<Response> {
     stream_user_records(caller, |key, record| {
         let value_hash = compute_value_hash(&record.value);
-        let content_hash = compute_content_hash(record.title.as_deref(), value_hash);
-        KeyEntry { key, value_bytes: record.value.len() as u64, value_hash, content_hash }
+        let content_hash = compute_content_hash(record.title.as_deref(), &record.hints, value_hash);
+        let SearchHints { keywords, rank } = record.hints;
+        KeyEntry { key, value_bytes: record.value.len() as u64, value_hash, content_hash, keywords, rank }
     })
     .await
 }
 
 pub async fn export_records(Extension(caller): Extension<Caller>) -> ApiResult<Response> {
-    stream_user_records(caller, |key, record| UserRecord { key, title: record.title, value: record.value }).await
+    stream_user_records(caller, UserRecord::new).await
 }
 
 pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Json<EditorList>> {

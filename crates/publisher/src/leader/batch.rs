@@ -7,9 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tokio::sync::oneshot;
 use tpir_placement::{Edit, PlacementError};
-use tpir_protocol::edit::{
-    ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_content_hash, compute_value_hash,
-};
+use tpir_protocol::edit::{ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_record_hash};
 use tpir_search::is_searchable;
 use tpir_store::{Position, View};
 use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, TableError};
@@ -293,7 +291,7 @@ fn check_rewritten_bytes(subject: &str, byte_count: usize, max_bytes: usize) -> 
 
 fn check_precondition(precondition: Option<Precondition>, record: Option<&Record>) -> Result<(), ErrorReply> {
     let Some(precondition) = precondition else { return Ok(()) };
-    let actual = record.map(|record| compute_content_hash(record.title.as_deref(), compute_value_hash(&record.value)));
+    let actual = record.map(compute_record_hash);
     let message = match actual {
         _ if precondition == actual.map_or(Precondition::Absent, Precondition::ContentHash) => return Ok(()),
         Some(_) if precondition == Precondition::Present => return Ok(()),

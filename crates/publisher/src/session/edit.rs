@@ -1,7 +1,7 @@
 //! One operation of a request, and its compression ahead of the sequencer.
 
 use anyhow::Result;
-use tpir_protocol::edit::Precondition;
+use tpir_protocol::edit::{HintChanges, Precondition};
 use tpir_store::View;
 use tpir_table::{LayoutId, MatrixId, Record, StoredRecord, TableError};
 
@@ -19,8 +19,9 @@ pub enum EditAction {
 
 pub struct Put {
     pub record: Record,
-    /// The record takes its title and hints from the one that it replaces.
+    /// The record takes its title from the one that it replaces.
     keep_title: bool,
+    hint_changes: HintChanges,
     /// `record`, encoded with the dictionary of a layout.
     encoding: Option<(LayoutId, StoredRecord)>,
 }
@@ -35,8 +36,9 @@ impl ConditionalEdit {
 }
 
 impl Put {
-    pub fn new(record: Record, keep_title: bool) -> Self {
-        Self { record, keep_title, encoding: None }
+    pub fn new(record: Record, keep_title: bool, hint_changes: HintChanges) -> Self {
+        let record = Record { hints: hint_changes.apply_to(&record.hints), ..record };
+        Self { record, keep_title, hint_changes, encoding: None }
     }
 
     /// Encodes the record as the successor of `view` would, so that the sequencer rarely has to. An invalid record is
@@ -53,9 +55,12 @@ impl Put {
     /// Takes the fields that the put keeps from `old_record`, which it replaces.
     pub fn inherit_fields(&mut self, old_record: Option<&Record>) {
         let absent = Record::default();
-        let Record { title, hints, .. } = old_record.unwrap_or(&absent);
-        if self.keep_title && (title, hints) != (&self.record.title, &self.record.hints) {
-            (self.record.title, self.record.hints, self.encoding) = (title.clone(), hints.clone(), None);
+        // A put that removes the title inherits nothing, so that the record leaves the search index.
+        let old_record = old_record.filter(|_| self.keep_title || self.record.title.is_some()).unwrap_or(&absent);
+        let title = if self.keep_title { &old_record.title } else { &self.record.title };
+        let hints = self.hint_changes.apply_to(&old_record.hints);
+        if (title, &hints) != (&self.record.title, &self.record.hints) {
+            (self.record.title, self.record.hints, self.encoding) = (title.clone(), hints, None);
         }
     }
 

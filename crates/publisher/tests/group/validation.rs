@@ -78,7 +78,17 @@ fn an_edit_with_a_null_field_or_an_ambiguous_header_changes_nothing() {
     let put = json!({"op": "put", "key": "a", "value": "new"});
     let create_body = |operation: &Value| json!({"operations": [operation]}).to_string();
     for mut operation in [put.clone(), json!({"op": "delete", "key": "a"})] {
-        for name in ["if_content_hash", "if_absent", "if_present", "title", "keep_title", "value_base64", "value"] {
+        for name in [
+            "if_content_hash",
+            "if_absent",
+            "if_present",
+            "title",
+            "keep_title",
+            "keywords",
+            "rank",
+            "value_base64",
+            "value",
+        ] {
             operation[name] = Value::Null;
             let expected_text = format!("operations[0].{name}");
             assert_invalid(&fixture, Request::post(EDITS_PATH), &create_body(&operation), &expected_text);
