@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use tpir_client::{Client, ClientFactory, ClientOptions, EndpointPolicy, Transport};
+use tpir_client::{Client, ClientFactory, ClientOptions, EndpointPolicy, Outcome, Refusal, Transport};
 use tpir_net::Traffic;
 
 use super::browser::BrowserProfile;
@@ -61,6 +61,11 @@ impl ScheduledLookup {
     pub async fn perform(self, client: &Client, clock: Clock) -> Lookup {
         let started_us = clock.get_time_us();
         let result = client.get(&self.key).await;
+        self.create_result(result, started_us, clock)
+    }
+
+    /// Describes a lookup that has just ended.
+    pub(super) fn create_result(self, result: Result<Outcome, Refusal>, started_us: u64, clock: Clock) -> Lookup {
         let finished_us = clock.get_time_us();
         let (attempt_count, outcome) = match result {
             Ok(answer) => {

@@ -10,7 +10,7 @@ use super::{Generator, ScheduledLookup};
 
 /// Starts this worker's `1 / thread_count` of each stage's lookups.
 pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thread_count: usize) -> Result<()> {
-    let Generator { connector, options, keys, .. } = generator;
+    let Generator { connector, options, keys, titles, .. } = generator;
     let mut rng = generator.create_rng(1 + worker.index as u64);
     let mut client_ids = (worker.index as u64..).step_by(thread_count);
     let mut create_warm_clients = |endpoint_policy| -> Result<Vec<_>> {
@@ -34,8 +34,11 @@ pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thr
                     if rng.random_bool(options.sticky_share) { &sticky_clients } else { &spread_clients };
                 warm_clients[rng.random_range(..warm_clients.len())].clone()
             };
-            let key = keys.sample_lookup_key(&mut rng);
-            worker.spawn_lookup(client, ScheduledLookup { client: id, key, is_cold, scheduled_us });
+            let create_lookup = |key| ScheduledLookup { client: id, key, is_cold, scheduled_us };
+            match titles.choose_title(&mut rng) {
+                Some((key, title)) => worker.spawn_visit(client, create_lookup(key), title),
+                None => worker.spawn_lookup(client, create_lookup(keys.sample_lookup_key(&mut rng))),
+            }
         }
     }
     Ok(())

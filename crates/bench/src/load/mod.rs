@@ -15,6 +15,7 @@ mod trace_file;
 mod trace_replay;
 mod usage;
 mod values;
+mod visits;
 mod worker;
 
 use std::collections::HashSet;
@@ -40,6 +41,7 @@ pub use self::reply_faults::{flip_random_bit, modify_answer};
 use self::resource_monitor::ResourceMonitor;
 pub use self::trace_file::Trace;
 use self::values::ValueSource;
+use self::visits::TitleSample;
 use self::worker::{Worker, run_workers};
 use crate::history::{Header, History, Interval, Lookup, Window};
 
@@ -50,6 +52,7 @@ pub struct Generator {
     api: ApiClient,
     keys: KeySpace,
     values: ValueSource,
+    titles: TitleSample,
     table_id: String,
     seed: u64,
     stop_token: CancellationToken,
@@ -73,6 +76,11 @@ impl Generator {
         let api = ApiClient::new(editor_config)?.with_timeout(options.edit_timeout);
         let keys = KeySpace::fetch(&api, options.zipf).await.context("cannot list the table's keys")?;
         let values = ValueSource::fetch_samples(&api, &keys).await.context("cannot read sample records")?;
+        let seed = options.seed.unwrap_or_else(rand::random);
+        let mut titles = TitleSample::default();
+        if options.makes_visits {
+            titles = TitleSample::fetch_titles(&api, &keys, &mut SmallRng::seed_from_u64(seed)).await?;
+        }
 
         let probe_options = ClientOptions { lookup_timeout: options.lookup_timeout, ..ClientOptions::default() };
         let probe = factory.create_client(Arc::new(factory.create_transport(Arc::default())), probe_options)?;
@@ -96,12 +104,13 @@ impl Generator {
                 cold_traffic,
             },
             table_id: client_config.table_id.to_string(),
-            seed: options.seed.unwrap_or_else(rand::random),
+            seed,
             stop_token,
             options,
             api,
             keys,
             values,
+            titles,
         }))
     }
 

@@ -41,6 +41,9 @@ pub struct LoadOptions {
     /// PEM file of the CAs that issued the browser URLs' certificates [default: each operator's own CA]
     #[arg(long = "browser-ca", value_name = "FILE", requires = "is_browser")]
     pub browser_ca_file: Option<PathBuf>,
+    /// Precede each lookup with a search for the record's title. Rates, latencies and bytes then describe both
+    #[arg(long = "visits", requires = "rates")]
+    pub makes_visits: bool,
     /// Exponent of the Zipf distribution of keys; 0 is uniform
     #[arg(long, value_name = "EXPONENT", default_value = "0.99", value_parser = |text: &str| parse_bounded(text, 10.0))]
     pub zipf: f64,
@@ -119,7 +122,8 @@ impl LoadOptions {
 
     /// Busier threads need fewer system calls for each lookup, so the default is the fewest that keep up.
     pub(super) fn choose_thread_count(&self, peak_rate: f64, cold_share: f64) -> usize {
-        let required = peak_rate * (1.0 + COLD_LOOKUP_EXTRA_COST * cold_share) / LOOKUPS_PER_THREAD_SECOND;
+        let warm_cost = if self.makes_visits { 1.0 + tpir_search::LOOKUP_COUNT as f64 } else { 1.0 };
+        let required = peak_rate * (warm_cost + COLD_LOOKUP_EXTRA_COST * cold_share) / LOOKUPS_PER_THREAD_SECOND;
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         self.threads.map_or((required.ceil() as usize).clamp(1, core_count), NonZeroUsize::get)
     }

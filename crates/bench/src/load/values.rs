@@ -9,7 +9,7 @@ use tpir_editor::ApiClient;
 use super::keys::KeySpace;
 
 const MAX_SAMPLE_COUNT: usize = 512;
-const MAX_CONCURRENT_READS: usize = 32;
+pub(super) const MAX_CONCURRENT_READS: usize = 32;
 /// Bounds the sampled text at 8 MiB.
 const MAX_SAMPLE_BYTES: usize = 16 << 10;
 

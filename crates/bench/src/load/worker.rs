@@ -9,6 +9,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::TaskTracker;
 use tpir_client::Client;
 
+use super::visits::run_visit;
 use super::{Clock, ScheduledLookup};
 use crate::history::Lookup;
 
@@ -29,9 +30,20 @@ pub(super) struct Worker {
 impl Worker {
     /// Starts `lookup` and does not wait for it, which keeps the load open loop.
     pub fn spawn_lookup(&self, client: Client, lookup: ScheduledLookup) {
-        let (clock, lookups) = (self.clock, self.lookups.clone());
+        let clock = self.clock;
+        self.spawn_operation(async move { lookup.perform(&client, clock).await });
+    }
+
+    /// Like [`Self::spawn_lookup`], with a search for `title` first.
+    pub fn spawn_visit(&self, client: Client, lookup: ScheduledLookup, title: String) {
+        let clock = self.clock;
+        self.spawn_operation(async move { run_visit(lookup, &title, &client, clock).await });
+    }
+
+    fn spawn_operation(&self, operation: impl Future<Output = Lookup> + Send + 'static) {
+        let lookups = self.lookups.clone();
         self.tasks.spawn(async move {
-            let lookup = lookup.perform(&client, clock).await;
+            let lookup = operation.await;
             lookups.lock().push(lookup);
         });
     }

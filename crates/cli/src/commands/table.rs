@@ -22,7 +22,7 @@ pub enum Arguments {
         #[arg(long = "editor-config", value_name = "FILE")]
         editor_configs: Vec<PathBuf>,
         #[command(flatten)]
-        source: TableSource,
+        source: Box<TableSource>,
     },
     /// Rebuild the live table with a new dictionary and geometry. Lookups continue, and edits pause briefly.
     Relayout(super::relayout::Arguments),

@@ -45,6 +45,17 @@ fn bench_checks_every_answer_and_restores_the_table() {
 }
 
 #[test]
+fn visits_search_and_then_check_the_first_hit() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("");
+    let run_bench = |option| fixture.run_json_command(&format!("{BENCH} --rate 15 --duration 1 {option}"));
+    let (visits, lookups) = (run_bench("--visits"), run_bench(""));
+    assert_eq!((&visits["wrong"], &visits["refused"]), (&0.into(), &0.into()));
+    assert_eq!(visits["checked"], visits["lookups"]);
+    assert!(visits["bytes_up"].as_u64().unwrap() > 2 * lookups["bytes_up"].as_u64().unwrap(), "{visits} {lookups}");
+}
+
+#[test]
 fn histories_of_two_editing_generators_merge_into_one_complete_check() {
     let fixture = Fixture::with_synthetic_cluster("");
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 10;
