@@ -11,7 +11,7 @@ use tpir_table::{Blob, INDEX_KEY_PREFIX, MatrixId, Record};
 /// The record of the index matrix that counts the records added with `defer_index`. A relayout drops it.
 const UNINDEXED_COUNT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFF];
 
-/// Keeps the indexer of the last public page, which changes only in a relayout. Clones share it.
+/// Keeps the indexer of the last public page, which rarely changes. Clones share it.
 #[derive(Clone, Default)]
 pub struct IndexerCache(Arc<Mutex<Option<CachedIndexer>>>);
 

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, RowReader};
 use tpir_search::{IndexEdit, Indexer, RecordChange, is_searchable, update_index};
 use tpir_store::View;
-use tpir_table::{Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError};
+use tpir_table::{Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError};
 
 use crate::index::{create_unindexed_count_record, read_unindexed_count};
 
@@ -204,6 +204,9 @@ impl<'a> VersionPlan<'a> {
             let count = read_unindexed_count(self.view).map_err(PlanError::Storage)? + self.deferred_count;
             let record = StoredRecord::from_uncompressed(&create_unindexed_count_record(count));
             self.plans.index.add_request([Edit::Put(record)])?;
+            if let Some(public_page) = self.indexer.get_vocabulary().encode_as_incomplete() {
+                self.plans.index.set_public_page(Blob::pack(&public_page)?);
+            }
         }
         let matrices = self.plans.try_map(|_, plan| plan.finish())?;
         Ok(TableChange { max_value_bytes: self.max_value_bytes, matrices, requests })

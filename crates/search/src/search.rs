@@ -89,7 +89,8 @@ impl Search {
         let ratings =
             candidates.iter().map(|candidate| (candidate, rate_candidate(candidate, &self.query, vocabulary)));
         let mut results = select_hits(ratings.collect());
-        results.is_exhaustive &= self.query.is_covered_by(&complete_keys, vocabulary);
+        results.is_exhaustive &=
+            !vocabulary.parameters.has_unindexed_records && self.query.is_covered_by(&complete_keys, vocabulary);
         Ok(results)
     }
 }

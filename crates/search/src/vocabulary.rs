@@ -32,6 +32,7 @@ pub(crate) struct WordStatistics {
     pub title_frequency: TitleFrequency,
 }
 
+#[derive(Clone)]
 pub(crate) struct Word {
     pub text: String,
     pub statistics: WordStatistics,
@@ -49,7 +50,7 @@ impl Word {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Parameters {
     /// The number of lists that whole titles are hashed to.
     pub title_list_count: u32,
@@ -59,11 +60,19 @@ pub(crate) struct Parameters {
     pub paired_term_count: u8,
     /// The rarity assumed for a word that the vocabulary lacks.
     pub unknown_rarity: u8,
+    /// Whether the table has records that wait for a rebuild to enter the index.
+    pub has_unindexed_records: bool,
 }
 
 impl Default for Parameters {
     fn default() -> Self {
-        Self { title_list_count: 1 << 16, prefix_length: 3, paired_term_count: 0, unknown_rarity: 8 }
+        Self {
+            title_list_count: 1 << 16,
+            prefix_length: 3,
+            paired_term_count: 0,
+            unknown_rarity: 8,
+            has_unindexed_records: false,
+        }
     }
 }
 
@@ -108,7 +117,7 @@ impl Vocabulary {
     /// Returns the public page. Each word is the length that it shares with the previous one, then its other bytes.
     #[cfg(not(target_family = "wasm"))]
     pub fn encode(&self) -> Vec<u8> {
-        if self.words.is_empty() && self.parameters.title_list_count == Parameters::default().title_list_count {
+        if self.words.is_empty() && self.parameters == Parameters::default() {
             return Vec::new();
         }
         let encode_class = |word: &Word| (word.statistics.title_frequency as u8) << 4 | word.statistics.rarity;
@@ -122,6 +131,14 @@ impl Vocabulary {
             previous = text;
         }
         page
+    }
+
+    /// Returns the public page for a table with records that the index lacks, or `None` if this is already that page.
+    /// No search is exhaustive with it.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn encode_as_incomplete(&self) -> Option<Vec<u8>> {
+        let parameters = Parameters { has_unindexed_records: true, ..self.parameters };
+        (parameters != self.parameters).then(|| Self { parameters, words: self.words.clone() }.encode())
     }
 
     /// Returns the words that start with `prefix`, including itself.

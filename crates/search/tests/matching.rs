@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use common::{MemoryIndex, create_record, read_records, read_searches};
-use tpir_search::{IndexError, LOOKUP_COUNT, Search, Vocabulary, measure_round_delay};
+use tpir_search::{IndexError, Indexer, LOOKUP_COUNT, Search, Vocabulary, measure_round_delay};
 use tpir_table::{Record, SearchHints};
 
 fn create_indexes(records: &[Record]) -> [MemoryIndex; 2] {
@@ -119,6 +119,17 @@ fn flags_describe_the_hits() {
         assert_eq!(get_summary("asthama"), (1, true, true));
         assert_eq!(get_summary("zebra"), (0, true, false));
         assert_eq!(get_summary(" "), (0, true, false));
+    }
+}
+
+#[test]
+fn no_search_is_exhaustive_while_records_are_unindexed() {
+    for mut index in create_indexes(&create_guides()) {
+        let public_page = index.indexer.get_vocabulary().encode_as_incomplete().unwrap();
+        index.indexer = Indexer::new(Vocabulary::decode(&public_page).unwrap());
+        assert_eq!(index.indexer.get_vocabulary().encode_as_incomplete(), None);
+        let results = index.run_search("kidney");
+        assert_eq!((results.hits.len(), results.is_exhaustive), (2, false));
     }
 }
 

@@ -125,6 +125,7 @@ impl VocabularyTrainer {
             prefix_length: 3 + u8::from(unlisted_count > 20e3) + u8::from(unlisted_count > 400e3),
             paired_term_count: (3..=4).rfind(|&count| count_pairs(count) * total_bytes <= MAX_PAIR_BYTES).unwrap_or(0),
             unknown_rarity: compute_rarity(1).max(Parameters::default().unknown_rarity),
+            has_unindexed_records: false,
         };
         Vocabulary { parameters, words }
     }
