@@ -77,7 +77,10 @@ impl DraftFollower {
         }
         let DraftOrder::Load(hash) = order else { return };
         let (mut tolerance, mut logged_error) = (Tolerance::TRUSTED, String::new());
-        loop {
+        let get_layout_id = || self.store.get_view().ok().map(|view| view.get_manifest().layout_id);
+        let old_layout_id = get_layout_id();
+        // The switch consumes the draft shortly before the order changes.
+        while get_layout_id().is_none_or(|layout_id| old_layout_id.is_none_or(|old_id| old_id == layout_id)) {
             if self.get_draft_hash() != Some(hash)
                 && let Err(error) = self.download_draft(&source.with_tolerance(tolerance), hash).await
             {
