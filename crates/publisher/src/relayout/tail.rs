@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use tpir_store::{Store, View};
-use tpir_table::{Hash, MatrixId, Record, StoredRecord, decode_row, hash_row};
+use tpir_table::{Hash, MatrixId, PerMatrix, Record, StoredRecord, decode_row, hash_row};
 
 /// The switch applies the whole tail in one version while edits wait. These limits keep that to a few seconds.
 const MAX_KEY_COUNT: usize = 10_000;
 const MAX_VALUE_BYTES: usize = 48 << 20;
+/// A new title rewrites a list for each of its words, which costs more than its record.
+const MAX_INDEX_ROW_BYTES: usize = 80 << 20;
 
 /// Each changed key's newest record, or `None` if it is deleted.
 type Changes = Vec<(Vec<u8>, Option<Record>)>;
@@ -18,6 +20,8 @@ pub struct Tail {
     view: View,
     /// Those of the records matrix of `view`.
     leaves: Vec<Hash>,
+    /// Those of the index matrix of the draft's version.
+    initial_index_leaves: Vec<Hash>,
     records: BTreeMap<Vec<u8>, Option<Record>>,
 }
 
@@ -25,7 +29,7 @@ impl Tail {
     /// Starts at the store's version. Blocks.
     pub fn start(store: &Store) -> Result<Self> {
         let (view, leaves) = store.read_leaf_hashes()?;
-        Ok(Self { view, leaves: leaves.records, records: BTreeMap::new() })
+        Ok(Self { view, leaves: leaves.records, initial_index_leaves: leaves.index, records: BTreeMap::new() })
     }
 
     /// The newest version that the tail includes.
@@ -38,7 +42,14 @@ impl Tail {
         if store.get_position() == Some(self.view.get_position()) {
             return Ok(());
         }
-        let Self { view, leaves, .. } = Self::start(store)?;
+        let (view, PerMatrix { records: leaves, index: index_leaves }) = store.read_leaf_hashes()?;
+        let index_row_count =
+            std::iter::zip(&self.initial_index_leaves, &index_leaves).filter(|(old, new)| old != new).count();
+        ensure!(
+            index_row_count * view.get_manifest().matrices.index.geometry.row_bytes() <= MAX_INDEX_ROW_BYTES,
+            "new titles rewrote more than {MAX_INDEX_ROW_BYTES} bytes of the search index during the relayout; \
+             repeat it when there are fewer edits"
+        );
         let empty_leaf = hash_row(&[]);
         let has_changed = |&row_index: &usize| *self.leaves.get(row_index).unwrap_or(&empty_leaf) != leaves[row_index];
         let row_differences = (0..leaves.len()).into_par_iter().filter(has_changed);
