@@ -29,11 +29,12 @@ Unless a number is given, these were compared by argument, tests and the model.
 | About 400 edits, under 200 lookups/s | 0.3 s pause, no refusal; p99 rose from 144 ms to 1.9 s while the build competed for the host |
 | 9,500 values | 2.0 s pause |
 | 9,500 titles | Failed in the pause: the version had 117 MB, above the limit of 101 MB |
-TITLEJOURNAL
+| 1,000; 2,200 titles, with a limit of 128 MiB | 4.1 s; 13.6 s pause |
 
 I had bounded the tail by keys and value bytes, and guessed that the index was small beside them. But each word of a title
 rewrites a list of several KB. The tail now also counts the index rows that changed, and fails before any pause. A first
-limit of 64 MiB refused 1,000 changed titles.
+limit of 64 MiB refused 1,000 changed titles, and 128 MiB paused too long. I chose 80 MiB between them, and did not
+measure at that limit.
 
 An empty table with an import of 20,000 records got its dictionary 13 s after the import. Deleting 90% of such a table and
 relaying it out cut an operator's matrices from 6.9 MB to 1.9 MB, although the records grew by 12%: a dictionary trained on
