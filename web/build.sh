@@ -4,6 +4,7 @@ source "$(dirname "$0")/toolchain.sh"
 
 prepare_node
 prepare_rust_build
+prepare_clang
 
 run_with_wasm_toolchain cargo build --package tpir-wasm --target "$WASM_TARGET" --profile wasm \
   --target-dir "$CARGO_TARGET_DIR/web" \

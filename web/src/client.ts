@@ -60,7 +60,7 @@ export class Client {
     );
   }
 
-  /** Privately searches the titles. The number and timing of its lookups do not depend on `term`. */
+  /** Privately searches the table. The number and timing of its lookups do not depend on `term`. */
   async search(term: string, { onProgress }: SearchOptions = {}): Promise<SearchResults> {
     validateString("term", term);
     return this.#runOperation(onProgress, (operationId) =>

@@ -61,7 +61,7 @@ export interface SearchResults {
   hits: SearchHit[];
   /** Whether `hits` has every title in the table that matches all words of the term. */
   isExhaustive: boolean;
-  /** Whether `hits` match only some of the words, because no fetched title matches all. */
+  /** Whether every hit lacks a word of the term, or has it only after a spelling correction. */
   isApproximate: boolean;
 }
 

@@ -11,7 +11,7 @@ import {
   loadConfig,
 } from "tpir-client/node";
 import { runProgram, TestCluster } from "./support/cluster.js";
-import { BINARY_VALUE, KIDNEY_GUIDE } from "./support/records.js";
+import { BINARY_VALUE, KIDNEY_GUIDE, LEAFLETS } from "./support/records.js";
 
 let cluster: TestCluster;
 let config: ClientConfig;
@@ -37,6 +37,16 @@ describe("the Node.js client", () => {
       { status: "found", version: 1n, title: undefined, value: BINARY_VALUE },
       { status: "not_found", version: 1n },
     ]);
+  });
+
+  test("returns records that were compressed with a dictionary", async (context) => {
+    const client = await openClient(context);
+    for (const { key, title, value } of LEAFLETS.slice(0, 3)) {
+      const expected = { status: "found", version: 1n, title, value: new TextEncoder().encode(value) };
+      assert.deepEqual(await client.get(key), expected);
+    }
+    // Without a dictionary, each leaflet would need at least the 300 bytes of its eight distinct sentences.
+    assert.ok((await cluster.countStoredRecordBytes()) < 250 * LEAFLETS.length);
   });
 
   test("reads an edit, finds its new title and persists its version", async (context) => {

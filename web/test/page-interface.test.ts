@@ -12,6 +12,7 @@ import {
   BINARY_VALUE,
   ENGLISH_DOSE,
   KIDNEY_GUIDE,
+  LEAFLETS,
   LITERAL_PARAGRAPHS,
   MARKUP,
 } from "./support/records.js";
@@ -64,15 +65,21 @@ describe("the page's interface", () => {
         await reader.traverseHistory(-1);
         assert.equal(await reader.getText("#hits :focus"), KIDNEY_GUIDE.title + KIDNEY_GUIDE.key);
         await reader.searchTitles("leaflet");
-        assert.match(await reader.getText("#status"), /^Showing 50 titles/);
+        assert.match(await reader.getText("#status"), /^Showing 50 guides/);
         await reader.searchTitles("MÉNIERES");
         assert.deepEqual(await reader.listTexts("#hits .key"), ["guide/ménière"]);
+      });
+
+      test("shows a guide that was compressed with a dictionary", async () => {
+        const { key, value } = LEAFLETS[7] ?? assert.fail();
+        await getReader().openKey(key);
+        assert.equal(await getReader().getText("#guide-text"), value);
       });
 
       test("reports absent titles, absent keys and invalid keys", async () => {
         const reader = getReader();
         await reader.searchTitles("xylophone");
-        assert.match(await reader.getText("#status"), /^No titles found/);
+        assert.match(await reader.getText("#status"), /^No guides found/);
         await reader.openKey("absent");
         assert.match(await reader.getText("#status"), /^No guide has that key\. Verified in version \d+/);
         await reader.openKey("k".repeat(257));
@@ -113,7 +120,7 @@ describe("the page's interface", () => {
         await reader.page.goto(`${server.url}?elsewhere`);
         await reader.waitUntil("localStorage.content");
         const content = String(await reader.page.evaluate("localStorage.content"));
-        assert.match(content, /Search by title/);
+        assert.match(content, /What are you looking for/);
         assert.doesNotMatch(content, /kidney|Drink water/i);
       });
 

@@ -2,21 +2,27 @@
 
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { servePage } from "./support/cluster.js";
 import { describeInBrowsers, ProxiedDeployment } from "./support/deployment.js";
-import { type Behavior, isQuery } from "./support/proxy.js";
+import { type Behavior, isQuery, type QueryHeader } from "./support/proxy.js";
 import { Reader } from "./support/reader.js";
 import { KIDNEY_GUIDE } from "./support/records.js";
 import { waitUntil } from "./support/server.js";
 
-const QUERIES_PER_SEARCH = 4;
+const LOOKUPS_PER_SEARCH = 4;
+const QUORUM_SIZE = 5;
+const TERMS = ["kidney", "leaflet", "xylophone", " ", "kidny stoones", "one two three four five six seven"];
 
 let deployment: ProxiedDeployment;
 let server: Awaited<ReturnType<typeof servePage>>;
 
-/** A lookup returns on five answers, so two of its requests may arrive after it. */
-function waitForQueries(count: number): Promise<void> {
-  return waitUntil(() => deployment.proxies.every((proxy) => proxy.requests.filter(isQuery).length >= count));
+function listQueries(): QueryHeader[] {
+  return deployment.proxies.flatMap((proxy) => proxy.listQueries());
+}
+
+function waitForLookups(count: number): Promise<void> {
+  return waitUntil(() => listQueries().length >= QUORUM_SIZE * count);
 }
 
 /** Returns the stored floor as text, and replaces it with the value of `newFloorExpression` if that is given. */
@@ -37,6 +43,16 @@ async function assertGuideCanBeFoundAndRead(reader: Reader): Promise<void> {
   assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
 }
 
+/** Repeats a visit until both faulty operators have been in a quorum. */
+async function assertSuccessDespite(reader: Reader, ...behaviors: [Behavior, Behavior]): Promise<void> {
+  deployment.setBehaviors(...behaviors);
+  await waitUntil(async () => {
+    await reader.page.goto(server.url);
+    await assertGuideCanBeFoundAndRead(reader);
+    return deployment.proxies.slice(0, behaviors.length).every((proxy) => proxy.listQueries().length > 0);
+  });
+}
+
 describe("the page's protocol", () => {
   before(async () => {
     deployment = await ProxiedDeployment.create();
@@ -54,12 +70,12 @@ describe("the page's protocol", () => {
   };
 
   describeInBrowsers(prepare, (getReader, browserName) => {
-    test("connects and fetches the directory on load, and sends nothing while the reader types", async () => {
+    test("connects and fetches the metadata on load, and sends nothing while the reader types", async () => {
       const reader = getReader();
       const listPaths = () => deployment.proxies.flatMap((proxy) => proxy.requests.map((request) => request.path));
-      await waitUntil(() => listPaths().length >= 8);
+      await waitUntil(() => listPaths().length >= QUORUM_SIZE + 2);
       await reader.page.type("#term", "kidney", { delay: 50 });
-      assert.deepEqual(listPaths().sort(), ["/v1/directory", ...Array(7).fill("/v1/head")]);
+      assert.deepEqual(listPaths().sort(), [...Array(QUORUM_SIZE).fill("/v1/head"), "/v1/metadata", "/v1/metadata"]);
       await reader.page.keyboard.press("Enter");
       await reader.waitForOutcome();
       assert.deepEqual(await reader.listTexts("#hits .key"), [KIDNEY_GUIDE.key]);
@@ -69,7 +85,7 @@ describe("the page's protocol", () => {
       const reader = getReader();
       deployment.setBehaviors(...Array<Behavior>(7).fill("down"));
       await reader.page.reload();
-      await waitUntil(() => deployment.proxies.every((proxy) => proxy.droppedRequestCount > 0));
+      await waitUntil(() => deployment.proxies.filter((proxy) => proxy.droppedRequestCount > 0).length >= QUORUM_SIZE);
       deployment.setBehaviors();
       assert.equal(await reader.getText("#alert"), "");
       await assertGuideCanBeFoundAndRead(reader);
@@ -79,38 +95,59 @@ describe("the page's protocol", () => {
       const reader = getReader();
       await reader.page.evaluate('document.cookie = "session=1"');
       await assertGuideCanBeFoundAndRead(reader);
-      await waitForQueries(QUERIES_PER_SEARCH + 1);
+      assert.ok(listQueries().length >= QUORUM_SIZE * (LOOKUPS_PER_SEARCH + 1));
       for (const { method, path, headers, body } of deployment.proxies.flatMap((proxy) => proxy.requests)) {
         assert.deepEqual([method, headers.cookie, headers.referer], ["POST", undefined, undefined]);
-        assert.match(path, /^\/v1\/(head|directory|query)$/);
+        assert.match(path, /^\/v1\/(head|metadata|query)$/);
         assert.ok(!body.includes("kidn"));
       }
       assert.equal(await reader.page.evaluate("document.cookie"), "session=1");
       assert.deepEqual([reader.page.url(), await reader.page.title()], [server.url, "Private guides"]);
     });
 
-    test("sends every operator the same number and size of queries for any term", async () => {
-      const querySizes = new Set<number>();
-      for (const term of ["kidney", "leaflet", "xylophone", " ", "one two three four five six seven"]) {
+    test("starts the same number of equal quorum queries for any term", async () => {
+      let expected: QueryHeader[] | undefined;
+      for (const term of TERMS) {
         deployment.setBehaviors();
-        await getReader().searchTitles(term);
-        await waitForQueries(QUERIES_PER_SEARCH);
+        // Until a reply arrives, no member is late, so no lookup has a reason for a second attempt.
+        const firstAttempts = waitForLookups(LOOKUPS_PER_SEARCH).then(() => sleep(100).then(listQueries));
         for (const proxy of deployment.proxies) {
-          const queries = proxy.requests.filter(isQuery);
-          assert.equal(queries.length, QUERIES_PER_SEARCH, `term "${term}"`);
-          for (const query of queries) querySizes.add(query.body.length);
+          proxy.interceptRequest = (request) => (isQuery(request) ? firstAttempts : undefined);
         }
+        await getReader().searchTitles(term);
+        const queries = await firstAttempts;
+        expected ??= Array(QUORUM_SIZE * LOOKUPS_PER_SEARCH).fill({ ...queries[0], matrix: "index", kind: "quorum" });
+        assert.deepEqual(queries, expected, `term "${term}"`);
       }
-      assert.equal(querySizes.size, 1);
+    });
+
+    // With only five operators, a late reply causes no second quorum, so the totals are exact.
+    test("sends each of five operators the same number and size of queries for any term or key", async () => {
+      const reader = getReader();
+      const listTraffic = async (action: () => Promise<void>): Promise<QueryHeader[][]> => {
+        deployment.setBehaviors("down", "down");
+        await action();
+        return deployment.proxies.slice(2).map((proxy) => proxy.listQueries());
+      };
+      deployment.setBehaviors("down", "down");
+      await reader.page.reload();
+      await reader.openKey("absent");
+      const expectedSearch = await listTraffic(() => reader.searchTitles("gout"));
+      const expectedLookup = await listTraffic(() => reader.openKey("absent"));
+      assert.deepEqual(expectedSearch, Array(5).fill(Array(LOOKUPS_PER_SEARCH).fill(expectedSearch[0]?.[0])));
+      assert.deepEqual(expectedLookup, Array(5).fill([{ ...expectedLookup[0]?.[0], matrix: "records" }]));
+      for (const term of TERMS) assert.deepEqual(await listTraffic(() => reader.searchTitles(term)), expectedSearch);
+      for (const key of [KIDNEY_GUIDE.key, "binary", "leaflet/399"]) {
+        assert.deepEqual(await listTraffic(() => reader.openKey(key)), expectedLookup);
+      }
     });
 
     test("runs all rounds of a search while the page's thread is blocked", async () => {
       const reader = getReader();
       await reader.openKey("absent");
-      await waitForQueries(1);
       deployment.setBehaviors();
       const proxy = deployment.proxies[0] ?? assert.fail();
-      proxy.interceptRequest = ({ path }) => (path === "/block" ? waitForQueries(QUERIES_PER_SEARCH) : undefined);
+      proxy.interceptRequest = ({ path }) => (path === "/block" ? waitForLookups(LOOKUPS_PER_SEARCH) : undefined);
       // The synchronous request blocks the thread until the last query has arrived, and throws if it does not.
       await reader.page.evaluate(`(async () => {
         Object.assign(document.querySelector("#term"), { value: "kidney" }).form.requestSubmit();
@@ -126,7 +163,7 @@ describe("the page's protocol", () => {
     test("reads every round of a search from one version", async () => {
       const reader = getReader();
       const [key, title] = [`guide/${browserName}`, browserName];
-      // The edit lands after the search has chosen its version, and before the first round's replies report it.
+      // The edit lands after the search has chosen its version, and before its queries are answered.
       let edit: Promise<unknown> | undefined;
       for (const proxy of deployment.proxies) {
         proxy.interceptRequest = (request) => {
@@ -135,7 +172,8 @@ describe("the page's protocol", () => {
         };
       }
       await reader.searchTitles(title);
-      assert.match(await reader.getText("#status"), /^No titles found/);
+      assert.match(await reader.getText("#status"), /^No guides found/);
+      assert.equal(new Set(listQueries().map((query) => query.manifestHash)).size, 1);
       await waitUntil(async () => {
         await reader.searchTitles(title);
         return (await reader.listTexts("#hits .key")).includes(key);
@@ -144,8 +182,7 @@ describe("the page's protocol", () => {
 
     test("succeeds with two liars, and shows nothing with three", async () => {
       const reader = getReader();
-      deployment.setBehaviors("flipped bit", "random bytes");
-      await assertGuideCanBeFoundAndRead(reader);
+      await assertSuccessDespite(reader, "flipped bit", "random bytes");
       deployment.setBehaviors("flipped bit", "random bytes", "random bytes");
       await reader.openKey(KIDNEY_GUIDE.key);
       assert.match(await reader.getText("#alert"), /could not be verified/);
@@ -164,9 +201,7 @@ describe("the page's protocol", () => {
     });
 
     test("abandons an endless reply and follows no redirect", async () => {
-      deployment.setBehaviors("endless reply", "redirect");
-      await assertGuideCanBeFoundAndRead(getReader());
-      await waitForQueries(QUERIES_PER_SEARCH + 1);
+      await assertSuccessDespite(getReader(), "endless reply", "redirect");
       // The bound allows for socket and browser buffers.
       assert.ok(((await deployment.proxies[0]?.endlessReplyBytes) ?? Infinity) < 64 << 20);
       assert.ok(deployment.proxies[1]?.requests.every((request) => request.path !== "/redirected"));

@@ -20,7 +20,7 @@ const MIN_CLOSE_DELAY_MS = 245;
 let cluster: TestCluster;
 let config: ClientConfig;
 
-/** Runs both workers' services on this thread, and records the time of each query to operator 1 and of the close. */
+/** Runs both workers' services on this thread, and records the time of each query and of the close. */
 function startServices(context: TestContext, decoder = new DecoderService()) {
   const [applicationChannel, decoderChannel] = [new MessageChannel(), new MessageChannel()];
   const record = { queryTimes: [] as number[], lastReplyTime: 0, closeTime: 0 };
@@ -30,8 +30,7 @@ function startServices(context: TestContext, decoder = new DecoderService()) {
     createTransport: () => ({
       usesBrowserUrls: false,
       async *postRequest(...parameters: Parameters<Http2Transport["postRequest"]>) {
-        if (parameters[0].operator === 1 && parameters[0].path.endsWith("/query"))
-          record.queryTimes.push(performance.now());
+        if (parameters[0].path.endsWith("/query")) record.queryTimes.push(performance.now());
         yield* transport.postRequest(...parameters);
         record.lastReplyTime = performance.now();
       },
@@ -74,17 +73,13 @@ describe("the client's traffic", () => {
   });
 
   test("continues while the decoder is blocked", async (context) => {
-    let isDecoding = false;
     const decoder = new DecoderService();
-    context.mock.method(decoder, "decodeRecord", () => {
-      isDecoding = true;
-      return new Promise(() => {});
-    });
-    const { network, record } = startServices(context, decoder);
-    void network.getRecord(1, undefined, "binary", 0n);
-    await waitUntil(() => isDecoding);
-    void network.getRecord(1, undefined, "absent", 0n);
-    await waitUntil(() => record.queryTimes.length === 2);
+    const decodeRecord = context.mock.method(decoder, "decodeRecord", () => new Promise(() => {}));
+    const { network } = startServices(context, decoder);
+    for (const [index, key] of ["binary", "absent"].entries()) {
+      void network.getRecord(1, undefined, key, 0n);
+      await waitUntil(() => decodeRecord.mock.callCount() > index);
+    }
   });
 
   test("waits for the round delay of a slow device after every round, also the last", async (context) => {
@@ -106,10 +101,10 @@ describe("the client's traffic", () => {
     };
     const { network, record } = startServices(context, decoder);
     assert.equal((await network.searchTitles(1, undefined, "kidney")).hits.length, 1);
-    const [firstQueryTime = NaN, lastQueryTime = NaN] = [record.queryTimes[0], record.queryTimes.at(-1)];
-    assert.equal(handoverTimes.length, 2);
-    assert.ok(lastQueryTime - firstQueryTime > 4 * workloadMs);
-    assert.ok(performance.now() - lastQueryTime > 4 * workloadMs);
+    const [planningTime = NaN, rankingTime = NaN, ...laterTimes] = handoverTimes;
+    assert.deepEqual(laterTimes, []);
+    assert.ok((record.queryTimes[0] ?? NaN) - planningTime > 4 * workloadMs);
+    assert.ok(performance.now() - rankingTime > 4 * workloadMs);
   });
 
   test("ends one close interval or more after the last reply", async (context) => {
@@ -139,8 +134,9 @@ describe("the client's traffic", () => {
       seeds.map((seed) => seed.length),
       [32, 32, 32],
     );
+    const queryCount = record.queryTimes.length;
     generator.mock.mockImplementation(() => assert.fail("the generator is unavailable"));
     await assert.rejects(network.getRecord(1, undefined, "binary", 0n));
-    assert.equal(record.queryTimes.length, 3);
+    assert.equal(record.queryTimes.length, queryCount);
   });
 });

@@ -80,6 +80,12 @@ export class TestCluster {
     await runTpir("get", key, "--min-version", String(version), "--config", this.configFile);
   }
 
+  async countStoredRecordBytes(): Promise<number> {
+    const editorFile = join(this.#clusterDirectory, "editor.toml");
+    const output = await runTpir("table", "relayout", "--dry-run", "--config", editorFile, "--json");
+    return JSON.parse(output).old_layout.record_bytes;
+  }
+
   async killOperators(...operators: number[]): Promise<void> {
     const output = await runTpir("cluster", "status", "--dir", this.#clusterDirectory, "--json");
     const processes: { operator: number | null; pid: number | null }[] = JSON.parse(output).processes;

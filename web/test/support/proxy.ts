@@ -25,6 +25,27 @@ export function isQuery(request: RecordedRequest): boolean {
   return request.path.endsWith("/query");
 }
 
+/** The fields of a query other than its priority and the content of its share. */
+export interface QueryHeader {
+  manifestHash: string;
+  matrix: "records" | "index";
+  kind: "quorum" | "resend" | "full";
+  shareBytes: number;
+}
+
+/** Follows `QueryRequest` in the `tpir-protocol` crate. */
+function parseQueryHeader(body: Buffer): QueryHeader {
+  const skipVarint = (offset: number): number => body.findIndex((byte, index) => index >= offset && byte < 0x80) + 1;
+  const hashOffset = skipVarint(1);
+  const [matrixIndex, kindIndex, flag] = body.subarray(hashOffset + 32);
+  return {
+    manifestHash: body.toString("hex", hashOffset, hashOffset + 32),
+    matrix: matrixIndex ? "index" : "records",
+    kind: kindIndex ? "full" : flag ? "resend" : "quorum",
+    shareBytes: body.length - skipVarint(hashOffset + 35),
+  };
+}
+
 export class OperatorProxy {
   behavior: Behavior = "honest";
   requests: RecordedRequest[] = [];
@@ -41,6 +62,12 @@ export class OperatorProxy {
     const proxy = new OperatorProxy(upstreamUrl);
     proxy.server = await startServer((request, response) => proxy.#handleRequest(request, response), certificate);
     return proxy;
+  }
+
+  /** Omits resends, which repeat a mask whenever a reply is late. */
+  listQueries(): QueryHeader[] {
+    const headers = this.requests.filter(isQuery).map((request) => parseQueryHeader(request.body));
+    return headers.filter((header) => header.kind !== "resend");
   }
 
   async #handleRequest(message: IncomingMessage, response: ServerResponse): Promise<void> {

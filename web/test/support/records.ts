@@ -42,6 +42,24 @@ ${"Keep it away from children. ".repeat(60)}`;
 const CLINIC = `{"Facility_Name": "Riverside Clinic", "Town": "Dothan", "2": "second", "1": "first", "Rating": 4.50,
   "Id": 12345678901234567890, "Open": true, "Note": "", "Services": ["X-ray", "<b>Lab</b>"], "Hours": {"Mon": "9-5"}}`;
 
+const LEAFLET_SENTENCES = [
+  "Keep this leaflet, because you may need to read it again.",
+  "Ask a pharmacist if you have any further questions.",
+  "Do not take a double dose to make up for a forgotten one.",
+  "Store the pack below 25 °C, out of the reach of children.",
+  "Tell a nurse if any side effect becomes serious.",
+  "Swallow each capsule whole, before or after a meal.",
+  "Do not drive or use machines if you feel dizzy.",
+  "Return what is left over to your chemist.",
+];
+
+/** Enough similar text for the publisher to train a dictionary. */
+export const LEAFLETS = Array.from({ length: 400 }, (_, index) => {
+  const digest = createHash("sha256").update(String(index)).digest();
+  const sentences = Array.from(digest, (byte) => LEAFLET_SENTENCES[byte % LEAFLET_SENTENCES.length]);
+  return { key: `leaflet/${index}`, title: `Leaflet ${digest.toString("hex")}`, value: sentences.join(" ") };
+});
+
 export const RECORDS = [
   KIDNEY_GUIDE,
   { key: "guide/ménière", title: "Ménière’s disease", value: "A disorder of the inner ear.    It causes vertigo." },
@@ -61,10 +79,5 @@ export const RECORDS = [
   { key: "hospital/dothan", title: "Memorial Hospital", value: "Dothan" },
   { key: "hospital/salem", title: "MEMORIAL HOSPITAL", value: "Salem" },
   { key: "hospital/park", title: "Memorial Hospital Park", value: "Park" },
-  // Enough titles for an index of two levels.
-  ...Array.from({ length: 400 }, (_, index) => ({
-    key: `leaflet/${index}`,
-    title: `Leaflet ${createHash("sha256").update(String(index)).digest("hex")}`,
-    value: "text ".repeat(index),
-  })),
+  ...LEAFLETS,
 ];
