@@ -65,7 +65,9 @@ describe("the page's interface", () => {
         await reader.traverseHistory(-1);
         assert.equal(await reader.getText("#hits :focus"), KIDNEY_GUIDE.title + KIDNEY_GUIDE.key);
         await reader.searchTitles("leaflet");
-        assert.match(await reader.getText("#status"), /^Showing 50 guides/);
+        const hitCount = (await reader.listTexts("#hits li")).length;
+        assert.ok(hitCount >= 20 && hitCount <= 50);
+        assert.match(await reader.getText("#status"), new RegExp(`^Showing ${hitCount} guides. There may be more`));
         await reader.searchTitles("MÉNIERES");
         assert.deepEqual(await reader.listTexts("#hits .key"), ["guide/ménière"]);
       });

@@ -36,7 +36,8 @@ export interface QueryHeader {
 /** Follows `QueryRequest` in the `tpir-protocol` crate. */
 function parseQueryHeader(body: Buffer): QueryHeader {
   const skipVarint = (offset: number): number => body.findIndex((byte, index) => index >= offset && byte < 0x80) + 1;
-  const hashOffset = skipVarint(1);
+  // The wire format and the priority precede the version.
+  const hashOffset = skipVarint(2);
   const [matrixIndex, kindIndex, flag] = body.subarray(hashOffset + 32);
   return {
     manifestHash: body.toString("hex", hashOffset, hashOffset + 32),
