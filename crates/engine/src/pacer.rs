@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 const PACED_CPU_FRACTION: f64 = 0.25;
 /// A pass takes at least this fraction of the target duration, so that a small matrix does not use that much.
 const MIN_PASS_FRACTION: f64 = 0.1;
+/// Idle time earns credit for up to this many target passes, so that occasional queries run at full speed.
+const MAX_IDLE_CREDIT: u32 = 4;
 /// A batch of this many binary queries takes about as long as reading the matrix, so a smaller one is no faster.
 const MEMORY_BOUND_BATCH_COST: usize = 128;
 /// One pass raises the cost estimate by at most this factor, so that a pause of the process sheds no load.
@@ -54,8 +56,8 @@ impl Pacer {
     pub fn record_step(&mut self, step: Step, ready_at: Instant, started_at: Instant, finished_at: Instant) {
         let max_interval = self.target_pass_duration.mul_f64(step.row_fraction);
         let interval = (finished_at - started_at).div_f64(self.cores_per_stripe * PACED_CPU_FRACTION);
-        // Idle time earns credit for up to one pass, so a lone query runs at full speed.
-        let earliest_due_at = finished_at.checked_sub(self.target_pass_duration).unwrap_or(self.due_at);
+        let earliest_due_at =
+            finished_at.checked_sub(MAX_IDLE_CREDIT * self.target_pass_duration).unwrap_or(self.due_at);
         self.due_at =
             self.due_at.max(earliest_due_at) + interval.clamp(max_interval.mul_f64(MIN_PASS_FRACTION), max_interval);
 
@@ -106,7 +108,7 @@ mod tests {
         for (cpu_ms, expected_ms) in [(1, 8), (10, 40), (30, 80), (79, 80), (200, 200)] {
             let mut simulation = Simulation::new();
             assert_eq!(simulation.run_pass(cpu_ms, 1), cpu_ms);
-            assert_eq!((0..100).map(|_| simulation.run_pass(cpu_ms, 1)).last(), Some(expected_ms));
+            assert_eq!((0..400).map(|_| simulation.run_pass(cpu_ms, 1)).last(), Some(expected_ms));
         }
     }
 

@@ -23,7 +23,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn register(node: &Node) -> Self {
+    pub fn register(node: &Node, queries_in_progress: Gauge) -> Self {
         let register_counter = |name, help| node.register_metric(name, help, Counter::default());
         let register_gauge = |name, help| node.register_metric(name, help, Gauge::default());
         Self {
@@ -41,9 +41,10 @@ impl Metrics {
             check_failures: register_counter("scan_check_failures", "Failed known-answer checks"),
             matrix_loads: register_counter("scan_matrix_loads", "Completed loads of the matrix from the mirror"),
             version: register_gauge("scan_version", "Newest version in the matrix"),
-            queries_in_progress: register_gauge(
+            queries_in_progress: node.register_metric(
                 "scan_queries_in_progress",
                 "Client queries that are admitted and not yet answered",
+                queries_in_progress,
             ),
             matrix_bytes: register_gauge("scan_matrix_bytes", "Size of this shard's matrix"),
             delta_bytes: register_gauge("scan_delta_bytes", "Size of the row deltas kept for older versions"),

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, RwLock};
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tpir_engine::{Engine, EngineSettings};
@@ -26,6 +27,10 @@ use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::routes::{create_router, get_status};
 
+/// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. An I/O
+/// thread that runs out of work therefore waits this long before it polls again.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(4);
+const MIN_BUSY_QUERY_COUNT: i64 = 32;
 const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
 
 /// Runs a scan server until it is told to shut down.
@@ -40,24 +45,30 @@ pub fn run(config: Config) -> Result<()> {
     let settings = create_engine_settings(scan, admission.get_target_pass_duration())?;
     let balance = BalancePolicy::new(settings.target_pass_duration);
     let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance });
-    create_runtime(settings.core_count)?.block_on(serve(config, settings, local))
+    let query_gauge = Gauge::default();
+    create_runtime(settings.core_count, query_gauge.clone())?.block_on(serve(config, settings, local, query_gauge))
 }
 
 /// With new readers, handshakes can need as much CPU time as the scan, whose threads yield to these.
-fn create_runtime(core_count: f64) -> Result<Runtime> {
+fn create_runtime(core_count: f64, query_gauge: Gauge) -> Result<Runtime> {
     let thread_count = (core_count as usize).max(1);
     let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.on_thread_park(move || {
+        if query_gauge.get() >= MIN_BUSY_QUERY_COUNT {
+            std::thread::sleep(BUSY_POLL_INTERVAL);
+        }
+    });
     builder.worker_threads(thread_count).enable_all().build().context("cannot start the async runtime")
 }
 
-async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>) -> Result<()> {
+async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>, query_gauge: Gauge) -> Result<()> {
     let scan = config.scan;
     let node = Node::start("scan", &config.node).await?;
     let (operator, deployment) = (node.get_operator_id()?, node.deployment());
     let descriptor = deployment.get_operator(operator);
     tracing::info!(kernel = settings.kernel.name(), thread_count = settings.thread_count, "kernel selected");
 
-    let metrics = Metrics::register(&node);
+    let metrics = Metrics::register(&node, query_gauge);
     let loader = LayoutLoader {
         mirror: node
             .create_operator_client(operator, scan.mirror_address.as_ref().unwrap_or(&descriptor.mirror_address)),
