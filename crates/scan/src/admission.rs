@@ -16,6 +16,8 @@ use crate::resend_budget::ResendBudget;
 
 /// The target duration of a pass is `max_delay` divided by this.
 const PASSES_PER_MAX_DELAY: u32 = 5;
+/// A resend that would wait longer than this beyond a paced pass only lengthens the queue that made it late.
+const MAX_RESEND_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// Shedding by priority starts at this fraction of the memory limit, so that the limit itself is rarely reached.
 const MEMORY_SHED_FRACTION: f64 = 0.4;
 
@@ -69,7 +71,8 @@ impl Admission {
         let mut resend_budget = self.resend_budget.lock();
         if kind != (QueryKind::Quorum { is_resend: true }) {
             resend_budget.record_first_attempt();
-        } else if !resend_budget.try_take_token(now) {
+        } else if delay > self.get_target_pass_duration() + MAX_RESEND_QUEUE_DELAY || !resend_budget.try_take_token(now)
+        {
             return Err(Refusal::Overloaded);
         }
         Ok(())
@@ -93,6 +96,14 @@ mod tests {
         for (delay_ms, expected) in [(0, 0), (400, 0), (800, 192), (1600, 240)] {
             assert_eq!(find_lowest_admitted_priority(&admission, delay_ms), Some(expected));
         }
+    }
+
+    #[test]
+    fn a_server_with_a_queue_refuses_resends() {
+        let (admission, now) = (Admission::new(Duration::from_millis(400), 1000, Instant::now()), Instant::now());
+        let resend =
+            |ms| admission.admit_query(u8::MAX, QueryKind::Quorum { is_resend: true }, Duration::from_millis(ms), now);
+        assert_eq!([resend(130), resend(131)], [Ok(()), Err(Refusal::Overloaded)]);
     }
 
     #[test]
