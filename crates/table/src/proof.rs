@@ -62,13 +62,17 @@ pub fn verify_half(
         return None;
     }
     let first_row_index = row_index - row_index % PLANE_COUNT as u32;
-    let (mut selected, mut is_valid) = (vec![0; manifest.geometry.answer_bytes()], Choice::from(1));
-    for (plane_row_index, answer) in (first_row_index..).zip(split_planes(blocks)) {
-        is_valid &= check_answer(manifest, plane_row_index, &answer);
+    let answers = split_planes(blocks);
+    let checks = (first_row_index..).zip(&answers).map(|(index, answer)| check_answer(manifest, index, answer));
+    if !bool::from(checks.fold(Choice::from(1), |is_valid, check| is_valid & check)) {
+        return None;
+    }
+    let mut selected = vec![0; manifest.geometry.answer_bytes()];
+    for (plane_row_index, answer) in (first_row_index..).zip(answers) {
         let is_selected = plane_row_index.ct_eq(&row_index);
         selected.iter_mut().zip(answer).for_each(|(target, byte)| target.conditional_assign(&byte, is_selected));
     }
-    bool::from(is_valid).then_some(VerifiedRow { answer: selected })
+    Some(VerifiedRow { answer: selected })
 }
 
 fn check_answer(manifest: &MatrixManifest, row_index: u32, answer: &[u8]) -> Choice {

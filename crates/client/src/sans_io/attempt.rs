@@ -74,13 +74,14 @@ impl Attempt {
         (RequestKind::Query { manifest: manifest.clone(), answer_bytes, is_resend }, encode(&request))
     }
 
-    /// Decodes each untried quorum of the answers so far, and returns the first row that verifies.
-    pub(super) fn find_verified_row(&mut self) -> Option<VerifiedRow> {
+    /// Decodes each untried quorum of the answers so far, and returns the first that verifies, with its row.
+    /// Begins with `likely_quorum`.
+    pub(super) fn find_verified_row(&mut self, likely_quorum: Option<Quorum>) -> Option<(Quorum, VerifiedRow)> {
         if self.round.count_successes() < QUORUM_SIZE {
             return None;
         }
         let Snapshot { manifest, matrix, .. } = &self.snapshot;
-        for quorum in Quorum::all() {
+        for quorum in likely_quorum.into_iter().chain(Quorum::all()) {
             let answers = quorum.members().map(|operator| self.round.get_answer(operator));
             if answers.iter().any(Option::is_none) || self.rejected_quorums.contains(&quorum) {
                 continue;
@@ -92,8 +93,8 @@ impl Attempt {
                     verify_half(manifest, *matrix, self.row_index, &decode_answers(quorum, answers, self.row_index))
                 }
             };
-            if row.is_some() {
-                return row;
+            if let Some(row) = row {
+                return Some((quorum, row));
             }
             self.rejected_quorums.push(quorum);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, Quorum};
 use tpir_protocol::browser_url::{BrowserUrlError, validate_browser_urls};
 use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::lookup::{
@@ -52,6 +52,8 @@ pub(super) struct SessionState {
     /// The latest metadata sources that were too slow, newest first. Others are preferred.
     pub(super) slow_sources: [Option<OperatorId>; MAX_FAULT_COUNT],
     pub(super) operators: Operators,
+    /// The quorum that verified in the latest full query. It only orders the decoding of the next one.
+    pub(super) verified_quorum: Option<Quorum>,
     attempt_count: u64,
     next_refresh_at: Duration,
     last_round_id: u64,
@@ -89,6 +91,7 @@ impl Session {
             matrices: PerMatrix::default(),
             slow_sources: Default::default(),
             operators: Operators::new(config.operators.iter().map(create_pool).collect::<Result<_, _>>()?),
+            verified_quorum: None,
             attempt_count: 0,
             next_refresh_at: Duration::ZERO,
             last_round_id: 0,
