@@ -29,6 +29,7 @@ const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
 /// The delay if all who demand a snapshot could be lying. An installation makes the scan servers reload.
 const UNCONFIRMED_SNAPSHOT_DELAY: Duration = Duration::from_secs(60);
 const MAX_LIAR_COUNT: usize = OPERATOR_COUNT - QUORUM_SIZE;
+const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Returns the publishers and the mirrors of all operators but `operator`.
@@ -131,7 +132,7 @@ impl Follower {
         let needs_status = context.is_some();
         let reply = self.client.poll_head(replica.store.get_position(), needs_status).await;
         if let Some(context) = context {
-            self.record_reply(context, reply.as_ref().ok()).await?;
+            record_reply(&replica, &self.client, context, reply.as_ref().ok()).await?;
         }
         let reply = reply?;
         replica.record_source_reply();
@@ -147,33 +148,16 @@ impl Follower {
             }
             return Ok(());
         };
-        let result = self.advance_towards(position.version).await;
+        let (source, client) = (self.source, self.client.clone());
+        let result = tokio::select! {
+            result = self.advance_towards(position.version) => result,
+            Err(error) = poll_claims(&replica, &client, source), if needs_status && !source.is_publisher() => Err(error),
+        };
         // A publisher's offer is true, so it stands for as long as the publisher replies.
         if let Some(context) = context.filter(|_| result.is_err() && !self.source.is_publisher()) {
             replica.record_failure(context);
         }
         result
-    }
-
-    /// Passes the outcome of a head request to the catch-up rules, with the source's evidence if they need it.
-    async fn record_reply(&self, context: ClaimContext, reply: Option<&HeadReply>) -> Result<(), PullError> {
-        let replica = self.shared.replica.clone();
-        let mut signed_version = None;
-        if let Some(reply) = reply {
-            if context.needs_evidence && self.source.is_publisher() {
-                let evidence = self.client.fetch_evidence(&replica.store).await.unwrap_or_default();
-                // A publisher's claim needs no proof.
-                signed_version = Some(evidence.get_newest_version().max(reply.position.map_or(0, |head| head.version)));
-            } else if context.needs_evidence {
-                signed_version =
-                    self.client.fetch_evidence(&replica.store).await.ok().map(Evidence::get_newest_version);
-            }
-            replica.record_claim(context, reply, signed_version);
-        }
-        if reply.is_none() || (context.needs_evidence && signed_version.is_none()) {
-            replica.record_failure(context);
-        }
-        Ok(run_blocking(move || replica.check_catch_up()).await?)
     }
 
     async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {
@@ -271,6 +255,40 @@ impl Follower {
 
     fn has_version(&self, version: u64) -> bool {
         self.shared.replica.get_stored_version() >= Some(version)
+    }
+}
+
+/// Passes the outcome of a head request to the catch-up rules, with the source's evidence if they need it.
+async fn record_reply(
+    replica: &Arc<Replica>,
+    client: &SourceClient,
+    context: ClaimContext,
+    reply: Option<&HeadReply>,
+) -> Result<(), PullError> {
+    let replica = replica.clone();
+    let mut signed_version = None;
+    if let Some(reply) = reply {
+        if context.needs_evidence && context.source.is_publisher() {
+            let evidence = client.fetch_evidence(&replica.store).await.unwrap_or_default();
+            // A publisher's claim needs no proof.
+            signed_version = Some(evidence.get_newest_version().max(reply.position.map_or(0, |head| head.version)));
+        } else if context.needs_evidence {
+            signed_version = client.fetch_evidence(&replica.store).await.ok().map(Evidence::get_newest_version);
+        }
+        replica.record_claim(context, reply, signed_version);
+    }
+    if reply.is_none() || (context.needs_evidence && signed_version.is_none()) {
+        replica.record_failure(context);
+    }
+    Ok(run_blocking(move || replica.check_catch_up()).await?)
+}
+
+/// Keeps another mirror's claim current during a pull from it, whose duration a liar controls.
+async fn poll_claims(replica: &Arc<Replica>, client: &SourceClient, source: SourceId) -> Result<(), PullError> {
+    loop {
+        sleep(CLAIM_POLL_INTERVAL).await;
+        let Some(context) = replica.create_claim_context(source) else { return Ok(()) };
+        record_reply(replica, client, context, client.get_head().await.ok().as_ref()).await?;
     }
 }
 

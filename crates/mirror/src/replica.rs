@@ -12,6 +12,8 @@ use tpir_store::{Store, StoreError, View};
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A source replies at least once a second.
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long another mirror may take to deliver the versions that it offers and that may never have been acknowledged.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Replica {
     pub store: Store,
@@ -26,7 +28,7 @@ struct CatchUp {
     damage_count: u64,
     started_at: Instant,
     claims: HeadClaims,
-    /// By source index: when the source made its offer, or else `started_at`.
+    /// By source index: when the wait for the source's offer began, or else `started_at`.
     offered_at: Vec<Instant>,
     /// Whether a scan server has been given a head since the start or the last withdrawal.
     has_reported_head: bool,
@@ -45,7 +47,7 @@ pub(crate) struct SourceId {
 /// Taken before a head request is sent, since only a request sent during the current catch-up counts.
 #[derive(Clone, Copy)]
 pub(crate) struct ClaimContext {
-    source: SourceId,
+    pub source: SourceId,
     damage_count: u64,
     /// False for another mirror while a receipt from before the start could still complete an acknowledgment. Even a
     /// disk that looks intact may have lost that version. Meanwhile the scan servers report their versions.
@@ -85,6 +87,16 @@ impl CatchUp {
 
     fn get_status(&self, view: &View) -> CatchUpStatus {
         self.claims.get_status(view.get_position(), view.is_intact())
+    }
+
+    /// The timeout does not run while the mirror is provably stale, since it then waits whatever the offers are.
+    fn expire_offer(&mut self, source_index: usize, stored_version: u64) {
+        if self.claims.is_provably_stale(stored_version) {
+            self.offered_at[source_index] = Instant::now();
+        } else if self.offered_at[source_index].elapsed() >= OFFER_TIMEOUT && !self.claims.needs_evidence(source_index)
+        {
+            self.claims.record_timeout(source_index, false);
+        }
     }
 
     fn get_head_version(&self, view: &View) -> Option<u64> {
@@ -187,6 +199,9 @@ impl Replica {
             catch_up.offered_at[source.index] = Instant::now();
         }
         catch_up.claims.limit_offer(source.index, head_version);
+        if !source.is_publisher() {
+            catch_up.expire_offer(source.index, view.as_ref().map_or(0, |view| view.get_position().version));
+        }
         match (source.identity, reply.position) {
             (PeerIdentity::Owner, Some(position)) if reply.status.is_confirmed_leader => {
                 catch_up.claims.record_confirmed_leader(position)
