@@ -117,3 +117,48 @@ It also replaced all 38 processes of a 0.1.0 cluster one at a time under 500 loo
 
 Independent reviews judged the changed shutdown, stalled-body and model tests at least as strict as before. Gaps in the
 model: all mirrors start intact, so a table's first start is not covered, and no case has two lost disks without a liar.
+
+
+## Restoring the strict tests
+
+A model that wrote none of the product's code replaced the tests that the review above found weaker.
+
+| Weakened test | Replacement |
+|---|---|
+| Bursts every 100 ms, `nice`, 1.2% cold lookups | Poisson arrivals, no `nice`, 2% cold. The rate stays 1,200/s, so a schedule gets eight cores instead of four. |
+| Flips doubled until one was detected | One byte at a time, until eight are detected. Equal queries before and after each error show whether it reached an answer, so an undetected error fails at once. The scenario needs a table of 4 MiB, or few errors hit the matrix. |
+| 5 s plus the largest lag, from the actual start | 5 s from the scheduled start, less only the time in which the client's floor exceeds the fifth operator's version. The lag proxy logs those versions. |
+| A peak found by bisecting on refusals, with seven operators | The highest goodput of a sweep up to three times that goodput, for each number of operators. A goodput above 110% fails. |
+| Repeated shares to operator 1, compared as bytes | All operators. The fingerprint is the least combination of a span's three planes, which no Lagrange weight changes, so a sharing reused for another quorum counts too. |
+
+All runs below used the development profile and one schedule on each 8-core host.
+
+| Code | Schedules | Failed |
+|---|---|---|
+| Format 1 with the new recovery rules, seeds 1 to 24 | 24 | 1: the withheld version |
+| The same, `withheld-version` and `recovery-liveness` | 4 | 1: the same |
+| Format 2 with the quorum query and the fix, seeds 1 to 40 | 40 | 1: seed 4 |
+| The same, 24 `withheld-version` and 8 `restored-quorum` episodes at 150/s, four schedules a host | 16 | 0 |
+| The same, 18 `two-liars` episodes | 2 | 0 |
+
+**Two liars blocked a mirror's catch-up** (fixed). A restarted mirror waits for a peer that proves a newer version, and
+dismissed the peer only when the pull from it failed. The liar controls how long that takes: each stall doubles its
+timeout, up to 160 s, and it may demand a snapshot and send it slowly. The mirror reported no head for 17 and 20 s.
+The mirror now keeps polling the peer's claim during the pull, and an offer expires after 4 s. That time does not run
+while the mirror is more than 100 versions behind a signed manifest. Expiring a silent source on a timer was rejected:
+an honest peer whose snapshot is already arriving would be dismissed before it had shown its evidence. The price is
+that an honest peer which needs over 4 s for the last 100 versions no longer holds back four stale ones.
+
+**Seed 4 exceeded the latency limit** (not fixed, and counted as a failure). A relayout to rows of 12 KB met two liars,
+so every lookup sent the full query. The median rose to 1.8 s, 105 answers took 5 to 7 s, and the generator ran 405 ms
+late. Two diagnostic runs on other hosts passed, with 3% and 14% of the CPU idle at that point; at half the rate, 33%
+was idle. The likely cause is therefore the host's capacity.
+
+**A planted bug was missed.** The first `restored-quorum` let the stale mirrors catch up before they could agree with
+each other, so ignoring all evidence passed 4 of 4 schedules. The mirrors that know better are now isolated or slow.
+
+The overload test on format 1 passed with peaks of 106 and 111 lookups/s, and goodputs of 97% and 88%, for seven and
+five operators.
+
+libFuzzer ran each of the 14 targets for 60 s with AddressSanitizer and coverage of zstd: 3.2 million inputs, no failure.
+That run preceded the quorum query and the ranked search index.

@@ -20,7 +20,7 @@ These were compared by argument, tests and the model checker, not by timing.
 | Question | Rejected | Chosen |
 |---|---|---|
 | Detecting a restore | The inode of the store: block-level snapshots keep it. A mark written in the background: a restore by one version goes unseen after a crash. | The signed manifest in a file outside the data directory, fsynced before the version is exposed. Two slots, so one fsync for each version. |
-| A peer that shows a newer manifest | Wait until it delivers: a liar with one unacknowledged version blocks every restart. Only a timeout: a slow snapshot of 900 versions loses. Signed acknowledgment certificates: exact, but every node must store and relay them. | Two tiers. Version v proves that v - 100 had five receipts, so that is awaited forever. The rest is awaited until that peer's transfer fails. |
+| A peer that shows a newer manifest | Wait until it delivers: a liar with one unacknowledged version blocks every restart. Only a timeout: a slow snapshot of 900 versions loses. Signed acknowledgment certificates: exact, but every node must store and relay them. | Two tiers. Version v proves that v - 100 had five receipts, so that is awaited forever. The rest is awaited until that peer's transfer fails, and for at most 4 s; see [fault-campaign.md](fault-campaign.md#restoring-the-strict-tests). |
 | A client that saw a newer manifest | Relay it to the operator: anyone could then make mirrors wait. | Not used. |
 | A mirror's catch-up without a leader | Final, as before: a partition that heals leaves it stale until a snapshot arrives. Revocable forever: a lagging mirror would keep ending its leases. | Revocable once for each source, until a leader confirms it. |
 | The leader's quorum | Seven after every cold start: one power cut with an operator down stops edits. Five replies always: restored publishers lose edits. | Three levels, from the Raft log and the marks. |

@@ -84,10 +84,12 @@ fn encode_query_reply(outcome: QueryOutcome) -> Vec<u8> {
 
 fn create_seeds() -> Vec<Vec<u8>> {
     let (head_reply, metadata_reply) = (&encode_head_reply(), &encode_metadata_reply());
-    let answer = vec![0; GEOMETRY.answer_bytes()];
+    let answers = [GEOMETRY.answer_bytes(), GEOMETRY.full_answer_bytes()].map(|answer_bytes| vec![0; answer_bytes]);
     let encode_lies = |outcome| {
         let query_reply = &encode_query_reply(outcome);
         [0b11, 0x7F].map(|liar_mask| encode(&Lies { liar_mask, seed: 0, head_reply, metadata_reply, query_reply }))
     };
-    [QueryOutcome::Answer(&answer), QueryOutcome::Refused(Refusal::Overloaded)].map(encode_lies).concat()
+    [QueryOutcome::Answer(&answers[0]), QueryOutcome::Answer(&answers[1]), QueryOutcome::Refused(Refusal::Overloaded)]
+        .map(encode_lies)
+        .concat()
 }

@@ -2,9 +2,9 @@
 
 use std::sync::LazyLock;
 
-use tpir_pir::{OperatorId, PLANE_COUNT, add_row, compute_reference_answer};
+use tpir_pir::{OperatorId, PLANE_COUNT, add_row, compute_reference_answer, compute_reference_mask_answer};
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
-use tpir_protocol::lookup::{DirectoryContent, MetadataUpdate, QueryRequest, ServedRange, ServerStatus};
+use tpir_protocol::lookup::{DirectoryContent, MetadataUpdate, QueryKind, QueryRequest, ServedRange, ServerStatus};
 use tpir_table::{
     Blob, Dictionary, Directory, Geometry, LayoutId, Manifest, ManifestSigner, MatrixId, MatrixMetadata, MatrixState,
     OPEN_SEPARATOR, PROOF_BYTES, PerMatrix, Record, SearchHints, SigningKey, TableId, TableState, VerifiedManifest,
@@ -85,6 +85,9 @@ impl Fixture {
             add_row(operator, 0, &tree.get_tier_row(0, group_index), group);
         }
         add_row(operator, 0, &self.row, &mut groups[PLANE_COUNT * PROOF_BYTES..group_bytes]);
-        compute_reference_answer(query.share, &groups, group_bytes)
+        match query.kind {
+            QueryKind::Quorum { .. } => compute_reference_mask_answer(query.share, &groups, group_bytes),
+            QueryKind::Full { .. } => compute_reference_answer(query.share, &groups, group_bytes),
+        }
     }
 }
