@@ -18,9 +18,11 @@ use crate::{ApiClient, ApiError, TableFile};
 /// Enough for three versions: one being compressed, one being committed, and one that awaits its receipts.
 const CONCURRENT_REQUEST_COUNT: usize = 40;
 /// A relayout indexes new titles if there are at least this many, and one for this many existing records. Indexing a
-/// title in place costs about as much as a relayout of 40 records.
+/// title in place takes about as long as a relayout of that many (journal/import-speed.md).
 const MIN_DEFERRED_TITLE_COUNT: u64 = 2000;
-const MAX_RECORDS_PER_DEFERRED_TITLE: u64 = 20;
+const MAX_RECORDS_PER_DEFERRED_TITLE: u64 = 5;
+/// The capacity reserved for each added byte if a relayout follows and frees it. Few rows then overflow into others.
+const TEMPORARY_CAPACITY_RATIO: f64 = 1.4;
 /// The number of records from which an import estimates how well its file compresses.
 const SAMPLE_RECORD_COUNT: usize = 400;
 
@@ -40,8 +42,10 @@ pub async fn apply_import(
     let defer_index = table.can_relayout && defer_new_titles(&mut plan);
     if plan.added_bytes > 0 || max_value_bytes.is_some() {
         let dictionary = tpir_protocol::decode(&table.dictionary)?;
-        let total_bytes = (plan.added_bytes as f64 * estimate_stored_fraction(file, &plan.puts, &dictionary)?) as u64;
-        let request = ReserveRequest { record_count: plan.counts.added, total_bytes, max_value_bytes };
+        let stored_bytes = plan.added_bytes as f64 * estimate_stored_fraction(file, &plan.puts, &dictionary)?;
+        let ratio = if defer_index { TEMPORARY_CAPACITY_RATIO } else { 1.0 };
+        let [record_count, total_bytes] = [plan.counts.added as f64, stored_bytes].map(|size| (ratio * size) as u64);
+        let request = ReserveRequest { record_count, total_bytes, max_value_bytes };
         version = client.reserve_capacity(request).await?.version;
     }
     let record_count = plan.counts.count_existing_records() + plan.counts.added;

@@ -12,7 +12,7 @@ const MAX_BATCH_ROW_BYTES: u64 = 2 << 20;
 /// The limit on the estimated total width of the search index rows that a request rewrites. It is high because the
 /// titles of one request share lists.
 const MAX_BATCH_INDEX_BYTES: u64 = 48 << 20;
-/// A title has a posting in about 20 lists, each in its own row.
+/// An upper estimate: a title has a posting in about 20 lists, but a full list rarely changes.
 const INDEX_BYTES_PER_TITLE_CHANGE: u64 = 100_000;
 /// The size of the whole index, for each record.
 const INDEX_BYTES_PER_RECORD: u64 = 500;
