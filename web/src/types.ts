@@ -14,6 +14,7 @@ export interface OperatorDescriptor {
 export interface ClientConfig {
   table_id: string;
   publisher_key: string;
+  root_chain?: string;
   floor_file?: string;
   operators: OperatorDescriptor[];
 }

@@ -51,7 +51,7 @@ enum Command {
     /// Set up an operator of a real deployment.
     #[command(subcommand)]
     Operator(commands::operator::Arguments),
-    /// Set up the owner of a real deployment.
+    /// Set up the owner of a real deployment, and change its keys and operators.
     #[command(subcommand)]
     Owner(commands::owner::Arguments),
     /// Set up one node of a real deployment.

@@ -59,7 +59,14 @@ fn create_router(signing_key: &SigningKey, operator: OperatorId, is_liar: bool) 
     };
     let (manifest, directory) = (manifest.signed().clone(), DirectoryContent::Whole(metadata.directory.pack()));
     let replies = [
-        (HEAD_PATH, encode(&HeadReply { status: create_status(Some(manifest.clone())), endpoints: Vec::new() })),
+        (
+            HEAD_PATH,
+            encode(&HeadReply {
+                status: create_status(Some(manifest.clone())),
+                root_chain: Default::default(),
+                endpoints: Vec::new(),
+            }),
+        ),
         (
             METADATA_PATH,
             encode(&MetadataReply::Ok(MetadataUpdate { manifest, directory, dictionary: None, public_page: None })),
@@ -101,6 +108,7 @@ async fn start_operators(directory: &Path, ports: &PortRange, liar_count: usize)
     let deployment = Deployment {
         table_id: TABLE_ID,
         publisher_key: (&signing_key).into(),
+        root_chain: Default::default(),
         publishers: vec!["unused.invalid:1".into()],
         owner_ca_certificate_pem: CertificateAuthority::generate("owner")?.certificate_pem().into(),
         operators,

@@ -9,6 +9,8 @@ mod node_directory;
 mod operator;
 mod owner;
 mod role;
+mod root;
+mod root_publication;
 
 pub use benchmark_chain::install_benchmark_chain;
 pub use keys::CertificateOptions;
@@ -17,6 +19,8 @@ pub use node_directory::{NodeOptions, create_node_directory, renew_certificate};
 pub use operator::{OperatorOptions, create_operator};
 pub use owner::{create_owner, update_deployment};
 pub use role::{Role, RoleConfig, RoleOptions};
+pub use root::RootSigner;
+pub use root_publication::{Publication, publish_root};
 
 /// File names within the directories that this crate creates.
 pub mod file_names {
@@ -32,5 +36,7 @@ pub mod file_names {
     pub const NODE_CERTIFICATE: &str = "node.crt";
     pub const NODE_CONFIG: &str = "config.toml";
     pub const NODE_KEY: &str = "node.key";
+    pub const PREVIOUS_CERTIFICATE: &str = "previous.crt";
+    pub const ROOT_KEY: &str = "root.key";
     pub const SIGNING_KEY: &str = "signing.key";
 }

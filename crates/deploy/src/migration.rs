@@ -42,7 +42,7 @@ pub fn migrate_table(
     list_existing_manifests: impl FnOnce() -> Result<Vec<VerifiedManifest>>,
 ) -> Result<MigrationReport> {
     let deployment: Deployment = tpir_net::load_toml(&config.node.deployment_file)?;
-    let (signer, verifier) = (config.load_signer(&deployment)?, deployment.create_verifier());
+    let (signer, verifier) = (config.load_signer(&deployment.create_verifier())?, deployment.create_verifier());
     let lock = lock_directory(&config.data_directory)?;
     let existing_manifests = list_existing_manifests()?;
     let candidates = list_candidates(&config.data_directory, &options.source_directories, &verifier)?;

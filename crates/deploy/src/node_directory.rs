@@ -10,7 +10,9 @@ use tpir_net::IdentityFiles;
 use tpir_node::NodeConfig;
 use tpir_protocol::deployment::Deployment;
 
-use crate::file_names::{CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, SIGNING_KEY};
+use crate::file_names::{
+    CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PREVIOUS_CERTIFICATE, SIGNING_KEY,
+};
 use crate::files::{FileMode, create_empty_directory, read_text, write_text, write_toml};
 use crate::keys::{load_expected_authority, write_identity};
 use crate::{CertificateOptions, Role, RoleOptions};
@@ -58,10 +60,15 @@ pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<(
     write_toml(&directory.join(NODE_CONFIG), &config, FileMode::Public)
 }
 
-/// Replaces the key and certificate in a node directory. A running node loads them on SIGHUP.
+/// Replaces the key and certificate in a node directory. A running node loads them on SIGHUP. The old certificate
+/// is kept, for its revocation.
 pub fn renew_certificate(directory: &Path, options: &CertificateOptions) -> Result<()> {
     let ca_certificate_pem = read_text(&directory.join(CA_CERTIFICATE))?;
-    write_identity(directory, &issue_identity(options, &[&ca_certificate_pem], "this node's organisation")?)
+    let identity = issue_identity(options, &[&ca_certificate_pem], "this node's organisation")?;
+    if let Ok(previous) = read_text(&directory.join(NODE_CERTIFICATE)) {
+        write_text(&directory.join(PREVIOUS_CERTIFICATE), &previous, FileMode::Public)?;
+    }
+    write_identity(directory, &identity)
 }
 
 fn issue_identity(

@@ -9,15 +9,16 @@ use tpir_node::PeerVerifier;
 use tpir_pir::OperatorId;
 use tpir_protocol::browser_url::validate_browser_urls;
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor, split_address};
-use tpir_table::{SigningKey, TableId};
+use tpir_table::{RootChain, TableId};
 
-use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG, SIGNING_KEY};
-use crate::files::{FileMode, create_empty_directory, write_text, write_toml};
+use crate::file_names::EDITOR_CONFIG;
+use crate::files::{FileMode, create_empty_directory, write_toml};
 use crate::keys::write_authority;
+use crate::root::{RootSigner, generate_key};
 
 const FIRST_EDITOR_NAME: &str = "admin";
 
-/// Writes a new CA, the signing key, the deployment file, `client.toml` and `editor.toml` into `key_directory`,
+/// Writes a new CA, the root and signing keys, the deployment file, `client.toml` and `editor.toml` into `key_directory`,
 /// which must be absent or empty. `operators` may be in any order.
 pub fn create_owner(
     key_directory: &Path,
@@ -26,10 +27,11 @@ pub fn create_owner(
 ) -> Result<()> {
     operators.sort_by_key(|operator| operator.id);
     let authority = CertificateAuthority::generate("tpir owner")?;
-    let signing_key = SigningKey::from_bytes(&rand::random());
+    let root_key = generate_key();
     let deployment = Deployment {
         table_id: TableId(rand::random()),
-        publisher_key: (&signing_key).into(),
+        publisher_key: (&root_key).into(),
+        root_chain: RootChain::default(),
         publishers,
         owner_ca_certificate_pem: authority.certificate_pem().into(),
         operators,
@@ -39,20 +41,18 @@ pub fn create_owner(
 
     create_empty_directory(key_directory)?;
     write_authority(key_directory, &authority)?;
-    write_text(&key_directory.join(SIGNING_KEY), &hex::encode(signing_key.as_bytes()), FileMode::Secret)?;
     write_toml(&key_directory.join(EDITOR_CONFIG), &editor_config, FileMode::Secret)?;
-    write_public_files(key_directory, &deployment)
+    RootSigner::initialize(key_directory, root_key, deployment)
 }
 
 /// Replaces the descriptors that have the ids of `operators`, in the deployment file and in `client.toml`.
-pub fn update_deployment(key_directory: &Path, operators: Vec<OperatorDescriptor>) -> Result<()> {
-    let mut deployment: Deployment = tpir_net::load_toml(&key_directory.join(DEPLOYMENT))?;
+pub fn update_deployment(mut signer: RootSigner, operators: Vec<OperatorDescriptor>) -> Result<u64> {
     for operator in operators {
         let index = operator.id.index();
-        deployment.operators[index] = operator;
+        signer.deployment.operators[index] = operator;
     }
-    validate_deployment(&deployment)?;
-    write_public_files(key_directory, &deployment)
+    validate_deployment(&signer.deployment)?;
+    signer.commit()
 }
 
 fn validate_deployment(deployment: &Deployment) -> Result<()> {
@@ -73,13 +73,4 @@ fn validate_deployment(deployment: &Deployment) -> Result<()> {
         ensure!(browser_urls.insert(url), "browser URL {url} is used more than once");
     }
     PeerVerifier::new(deployment).map(drop)
-}
-
-fn write_public_files(key_directory: &Path, deployment: &Deployment) -> Result<()> {
-    write_toml(&key_directory.join(DEPLOYMENT), deployment, FileMode::Public)?;
-    write_toml(
-        &key_directory.join(CLIENT_CONFIG),
-        &deployment.to_client_config(Some("client.floor".into())),
-        FileMode::Public,
-    )
 }

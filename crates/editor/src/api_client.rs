@@ -52,7 +52,8 @@ pub struct ApiClient {
 impl ApiClient {
     /// Returns a client that authenticates with an editor's token. Performs no I/O.
     pub fn new(config: &EditorConfig) -> Result<Self, ApiError> {
-        let tls = TlsClientConfig::new(&config.owner_ca_certificate_pem, None)?;
+        let revocations = tpir_net::Revocations::new(config.revoked_node_keys.iter().map(|key| key.0));
+        let tls = TlsClientConfig::new(&config.owner_ca_certificate_pem, None)?.with_revocations(&revocations);
         let mut authorization = parse_header_value("token", &format!("Bearer {}", config.token))?;
         authorization.set_sensitive(true);
         let mut client = Self::with_tls(&config.publishers, &tls);
@@ -62,7 +63,9 @@ impl ApiClient {
 
     /// Returns a client that authenticates with a certificate of the owner, which credential management requires.
     pub fn for_owner(deployment: &Deployment, identity: &Identity) -> Result<Self, ApiError> {
-        let tls = TlsClientConfig::new(&deployment.owner_ca_certificate_pem, Some(identity))?;
+        let revocations = tpir_net::Revocations::new(deployment.create_verifier().get_root().revoked_node_keys.clone());
+        let tls =
+            TlsClientConfig::new(&deployment.owner_ca_certificate_pem, Some(identity))?.with_revocations(&revocations);
         Ok(Self::with_tls(&deployment.publishers, &tls))
     }
 

@@ -71,7 +71,7 @@ fn create_honest_reply(request: &Request) -> Vec<u8> {
 
 fn encode_head_reply() -> Vec<u8> {
     let endpoints = vec![Endpoint { address: "scan.invalid:2".into(), weight: 1 }];
-    encode(&HeadReply { status: FIXTURE.create_status(), endpoints })
+    encode(&HeadReply { status: FIXTURE.create_status(), root_chain: Default::default(), endpoints })
 }
 
 fn encode_metadata_reply() -> Vec<u8> {

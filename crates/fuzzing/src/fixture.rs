@@ -53,6 +53,7 @@ impl Fixture {
         let deployment = Deployment {
             table_id,
             publisher_key: signer.get_publisher_key(),
+            root_chain: Default::default(),
             publishers: vec!["publisher.invalid:1".into()],
             owner_ca_certificate_pem: String::new(),
             operators: OperatorId::all().map(describe_operator).collect(),

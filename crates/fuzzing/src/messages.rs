@@ -24,7 +24,7 @@ pub(crate) const BINARY_MESSAGES: Target = Target {
         let endpoints = vec![lookup::Endpoint { address: "scan.invalid:1".into(), weight: 1 }];
         let (matrix, kind, hash) = (MatrixId::Index, lookup::QueryKind::Quorum { is_resend: true }, [1; 32]);
         vec![
-            encode(&lookup::HeadReply { status: FIXTURE.create_status(), endpoints }),
+            encode(&lookup::HeadReply { status: FIXTURE.create_status(), root_chain: Default::default(), endpoints }),
             encode(&lookup::MetadataRequest {
                 matrix,
                 manifest_hash: Some(hash),

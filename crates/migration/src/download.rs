@@ -38,17 +38,18 @@ pub async fn prepare_mirror(node: &NodeConfig, data_directory: &Path) -> Result<
 /// may replace it; the mirror must not listen before that. The caller retires the returned data.
 pub async fn open_mirror_store(
     node: &NodeConfig,
+    verifier: &ManifestVerifier,
     data_directory: &Path,
     options: StoreOptions,
 ) -> Result<(Store, Option<ArchivedData>)> {
-    let download = Download::new(node)?;
+    let download = Download { verifier: verifier.clone(), ..Download::new(node)? };
     if !has_format_2_table(data_directory)? && !has_format_2_table(&data_directory.join(PREPARED_DIRECTORY))? {
         let _lock = lock_directory(data_directory)?;
         if let Some(heads) = download.read_heads(data_directory).await? {
             download.wait_for_replacement(&download.open_prepared_store(data_directory).await?, &heads).await?;
         }
     }
-    let (path, verifier) = (data_directory.to_path_buf(), download.verifier);
+    let (path, verifier) = (data_directory.to_path_buf(), verifier.clone());
     let open_store = move || {
         let archived_data = ArchivedData::create(&path, &verifier)?;
         promote_prepared_table(&path)?;
@@ -75,13 +76,13 @@ impl Download {
 
     /// Returns `None` if there are no format 1 files.
     async fn read_heads(&self, data_directory: &Path) -> Result<Option<Vec<Head>>> {
-        let (path, verifier) = (data_directory.to_path_buf(), self.verifier);
+        let (path, verifier) = (data_directory.to_path_buf(), self.verifier.clone());
         let read_heads = move || Format1Files::find(&path)?.map(|files| files.read_heads(&verifier)).transpose();
         Ok(run_blocking(read_heads).await?.map(|heads| heads.into_iter().map(|(_, head)| head).collect()))
     }
 
     async fn open_prepared_store(&self, data_directory: &Path) -> Result<Store> {
-        let (path, verifier) = (data_directory.join(PREPARED_DIRECTORY), self.verifier);
+        let (path, verifier) = (data_directory.join(PREPARED_DIRECTORY), self.verifier.clone());
         fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
         Ok(run_blocking(move || Store::open(&path, verifier)).await?)
     }

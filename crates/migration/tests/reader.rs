@@ -126,8 +126,8 @@ fn another_table_or_key_is_an_error_and_no_damage() {
     let files = Format1Files::find(&archive.directory.path().join("mirror-1/data")).unwrap().unwrap();
     let publisher_key = (&SigningKey::from_bytes(&[1; 32])).into();
     for (verifier, expected_message) in [
-        (ManifestVerifier { table_id: TableId([1; 16]), ..archive.verifier }, "belongs to table"),
-        (ManifestVerifier { publisher_key, ..archive.verifier }, "did not sign version 122"),
+        (ManifestVerifier::new(TableId([1; 16]), archive.verifier.get_first_root_key()), "belongs to table"),
+        (ManifestVerifier::new(archive.verifier.get_root().table_id, publisher_key), "did not sign version 122"),
     ] {
         let error = format!("{:#}", files.read_heads(&verifier).unwrap_err());
         assert!(error.contains(expected_message), "{error}");

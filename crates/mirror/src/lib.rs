@@ -37,8 +37,9 @@ pub async fn run(config: Config) -> Result<()> {
     let (path, options) =
         (&config.data_directory, StoreOptions { history_version_count: config.history_version_count });
     let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), path)?;
+    node.follow_root_durably(&mark_path)?;
     let open_store = async {
-        let (store, archived_data) = open_mirror_store(&config.node, path, options).await?;
+        let (store, archived_data) = open_mirror_store(&config.node, node.verifier(), path, options).await?;
         anyhow::Ok((run_blocking(move || store.with_high_water_mark(&mark_path)).await?, archived_data))
     };
     let Some(result) = node.drain_token().run_until_cancelled(Box::pin(open_store)).await else { return Ok(()) };

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use futures::future::OptionFuture;
 use h2::client::{Builder, ResponseFuture, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
 use http::{Request, Response};
@@ -17,7 +18,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::dial::connect_socket;
 use crate::traffic::{Traffic, count_traffic};
-use crate::{BoxError, BufferedSocket, NetError, ReplyBody, SocketDriver, TlsClientConfig};
+use crate::{BoxError, BufferedSocket, NetError, ReplyBody, SocketDriver, TlsClientConfig, hash_certificate_key};
 
 /// Large enough that a share or an answer is one frame, which the receiver does not copy.
 pub const MAX_HTTP2_FRAME_BYTES: u32 = 256 << 10;
@@ -201,6 +202,13 @@ pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)
         let socket = count_traffic(count_traffic(socket, link.traffic.clone()), link.shared_traffic.clone());
         let handshake = TlsConnector::from(link.tls.config.clone()).connect(link.tls.server_name.clone(), socket);
         let stream = timeout_at(deadline, handshake).await.map_err(describe_timeout)??;
+        let revocation = match (&link.tls.revocations, stream.get_ref().1.peer_certificates()) {
+            (Some(revocations), Some([certificate, ..])) => Some((revocations, hash_certificate_key(certificate)?)),
+            _ => None,
+        };
+        if revocation.is_some_and(|(revocations, key)| revocations.contains(&key)) {
+            return Err("the server's certificate is revoked".into());
+        }
         // This does not wait for the server.
         let (sender, mut connection) = Builder::new()
             .enable_push(false)
@@ -217,6 +225,7 @@ pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)
         tokio::select! {
             biased;
             _ = &mut connection => {}
+            Some(()) = OptionFuture::from(revocation.as_ref().map(|(set, key)| set.wait_until_revoked(key))) => {}
             () = wait_until_unusable(ping_pong, &activity, &driver, link.is_slow) => {}
         }
         Ok(())

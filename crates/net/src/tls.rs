@@ -1,6 +1,6 @@
 //! TLS parameters shared by clients and servers.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use rustls::client::Resumption;
@@ -9,7 +9,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 
-use crate::Identity;
+use crate::{Identity, Revocations};
 
 /// The server name that readers and editors send. The server requests no client certificate.
 pub const ANONYMOUS_SERVER_NAME: &str = "tpir.invalid";
@@ -31,6 +31,7 @@ pub enum TlsError {
 pub struct TlsClientConfig {
     pub(crate) config: Arc<ClientConfig>,
     pub(crate) server_name: ServerName<'static>,
+    pub(crate) revocations: Option<Revocations>,
 }
 
 impl TlsClientConfig {
@@ -47,12 +48,17 @@ impl TlsClientConfig {
         // A resumed session would link a reader's visits.
         config.resumption = Resumption::disabled();
         let server_name = ServerName::try_from(server_name).expect("the fixed server names are valid DNS names");
-        Ok(Self { config: Arc::new(config), server_name })
+        Ok(Self::from_parts(Arc::new(config), server_name))
+    }
+
+    /// Refuses a server whose key is in `revocations`, and closes a connection as soon as its server's key is.
+    pub fn with_revocations(self, revocations: &Revocations) -> Self {
+        Self { revocations: Some(revocations.clone()), ..self }
     }
 
     /// Uses `config`, which must offer HTTP/2, to verify a server under its own host name.
     pub fn from_parts(config: Arc<ClientConfig>, server_name: ServerName<'static>) -> Self {
-        Self { config, server_name }
+        Self { config, server_name, revocations: None }
     }
 }
 
@@ -72,6 +78,12 @@ pub fn get_crypto_provider() -> Arc<CryptoProvider> {
         })
     });
     PROVIDER.clone()
+}
+
+/// Reads the first certificate of a PEM file.
+pub fn load_certificate(path: &Path) -> Result<CertificateDer<'static>, TlsError> {
+    CertificateDer::from_pem_file(path)
+        .map_err(|error| TlsError::InvalidFile { path: path.into(), reason: error.to_string() })
 }
 
 /// Parses one CA certificate into a trust store that holds nothing else.

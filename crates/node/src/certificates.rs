@@ -11,8 +11,8 @@ use rustls::server::{Acceptor, NoServerSessionStorage, WebPkiClientVerifier};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
-use tpir_net::Identity;
 use tpir_net::tls::{ANONYMOUS_SERVER_NAME, PEER_SERVER_NAME, get_crypto_provider};
+use tpir_net::{Identity, Revocations, hash_certificate_key};
 use tpir_protocol::deployment::Deployment;
 
 use crate::{NodeConfig, PeerIdentity, PeerVerifier};
@@ -30,6 +30,7 @@ pub(crate) struct Certificates {
     pub own_identity: PeerIdentity,
     /// The earliest expiry of the loaded certificates, in seconds since the Unix epoch.
     pub expiry_timestamp: Gauge,
+    revocations: Revocations,
     public_identity: Option<Identity>,
     verifier: PeerVerifier,
     peer_config: Arc<ServerConfig>,
@@ -38,7 +39,7 @@ pub(crate) struct Certificates {
 }
 
 impl Certificates {
-    pub fn load(config: &NodeConfig, deployment: &Deployment) -> Result<Self> {
+    pub fn load(config: &NodeConfig, deployment: &Deployment, revocations: Revocations) -> Result<Self> {
         let verifier = PeerVerifier::new(deployment)?;
         let identity = Identity::load(&config.identity)?;
         let public_identity = config.public_identity.as_ref().map(Identity::load).transpose()?;
@@ -53,6 +54,7 @@ impl Certificates {
             expiry_timestamp: Gauge::default(),
             identity,
             own_identity,
+            revocations,
             public_identity,
             verifier,
         };
@@ -94,6 +96,13 @@ impl Certificates {
             }
         };
         Ok(Some((stream, kind)))
+    }
+
+    /// Returns a future that completes once the certificate of the peer on `stream` is revoked.
+    pub fn watch_revocation<S>(&self, stream: &TlsStream<S>) -> Result<impl Future<Output = ()> + use<'_, S>> {
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let key = hash_certificate_key(certificate.context("no client certificate")?)?;
+        Ok(async move { self.revocations.wait_until_revoked(&key).await })
     }
 
     fn update_expiry_timestamp(&self) -> Result<()> {

@@ -33,7 +33,7 @@ const PUBLISHER_WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) enum CloseReason {
     Finished,
-    /// The server, or the client's organisation, has too many connections.
+    /// The server, or the client's organisation, has too many connections, or the client's certificate is revoked.
     Rejected,
     WriteTimeout,
 }

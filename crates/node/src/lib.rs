@@ -16,6 +16,7 @@ mod monitoring;
 mod node;
 mod overload;
 mod peer;
+mod root_state;
 mod server;
 mod signals;
 

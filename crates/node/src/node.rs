@@ -1,5 +1,6 @@
 //! The handle through which a role uses the shared server infrastructure.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,12 @@ use tokio_util::sync::CancellationToken;
 use tpir_net::{HttpClient, Identity, TlsClientConfig};
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::Deployment;
+use tpir_table::{ManifestVerifier, RootChain};
 
 use crate::certificates::Certificates;
 use crate::connection::HttpService;
 use crate::monitoring::Monitoring;
+use crate::root_state::RootState;
 use crate::server::{Server, Transport, bind_listener};
 use crate::{NodeConfig, PeerIdentity, logging, signals};
 
@@ -27,6 +30,7 @@ pub struct Node(Arc<Shared>);
 struct Shared {
     config: NodeConfig,
     deployment: Deployment,
+    root: Arc<RootState>,
     certificates: Arc<Certificates>,
     monitoring: Arc<Monitoring>,
     owner_tls: TlsClientConfig,
@@ -44,8 +48,12 @@ impl Node {
             ensure!(address.ip().is_loopback(), "plaintext_listen must be a loopback address, got {address}");
         }
         let deployment: Deployment = tpir_net::load_toml(&config.deployment_file)?;
-        let certificates = Arc::new(Certificates::load(config, &deployment)?);
-        let create_tls = |ca_certificate_pem| TlsClientConfig::new(ca_certificate_pem, Some(&certificates.identity));
+        let root = Arc::new(RootState::new(&deployment)?);
+        let certificates = Arc::new(Certificates::load(config, &deployment, root.revocations.clone())?);
+        let create_tls = |ca_certificate_pem| {
+            TlsClientConfig::new(ca_certificate_pem, Some(&certificates.identity))
+                .map(|tls| tls.with_revocations(&root.revocations))
+        };
         let owner_tls = create_tls(&deployment.owner_ca_certificate_pem)?;
         let operator_tls = deployment
             .operators
@@ -65,6 +73,7 @@ impl Node {
             "Earliest expiry of the loaded certificates",
             certificates.expiry_timestamp.clone(),
         );
+        monitoring.registry.write().register("root_serial", "Serial of the newest root document", root.serial.clone());
         if let Some(address) = config.metrics_listen {
             let server = axum::serve(bind_listener(address)?, monitoring.clone().create_router());
             tokio::spawn(server.with_graceful_shutdown(shutdown_token.clone().cancelled_owned()).into_future());
@@ -74,6 +83,7 @@ impl Node {
         Ok(Self(Arc::new(Shared {
             config,
             deployment,
+            root,
             certificates,
             monitoring,
             owner_tls,
@@ -87,6 +97,7 @@ impl Node {
     pub async fn serve(&self, router: Router) -> Result<()> {
         let Shared { config, certificates, monitoring, shutdown_token, .. } = &*self.0;
         let _cancel_on_exit = shutdown_token.clone().drop_guard();
+        let router = router.merge(self.0.root.clone().build_router());
         let service = HttpService::new(router, certificates.own_identity, &config.limits, shutdown_token.clone());
         let metrics = monitoring.connection_metrics.clone();
         let server = Arc::new(Server::new(service, certificates.clone(), metrics, &config.limits));
@@ -113,6 +124,32 @@ impl Node {
 
     pub fn deployment(&self) -> &Deployment {
         &self.0.deployment
+    }
+
+    /// Follows the newest root document that this node has adopted.
+    pub fn verifier(&self) -> &ManifestVerifier {
+        &self.0.root.verifier
+    }
+
+    /// Returns the empty chain unless this node's root document is newer than `serial`.
+    pub fn get_root_chain_after(&self, serial: u64) -> RootChain {
+        self.0.root.get_chain_after(serial)
+    }
+
+    /// Keeps the newest root document in a file beside the high-water mark at `mark_path`, and learns newer ones from
+    /// the publishers and mirrors. A node with a store calls it before it opens the store.
+    pub fn follow_root_durably(&self, mark_path: &Path) -> Result<()> {
+        self.0.root.attach_file(mark_path.with_added_extension("root"))?;
+        let Deployment { publishers, operators, .. } = self.deployment();
+        let mirrors = operators.iter().map(|peer| self.create_operator_client(peer.id, &peer.mirror_address));
+        let publishers = publishers.iter().map(|address| self.create_owner_client(address));
+        publishers.chain(mirrors).for_each(|source| self.follow_root(source));
+        Ok(())
+    }
+
+    /// Adopts the root documents that `source` learns, until shutdown.
+    pub fn follow_root(&self, source: HttpClient) {
+        tokio::spawn(self.shutdown_token().run_until_cancelled_owned(self.0.root.clone().follow_source(source)));
     }
 
     pub fn identity(&self) -> &Identity {

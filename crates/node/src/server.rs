@@ -176,11 +176,18 @@ impl Server {
         if slot.is_some() {
             self.handshake_gate.record_handshake(accepted_at, Instant::now());
         }
+        let mut revocation = None;
         if let ClientKind::Peer(_) = kind {
             (slot, *socket_permit) = (None, None);
+            revocation = Some(self.certificates.watch_revocation(&stream)?);
         }
         // Each of hyper's states would otherwise have room for the 1 KiB stream.
-        Ok(self.service.serve_connection(Box::new(stream), kind, slot).await)
+        let stream = Box::new(stream);
+        Ok(tokio::select! {
+            biased;
+            Some(()) = futures::future::OptionFuture::from(revocation) => CloseReason::Rejected,
+            reason = self.service.serve_connection(stream, kind, slot) => reason,
+        })
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use tpir_pir::OperatorId;
-use tpir_table::{ManifestVerifier, PublisherKey, TableId};
+use tpir_table::{Hash, ManifestVerifier, PublisherKey, RootChain, RootDocument, TableError, TableId};
 
 /// The public description of one operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,10 @@ pub struct OperatorDescriptor {
 #[serde(deny_unknown_fields)]
 pub struct Deployment {
     pub table_id: TableId,
+    /// The first root key. It signs versions too unless `root_chain` says otherwise.
     pub publisher_key: PublisherKey,
+    #[serde(default, skip_serializing_if = "RootChain::is_empty")]
+    pub root_chain: RootChain,
     /// Addresses of the publisher replicas, by replica index.
     #[serde(deserialize_with = "deserialize_addresses")]
     pub publishers: Vec<String>,
@@ -44,7 +47,10 @@ pub struct Deployment {
 #[serde(deny_unknown_fields)]
 pub struct ClientConfig {
     pub table_id: TableId,
+    /// The first root key. It signs versions too unless `root_chain` says otherwise.
     pub publisher_key: PublisherKey,
+    #[serde(default, skip_serializing_if = "RootChain::is_empty")]
+    pub root_chain: RootChain,
     /// Where a native client persists its version floor.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor_file: Option<PathBuf>,
@@ -60,18 +66,42 @@ pub struct EditorConfig {
     #[serde(deserialize_with = "deserialize_addresses")]
     pub publishers: Vec<String>,
     pub token: String,
+    /// A publisher with one of these certificate keys is not sent the token.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked_node_keys: Vec<RevokedKey>,
     pub owner_ca_certificate_pem: String,
 }
 
+/// An element of [`RootDocument::revoked_node_keys`], in hexadecimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokedKey(#[serde(with = "hex")] pub Hash);
+
+impl OperatorDescriptor {
+    /// The hash by which a root document lists this operator.
+    pub fn compute_hash(&self) -> Hash {
+        blake3::hash(&postcard::to_stdvec(self).expect("a descriptor always serialises")).into()
+    }
+}
+
 impl ClientConfig {
+    /// Returns a reader's verifier. With an invalid `root_chain`, it accepts no delegated key.
     pub fn create_verifier(&self) -> ManifestVerifier {
-        ManifestVerifier { table_id: self.table_id, publisher_key: self.publisher_key }
+        let verifier = ManifestVerifier::new(self.table_id, self.publisher_key);
+        let _ = verifier.update_root(&self.root_chain);
+        verifier
     }
 }
 
 impl Deployment {
+    /// Returns a node's verifier, for the documents in this file. A running node's may know newer ones.
     pub fn create_verifier(&self) -> ManifestVerifier {
-        ManifestVerifier { table_id: self.table_id, publisher_key: self.publisher_key }
+        self.to_client_config(None).create_verifier().accept_retired_keys()
+    }
+
+    /// Returns the newest document of `root_chain`.
+    pub fn verify_root(&self) -> Result<RootDocument, TableError> {
+        let first = RootDocument::from_single_key(self.table_id, self.publisher_key);
+        Ok(first.verify_successor(&self.root_chain)?.unwrap_or(first))
     }
 
     pub fn get_operator(&self, id: OperatorId) -> &OperatorDescriptor {
@@ -79,13 +109,15 @@ impl Deployment {
     }
 
     pub fn to_client_config(&self, floor_file: Option<PathBuf>) -> ClientConfig {
-        let operators = self.operators.clone();
-        ClientConfig { table_id: self.table_id, publisher_key: self.publisher_key, floor_file, operators }
+        let (root_chain, operators) = (self.root_chain.clone(), self.operators.clone());
+        ClientConfig { table_id: self.table_id, publisher_key: self.publisher_key, root_chain, floor_file, operators }
     }
 
     pub fn to_editor_config(&self, token: String) -> EditorConfig {
         let owner_ca_certificate_pem = self.owner_ca_certificate_pem.clone();
-        EditorConfig { publishers: self.publishers.clone(), token, owner_ca_certificate_pem }
+        let revoked_node_keys =
+            self.create_verifier().get_root().revoked_node_keys.iter().copied().map(RevokedKey).collect();
+        EditorConfig { publishers: self.publishers.clone(), token, revoked_node_keys, owner_ca_certificate_pem }
     }
 }
 

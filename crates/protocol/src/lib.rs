@@ -9,6 +9,7 @@ pub mod lookup;
 pub mod peer;
 pub mod relayout;
 pub mod replication;
+pub mod root;
 pub mod strict_json;
 
 pub use codec::{DecodeError, WIRE_FORMAT_VERSION, decode, encode};

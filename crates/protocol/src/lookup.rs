@@ -4,9 +4,9 @@
 //! request gets status 200, refusals included; a malformed one gets a 4xx status and a plain-text reason.
 
 use serde::{Deserialize, Serialize};
-use tpir_table::{Blob, Dictionary, DirectoryDiff, Hash, MatrixId, PackedDirectory, SignedManifest};
+use tpir_table::{Blob, Dictionary, DirectoryDiff, Hash, MatrixId, PackedDirectory, RootChain, SignedManifest};
 
-/// Empty body, answered with [`HeadReply`].
+/// [`HeadRequest`], or an empty body if no root chain is needed. Answered with [`HeadReply`].
 pub const HEAD_PATH: &str = "/v1/head";
 /// [`MetadataRequest`], answered with [`MetadataReply`].
 pub const METADATA_PATH: &str = "/v1/metadata";
@@ -20,7 +20,8 @@ pub const MAX_ENDPOINT_COUNT: usize = 64;
 /// Upper bound on the length of [`Endpoint::address`]: a DNS name, a colon and a port.
 pub const MAX_ADDRESS_BYTES: usize = 259;
 /// Upper bound on an encoded [`HeadReply`].
-pub const MAX_HEAD_REPLY_BYTES: usize = MAX_ENVELOPE_BYTES + MAX_ENDPOINT_COUNT * (MAX_ADDRESS_BYTES + 8);
+pub const MAX_HEAD_REPLY_BYTES: usize =
+    MAX_ENVELOPE_BYTES + RootChain::MAX_BYTES + MAX_ENDPOINT_COUNT * (MAX_ADDRESS_BYTES + 8);
 
 /// The versions that a scan server answers at: every version from `oldest_version` to `newest`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -53,8 +54,16 @@ pub struct Endpoint {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HeadRequest {
+    /// The serial of the client's newest root document.
+    pub root_serial: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct HeadReply {
     pub status: ServerStatus,
+    /// Empty unless the server has a newer root document than the request names.
+    pub root_chain: RootChain,
     /// Ready endpoints that are not draining. May be empty; the configured endpoints remain valid.
     pub endpoints: Vec<Endpoint>,
 }

@@ -9,7 +9,7 @@ use tpir_net::{ResolvePaths, resolve_path};
 use tpir_node::NodeConfig;
 use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_protocol::deployment::Deployment;
-use tpir_table::{ManifestSigner, SigningKey};
+use tpir_table::{ManifestSigner, ManifestVerifier, SigningKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -114,19 +114,26 @@ impl Config {
         Ok(())
     }
 
-    /// Reads `signing_key_file`, and checks it against the deployment's `publisher_key`.
-    pub fn load_signer(&self, deployment: &Deployment) -> Result<ManifestSigner> {
-        let path = self.signing_key_file.display();
-        let text = std::fs::read_to_string(&self.signing_key_file).with_context(|| format!("cannot read {path}"))?;
-        let mut seed = [0; 32];
-        ensure!(hex::decode_to_slice(text.trim(), &mut seed).is_ok(), "{path} must hold 64 hexadecimal digits");
-        let signer = ManifestSigner::new(SigningKey::from_bytes(&seed));
+    /// Reads `signing_key_file`, and checks that the root document of `verifier` delegates to it.
+    pub fn load_signer(&self, verifier: &ManifestVerifier) -> Result<ManifestSigner> {
+        let (signer, root) = (ManifestSigner::new(load_signing_key(&self.signing_key_file)?), verifier.get_root());
         ensure!(
-            signer.get_publisher_key() == deployment.publisher_key,
-            "the key in {path} does not match the deployment's publisher_key"
+            root.delegations.iter().any(|entry| entry.key == signer.get_publisher_key() && !entry.is_retired),
+            "the key in {} does not match a valid key of root document {}; install the owner's newest signing.key and \
+             deployment.toml",
+            self.signing_key_file.display(),
+            root.serial
         );
         Ok(signer)
     }
+}
+
+/// Reads a signing key or a root key.
+pub fn load_signing_key(path: &Path) -> Result<SigningKey> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut seed = [0; 32];
+    ensure!(hex::decode_to_slice(text.trim(), &mut seed).is_ok(), "{} must hold 64 hexadecimal digits", path.display());
+    Ok(SigningKey::from_bytes(&seed))
 }
 
 impl ResolvePaths for Config {

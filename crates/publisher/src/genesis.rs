@@ -31,7 +31,7 @@ pub fn create_table(
 ) -> Result<Manifest> {
     let deployment: Deployment = tpir_net::load_toml(&config.node.deployment_file)?;
     config.validate(&deployment)?;
-    let signer = config.load_signer(&deployment)?;
+    let signer = config.load_signer(&deployment.create_verifier())?;
     let value_limit = options.max_value_bytes.unwrap_or(MAX_VALUE_BYTES);
     ensure!(
         (DEFAULT_MAX_VALUE_BYTES..=MAX_VALUE_BYTES).contains(&value_limit),

@@ -21,7 +21,7 @@ mod session;
 mod version_plan;
 
 pub use build::{RecordSource, TablePlan};
-pub use config::{Config, EditSettings, RaftSettings};
+pub use config::{Config, EditSettings, RaftSettings, load_signing_key};
 pub use credentials::generate_editor_token;
 pub use genesis::{TableOptions, create_table, initialize_data_directory};
 pub use recovery_override::request_recovery;

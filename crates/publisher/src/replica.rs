@@ -45,9 +45,10 @@ impl Replica {
             "a publisher needs the owner's certificate, but node.identity belongs to {identity}"
         );
         config.validate(deployment)?;
-        let signer = config.load_signer(deployment)?;
         let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &config.data_directory)?;
-        let store = Store::open(&config.data_directory, deployment.create_verifier())?;
+        node.follow_root_durably(&mark_path)?;
+        let signer = config.load_signer(node.verifier())?;
+        let store = Store::open(&config.data_directory, node.verifier().clone())?;
         let table = LocalTable::new(store.with_high_water_mark(&mark_path)?);
         table.preload_planners();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));

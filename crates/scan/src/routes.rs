@@ -15,8 +15,8 @@ use tpir_net::{NetError, read_body};
 use tpir_node::PeerIdentity;
 use tpir_pir::{SPAN_BYTES, SPAN_GROUP_COUNT};
 use tpir_protocol::lookup::{
-    HEAD_PATH, HeadReply, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest, QUERY_PATH, QueryOutcome,
-    QueryReply, QueryRequest, Refusal, ServerStatus,
+    HEAD_PATH, HeadReply, HeadRequest, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest, QUERY_PATH,
+    QueryOutcome, QueryReply, QueryRequest, Refusal, ServerStatus,
 };
 use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
 use tpir_protocol::{decode, encode};
@@ -72,8 +72,12 @@ pub(crate) fn get_status(dispatcher: &Dispatcher, known_hash: Option<&Hash>) -> 
 }
 
 async fn handle_head(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
-    read_request(body, 0).await?;
-    Ok(encode(&HeadReply { status: get_status(&dispatcher, None), endpoints: dispatcher.membership.list_endpoints() }))
+    let body = read_request(body, MAX_ENVELOPE_BYTES).await?;
+    let root_serial = if body.is_empty() { u64::MAX } else { decode_request::<HeadRequest>(&body)?.root_serial };
+    // The status is read first, so that the chain is new enough to verify its manifest.
+    let status = get_status(&dispatcher, None);
+    let root_chain = dispatcher.membership.node.get_root_chain_after(root_serial);
+    Ok(encode(&HeadReply { status, root_chain, endpoints: dispatcher.membership.list_endpoints() }))
 }
 
 async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {

@@ -13,7 +13,6 @@ use tpir_kernel::Kernel;
 use tpir_node::Node;
 use tpir_protocol::deployment::split_address;
 use tpir_protocol::peer::{Heartbeat, ReplicaLoad};
-use tpir_table::ManifestVerifier;
 
 use crate::admission::Admission;
 use crate::balance::BalancePolicy;
@@ -74,9 +73,10 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>,
             .create_operator_client(operator, scan.mirror_address.as_ref().unwrap_or(&descriptor.mirror_address)),
         operator,
         shard: scan.shard,
-        verifier: ManifestVerifier { table_id: deployment.table_id, publisher_key: deployment.publisher_key },
+        verifier: node.verifier().clone(),
         engine: Engine::start(settings).context("cannot start the scan threads")?,
     };
+    node.follow_root(loader.mirror.clone());
     let instance_id = rand::random();
     let feed = Feed { loader: Arc::new(loader), instance_id, local: local.clone(), metrics: metrics.clone() };
     tokio::spawn(node.shutdown_token().run_until_cancelled_owned(feed.run()));

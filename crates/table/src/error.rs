@@ -51,10 +51,14 @@ pub enum TableError {
     WrongTable { expected: TableId, actual: TableId },
     #[error("the manifest has is_draft {is_draft}; expected the opposite")]
     WrongManifestKind { is_draft: bool },
-    #[error("the manifest names a signing key that is not trusted")]
-    UnknownSigningKey,
+    #[error("the manifest's signing key is not in root document {root_serial}; the configuration may be outdated")]
+    UnknownSigningKey { root_serial: u64 },
+    #[error("the key that signed version {version} is retired, or may not sign that version")]
+    UnauthorizedSigningKey { version: u64 },
+    #[error("invalid root chain: {0}")]
+    InvalidRootChain(&'static str),
     #[error("publisher key is not a valid Ed25519 public key")]
     InvalidPublisherKey,
-    #[error("manifest signature does not match the publisher key")]
+    #[error("manifest signature does not match its signing key")]
     InvalidSignature,
 }

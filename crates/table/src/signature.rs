@@ -2,15 +2,15 @@
 
 use std::fmt;
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
 use ed25519_dalek::{PUBLIC_KEY_LENGTH, SIGNATURE_LENGTH, Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Hash, Manifest, TableError, TableId, fixed_bytes};
+use crate::{Hash, Manifest, RootChain, RootDocument, TableError, TableId, fixed_bytes};
 
-/// The public key that verifies manifests. Hexadecimal in text formats.
+/// A public key of the owner: a root key or a signing key. Hexadecimal in text formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PublisherKey(VerifyingKey);
 
@@ -29,11 +29,12 @@ struct Verified {
     signed: SignedManifest,
 }
 
-/// What a client or node trusts: one table, and the key that signs it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What a client or node trusts: the newest root document that it has seen. Clones share that document.
+#[derive(Clone, Debug)]
 pub struct ManifestVerifier {
-    pub table_id: TableId,
-    pub publisher_key: PublisherKey,
+    root: Arc<RwLock<Arc<RootDocument>>>,
+    first_root_key: PublisherKey,
+    accepts_retired_keys: bool,
 }
 
 #[derive(Clone)]
@@ -89,6 +90,32 @@ impl Deref for VerifiedManifest {
 }
 
 impl ManifestVerifier {
+    /// Trusts `publisher_key` alone, until [`Self::update_root`] delegates from it.
+    pub fn new(table_id: TableId, publisher_key: PublisherKey) -> Self {
+        let root = RootDocument::from_single_key(table_id, publisher_key);
+        Self { root: Arc::new(RwLock::new(root.into())), first_root_key: publisher_key, accepts_retired_keys: false }
+    }
+
+    /// Returns the verifier of a node, which stores and copies old versions. A reader must not use it.
+    pub fn accept_retired_keys(self) -> Self {
+        Self { accepts_retired_keys: true, ..self }
+    }
+
+    /// The configured key, which also signed every version of format 1.
+    pub fn get_first_root_key(&self) -> PublisherKey {
+        self.first_root_key
+    }
+
+    pub fn get_root(&self) -> Arc<RootDocument> {
+        self.root.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Moves to the newest document of `chain`, and returns whether that is newer. It never moves back.
+    pub fn update_root(&self, chain: &RootChain) -> Result<bool, TableError> {
+        let mut root = self.root.write().unwrap_or_else(PoisonError::into_inner);
+        Ok(root.verify_successor(chain)?.map(|document| *root = document.into()).is_some())
+    }
+
     /// Accepts a version of the table, and no draft.
     pub fn verify(&self, signed: &SignedManifest) -> Result<VerifiedManifest, TableError> {
         self.verify_kind(signed, false)
@@ -102,15 +129,19 @@ impl ManifestVerifier {
     fn verify_kind(&self, signed: &SignedManifest, is_draft: bool) -> Result<VerifiedManifest, TableError> {
         let (message, signature) = split_suffix::<SIGNATURE_LENGTH>(&signed.0)?;
         let (manifest_bytes, signing_key) = split_suffix::<PUBLIC_KEY_LENGTH>(message)?;
-        if *signing_key != self.publisher_key.to_bytes() {
-            return Err(TableError::UnknownSigningKey);
-        }
-        let signature = Signature::from_bytes(signature);
-        self.publisher_key.0.verify_strict(message, &signature).map_err(|_| TableError::InvalidSignature)?;
+        let root = self.get_root();
+        let delegation = root.delegations.iter().find(|delegation| delegation.key.to_bytes() == *signing_key);
+        let delegation = delegation.ok_or(TableError::UnknownSigningKey { root_serial: root.serial })?;
+        delegation.key.verify_signature(message, signature)?;
         let manifest = Manifest::from_bytes(manifest_bytes)?;
         manifest.validate()?;
-        if manifest.table_id != self.table_id {
-            return Err(TableError::WrongTable { expected: self.table_id, actual: manifest.table_id });
+        if manifest.table_id != root.table_id {
+            return Err(TableError::WrongTable { expected: root.table_id, actual: manifest.table_id });
+        }
+        if !(delegation.first_version..=delegation.last_version).contains(&manifest.version)
+            || delegation.is_retired && !self.accepts_retired_keys
+        {
+            return Err(TableError::UnauthorizedSigningKey { version: manifest.version });
         }
         if manifest.is_draft != is_draft {
             return Err(TableError::WrongManifestKind { is_draft: manifest.is_draft });
@@ -149,6 +180,10 @@ impl PublisherKey {
 
     pub fn to_bytes(&self) -> [u8; 32] {
         self.0.to_bytes()
+    }
+
+    pub fn verify_signature(&self, message: &[u8], signature: &[u8; SIGNATURE_LENGTH]) -> Result<(), TableError> {
+        self.0.verify_strict(message, &Signature::from_bytes(signature)).map_err(|_| TableError::InvalidSignature)
     }
 }
 

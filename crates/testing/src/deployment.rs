@@ -42,6 +42,7 @@ impl TestDeployment {
         let deployment = Deployment {
             table_id: TABLE_ID,
             publisher_key: (&get_signing_key()).into(),
+            root_chain: Default::default(),
             publishers: vec![ports.get_address(OWNER as u16).to_string()],
             owner_ca_certificate_pem: authorities[OWNER].certificate_pem().into(),
             operators: OperatorId::all().map(describe_operator).collect(),

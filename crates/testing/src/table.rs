@@ -24,7 +24,7 @@ pub fn get_signing_key() -> SigningKey {
 }
 
 pub fn get_verifier() -> ManifestVerifier {
-    ManifestVerifier { table_id: TABLE_ID, publisher_key: (&get_signing_key()).into() }
+    ManifestVerifier::new(TABLE_ID, (&get_signing_key()).into())
 }
 
 pub fn sign_manifest(manifest: Manifest) -> VerifiedManifest {

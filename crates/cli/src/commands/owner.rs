@@ -1,46 +1,144 @@
-//! `tpir owner`: the owner's keys and the deployment file.
+//! `tpir owner`: the owner's keys, the deployment file and the root document.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use tpir_deploy::{create_owner, file_names, update_deployment};
+use anyhow::{Result, ensure};
+use tpir_deploy::{RootSigner, create_owner, file_names, publish_root, update_deployment};
+use tpir_protocol::deployment::OperatorDescriptor;
+
+use crate::output::print_table;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Generate the owner's keys, deployment.toml, client.toml and editor.toml from seven descriptors.
     Init {
-        /// The addresses of the publisher replicas, normally three, in replica order.
+        /// The addresses of the publisher replicas, normally five, in replica order.
         #[arg(long = "publisher", value_name = "HOST:PORT", required = true, value_delimiter = ',')]
         publishers: Vec<String>,
+        /// The owner's key directory.
+        #[arg(long = "keys", value_name = "DIR")]
+        key_directory: PathBuf,
         #[command(flatten)]
-        files: FileArguments,
+        descriptors: DescriptorArguments,
     },
     /// Replace operators' descriptors in deployment.toml and client.toml.
-    Update(FileArguments),
+    Update {
+        #[command(flatten)]
+        root: RootArguments,
+        #[command(flatten)]
+        descriptors: DescriptorArguments,
+    },
+    /// Replace signing.key with a new key. The old one stays valid until it is retired.
+    RotateSigningKey(RootArguments),
+    /// Make readers reject every signing key but the newest.
+    RetireSigningKeys {
+        #[command(flatten)]
+        root: RootArguments,
+        /// The table's version after the last publisher got the newest key; see `tpir status`.
+        #[arg(long, value_name = "VERSION")]
+        last_version: u64,
+    },
+    /// Hand over to a new root key.
+    RotateRootKey {
+        #[command(flatten)]
+        root: RootArguments,
+        /// The file to create for the new key.
+        #[arg(long, value_name = "FILE")]
+        new_root_key: PathBuf,
+    },
+    /// Revoke a node's certificate, of the owner or of an operator.
+    RevokeCertificate {
+        #[command(flatten)]
+        root: RootArguments,
+        /// The node's node.crt, or its previous.crt after `tpir node renew`.
+        #[arg(value_name = "CERTIFICATE")]
+        certificate_file: PathBuf,
+    },
+    /// Send the root document in deployment.toml to the running nodes. Needs no secret key.
+    Publish {
+        /// The directory with deployment.toml.
+        #[arg(long = "keys", value_name = "DIR")]
+        key_directory: PathBuf,
+        /// Publish even if readers will reject the version that an operator serves.
+        #[arg(long = "force")]
+        is_forced: bool,
+    },
 }
 
 #[derive(clap::Args)]
-pub struct FileArguments {
+pub struct RootArguments {
     /// The owner's key directory.
     #[arg(long = "keys", value_name = "DIR")]
     key_directory: PathBuf,
+    /// The root key, if it is not in the key directory.
+    #[arg(long = "root-key", value_name = "FILE")]
+    root_key_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct DescriptorArguments {
     /// Files written by `tpir operator init`.
     #[arg(value_name = "DESCRIPTOR", required = true)]
     descriptor_files: Vec<PathBuf>,
 }
 
-pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (Arguments::Init { files, .. } | Arguments::Update(files)) = &arguments;
-    let FileArguments { key_directory, descriptor_files } = files;
-    let operators = descriptor_files.iter().map(|path| tpir_net::load_toml(path)).collect::<Result<_, _>>()?;
-    match &arguments {
-        Arguments::Init { publishers, .. } => create_owner(key_directory, publishers.clone(), operators)?,
-        Arguments::Update(_) => update_deployment(key_directory, operators)?,
+impl RootArguments {
+    fn sign_change(&self, change: impl FnOnce(RootSigner) -> Result<u64>) -> Result<()> {
+        let serial = change(RootSigner::open(&self.key_directory, self.root_key_file.as_deref())?)?;
+        eprintln!(
+            "Signed root document {serial}. Run `tpir owner publish --keys {}`, and distribute {} and {} again.",
+            self.key_directory.display(),
+            file_names::DEPLOYMENT,
+            file_names::CLIENT_CONFIG
+        );
+        Ok(())
     }
-    eprintln!(
-        "Send {} to the operators and publish {} to readers.",
-        key_directory.join(file_names::DEPLOYMENT).display(),
-        key_directory.join(file_names::CLIENT_CONFIG).display()
-    );
+}
+
+impl DescriptorArguments {
+    fn load_descriptors(&self) -> Result<Vec<OperatorDescriptor>> {
+        Ok(self.descriptor_files.iter().map(|path| tpir_net::load_toml(path)).collect::<Result<_, _>>()?)
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    match arguments {
+        Arguments::Init { publishers, key_directory, descriptors } => {
+            create_owner(&key_directory, publishers, descriptors.load_descriptors()?)?;
+            let [deployment, client_config, root_key] =
+                [file_names::DEPLOYMENT, file_names::CLIENT_CONFIG, file_names::ROOT_KEY]
+                    .map(|name| key_directory.join(name).display().to_string());
+            eprintln!(
+                "Send {deployment} to the operators, publish {client_config} to readers, and move {root_key} offline."
+            );
+        }
+        Arguments::Update { root, descriptors } => {
+            root.sign_change(|signer| update_deployment(signer, descriptors.load_descriptors()?))?;
+        }
+        Arguments::RotateSigningKey(root) => root.sign_change(RootSigner::rotate_signing_key)?,
+        Arguments::RetireSigningKeys { root, last_version } => {
+            root.sign_change(|signer| signer.retire_signing_keys(last_version))?;
+        }
+        Arguments::RotateRootKey { root, new_root_key } => {
+            root.sign_change(|signer| signer.rotate_root_key(&new_root_key))?
+        }
+        Arguments::RevokeCertificate { root, certificate_file } => {
+            root.sign_change(|signer| signer.revoke_certificate(&certificate_file))?;
+        }
+        Arguments::Publish { key_directory, is_forced } => {
+            let publication = crate::runtime::block_on(publish_root(&key_directory, is_forced))?;
+            let rows = publication.nodes.iter().map(|(address, result)| {
+                [address.clone(), result.as_ref().map_or_else(|error| format!("{error:#}"), u64::to_string)]
+            });
+            print_table(["NODE", "ROOT DOCUMENT"], rows)?;
+            let mut serials = publication.nodes.iter().filter_map(|(_, result)| result.as_ref().ok());
+            ensure!(
+                serials.any(|&serial| serial == publication.serial),
+                "no node holds root document {}",
+                publication.serial
+            );
+        }
+    }
     Ok(ExitCode::SUCCESS)
 }

@@ -5,6 +5,7 @@ mod bench;
 mod deployment;
 mod editing;
 mod fixture;
+mod keys;
 mod lifecycle;
 mod load;
 mod lookups;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tpir_table::{ManifestVerifier, SignedManifest, VerifiedManifest};
+use tpir_table::{ManifestVerifier, RootChain, SignedManifest, VerifiedManifest};
 
 const CACHE_CAPACITY: usize = 32;
 
@@ -15,6 +15,20 @@ pub(super) struct ManifestCache {
 impl ManifestCache {
     pub(super) fn new(verifier: ManifestVerifier) -> Self {
         Self { verifier, manifests: VecDeque::new() }
+    }
+
+    pub(super) fn get_root_serial(&self) -> u64 {
+        self.verifier.get_root().serial
+    }
+
+    /// Adopts a newer root document, and forgets the manifests that the old one admitted. Returns `None` if `chain` is
+    /// invalid.
+    pub(super) fn update_root(&mut self, chain: &RootChain) -> Option<bool> {
+        let is_newer = self.verifier.update_root(chain).ok()?;
+        if is_newer {
+            self.manifests.clear();
+        }
+        Some(is_newer)
     }
 
     pub(super) fn verify(&mut self, signed: &SignedManifest) -> Option<VerifiedManifest> {

@@ -10,10 +10,10 @@ use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, Quorum}
 use tpir_protocol::browser_url::{BrowserUrlError, validate_browser_urls};
 use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::lookup::{
-    DirectoryContent, HeadReply, MetadataReply, MetadataUpdate, QueryOutcome, QueryReply, ServerStatus,
+    DirectoryContent, HeadReply, HeadRequest, MetadataReply, MetadataUpdate, QueryOutcome, QueryReply, ServerStatus,
 };
 use tpir_protocol::{decode, encode};
-use tpir_table::{Hash, ManifestVerifier, MatrixId, MatrixMetadata, PerMatrix, VerifiedManifest};
+use tpir_table::{Hash, MatrixId, MatrixMetadata, PerMatrix, VerifiedManifest};
 
 use super::endpoints::{EndpointPolicy, EndpointPool, Health};
 use super::manifests::ManifestCache;
@@ -84,10 +84,7 @@ impl Session {
         };
         Ok(Self(Arc::new(Mutex::new(SessionState {
             statuses: Statuses::default(),
-            verifier: ManifestCache::new(ManifestVerifier {
-                table_id: config.table_id,
-                publisher_key: config.publisher_key,
-            }),
+            verifier: ManifestCache::new(config.create_verifier()),
             matrices: PerMatrix::default(),
             slow_sources: Default::default(),
             operators: Operators::new(config.operators.iter().map(create_pool).collect::<Result<_, _>>()?),
@@ -192,8 +189,13 @@ impl SessionState {
         now: Duration,
     ) -> Vec<Request> {
         self.next_refresh_at = now + HEAD_REFRESH_INTERVAL;
+        let body = self.encode_head_request();
         let contexts = operators.iter().map(|id| self.create_context(id, None, round_id, RequestKind::Head, rng, now));
-        contexts.map(|context| Request::new(context, Bytes::new())).collect()
+        contexts.map(|context| Request::new(context, body.clone())).collect()
+    }
+
+    fn encode_head_request(&self) -> Bytes {
+        encode(&HeadRequest { root_serial: self.verifier.get_root_serial() }).into()
     }
 
     /// Counts an attempt, and returns a busy client's periodic head requests if they are due. No lookup waits for them.
@@ -209,7 +211,7 @@ impl SessionState {
                 self.operators.get_endpoints(operator).choose_probe_targets(self.statuses.get_progress_time())
             {
                 let context = RequestContext { operator, endpoint, sent_at: now, round_id, kind: RequestKind::Head };
-                requests.push(Request::new(context, Bytes::new()));
+                requests.push(Request::new(context, self.encode_head_request()));
             }
         }
         requests
@@ -264,7 +266,11 @@ impl SessionState {
     ) -> Option<(Reply, Option<ServerStatus>)> {
         match &context.kind {
             RequestKind::Head => {
-                let HeadReply { status, endpoints } = decode(body).ok()?;
+                let HeadReply { status, root_chain, endpoints } = decode(body).ok()?;
+                if self.verifier.update_root(&root_chain)? {
+                    self.matrices.records.previous_choice = None;
+                    self.matrices.index.previous_choice = None;
+                }
                 self.operators.get_endpoints(context.operator).set_advertised(&endpoints);
                 self.statuses.record_head_latency(context.operator, now.saturating_sub(context.sent_at));
                 status

@@ -57,7 +57,10 @@ impl Server {
             reports_fallbacks: self.reports_fallbacks,
         };
         let (delay, body) = match request.path.as_str() {
-            HEAD_PATH => (ROUND_TRIP, encode(&HeadReply { status, endpoints: self.endpoints.clone() })),
+            HEAD_PATH => (
+                ROUND_TRIP,
+                encode(&HeadReply { status, root_chain: Default::default(), endpoints: self.endpoints.clone() }),
+            ),
             METADATA_PATH => {
                 (ROUND_TRIP, encode(&create_metadata_reply(self.table, decode(&request.body).unwrap(), versions)))
             }

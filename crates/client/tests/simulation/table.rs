@@ -121,7 +121,13 @@ pub fn create_config() -> ClientConfig {
         ca_certificate_pem: String::new(),
     };
     let operators = OperatorId::all().map(describe_operator).collect();
-    ClientConfig { table_id: TABLE_ID, publisher_key: SIGNER.get_publisher_key(), floor_file: None, operators }
+    ClientConfig {
+        table_id: TABLE_ID,
+        publisher_key: SIGNER.get_publisher_key(),
+        root_chain: Default::default(),
+        floor_file: None,
+        operators,
+    }
 }
 
 fn build_version(table: Table, version: u64) -> Version {

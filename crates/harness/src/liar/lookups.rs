@@ -61,7 +61,12 @@ async fn handle_request(State(liar): State<Arc<Liar>>, uri: Uri, mut body: Bytes
         (Lie::FalseRanges, HEAD_PATH) => {
             let addresses = liar.node.deployment().operators.iter().map(|operator| operator.endpoints[0].clone());
             let endpoints = addresses.map(|address| Endpoint { address, weight: choose_one([0, u32::MAX]) }).collect();
-            encode(&HeadReply { status: liar.falsify_status(decode::<HeadReply>(&reply)?.status), endpoints }).into()
+            encode(&HeadReply {
+                status: liar.falsify_status(decode::<HeadReply>(&reply)?.status),
+                root_chain: Default::default(),
+                endpoints,
+            })
+            .into()
         }
         (Lie::FalseRanges, QUERY_PATH) => {
             encode_refusal(liar.falsify_status(decode::<QueryReply>(&reply)?.status), choose_refusal())
@@ -125,7 +130,11 @@ impl Liar {
                 manifests.pop_first();
             }
         }
-        Ok(if path == HEAD_PATH { encode(&HeadReply { status, endpoints: Vec::new() }).into() } else { reply })
+        Ok(if path == HEAD_PATH {
+            encode(&HeadReply { status, root_chain: Default::default(), endpoints: Vec::new() }).into()
+        } else {
+            reply
+        })
     }
 
     /// Makes `request` name a version up to 50 older, which the scan server usually still serves.

@@ -90,9 +90,9 @@ impl Manifest {
 impl SignedManifest {
     /// A failure is a wrong configuration and no damage, since the manifest has passed its checksum.
     pub fn verify(self, verifier: &ManifestVerifier) -> Result<Manifest> {
-        let (actual, expected) = (self.manifest.table_id, verifier.table_id);
+        let (actual, expected) = (self.manifest.table_id, verifier.get_root().table_id);
         ensure!(actual == expected, "the data belongs to table {actual}; expected table {expected}");
-        let key = VerifyingKey::from_bytes(&verifier.publisher_key.to_bytes())?;
+        let key = VerifyingKey::from_bytes(&verifier.get_first_root_key().to_bytes())?;
         let result = key.verify_strict(&self.manifest.to_signed_bytes(), &Signature::from_bytes(&self.signature));
         ensure!(result.is_ok(), "the deployment's publisher_key did not sign version {}", self.manifest.version);
         Ok(self.manifest)

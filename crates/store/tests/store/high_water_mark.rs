@@ -43,7 +43,9 @@ fn unsuitable_file_is_refused_and_left_unchanged() {
     fs::write(get_path("large"), [1; 10_000]).unwrap();
     fs::create_dir(get_path("empty")).unwrap();
     let get_error = |table_id, name| {
-        let store = Store::open(&get_path("empty"), ManifestVerifier { table_id, ..get_verifier() }).unwrap();
+        let store =
+            Store::open(&get_path("empty"), ManifestVerifier::new(table_id, get_verifier().get_root().root_key))
+                .unwrap();
         let Err(StoreError::HighWaterMark { reason, .. }) = store.with_high_water_mark(&get_path(name)) else {
             panic!("{name}")
         };

@@ -133,7 +133,8 @@ fn missing_locked_and_foreign_directories_are_refused() {
     assert!(!missing_path.exists());
     assert!(matches!(open_store(directory.path()), Err(StoreError::Locked(_))));
     drop(store);
-    let result = Store::open(directory.path(), ManifestVerifier { table_id: TableId([9; 16]), ..get_verifier() });
+    let result =
+        Store::open(directory.path(), ManifestVerifier::new(TableId([9; 16]), get_verifier().get_root().root_key));
     assert!(matches!(result, Err(StoreError::WrongTable { .. })));
     table.assert_equals_view(&open_store(directory.path()).unwrap().get_view().unwrap());
 }

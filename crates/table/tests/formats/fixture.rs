@@ -14,7 +14,7 @@ pub fn create_signer() -> ManifestSigner {
 }
 
 pub fn create_verifier() -> ManifestVerifier {
-    ManifestVerifier { table_id: TABLE_ID, publisher_key: create_signer().get_publisher_key() }
+    ManifestVerifier::new(TABLE_ID, create_signer().get_publisher_key())
 }
 
 pub fn store_record(index: u64, value_bytes: usize) -> StoredRecord {

@@ -5,5 +5,6 @@ mod directory;
 mod fixture;
 mod geometry;
 mod merkle;
+mod root;
 mod row;
 mod version;

@@ -112,8 +112,8 @@ fn only_the_exact_bytes_from_the_trusted_key_for_this_table_verify() {
         assert!(verifier.verify(&altered.into()).is_err() && verifier.verify(&bytes[..index].to_vec().into()).is_err());
     }
     let forged = ManifestSigner::new(SigningKey::from_bytes(&[4; 32])).sign((*manifest).clone()).unwrap();
-    assert_eq!(verifier.verify(forged.signed()), Err(TableError::UnknownSigningKey));
-    let other_table = ManifestVerifier { table_id: TableId([0; 16]), ..verifier };
+    assert_eq!(verifier.verify(forged.signed()), Err(TableError::UnknownSigningKey { root_serial: 0 }));
+    let other_table = ManifestVerifier::new(TableId([0; 16]), create_signer().get_publisher_key());
     assert!(matches!(other_table.verify(manifest.signed()), Err(TableError::WrongTable { .. })));
 }
 

@@ -81,7 +81,7 @@ impl<'a> CrashingNode<'a> {
     /// Opening the store verifies every row.
     #[track_caller]
     fn assert_has_migrated_table(&self, step: usize) {
-        let view = Store::open(&self.get_data_directory(), self.verifier).and_then(|store| store.get_view());
+        let view = Store::open(&self.get_data_directory(), self.verifier.clone()).and_then(|store| store.get_view());
         let record = view.and_then(|view| view.read_record(MatrixId::Records, b"unkeyed"));
         let record = record.unwrap_or_else(|error| panic!("step {step}: {error}"));
         assert_eq!(record.unwrap().value, b"last edit", "step {step}");

@@ -1,0 +1,124 @@
+//! Recovery from leaked keys, as `docs/runbook.md` describes it.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tpir_deploy::Role;
+use tpir_net::{HttpClient, Identity, TlsClientConfig};
+use tpir_protocol::deployment::Deployment;
+use tpir_protocol::encode;
+use tpir_protocol::replication::{HEAD_PATH, HeadRequest};
+use tpir_table::{ManifestSigner, TableError};
+use tpir_testing::{fetch_metric, wait_until};
+
+use crate::fixture::{Fixture, get_metrics_address};
+use crate::load::run_under_load;
+use crate::scan_client::ScanClient;
+
+fn wait_for_root_serial(fixture: &Fixture, serial: u32) {
+    for process in fixture.list_processes() {
+        wait_until("the node has the root document", || {
+            fetch_metric(get_metrics_address(&process), "tpir_root_serial") == Some(serial.into())
+        });
+    }
+}
+
+fn load_deployment(fixture: &Fixture) -> Deployment {
+    tpir_net::load_toml(&fixture.get_path("keys/owner/deployment.toml")).unwrap()
+}
+
+#[test]
+fn signing_and_root_keys_rotate_under_load_without_a_refusal() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let old_key = tpir_publisher::load_signing_key(&fixture.get_path("keys/owner/signing.key")).unwrap();
+    fs::rename(fixture.get_path("keys/owner/root.key"), fixture.get_path("offline.key")).unwrap();
+    fixture.assert_usage_error("owner rotate-signing-key --keys keys/owner", "--root-key");
+    run_under_load(&fixture, || {
+        fixture.run_command("owner rotate-root-key --keys keys/owner --root-key offline.key --new-root-key new.key");
+        fixture
+            .assert_usage_error("owner rotate-signing-key --keys keys/owner --root-key offline.key", "not the current");
+        fixture.run_command("owner rotate-signing-key --keys keys/owner --root-key new.key");
+        // This operator learns the document from the other nodes.
+        fixture.kill_operators(&[7]);
+        fixture.run_command("owner publish --keys keys/owner");
+        for publisher in fixture.list_processes().iter().filter(|process| process.role == Role::Publisher) {
+            fs::copy(fixture.get_path("keys/owner/signing.key"), publisher.directory.join("signing.key")).unwrap();
+            fixture.stop_processes(Signal::TERM, |process| process.name == publisher.name);
+            fixture.start_cluster("");
+        }
+        let version = fixture.put_value("rotated", b"value");
+        fixture.run_command(&format!(
+            "owner retire-signing-keys --keys keys/owner --root-key new.key --last-version {version}"
+        ));
+        wait_until("every operator serves a version of the new key", || {
+            fixture.create_command("owner publish --keys keys/owner").output().unwrap().status.success()
+        });
+        wait_for_root_serial(&fixture, 4);
+    });
+
+    // No node's deployment file and no reader's configuration has changed.
+    fixture.stop_processes(Signal::KILL, |_| true);
+    fixture.start_cluster("");
+    assert_eq!(fixture.get_value("rotated", fixture.put_value("other", b"")), b"value");
+    fixture.write_file("client.toml", fixture.read_file("keys/owner/client.toml"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let manifest = runtime.block_on(async { ScanClient::new(&fixture).fetch_snapshot(1).await.manifest });
+    let forged = ManifestSigner::new(old_key).sign((*manifest).clone()).unwrap();
+    let result = load_deployment(&fixture).create_verifier().verify(forged.signed());
+    assert!(matches!(result, Err(TableError::UnauthorizedSigningKey { .. })));
+}
+
+#[test]
+fn a_key_is_not_retired_while_an_operator_serves_its_version() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.assert_usage_error("owner retire-signing-keys --keys keys/owner --last-version 9", "rotate-signing-key");
+    fixture.run_command("owner rotate-signing-key --keys keys/owner");
+    fixture.run_command("owner retire-signing-keys --keys keys/owner --last-version 1000");
+    fixture.assert_usage_error("owner publish --keys keys/owner", "readers would reject");
+    fixture.get_value("key-0", 0);
+}
+
+#[test]
+fn a_revoked_publisher_certificate_loses_its_open_connections_and_gets_no_new_one() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let (publisher, deployment) = (fixture.find_process("publisher-1"), load_deployment(&fixture));
+    let leaked = Identity::load(&publisher.load_config().unwrap().get_node_config().identity).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let mirror = &deployment.operators[0];
+    let targets = [
+        (&deployment.publishers[0], &deployment.owner_ca_certificate_pem),
+        (&mirror.mirror_address, &mirror.ca_certificate_pem),
+    ];
+    let clients =
+        targets.map(|(address, ca)| HttpClient::new(address, &TlsClientConfig::new(ca, Some(&leaked)).unwrap()));
+    let is_served = |client: &HttpClient| {
+        runtime.block_on(client.post(HEAD_PATH, encode(&HeadRequest::default()).into(), 4096)).is_ok()
+    };
+    assert!(clients.iter().all(is_served));
+    drop(_context);
+
+    run_under_load(&fixture, || {
+        fixture.run_command("node renew --dir publisher-1 --keys keys/owner");
+        publisher.send_signal(Signal::HUP).unwrap();
+        fixture.run_command("owner revoke-certificate --keys keys/owner publisher-1/previous.crt");
+        fixture.run_command("owner publish --keys keys/owner");
+        wait_for_root_serial(&fixture, 2);
+    });
+    assert!(!clients.iter().chain(&clients).any(is_served));
+    // Edits now need the renewed replica.
+    fixture.stop_processes(Signal::KILL, |process| process.name == "publisher-0");
+    fixture.put_value("after", b"value");
+    assert!(fixture.read_file("keys/owner/editor.toml").contains("revoked_node_keys"));
+}
+
+#[test]
+fn an_editor_sends_no_token_to_a_revoked_publisher() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    for index in 0..3 {
+        fixture.run_command(&format!("owner revoke-certificate --keys keys/owner publisher-{index}/node.crt"));
+    }
+    fixture.assert_usage_error("owner revoke-certificate --keys keys/owner publisher-0/node.crt", "revoked already");
+    let output = fixture.assert_exit_code("put key --value text --timeout 1 --config keys/owner/editor.toml", 3);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("certificate is revoked"), "{output:?}");
+}

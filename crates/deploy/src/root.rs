@@ -1,0 +1,131 @@
+//! Changes that the root key signs. They need no network.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use tpir_net::{hash_certificate_key, load_certificate};
+use tpir_node::PeerVerifier;
+use tpir_protocol::deployment::{Deployment, EditorConfig, OperatorDescriptor};
+use tpir_publisher::load_signing_key;
+use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
+
+use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
+use crate::files::{FileMode, write_text, write_toml};
+
+/// A new key may sign this many versions: centuries at the production rate.
+const DELEGATED_VERSION_COUNT: u64 = 1 << 36;
+
+/// The owner's key directory with its root key. Each change signs the next root document and rewrites the public files.
+pub struct RootSigner {
+    key_directory: PathBuf,
+    root_key: SigningKey,
+    pub(crate) deployment: Deployment,
+    document: RootDocument,
+}
+
+impl RootSigner {
+    /// By default the root key is `root.key`, or `signing.key` in a deployment that has only ever had one key.
+    pub fn open(key_directory: &Path, root_key_file: Option<&Path>) -> Result<Self> {
+        let deployment: Deployment = tpir_net::load_toml(&key_directory.join(DEPLOYMENT))?;
+        let document = deployment.verify_root()?;
+        let is_root_online =
+            document.delegations.iter().any(|entry| entry.key == document.root_key && !entry.is_retired);
+        let default_path = key_directory.join(if is_root_online { SIGNING_KEY } else { ROOT_KEY });
+        let path = root_key_file.unwrap_or(&default_path);
+        let root_key =
+            load_signing_key(path).context("this change needs the root key; name its file with --root-key")?;
+        ensure!(PublisherKey::from(&root_key) == document.root_key, "{} is not the current root key", path.display());
+        Ok(Self { key_directory: key_directory.into(), root_key, deployment, document })
+    }
+
+    /// Writes the first root document and a signing key for `deployment`, whose `publisher_key` is that of `root_key`.
+    pub(crate) fn initialize(key_directory: &Path, root_key: SigningKey, deployment: Deployment) -> Result<()> {
+        write_key(&key_directory.join(ROOT_KEY), &root_key)?;
+        let document = RootDocument { delegations: Vec::new(), ..deployment.verify_root()? };
+        Self { key_directory: key_directory.into(), root_key, deployment, document }.rotate_signing_key().map(drop)
+    }
+
+    /// Replaces `signing.key` with a new key. The old keys stay valid until they are retired. Returns the new serial.
+    pub fn rotate_signing_key(mut self) -> Result<u64> {
+        ensure!(
+            self.document.delegations.iter().all(|entry| entry.key != self.document.root_key),
+            "the signing key is also the root key; run `tpir owner rotate-root-key` first"
+        );
+        let (key, path) = (generate_key(), self.key_directory.join(SIGNING_KEY));
+        let retired = self.document.delegations.iter().filter(|entry| entry.is_retired);
+        let first_version = retired.map(|entry| entry.last_version).max().unwrap_or(0).saturating_add(1);
+        let last_version = first_version.saturating_add(DELEGATED_VERSION_COUNT - 1);
+        self.document.delegations.push(Delegation {
+            key: (&key).into(),
+            first_version,
+            last_version,
+            is_retired: false,
+        });
+        // If this stops in between, a repetition replaces the key that no document names.
+        write_key(&path, &key)?;
+        self.commit()
+    }
+
+    /// Ends the range of every key but the newest at `last_version`, and makes readers reject those keys.
+    pub fn retire_signing_keys(mut self, last_version: u64) -> Result<u64> {
+        let (_, older) =
+            self.document.delegations.split_last_mut().context("the root document names no signing key")?;
+        let mut active = older.iter_mut().filter(|entry| !entry.is_retired).peekable();
+        ensure!(active.peek().is_some(), "only the newest key is valid; run `tpir owner rotate-signing-key` first");
+        active.for_each(|entry| (entry.last_version, entry.is_retired) = (entry.last_version.min(last_version), true));
+        self.commit()
+    }
+
+    /// Hands over to a new root key, which it writes to `path`.
+    pub fn rotate_root_key(mut self, path: &Path) -> Result<u64> {
+        ensure!(!path.exists(), "{} exists already; name a new file", path.display());
+        let key = generate_key();
+        write_key(path, &key)?;
+        self.document.root_key = (&key).into();
+        self.commit_with_root(&key)
+    }
+
+    /// Revokes the key of the node certificate in `path`.
+    pub fn revoke_certificate(mut self, path: &Path) -> Result<u64> {
+        let certificate = load_certificate(path)?;
+        let issuer = PeerVerifier::new(&self.deployment)?.identify_issuer(&certificate);
+        issuer.with_context(|| format!("{} is not a valid node certificate", path.display()))?;
+        let key = hash_certificate_key(&certificate)?;
+        if self.document.revoked_node_keys.contains(&key) {
+            bail!("{} is revoked already", path.display());
+        }
+        self.document.revoked_node_keys.push(key);
+        self.commit()
+    }
+
+    pub(crate) fn commit(self) -> Result<u64> {
+        let root_key = self.root_key.clone();
+        self.commit_with_root(&root_key)
+    }
+
+    fn commit_with_root(self, next_root_key: &SigningKey) -> Result<u64> {
+        let Self { key_directory, root_key, mut deployment, mut document } = self;
+        document.serial += 1;
+        document.operator_hashes = deployment.operators.iter().map(OperatorDescriptor::compute_hash).collect();
+        deployment.root_chain = deployment.root_chain.append(&document, &root_key, next_root_key);
+        deployment.verify_root()?;
+
+        write_toml(&key_directory.join(DEPLOYMENT), &deployment, FileMode::Public)?;
+        let client_config = deployment.to_client_config(Some("client.floor".into()));
+        write_toml(&key_directory.join(CLIENT_CONFIG), &client_config, FileMode::Public)?;
+        let editor_path = key_directory.join(EDITOR_CONFIG);
+        if !document.revoked_node_keys.is_empty() && editor_path.exists() {
+            let token = tpir_net::load_toml::<EditorConfig>(&editor_path)?.token;
+            write_toml(&editor_path, &deployment.to_editor_config(token), FileMode::Secret)?;
+        }
+        Ok(document.serial)
+    }
+}
+
+pub(crate) fn generate_key() -> SigningKey {
+    SigningKey::from_bytes(&rand::random())
+}
+
+fn write_key(path: &Path, key: &SigningKey) -> Result<()> {
+    write_text(path, &hex::encode(key.as_bytes()), FileMode::Secret)
+}

@@ -1,0 +1,36 @@
+//! Revoked node certificates.
+
+use std::collections::HashSet;
+
+use rustls::pki_types::CertificateDer;
+use rustls::server::ParsedCertificate;
+use tokio::sync::watch;
+
+/// The hash of a certificate's public key. Unlike the certificate's bytes, the holder cannot vary it.
+pub type KeyHash = [u8; 32];
+
+/// A set of revoked keys that can change while connections are open. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct Revocations(watch::Sender<HashSet<KeyHash>>);
+
+impl Revocations {
+    pub fn new(keys: impl IntoIterator<Item = KeyHash>) -> Self {
+        Self(watch::Sender::new(keys.into_iter().collect()))
+    }
+
+    pub fn replace_keys(&self, keys: impl IntoIterator<Item = KeyHash>) {
+        self.0.send_replace(keys.into_iter().collect());
+    }
+
+    pub fn contains(&self, key: &KeyHash) -> bool {
+        self.0.borrow().contains(key)
+    }
+
+    pub async fn wait_until_revoked(&self, key: &KeyHash) {
+        self.0.subscribe().wait_for(|keys| keys.contains(key)).await.expect("self holds the sender");
+    }
+}
+
+pub fn hash_certificate_key(certificate: &CertificateDer) -> Result<KeyHash, rustls::Error> {
+    Ok(blake3::hash(&ParsedCertificate::try_from(certificate)?.subject_public_key_info()).into())
+}

@@ -1,0 +1,141 @@
+//! The newest root document that this node knows, and its exchange with other nodes.
+
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tpir_net::{HttpClient, Revocations};
+use tpir_protocol::deployment::Deployment;
+use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
+use tpir_protocol::{decode, encode};
+use tpir_table::{ManifestVerifier, RootChain};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct RootState {
+    pub verifier: ManifestVerifier,
+    pub revocations: Revocations,
+    pub serial: Gauge,
+    /// Held while an update is checked, written and applied.
+    file: Mutex<Option<PathBuf>>,
+    /// With whether its operators are the signed ones.
+    update: Mutex<(RootUpdate, bool)>,
+}
+
+impl RootState {
+    pub fn new(deployment: &Deployment) -> Result<Self> {
+        let update = RootUpdate { chain: deployment.root_chain.clone(), operators: deployment.operators.clone() };
+        let state = Self {
+            verifier: ManifestVerifier::new(deployment.table_id, deployment.publisher_key).accept_retired_keys(),
+            revocations: Revocations::default(),
+            serial: Gauge::default(),
+            file: Mutex::default(),
+            update: Mutex::new((update.clone(), false)),
+        };
+        // A deployment file may give other addresses than the signed ones. The node then passes on only later updates.
+        let is_signed_list = update.verify(&state.verifier.get_root()).is_ok();
+        state.apply_update(update, is_signed_list).context("cannot use the deployment file's root_chain")?;
+        Ok(state)
+    }
+
+    /// Adopts the update in the file at `path`, if there is one, and writes later updates to it. Blocks.
+    pub fn attach_file(&self, path: PathBuf) -> Result<()> {
+        let load = || match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            bytes => self.adopt_update(decode(&bytes?)?),
+        };
+        load().with_context(|| {
+            format!("cannot load {}; install the owner's newest deployment file, then delete it", path.display())
+        })?;
+        *self.file.lock() = Some(path);
+        Ok(())
+    }
+
+    pub fn get_chain_after(&self, serial: u64) -> RootChain {
+        if self.verifier.get_root().serial > serial { self.update.lock().0.chain.clone() } else { RootChain::default() }
+    }
+
+    pub fn build_router(self: Arc<Self>) -> Router {
+        let route = post(exchange_root).layer(DefaultBodyLimit::max(MAX_ROOT_MESSAGE_BYTES));
+        Router::new().route(ROOT_PATH, route).with_state(self)
+    }
+
+    /// Adopts every newer document that `source` learns. Never returns.
+    pub async fn follow_source(self: Arc<Self>, source: HttpClient) {
+        loop {
+            if let Err(error) = self.clone().poll_source(&source).await {
+                tracing::debug!(
+                    source = source.address(),
+                    error = format!("{error:#}"),
+                    "cannot poll the root document"
+                );
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn poll_source(self: Arc<Self>, source: &HttpClient) -> Result<()> {
+        let request = encode(&RootRequest { serial: self.verifier.get_root().serial, update: None });
+        let reply = timeout(POLL_TIMEOUT, source.post(ROOT_PATH, request.into(), MAX_ROOT_MESSAGE_BYTES)).await??;
+        let Some(update) = decode::<RootReply>(&reply)?.update else { return Ok(()) };
+        spawn_blocking(move || self.adopt_update(update)).await?
+    }
+
+    /// The update is durable before it is applied, since the store may then keep versions that only it verifies.
+    fn adopt_update(&self, update: RootUpdate) -> Result<()> {
+        let file = self.file.lock();
+        let Some(document) = update.verify(&self.verifier.get_root())? else { return Ok(()) };
+        if let Some(path) = &*file {
+            replace_file(path, &encode(&update)).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        tracing::info!(serial = document.serial, "adopted a root document");
+        self.apply_update(update, true)
+    }
+
+    fn apply_update(&self, update: RootUpdate, is_signed_list: bool) -> Result<()> {
+        let mut current = self.update.lock();
+        self.verifier.update_root(&update.chain)?;
+        let document = self.verifier.get_root();
+        self.revocations.replace_keys(document.revoked_node_keys.iter().copied());
+        self.serial.set(document.serial as i64);
+        *current = (update, is_signed_list);
+        Ok(())
+    }
+}
+
+async fn exchange_root(State(state): State<Arc<RootState>>, body: Bytes) -> Result<Vec<u8>, (StatusCode, String)> {
+    let exchange = async {
+        let request: RootRequest = decode(&body)?;
+        if let Some(update) = request.update {
+            let state = state.clone();
+            spawn_blocking(move || state.adopt_update(update)).await??;
+        }
+        let serial = state.verifier.get_root().serial;
+        let update = (serial > request.serial)
+            .then(|| state.update.lock().clone())
+            .and_then(|(update, is_signed_list)| is_signed_list.then_some(update));
+        anyhow::Ok(encode(&RootReply { serial, update }))
+    };
+    exchange.await.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))
+}
+
+fn replace_file(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let directory = std::path::absolute(path)?.with_file_name("");
+    let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    std::fs::File::open(directory)?.sync_all()
+}

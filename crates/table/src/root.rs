@@ -1,0 +1,127 @@
+//! Root documents: the owner's offline statement of which keys and operators to trust, after the model of TUF.
+
+use ed25519_dalek::{SIGNATURE_LENGTH, Signer, SigningKey};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::ByteBuf;
+
+use crate::{Hash, PublisherKey, TableError, TableId, serialize};
+
+const MAGIC: &[u8] = b"tpir root document 2";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootDocument {
+    pub table_id: TableId,
+    /// Rises with each document. Zero is the unsigned document of [`Self::from_single_key`].
+    pub serial: u64,
+    /// The key that signs the next document.
+    pub root_key: PublisherKey,
+    pub delegations: Vec<Delegation>,
+    /// The hash of each operator's descriptor, in order of id.
+    pub operator_hashes: Vec<Hash>,
+    /// The hashes of the public keys of revoked node certificates.
+    pub revoked_node_keys: Vec<Hash>,
+}
+
+/// The versions that one key may sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegation {
+    pub key: PublisherKey,
+    pub first_version: u64,
+    pub last_version: u64,
+    /// Readers reject a retired key. Nodes accept it within its range, since they store and copy old versions.
+    pub is_retired: bool,
+}
+
+/// The documents that changed the root key, then the newest one. Each is followed by the signatures of the previous
+/// root key and of its own. Hexadecimal in text formats.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RootChain(Vec<ByteBuf>);
+
+impl RootDocument {
+    /// Returns what a configuration without a chain trusts: `key` as the root, and for every version.
+    pub fn from_single_key(table_id: TableId, key: PublisherKey) -> Self {
+        Self {
+            table_id,
+            serial: 0,
+            root_key: key,
+            delegations: vec![Delegation { key, first_version: 0, last_version: u64::MAX, is_retired: false }],
+            operator_hashes: Vec::new(),
+            revoked_node_keys: Vec::new(),
+        }
+    }
+
+    /// Returns the newest document of `chain` if it is newer than this one, after checking every step towards it.
+    pub fn verify_successor(&self, chain: &RootChain) -> Result<Option<Self>, TableError> {
+        if serialize(&chain.0).len() > RootChain::MAX_BYTES {
+            return Err(TableError::InvalidRootChain("it exceeds the size limit"));
+        }
+        let mut newest = None;
+        for signed in &chain.0 {
+            let (current, (document, message, signatures)) = (newest.as_ref().unwrap_or(self), split_document(signed)?);
+            if document.serial <= current.serial {
+                continue;
+            }
+            if document.table_id != self.table_id {
+                return Err(TableError::WrongTable { expected: self.table_id, actual: document.table_id });
+            }
+            for (key, signature) in [current.root_key, document.root_key].iter().zip(signatures) {
+                let result = key.verify_signature(message, signature);
+                result
+                    .map_err(|_| TableError::InvalidRootChain("a document lacks the trusted root key's signature"))?;
+            }
+            newest = Some(document);
+        }
+        Ok(newest)
+    }
+}
+
+impl RootChain {
+    pub const MAX_BYTES: usize = 64 << 10;
+
+    /// Returns the chain that ends in `document`. `previous_root` is the root key so far, and `root` the document's.
+    pub fn append(&self, document: &RootDocument, previous_root: &SigningKey, root: &SigningKey) -> Self {
+        // A document that its own root key signed twice changed no root key, so no reader needs it any more.
+        let changes_root = |signed: &&ByteBuf| split_document(signed).is_ok_and(|(_, _, [old, new])| old != new);
+        let message = [MAGIC, &serialize(document)].concat();
+        let signatures = [previous_root, root].map(|key| key.sign(&message).to_bytes());
+        let signed = [&message, signatures.as_flattened()].concat();
+        Self(self.0.iter().filter(changes_root).cloned().chain([signed.into()]).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+type Signatures = [[u8; SIGNATURE_LENGTH]; 2];
+
+/// Returns the unverified document, the signed bytes and the signatures.
+fn split_document(signed: &[u8]) -> Result<(RootDocument, &[u8], &Signatures), TableError> {
+    let split = || {
+        let (message, signatures) = signed.split_at_checked(signed.len().checked_sub(size_of::<Signatures>())?)?;
+        let document = postcard::from_bytes(message.strip_prefix(MAGIC)?).ok()?;
+        Some((document, message, signatures.as_chunks().0.try_into().ok()?))
+    };
+    split().ok_or(TableError::InvalidRootChain("a document is malformed"))
+}
+
+impl Serialize for RootChain {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            hex::serialize(serialize(&self.0), serializer)
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for RootChain {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Vec::deserialize(deserializer).map(Self);
+        }
+        let bytes: Vec<u8> = hex::deserialize(deserializer)?;
+        postcard::from_bytes(&bytes).map(Self).map_err(|_| D::Error::custom("root_chain is truncated or malformed"))
+    }
+}
