@@ -119,6 +119,6 @@ fn an_editor_sends_no_token_to_a_revoked_publisher() {
         fixture.run_command(&format!("owner revoke-certificate --keys keys/owner publisher-{index}/node.crt"));
     }
     fixture.assert_usage_error("owner revoke-certificate --keys keys/owner publisher-0/node.crt", "revoked already");
-    let output = fixture.assert_exit_code("put key --value text --timeout 1 --config keys/owner/editor.toml", 3);
+    let output = fixture.assert_exit_code("put key --value text --config keys/owner/editor.toml", 3);
     assert!(String::from_utf8_lossy(&output.stderr).contains("certificate is revoked"), "{output:?}");
 }
