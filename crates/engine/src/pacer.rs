@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 /// A matrix uses at most this fraction of the cores, unless its pass would then exceed the target duration.
 const PACED_CPU_FRACTION: f64 = 0.25;
+/// A pass may take this many times the target duration, rather than use more than `max_cpu_fraction` of the cores.
+const MAX_PASS_EXTENSION: u32 = 2;
 /// A pass takes at least this fraction of the target duration, so that a small matrix does not use that much.
 const MIN_PASS_FRACTION: f64 = 0.1;
 /// Idle time earns credit for up to this many target passes, so that occasional queries run at full speed.
@@ -29,6 +31,7 @@ pub(crate) struct Step {
 pub(crate) struct Pacer {
     target_pass_duration: Duration,
     cores_per_stripe: f64,
+    max_cpu_fraction: f64,
     due_at: Instant,
     /// The time that this pass has spent running, or due and waiting for a thread. Pacing does not affect it.
     pass_busy_time: Duration,
@@ -38,9 +41,17 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(target_pass_duration: Duration, cores_per_stripe: f64, now: Instant) -> Self {
+    pub fn new(target_pass_duration: Duration, cores_per_stripe: f64, max_cpu_fraction: f64, now: Instant) -> Self {
         let (pass_busy_time, query_cost) = Default::default();
-        Self { target_pass_duration, cores_per_stripe, due_at: now, pass_busy_time, pass_cost: 0.0, query_cost }
+        Self {
+            target_pass_duration,
+            cores_per_stripe,
+            max_cpu_fraction,
+            due_at: now,
+            pass_busy_time,
+            pass_cost: 0.0,
+            query_cost,
+        }
     }
 
     pub fn due_at(&self) -> Instant {
@@ -54,12 +65,13 @@ impl Pacer {
 
     /// Records a step that could have started at `ready_at`, had a thread been free.
     pub fn record_step(&mut self, step: Step, ready_at: Instant, started_at: Instant, finished_at: Instant) {
-        let max_interval = self.target_pass_duration.mul_f64(step.row_fraction);
-        let interval = (finished_at - started_at).div_f64(self.cores_per_stripe * PACED_CPU_FRACTION);
-        let earliest_due_at =
-            finished_at.checked_sub(MAX_IDLE_CREDIT * self.target_pass_duration).unwrap_or(self.due_at);
-        self.due_at =
-            self.due_at.max(earliest_due_at) + interval.clamp(max_interval.mul_f64(MIN_PASS_FRACTION), max_interval);
+        let target_interval = self.target_pass_duration.mul_f64(step.row_fraction);
+        let busy_interval = (finished_at - started_at).div_f64(self.cores_per_stripe);
+        let interval = (busy_interval.div_f64(PACED_CPU_FRACTION))
+            .clamp(target_interval.mul_f64(MIN_PASS_FRACTION), target_interval)
+            .max(busy_interval.div_f64(self.max_cpu_fraction).min(MAX_PASS_EXTENSION * target_interval));
+        let earliest_due_at = finished_at.checked_sub(MAX_IDLE_CREDIT * self.target_pass_duration);
+        self.due_at = self.due_at.max(earliest_due_at.unwrap_or(self.due_at)) + interval;
 
         self.pass_busy_time += finished_at - ready_at;
         self.pass_cost += step.row_fraction * step.batch_cost.max(MEMORY_BOUND_BATCH_COST) as f64;
@@ -84,9 +96,12 @@ mod tests {
     }
 
     impl Simulation {
-        fn new() -> Self {
+        fn new(max_cpu_fraction: f64) -> Self {
             let start = Instant::now();
-            Self { pacer: Pacer::new(Duration::from_millis(80), 1.0, start), now: start + Duration::from_secs(60) }
+            Self {
+                pacer: Pacer::new(Duration::from_millis(80), 1.0, max_cpu_fraction, start),
+                now: start + Duration::from_secs(60),
+            }
         }
 
         /// Returns the duration in ms of a pass that needs `cpu_ms`.
@@ -105,8 +120,10 @@ mod tests {
 
     #[test]
     fn a_lone_pass_runs_at_once_and_continuous_ones_are_paced_up_to_the_target() {
-        for (cpu_ms, expected_ms) in [(1, 8), (10, 40), (30, 80), (79, 80), (200, 200)] {
-            let mut simulation = Simulation::new();
+        let dedicated = [(1, 8), (10, 40), (30, 80), (79, 80), (200, 200)].map(|case| (1.0, case));
+        let shared = [(10, 40), (30, 80), (50, 100), (100, 160), (200, 200)].map(|case| (0.5, case));
+        for (max_cpu_fraction, (cpu_ms, expected_ms)) in dedicated.into_iter().chain(shared) {
+            let mut simulation = Simulation::new(max_cpu_fraction);
             assert_eq!(simulation.run_pass(cpu_ms, 1), cpu_ms);
             assert_eq!((0..400).map(|_| simulation.run_pass(cpu_ms, 1)).last(), Some(expected_ms));
         }
@@ -114,7 +131,7 @@ mod tests {
 
     #[test]
     fn the_query_cost_excludes_pacing_and_follows_a_pause_only_briefly() {
-        let mut simulation = Simulation::new();
+        let mut simulation = Simulation::new(1.0);
         for (cpu_ms, batch_cost, expected_us) in
             [(16, 1, 125), (30, 300, 100), (30, 300, 100), (2030, 300, 200), (30, 300, 100), (400, 4000, 100)]
         {

@@ -104,7 +104,12 @@ impl Stripe {
         let tier_count = if has_proof { TIER_COUNT } else { 0 };
         let cores_per_stripe = settings.core_count / f64::from(columns.count);
         Self {
-            pacer: Pacer::new(settings.target_pass_duration, cores_per_stripe, Instant::now()),
+            pacer: Pacer::new(
+                settings.target_pass_duration,
+                cores_per_stripe,
+                settings.max_cpu_fraction,
+                Instant::now(),
+            ),
             statistics,
             rows: Section::new(settings.kernel, columns),
             tiers: (0..tier_count).map(|_| Section::new(settings.kernel, Shard::WHOLE)).collect(),

@@ -30,6 +30,7 @@ pub(crate) fn create_settings() -> EngineSettings {
         shard: SHARD,
         thread_count: 1,
         core_count: 1.0,
+        max_cpu_fraction: 1.0,
         target_pass_duration: Duration::from_millis(1),
     }
 }

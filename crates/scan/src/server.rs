@@ -28,8 +28,10 @@ use crate::routes::{create_router, get_status};
 
 /// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. An I/O
 /// thread that runs out of work therefore waits this long before it polls again.
-const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(4);
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_BUSY_QUERY_COUNT: i64 = 32;
+/// The rest of `core_share` is for connections, and for the host's other processes.
+const SHARED_HOST_CPU_FRACTION: f64 = 0.5;
 const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
 
 /// Runs a scan server until it is told to shut down.
@@ -122,7 +124,8 @@ fn create_engine_settings(scan: &ScanSettings, target_pass_duration: Duration) -
     let kernel = scan.kernel.as_deref().map_or_else(|| Ok(Kernel::detect()), str::parse)?;
     let thread_count: u32 = scan.thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get().try_into()?;
     let core_count = scan.core_share.unwrap_or(f64::INFINITY).min(thread_count.into());
-    Ok(EngineSettings { kernel, shard, thread_count, core_count, target_pass_duration })
+    let max_cpu_fraction = scan.core_share.map_or(1.0, |_| SHARED_HOST_CPU_FRACTION);
+    Ok(EngineSettings { kernel, shard, thread_count, core_count, max_cpu_fraction, target_pass_duration })
 }
 
 fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {
