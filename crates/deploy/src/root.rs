@@ -12,9 +12,6 @@ use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
 use crate::files::{FileMode, write_text, write_toml};
 
-/// A new key may sign this many versions: centuries at the production rate.
-const DELEGATED_VERSION_COUNT: u64 = 1 << 36;
-
 /// The owner's key directory with its root key. Each change signs the next root document and rewrites the public files.
 pub struct RootSigner {
     key_directory: PathBuf,
@@ -52,15 +49,9 @@ impl RootSigner {
             "the signing key is also the root key; run `tpir owner rotate-root-key` first"
         );
         let (key, path) = (generate_key(), self.key_directory.join(SIGNING_KEY));
-        let retired = self.document.delegations.iter().filter(|entry| entry.is_retired);
-        let first_version = retired.map(|entry| entry.last_version).max().unwrap_or(0).saturating_add(1);
-        let last_version = first_version.saturating_add(DELEGATED_VERSION_COUNT - 1);
-        self.document.delegations.push(Delegation {
-            key: (&key).into(),
-            first_version,
-            last_version,
-            is_retired: false,
-        });
+        // Retirement ends the range. A forced recovery skips many version numbers, so no earlier end is safe.
+        let delegation = Delegation { key: (&key).into(), first_version: 1, last_version: u64::MAX, is_retired: false };
+        self.document.delegations.push(delegation);
         // If this stops in between, a repetition replaces the key that no document names.
         write_key(&path, &key)?;
         self.commit()

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 use tpir_net::{HttpClient, TlsClientConfig};
@@ -19,8 +19,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Publication {
     pub serial: u64,
-    /// Each node's address, and the serial that it holds now.
-    pub nodes: Vec<(String, Result<u64>)>,
+    /// The number of publishers and mirrors that hold the document now.
+    pub store_count: usize,
+    /// Each node's address, and whether it holds the document now.
+    pub nodes: Vec<(String, Result<()>)>,
 }
 
 /// Offers the deployment file's root document to every listed node. Nodes pass it on to those that miss it.
@@ -28,7 +30,8 @@ pub struct Publication {
 /// Unless `is_forced`, fails first if readers would then reject a version that an operator serves.
 pub async fn publish_root(key_directory: &Path, is_forced: bool) -> Result<Publication> {
     let deployment: Deployment = tpir_net::load_toml(&key_directory.join(DEPLOYMENT))?;
-    let serial = deployment.verify_root()?.serial;
+    let document = deployment.verify_root()?;
+    let serial = document.serial;
     let create_clients = |ca_certificate_pem: &str, addresses: &[String]| -> Result<Vec<HttpClient>> {
         let tls = TlsClientConfig::new(ca_certificate_pem, None)?;
         Ok(addresses.iter().map(|address| HttpClient::new(address, &tls)).collect())
@@ -45,13 +48,20 @@ pub async fn publish_root(key_directory: &Path, is_forced: bool) -> Result<Publi
     }
     let update = RootUpdate { chain: deployment.root_chain, operators: deployment.operators };
     let request = encode(&RootRequest { serial, update: Some(update) });
-    let send_update = async |client: &HttpClient| -> Result<u64> {
+    let send_update = async |client: &HttpClient| -> Result<()> {
         let reply = client.post(ROOT_PATH, request.clone().into(), MAX_ROOT_MESSAGE_BYTES);
-        Ok(decode::<RootReply>(&timeout(REQUEST_TIMEOUT, reply).await.context("no reply")??)?.serial)
+        let reply: RootReply = decode(&timeout(REQUEST_TIMEOUT, reply).await.context("no reply")??)?;
+        ensure!(
+            reply.document_hash == document.compute_hash(),
+            "holds another root document, with serial {}; this deployment file is outdated",
+            reply.serial
+        );
+        Ok(())
     };
     let clients = stores.iter().chain(&scan_servers);
     let nodes = join_all(clients.map(async |client| (client.address().to_owned(), send_update(client).await))).await;
-    Ok(Publication { serial, nodes })
+    let store_count = nodes[..stores.len()].iter().filter(|(_, result)| result.is_ok()).count();
+    Ok(Publication { serial, store_count, nodes })
 }
 
 async fn check_served_version(client: &HttpClient, verifier: &ManifestVerifier) -> Result<()> {

@@ -122,11 +122,12 @@ async fn exchange_root(State(state): State<Arc<RootState>>, body: Bytes) -> Resu
             let state = state.clone();
             spawn_blocking(move || state.adopt_update(update)).await??;
         }
-        let serial = state.verifier.get_root().serial;
+        let document = state.verifier.get_root();
+        let (serial, document_hash) = (document.serial, document.compute_hash());
         let update = (serial > request.serial)
             .then(|| state.update.lock().clone())
             .and_then(|(update, is_signed_list)| is_signed_list.then_some(update));
-        anyhow::Ok(encode(&RootReply { serial, update }))
+        anyhow::Ok(encode(&RootReply { serial, document_hash, update }))
     };
     exchange.await.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))
 }

@@ -1,7 +1,7 @@
 //! How root documents spread. Every node serves this route to anybody, since a chain authenticates itself.
 
 use serde::{Deserialize, Serialize};
-use tpir_table::{RootChain, RootDocument, TableError};
+use tpir_table::{Hash, RootChain, RootDocument, TableError};
 
 use crate::deployment::OperatorDescriptor;
 
@@ -28,6 +28,8 @@ pub struct RootRequest {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RootReply {
     pub serial: u64,
+    /// Two copies of the owner's key directory can sign different documents with one serial.
+    pub document_hash: Hash,
     /// Present if `serial` exceeds the request's.
     pub update: Option<RootUpdate>,
 }
@@ -39,6 +41,11 @@ impl RootUpdate {
         let hashes = Vec::from_iter(self.operators.iter().map(OperatorDescriptor::compute_hash));
         if document.as_ref().is_some_and(|document| document.operator_hashes != hashes) {
             return Err(TableError::InvalidRootChain("its newest document lists other operators"));
+        }
+        if document.as_ref().is_some_and(|document| !document.keeps_restrictions_of(current)) {
+            return Err(TableError::InvalidRootChain(
+                "it undoes a revocation or a retirement, so it was signed from an outdated deployment file",
+            ));
         }
         Ok(document)
     }

@@ -51,6 +51,19 @@ impl RootDocument {
         }
     }
 
+    pub fn compute_hash(&self) -> Hash {
+        blake3::hash(&serialize(self)).into()
+    }
+
+    /// Returns whether this document keeps every revocation and retirement of `earlier`.
+    pub fn keeps_restrictions_of(&self, earlier: &Self) -> bool {
+        let is_valid_again = |retired: &Delegation| {
+            self.delegations.iter().any(|delegation| delegation.key == retired.key && !delegation.is_retired)
+        };
+        earlier.revoked_node_keys.iter().all(|key| self.revoked_node_keys.contains(key))
+            && !earlier.delegations.iter().filter(|delegation| delegation.is_retired).any(is_valid_again)
+    }
+
     /// Returns the newest document of `chain` if it is newer than this one, after checking every step towards it.
     pub fn verify_successor(&self, chain: &RootChain) -> Result<Option<Self>, TableError> {
         if serialize(&chain.0).len() > RootChain::MAX_BYTES {

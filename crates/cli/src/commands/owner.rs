@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use tpir_deploy::{RootSigner, create_owner, file_names, publish_root, update_deployment};
+use tpir_pir::MAX_FAULT_COUNT;
 use tpir_protocol::deployment::OperatorDescriptor;
 
 use crate::output::print_table;
@@ -129,13 +130,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Arguments::Publish { key_directory, is_forced } => {
             let publication = crate::runtime::block_on(publish_root(&key_directory, is_forced))?;
             let rows = publication.nodes.iter().map(|(address, result)| {
-                [address.clone(), result.as_ref().map_or_else(|error| format!("{error:#}"), u64::to_string)]
+                [
+                    address.clone(),
+                    result.as_ref().map_or_else(|error| format!("{error:#}"), |()| publication.serial.to_string()),
+                ]
             });
             print_table(["NODE", "ROOT DOCUMENT"], rows)?;
-            let mut serials = publication.nodes.iter().filter_map(|(_, result)| result.as_ref().ok());
+            // A lying operator can claim anything, so the count must include an honest node.
+            let count = publication.store_count;
             ensure!(
-                serials.any(|&serial| serial == publication.serial),
-                "no node holds root document {}",
+                count > MAX_FAULT_COUNT,
+                "only {count} publishers and mirrors hold root document {}",
                 publication.serial
             );
         }

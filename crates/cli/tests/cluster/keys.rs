@@ -122,3 +122,29 @@ fn an_editor_sends_no_token_to_a_revoked_publisher() {
     let output = fixture.assert_exit_code("put key --value text --config keys/owner/editor.toml", 3);
     assert!(String::from_utf8_lossy(&output.stderr).contains("certificate is revoked"), "{output:?}");
 }
+
+#[test]
+fn a_stale_copy_of_the_key_directory_can_neither_seem_published_nor_undo_a_revocation() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    tpir_testing::files::copy_directory(&fixture.get_path("keys/owner"), &fixture.get_path("stale"));
+    fixture.run_command("node renew --dir mirror-1 --keys keys/operator-1");
+    fixture.find_process("mirror-1").send_signal(Signal::HUP).unwrap();
+    fixture.run_command("owner revoke-certificate --keys keys/owner mirror-1/previous.crt");
+    fixture.run_command("owner publish --keys keys/owner");
+    for _ in 0..2 {
+        fixture.run_command("owner rotate-signing-key --keys stale");
+        fixture.assert_usage_error("owner publish --keys stale", "only 0 publishers and mirrors");
+    }
+    wait_for_root_serial(&fixture, 2);
+}
+
+#[test]
+fn a_new_key_may_sign_every_version_whatever_was_retired() {
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--synthetic 10x10 --no-start"));
+    for change in ["rotate-signing-key", "retire-signing-keys --last-version 100000", "rotate-signing-key"] {
+        fixture.run_command(&format!("owner {change} --keys keys/owner"));
+    }
+    let newest = *load_deployment(&fixture).verify_root().unwrap().delegations.last().unwrap();
+    assert_eq!((newest.first_version, newest.last_version), (1, u64::MAX));
+}
