@@ -108,3 +108,29 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Edits time out waiting for mirror receipts.
+
+      - alert: TpirLookupsRefused
+        expr: avg_over_time(tpir_probe_lookups_refused[5m]) > 0.5
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Most probe rounds find that readers are refused.
+
+      - alert: TpirEndpointLying
+        expr: max_over_time(tpir_probe_endpoint_fault{fault="lying"}[1h]) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The endpoint sent a reply that contradicts the signed table.
+
+      - alert: TpirEndpointFaulty
+        expr: avg_over_time(tpir_probe_endpoint_fault{fault!="lying"}[10m]) > 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The endpoint is down, failing, lagging or slow in most probe rounds.
+
+      - alert: TpirProbeStalled
+        expr: time() - tpir_probe_completion_timestamp_seconds > 600
+        labels: { severity: warning }
+        annotations:
+          summary: The probe has completed no round for 10 minutes.

@@ -214,3 +214,52 @@ tests:
           - exp_labels: { instance: faulty, status: "504", severity: critical }
             exp_annotations:
               summary: Edits time out waiting for mirror receipts.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_probe_lookups_refused{instance="faulty"}', values: "1+0x20" }
+      - { series: 'tpir_probe_lookups_refused{instance="healthy"}', values: "0+0x18 1 0" }
+    alert_rule_test:
+      - alertname: TpirLookupsRefused
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: Most probe rounds find that readers are refused.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_probe_endpoint_fault{operator="faulty",fault="lying"}', values: "0 1 0+0x18" }
+      - { series: 'tpir_probe_endpoint_fault{operator="healthy",fault="lying"}', values: "0+0x20" }
+      - { series: 'tpir_probe_endpoint_fault{operator="healthy",fault="slow"}', values: "1+0x20" }
+    alert_rule_test:
+      - alertname: TpirEndpointLying
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { operator: faulty, fault: lying, severity: critical }
+            exp_annotations:
+              summary: The endpoint sent a reply that contradicts the signed table.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_probe_endpoint_fault{operator="faulty",fault="lagging"}', values: "0+0x5 1+0x14" }
+      - { series: 'tpir_probe_endpoint_fault{operator="healthy",fault="slow"}', values: "0+0x17 1+0x2" }
+    alert_rule_test:
+      - alertname: TpirEndpointFaulty
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { operator: faulty, fault: lagging, severity: warning }
+            exp_annotations:
+              summary: The endpoint is down, failing, lagging or slow in most probe rounds.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_probe_completion_timestamp_seconds{instance="faulty"}', values: "60+0x20" }
+      - { series: 'tpir_probe_completion_timestamp_seconds{instance="healthy"}', values: "0+60x20" }
+    alert_rule_test:
+      - alertname: TpirProbeStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The probe has completed no round for 10 minutes.

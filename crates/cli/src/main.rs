@@ -41,8 +41,10 @@ enum Command {
     Bench(Box<commands::bench::Arguments>),
     /// Check and merge histories recorded by `tpir bench`. Exits with 1 if a promise is violated.
     Check(commands::check::Arguments),
-    /// Show the version and lag of each operator. Exits with 3 if fewer than five serve.
+    /// Name the endpoints that lie, fail, lag or are slow. Exits with 3 if lookups are refused.
     Status(commands::status::Arguments),
+    /// Repeat the operator checks of `status`, and serve the findings as Prometheus metrics.
+    Probe(commands::probe::Arguments),
     /// Measure this machine's scan rate and print the hardware that each operator needs.
     Plan(commands::plan::Arguments),
     /// Run a whole deployment on this machine.
@@ -82,6 +84,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Bench(arguments) => commands::bench::run(*arguments),
         Command::Check(arguments) => commands::check::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
+        Command::Probe(arguments) => commands::probe::run(arguments),
         Command::Plan(arguments) => commands::plan::run(arguments),
         Command::Cluster(arguments) => commands::cluster::run(arguments),
         Command::Operator(arguments) => commands::operator::run(arguments),

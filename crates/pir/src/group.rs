@@ -68,7 +68,7 @@ pub fn compute_reference_mask_answer(mask: &[u8], groups: &[u8], group_bytes: us
     answer
 }
 
-fn get_symbol(share: &[u8], group_index: usize) -> Element {
+pub(crate) fn get_symbol(share: &[u8], group_index: usize) -> Element {
     let span = Span::load(&share[group_index / SPAN_GROUP_COUNT * SPAN_BYTES..]);
     let [low, middle, high] = span.0.map(|[plane]| (plane >> (group_index % SPAN_GROUP_COUNT) & 1) as u8);
     Element(low | middle << 1 | high << 2)

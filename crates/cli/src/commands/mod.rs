@@ -12,6 +12,7 @@ pub mod node;
 pub mod operator;
 pub mod owner;
 pub mod plan;
+pub mod probe;
 pub mod put;
 pub mod relayout;
 pub mod search;

@@ -1,4 +1,4 @@
-//! `tpir status`: each operator's version and lag, as any reader sees them, and whether the publisher accepts edits.
+//! `tpir status`: each operator's version and faults, as any reader sees them, and whether the publisher accepts edits.
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -6,16 +6,15 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
 use tpir_net::{HttpClient, TlsClientConfig};
-use tpir_pir::{OperatorId, QUORUM_SIZE};
-use tpir_protocol::deployment::{ClientConfig, EditorConfig, OperatorDescriptor};
+use tpir_probe::Probe;
+use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::edit::{ReplicaStatus, STATUS_PATH};
-use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_HEAD_REPLY_BYTES};
 
+use super::probe::ProbeArguments;
 use crate::exit_code;
 use crate::output::{format_optional, print_table};
 
@@ -23,23 +22,23 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLICA_STATUS_BYTES: usize = 4096;
 
 #[derive(clap::Args)]
+#[command(about = None, long_about = None)]
 pub struct Arguments {
-    /// The client configuration.
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    probe: ProbeArguments,
     /// Also check the publisher replicas in this editor configuration. Exits with 4 if edits are stopped, and with 5
     /// if they would stop with one replica fewer.
     #[arg(long, value_name = "FILE")]
     editor_config: Option<PathBuf>,
-    /// Print {newest_version, operators, publishers, edits}.
+    /// Print {newest_version, lookup_refusal, operators, publishers, edits}.
     #[arg(long)]
     json: bool,
 }
 
 #[derive(Serialize)]
 struct Report {
-    newest_version: Option<u64>,
-    operators: Vec<OperatorStatus>,
+    #[serde(flatten)]
+    lookups: tpir_probe::Report,
     publishers: Vec<PublisherStatus>,
     /// `None` without an editor configuration.
     edits: Option<EditAvailability>,
@@ -61,18 +60,6 @@ enum EditAvailability {
 }
 
 #[derive(Serialize)]
-struct OperatorStatus {
-    id: OperatorId,
-    name: String,
-    /// The newest version that any of the operator's configured endpoints serves.
-    version: Option<u64>,
-    /// The difference from the newest version number. `None` for an operator that serves none.
-    lag: Option<u64>,
-    serving_endpoint_count: usize,
-    errors: Vec<String>,
-}
-
-#[derive(Serialize)]
 struct PublisherStatus {
     address: String,
     #[serde(flatten)]
@@ -81,17 +68,16 @@ struct PublisherStatus {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let config = tpir_net::load_config(&arguments.config)?;
+    let probe = arguments.probe.create_probe()?;
     let editor_config = arguments.editor_config.as_deref().map(tpir_net::load_config).transpose()?;
-    let report = crate::runtime::block_on_threads(1, fetch_report(&config, editor_config))?;
+    let report = crate::runtime::block_on_threads(2, fetch_report(&probe, editor_config))?;
     if arguments.json {
         writeln!(stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
         print_report(&report)?;
     }
-    let serving_count = report.operators.iter().filter(|operator| operator.version.is_some()).count();
     Ok(match report.edits {
-        _ if serving_count < QUORUM_SIZE => exit_code::REFUSED.into(),
+        _ if report.lookups.lookup_refusal.is_some() => exit_code::REFUSED.into(),
         Some(EditAvailability::Stopped { .. }) => exit_code::EDITS_STOPPED.into(),
         Some(EditAvailability::NoMargin { .. }) => exit_code::NO_MARGIN.into(),
         Some(EditAvailability::Available { .. }) | None => ExitCode::SUCCESS,
@@ -119,42 +105,13 @@ fn assess_edits(publishers: &[PublisherStatus]) -> EditAvailability {
     }
 }
 
-async fn fetch_report(config: &ClientConfig, editor_config: Option<EditorConfig>) -> Result<Report> {
+async fn fetch_report(probe: &Probe, editor_config: Option<EditorConfig>) -> Result<Report> {
     let has_editor_config = editor_config.is_some();
-    let operators = try_join_all(config.operators.iter().map(|operator| fetch_operator_status(config, operator)));
-    let (mut operators, publishers) = tokio::try_join!(operators, fetch_publisher_statuses(editor_config))?;
-    let publisher_versions = publishers.iter().filter_map(|publisher| publisher.status?.version);
-    let newest_version = operators.iter().filter_map(|operator| operator.version).chain(publisher_versions).max();
-    for operator in &mut operators {
-        let versions = newest_version.zip(operator.version);
-        operator.lag = versions.map(|(newest, own)| newest - own);
-    }
+    let (lookups, publishers) = tokio::join!(probe.run_round(), fetch_publisher_statuses(editor_config));
+    let (mut lookups, publishers) = (lookups?, publishers?);
+    lookups.raise_newest_version(publishers.iter().filter_map(|publisher| publisher.status?.version).max());
     let edits = has_editor_config.then(|| assess_edits(&publishers));
-    Ok(Report { newest_version, operators, publishers, edits })
-}
-
-async fn fetch_operator_status(config: &ClientConfig, operator: &OperatorDescriptor) -> Result<OperatorStatus> {
-    let tls = TlsClientConfig::new(&operator.ca_certificate_pem, None)?;
-    let requests =
-        operator.endpoints.iter().map(|address| fetch_served_version(config, HttpClient::new(address, &tls)));
-    let results = join_all(requests).await;
-    Ok(OperatorStatus {
-        id: operator.id,
-        name: operator.name.clone(),
-        version: results.iter().flatten().max().copied(),
-        lag: None,
-        serving_endpoint_count: results.iter().flatten().count(),
-        errors: results.iter().filter_map(format_error).collect(),
-    })
-}
-
-async fn fetch_served_version(config: &ClientConfig, client: HttpClient) -> Result<u64> {
-    let address = client.address();
-    let request = timeout(REQUEST_TIMEOUT, client.post(HEAD_PATH, Bytes::new(), MAX_HEAD_REPLY_BYTES));
-    let reply: HeadReply = tpir_protocol::decode(&request.await.with_context(|| format!("no reply from {address}"))??)?;
-    let range = reply.status.range.with_context(|| format!("{address} is loading, has no lease or lacks a shard"))?;
-    let manifest = range.newest.with_context(|| format!("{address} sent no manifest"))?;
-    Ok(config.create_verifier().verify(&manifest).with_context(|| format!("{address} sent a bad manifest"))?.version)
+    Ok(Report { lookups, publishers, edits })
 }
 
 async fn fetch_publisher_statuses(config: Option<EditorConfig>) -> Result<Vec<PublisherStatus>> {
@@ -178,7 +135,7 @@ fn format_error<T>(result: &Result<T>) -> Option<String> {
 }
 
 fn print_report(report: &Report) -> Result<()> {
-    let operator_rows = report.operators.iter().map(|operator| {
+    let operator_rows = report.lookups.operators.iter().map(|operator| {
         let serving_count = operator.serving_endpoint_count;
         [
             format!("operator {}", operator.id),
@@ -186,7 +143,14 @@ fn print_report(report: &Report) -> Result<()> {
             format!("{serving_count}/{} serving", serving_count + operator.errors.len()),
             format_optional(operator.version),
             format_optional(operator.lag),
-            format_optional(operator.errors.first()),
+            format_optional(
+                operator
+                    .endpoints
+                    .iter()
+                    .flat_map(|endpoint| endpoint.faults.keys())
+                    .min()
+                    .map(|fault| fault.get_name()),
+            ),
         ]
     });
     let publisher_rows = report.publishers.iter().enumerate().map(|(index, publisher)| {
@@ -199,7 +163,25 @@ fn print_report(report: &Report) -> Result<()> {
             format_optional(publisher.error.as_ref()),
         ]
     });
-    print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "FIRST ERROR"], operator_rows.chain(publisher_rows))?;
+    print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "FAULT"], operator_rows.chain(publisher_rows))?;
+    writeln!(stdout())?;
+    for operator in &report.lookups.operators {
+        for endpoint in &operator.endpoints {
+            for (fault, evidence) in &endpoint.faults {
+                writeln!(
+                    stdout(),
+                    "Operator {} at {} is {}: {evidence}",
+                    operator.id,
+                    endpoint.address,
+                    fault.get_name()
+                )?;
+            }
+        }
+    }
+    match &report.lookups.lookup_refusal {
+        Some(reason) => writeln!(stdout(), "Lookups are refused: {reason}.")?,
+        None => writeln!(stdout(), "Lookups work.")?,
+    }
     let summary = match &report.edits {
         None => return Ok(()),
         Some(EditAvailability::Available { spare_replica_count }) => {
@@ -208,7 +190,7 @@ fn print_report(report: &Report) -> Result<()> {
         Some(EditAvailability::NoMargin { reason }) => format!("Edits are accepted, with no margin: {reason}."),
         Some(EditAvailability::Stopped { reason }) => format!("Edits are stopped: {reason}."),
     };
-    Ok(writeln!(stdout(), "\n{summary}")?)
+    Ok(writeln!(stdout(), "{summary}")?)
 }
 
 fn describe_replica(status: ReplicaStatus) -> &'static str {

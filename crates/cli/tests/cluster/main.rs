@@ -12,6 +12,7 @@ mod lookups;
 mod migration;
 mod monitoring;
 mod privacy;
+mod probe;
 mod recovery;
 mod relayout;
 mod runbook;

@@ -57,6 +57,9 @@ fn status_shows_version_lag_and_leader() {
     let lags: Value = report["operators"].as_array().unwrap().iter().map(|operator| operator["lag"].clone()).collect();
     assert_eq!(lags, json!([null, 1, 0, 0, 0, 0, 0]));
     assert_eq!(report["newest_version"], version);
+    for (index, fault) in ["down", "lagging"].into_iter().enumerate() {
+        assert!(report["operators"][index]["endpoints"][0]["faults"][fault].is_string(), "{report}");
+    }
     assert_eq!(
         report["publishers"].as_array().unwrap().iter().filter(|replica| replica["is_leader"] == true).count(),
         1
@@ -93,7 +96,10 @@ fn prometheus_scrapes_every_metric_in_the_alert_rules_and_the_manual() {
     fixture.kill_operators(&[7]);
     fixture.get_value("new", fixture.put_value("new", b""));
 
-    let targets: Vec<_> = fixture.list_processes().iter().map(get_metrics_address).collect();
+    let probe_address = fixture.ports.get_address(101);
+    let mut command = fixture.create_command(&format!("probe --config client.toml --metrics-listen {probe_address}"));
+    let _probe = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
+    let targets: Vec<_> = fixture.list_processes().iter().map(get_metrics_address).chain([probe_address]).collect();
     let rules_file = get_repository_path("deploy/prometheus/alerts.yml");
     let config = json!({
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},

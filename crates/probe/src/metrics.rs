@@ -1,0 +1,54 @@
+//! A report as Prometheus metrics.
+
+use std::sync::atomic::AtomicU64;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+use crate::{Fault, Report};
+
+type GaugeFamily = Family<Vec<(&'static str, String)>, Gauge<f64, AtomicU64>>;
+
+/// Returns the OpenMetrics text of `report`. It has no series of an endpoint that only earlier reports had.
+pub fn encode_metrics(report: &Report, completed_at: SystemTime) -> String {
+    let mut registry = Registry::with_prefix_and_labels("tpir_probe", [("role".into(), "probe".into())].into_iter());
+    let mut register_gauge = |name: &str, help: &str| {
+        let family = GaugeFamily::default();
+        registry.register(name, help, family.clone());
+        move |labels: &[(&'static str, String)], value: f64| _ = family.get_or_create(&labels.to_vec()).set(value)
+    };
+    register_gauge("completion_timestamp_seconds", "When the latest round ended")(
+        &[],
+        completed_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+    );
+    register_gauge("lookups_refused", "1 if readers are refused, otherwise 0")(
+        &[],
+        report.lookup_refusal.is_some().into(),
+    );
+    let set_serving_count = register_gauge("serving_endpoints", "The operator's endpoints that serve a signed version");
+    let set_lag = register_gauge("lag_versions", "The operator's distance from the newest version");
+    let set_fault = register_gauge("endpoint_fault", "1 if the endpoint has the `fault`, otherwise 0");
+    let set_latency = register_gauge("endpoint_latency_seconds", "The endpoint's slowest reply in the round");
+    for operator in &report.operators {
+        let operator_label = [("operator", operator.id.to_string())];
+        set_serving_count(&operator_label, operator.serving_endpoint_count as f64);
+        if let Some(lag) = operator.lag {
+            set_lag(&operator_label, lag as f64);
+        }
+        for endpoint in &operator.endpoints {
+            let labels = [operator_label[0].clone(), ("endpoint", endpoint.address.escape_default().to_string())];
+            if let Some(latency_ms) = endpoint.latency_ms {
+                set_latency(&labels, latency_ms as f64 / 1000.0);
+            }
+            for fault in Fault::ALL {
+                let labels = [&labels[..], &[("fault", fault.get_name().into())]].concat();
+                set_fault(&labels, endpoint.faults.contains_key(&fault).into());
+            }
+        }
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
+    text
+}

@@ -1,0 +1,114 @@
+//! The endpoints of each operator, and the versions that they serve.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tpir_client::Transport;
+use tpir_pir::OperatorId;
+use tpir_protocol::deployment::OperatorDescriptor;
+use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES};
+
+use crate::{EndpointReport, Fault, OperatorReport, Probe, Report};
+
+const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A version normally reaches every scan server within a fraction of this time.
+const MAX_LAG: Duration = Duration::from_secs(2);
+const LAG_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Probe {
+    /// Returns a report with the head of every configured and advertised endpoint.
+    pub(crate) async fn survey_endpoints(&self) -> Report {
+        let transport = (self.create_transport)();
+        let surveys = self.config.operators.iter().map(|operator| self.survey_operator(&*transport, operator));
+        let mut report = Report { newest_version: None, lookup_refusal: None, operators: join_all(surveys).await };
+        report.raise_newest_version(report.operators.iter().filter_map(|operator| operator.version).max());
+        report
+    }
+
+    async fn survey_operator(&self, transport: &dyn Transport, operator: &OperatorDescriptor) -> OperatorReport {
+        let survey_endpoint = async |address: &String| {
+            let mut endpoint = EndpointReport { address: address.clone(), ..EndpointReport::default() };
+            let started_at = Instant::now();
+            match self.fetch_head(transport, operator.id, address).await {
+                Ok((version, advertised)) => {
+                    endpoint.version = Some(version);
+                    endpoint.record_latency(started_at.elapsed());
+                    (endpoint, advertised)
+                }
+                Err(error) => {
+                    endpoint.add_fault(Fault::Down, error);
+                    (endpoint, Vec::new())
+                }
+            }
+        };
+        let (mut endpoints, advertised): (Vec<_>, Vec<_>) =
+            join_all(operator.endpoints.iter().map(survey_endpoint)).await.into_iter().unzip();
+        let mut advertised = advertised.concat();
+        advertised.retain(|address| is_valid_address(address) && !operator.endpoints.contains(address));
+        advertised.sort_unstable();
+        advertised.dedup();
+        let surveys = advertised.iter().take(MAX_ENDPOINT_COUNT).map(survey_endpoint);
+        endpoints.extend(join_all(surveys).await.into_iter().map(|(endpoint, _)| endpoint));
+        let versions = endpoints.iter().filter_map(|endpoint| endpoint.version);
+        OperatorReport {
+            id: operator.id,
+            name: operator.name.clone(),
+            version: versions.clone().max(),
+            lag: None,
+            serving_endpoint_count: versions.count(),
+            errors: endpoints.iter().filter_map(|endpoint| endpoint.faults.get(&Fault::Down).cloned()).collect(),
+            endpoints,
+        }
+    }
+
+    /// Gives each endpoint [`MAX_LAG`] to reach the newest version of the survey.
+    pub(crate) async fn check_lag(&self, report: &mut Report) {
+        let Some(newest_version) = report.newest_version else { return };
+        let (transport, deadline) = ((self.create_transport)(), Instant::now() + MAX_LAG);
+        let check_endpoint = async |operator: OperatorId, endpoint: &mut EndpointReport| {
+            let Some(mut version) = endpoint.version else { return };
+            while version < newest_version {
+                if Instant::now() > deadline {
+                    let evidence = format_args!("it serves version {version}, and others {newest_version}");
+                    return endpoint.add_fault(Fault::Lagging, evidence);
+                }
+                sleep(LAG_POLL_INTERVAL).await;
+                version =
+                    self.fetch_head(&*transport, operator, &endpoint.address).await.map_or(version, |head| head.0);
+            }
+        };
+        let checks = report.operators.iter_mut().flat_map(|OperatorReport { id, endpoints, .. }| {
+            endpoints.iter_mut().map(|endpoint| check_endpoint(*id, endpoint))
+        });
+        join_all(checks).await;
+    }
+
+    /// Returns the endpoint's newest version, and the addresses that it advertises.
+    async fn fetch_head(
+        &self,
+        transport: &dyn Transport,
+        operator: OperatorId,
+        address: &str,
+    ) -> Result<(u64, Vec<String>)> {
+        let request = transport.post(operator, address, HEAD_PATH, Bytes::new(), MAX_HEAD_REPLY_BYTES);
+        let body = timeout(HEAD_TIMEOUT, request).await.with_context(|| format!("no reply from {address}"))??;
+        let HeadReply { status, endpoints } = tpir_protocol::decode(&body)?;
+        let range = status.range.with_context(|| format!("{address} is loading, has no lease or lacks a shard"))?;
+        let manifest = range.newest.with_context(|| format!("{address} sent no manifest"))?;
+        let manifest = self
+            .config
+            .create_verifier()
+            .verify(&manifest)
+            .with_context(|| format!("{address} sent a bad manifest"))?;
+        Ok((manifest.version, endpoints.into_iter().map(|endpoint| endpoint.address).collect()))
+    }
+}
+
+/// An advertised address is untrusted, and appears in metric labels and on terminals.
+fn is_valid_address(address: &str) -> bool {
+    address.len() <= MAX_ADDRESS_BYTES
+        && address.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._:[]".contains(&byte))
+}
