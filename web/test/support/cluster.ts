@@ -1,11 +1,10 @@
 // A real local cluster with a small table.
 
 import { execFile, spawn } from "node:child_process";
-import { mkdir, mkdtemp, rm, rmdir, writeFile } from "node:fs/promises";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
-import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { RECORDS } from "./records.js";
 
@@ -27,21 +26,6 @@ export async function servePage(configFile: string): Promise<{ url: string; stop
   throw new Error("tpir web serve exited before it printed its URL");
 }
 
-/** Clusters that start at once can choose the same free ports. Returns the function that releases the lock. */
-async function acquireStartLock(): Promise<() => Promise<void>> {
-  // The test files of one run have the same parent process.
-  const lockDirectory = join(tmpdir(), `tpir-web-${process.ppid}.lock`);
-  for (;;) {
-    try {
-      await mkdir(lockDirectory);
-      return () => rmdir(lockDirectory);
-    } catch (error) {
-      if ((error as NodeJS.ErrnoException).code !== "EEXIST") throw error;
-      await sleep(50);
-    }
-  }
-}
-
 export class TestCluster {
   readonly configFile: string;
   readonly #clusterDirectory: string;
@@ -58,10 +42,7 @@ export class TestCluster {
       tableFile,
       RECORDS.map((record) => `${JSON.stringify(record)}\n`),
     );
-    const release = await acquireStartLock();
-    await runTpir("cluster", "up", "--dir", cluster.#clusterDirectory, "--import", tableFile, "--detach").finally(
-      release,
-    );
+    await runTpir("cluster", "up", "--dir", cluster.#clusterDirectory, "--import", tableFile, "--detach");
     return cluster;
   }
 

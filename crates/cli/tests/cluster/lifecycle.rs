@@ -66,3 +66,15 @@ fn failed_start_names_the_cause_and_leaves_no_process() {
     fixture.assert_usage_error("cluster up --dir . --detach", "cannot listen on");
     assert!(fetch_processes(&fixture).iter().all(|process| process["pid"].is_null()));
 }
+
+#[test]
+fn concurrent_clusters_choose_different_ports() {
+    let fixtures = [Fixture::new(), Fixture::new()];
+    std::thread::scope(|scope| {
+        for fixture in &fixtures {
+            scope.spawn(|| fixture.run_command("cluster up --dir . --detach"));
+        }
+    });
+    let [first, second] = fixtures.each_ref().map(|fixture| fixture.load_client_config().operators.remove(0).endpoints);
+    assert_ne!(first, second);
+}

@@ -1,7 +1,7 @@
 //! Creating a local cluster's directory, with the functions that real operators and owners use.
 
 use std::fs::{self, File};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::num::{NonZeroU8, NonZeroUsize};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -52,7 +52,7 @@ impl Cluster {
         create_table: impl FnOnce(&tpir_publisher::Config, String) -> Result<()>,
     ) -> Result<Self> {
         ensure!(!options.host.is_unspecified(), "the host must be an address that clients can connect to");
-        let ports = find_free_ports(options)?;
+        let (ports, port_reservation) = reserve_ports(options)?;
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let lock = File::open(directory)?;
         lock.try_lock().with_context(|| format!("another process is creating a cluster in {}", directory.display()))?;
@@ -69,12 +69,13 @@ impl Cluster {
                     process.load_config()?.initialize_data_directory()?;
                 }
                 move_entries(&staging_directory, directory)?;
-                let cluster = Self { directory: directory.into(), processes };
+                let cluster = Self { directory: directory.into(), processes, _port_reservation: Vec::new() };
                 write_toml(&directory.join(CLUSTER_FILE), &cluster, FileMode::Public)
             },
         );
         fs::remove_dir_all(&staging_directory)?;
-        result.and_then(|()| Self::open(directory))
+        result?;
+        Ok(Self { _port_reservation: port_reservation, ..Self::open(directory)? })
     }
 }
 
@@ -86,22 +87,28 @@ fn get_key_directory(directory: &Path, operator: Option<OperatorId>) -> PathBuf 
     directory.join("keys").join(operator.map_or("owner".into(), |id| format!("operator-{id}")))
 }
 
-fn find_free_ports(options: &ClusterOptions) -> Result<RangeInclusive<u16>> {
+/// Returns free TCP ports, and UDP sockets on the same numbers. Those act as locks that do not hinder the nodes, and
+/// that end with this process.
+fn reserve_ports(options: &ClusterOptions) -> Result<(RangeInclusive<u16>, Vec<UdpSocket>)> {
     let scan_count = usize::from(options.shard_count.get()) * usize::from(options.replica_count.get());
     let node_count = PUBLISHER_COUNT + OPERATOR_COUNT * (1 + scan_count);
     let port_count = 2 * node_count + OPERATOR_COUNT * scan_count.min(MAX_PLAINTEXT_LISTENER_COUNT);
-    let check_range = |base_port: u16| {
+    let reserve_range = |base_port: u16| {
         let last_port = u16::try_from(usize::from(base_port) + port_count - 1).ok();
         let ports = base_port..=last_port.with_context(|| format!("{port_count} ports do not fit from {base_port}"))?;
+        let mut sockets = Vec::new();
         for port in ports.clone() {
             let address = SocketAddr::new(options.host, port);
-            TcpListener::bind(address)
-                .with_context(|| format!("the cluster needs ports {ports:?}: cannot listen on {address}"))?;
+            let socket = UdpSocket::bind(address).and_then(|socket| TcpListener::bind(address).map(|_| socket));
+            sockets.push(
+                socket.with_context(|| format!("the cluster needs ports {ports:?}: cannot listen on {address}"))?,
+            );
         }
-        Ok(ports)
+        Ok((ports, sockets))
     };
-    let find_base_port = || DEFAULT_BASE_PORTS.step_by(BASE_PORT_STEP).find(|&port| check_range(port).is_ok());
-    check_range(options.base_port.or_else(find_base_port).unwrap_or(*DEFAULT_BASE_PORTS.start()))
+    let default_ports = DEFAULT_BASE_PORTS.step_by(BASE_PORT_STEP).filter(|_| options.base_port.is_none());
+    let free_range = default_ports.map(reserve_range).find(Result::is_ok);
+    free_range.unwrap_or_else(|| reserve_range(options.base_port.unwrap_or(*DEFAULT_BASE_PORTS.start())))
 }
 
 /// Returns the publishers first.
@@ -110,8 +117,7 @@ fn plan_nodes(
     options: &ClusterOptions,
     mut ports: RangeInclusive<u16>,
 ) -> Vec<(Process, NodeOptions)> {
-    let mut allocate_address =
-        |host| SocketAddr::new(host, ports.next().expect("find_free_ports counts every listener"));
+    let mut allocate_address = |host| SocketAddr::new(host, ports.next().expect("reserve_ports counts every listener"));
     let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
     let mut nodes = Vec::new();
     let mut add_node = |name: String, operator, role: RoleOptions, serves_browsers: bool| {

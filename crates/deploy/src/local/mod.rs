@@ -6,6 +6,7 @@ mod lifecycle;
 mod migration;
 mod process;
 
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -23,6 +24,9 @@ pub struct Cluster {
     #[serde(skip)]
     pub directory: PathBuf,
     pub processes: Vec<Process>,
+    /// Keeps other new clusters from choosing this one's ports before its processes listen.
+    #[serde(skip)]
+    _port_reservation: Vec<UdpSocket>,
 }
 
 impl Cluster {
