@@ -95,7 +95,7 @@ impl Probe {
     ) -> Result<(u64, Vec<String>)> {
         let request = transport.post(operator, address, HEAD_PATH, Bytes::new(), MAX_HEAD_REPLY_BYTES);
         let body = timeout(HEAD_TIMEOUT, request).await.with_context(|| format!("no reply from {address}"))??;
-        let HeadReply { status, endpoints } = tpir_protocol::decode(&body)?;
+        let HeadReply { status, endpoints, .. } = tpir_protocol::decode(&body)?;
         let range = status.range.with_context(|| format!("{address} is loading, has no lease or lacks a shard"))?;
         let manifest = range.newest.with_context(|| format!("{address} sent no manifest"))?;
         let manifest = self
