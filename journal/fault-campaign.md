@@ -156,6 +156,7 @@ was idle. The likely cause is therefore the host's capacity.
 
 **A planted bug was missed.** The first `restored-quorum` let the stale mirrors catch up before they could agree with
 each other, so ignoring all evidence passed 4 of 4 schedules. The mirrors that know better are now isolated or slow.
+At 60 lookups/s, all twelve planted bugs were then caught on format 2, that one in 1 of 4 schedules.
 
 The overload test on format 1 passed with peaks of 106 and 111 lookups/s, and goodputs of 97% and 88%, for seven and
 five operators.
