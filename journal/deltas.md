@@ -41,3 +41,14 @@ For its first 30 s, a surge also adds about 20 MB/s to each server's memory, and
 - Fetching old deltas from the mirror on demand, which would bound the memory. The mirror may have compacted them, so the
   advertised range of versions would no longer be a guarantee.
 - Contiguous stripes. A small edit now reaches all five interleaved stripes, but interleaving lets rows widen in place.
+
+## Format 2: deltas stay single rows
+
+A group now has six rows, and a changed row adds the same bytes to one, two or three planes of the operator's blocks.
+Combined in the mirror, as before, a delta would be three times the changed bytes, mostly zeros or copies. Compressed
+records also differ in size, so nearly every edit shifts the rest of its row.
+
+The feed and the delta log therefore keep the row's own bytes with a three-bit plane mask. A correction packs three deltas
+into the planes of one row of the temporary matrix, and a binary mask selects them. A full query needs three masks, one for
+each plane of its answer. By construction this is a third of the feed's bytes and the log's memory, and a third of the
+correction's arithmetic for a quorum query or half for a full one. The combined form was not built for comparison.

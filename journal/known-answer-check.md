@@ -62,3 +62,10 @@ One thread of a busy 32-vCPU Zen 5 host, `opt-level = 2`, best of nine, for a ro
 
 So a changed row costs the mirror 14 to 20 us more: under 4% of a core at 833 edits/s if an edit changes two rows
 (calculated). The kernel scans seven more queries in each batch.
+
+## Format 2
+
+The design carried over. A row is now one plane, so the mirror sends one CRC for each 64 bytes of a changed row, and the
+scan server adds it to the planes that the row enters. The eight queries are binary masks, which check the stored planes
+for both kinds of query. Each matrix has its own expected values. A loaded matrix is scanned once before it is served or
+reported as ready, so a corrupt draft cannot wait for the switch.
