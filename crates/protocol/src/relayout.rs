@@ -12,7 +12,7 @@ pub const RELAYOUT_PATH: &str = "/v1/relayout";
 pub struct RelayoutRequest {
     /// Computes the new layout's figures and changes nothing.
     pub dry_run: bool,
-    /// Overrides the automatic row width of the records matrix.
+    /// The row width of the records matrix, or 0 for the automatic one. By default, a width that was chosen is kept.
     #[serde(deserialize_with = "crate::strict_json::deserialize_non_null", skip_serializing_if = "Option::is_none")]
     pub row_bytes: Option<u32>,
     /// Switches although up to two operators have not loaded the new layout.

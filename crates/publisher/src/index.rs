@@ -10,6 +10,8 @@ use tpir_table::{Blob, INDEX_KEY_PREFIX, MatrixId, Record};
 
 /// The record of the index matrix that counts the records added with `defer_index`. A relayout drops it.
 const UNINDEXED_COUNT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFF];
+/// An empty record of the index matrix. It is present if the owner chose the row width of the records matrix.
+pub const MANUAL_WIDTH_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFE];
 
 /// Keeps the indexer of the last public page, which rarely changes. Clones share it.
 #[derive(Clone, Default)]

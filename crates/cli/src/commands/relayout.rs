@@ -21,7 +21,7 @@ pub struct Arguments {
     /// Print the new layout's figures and change nothing.
     #[arg(long)]
     dry_run: bool,
-    /// The row width [default: automatic].
+    /// The row width, or 0 for automatic [default: automatic, unless a width was chosen before].
     #[arg(long, value_name = "BYTES")]
     row_bytes: Option<u32>,
     /// Switch although up to two operators have not loaded the new layout. Lookups then need the other five.

@@ -13,7 +13,7 @@ fn relayouts_under_load_fail_no_request_and_reload_no_scan_server() {
     run_under_load(&fixture, || {
         let wide = fixture.run_json_command("table relayout --config editor.toml --row-bytes 16384");
         assert_eq!(wide["new_layout"]["row_bytes"], 16384);
-        let narrow = fixture.run_json_command("table relayout --config editor.toml");
+        let narrow = fixture.run_json_command("table relayout --config editor.toml --row-bytes 0");
         assert!(narrow["version"].as_u64() > wide["version"].as_u64());
         assert!(narrow["new_layout"]["lookup_bytes"].as_u64() < wide["new_layout"]["lookup_bytes"].as_u64());
         fixture.get_value("key-499", narrow["version"].as_u64().unwrap());

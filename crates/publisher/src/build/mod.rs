@@ -19,6 +19,7 @@ use tpir_table::{
 };
 
 use self::matrix_plan::MatrixPlan;
+use crate::index::MANUAL_WIDTH_KEY;
 
 /// Bounds the training sample of a table of tiny records.
 const MAX_SAMPLE_RECORD_COUNT: usize = 100_000;
@@ -59,7 +60,8 @@ impl TablePlan {
         let records =
             MatrixPlan::new(MatrixId::Records, &source, dictionary, Blob::default(), row_bytes, spill_directory)?;
 
-        let (public_page, index_records) = index_builder.finalize_index();
+        let (public_page, mut index_records) = index_builder.finalize_index();
+        index_records.extend(row_bytes.map(|_| Record::new(MANUAL_WIDTH_KEY, [])));
         let read_chunk = |record_index: usize| Ok(vec![index_records[record_index].clone()]);
         let source = RecordSource { chunk_count: index_records.len(), read_chunk: &read_chunk };
         let public_page = Blob::pack(&public_page)?;

@@ -13,7 +13,7 @@ use tpir_table::{MatrixId, Record, decode_row};
 use super::policy::is_worth_switching;
 use super::tail::Tail;
 use crate::build::{RecordSource, TablePlan};
-use crate::index::is_index_outdated;
+use crate::index::{MANUAL_WIDTH_KEY, is_index_outdated};
 use crate::local_table::{LocalTable, Planners, build_planners};
 use crate::raft::Proposal;
 use crate::replica::Replica;
@@ -58,6 +58,16 @@ pub fn read_row_records(view: &View, row_index: usize) -> Result<Vec<Record>> {
     Ok(decode_row(&row)?.into_iter().map(|record| dictionary.decode_record(record)).collect::<Result<_, _>>()?)
 }
 
+/// Returns `None` for the automatic width. See [`tpir_protocol::relayout::RelayoutRequest::row_bytes`]. Blocks.
+fn choose_row_bytes(requested_bytes: Option<u32>, view: &View) -> Result<Option<u32>> {
+    if let Some(row_bytes) = requested_bytes {
+        return Ok((row_bytes > 0).then_some(row_bytes));
+    }
+    // Rows may have widened since the owner chose, for a record that would not fit otherwise.
+    let row_bytes = view.get_manifest().matrices.records.geometry.row_bytes() as u32;
+    Ok(view.read_record(MatrixId::Index, &MANUAL_WIDTH_KEY)?.map(|_| row_bytes))
+}
+
 fn stage_draft(
     replica: &Replica,
     session: &Session,
@@ -75,7 +85,7 @@ fn stage_draft(
         read_row_records(view, row_index)
     };
     let source = RecordSource { chunk_count, read_chunk: &read_chunk };
-    let plan = TablePlan::new(&source, job.request.row_bytes, &replica.config.data_directory)?;
+    let plan = TablePlan::new(&source, choose_row_bytes(job.request.row_bytes, view)?, &replica.config.data_directory)?;
     let sizes = plan.get_sizes();
     ensure!(
         sizes.records.record_count == manifest.matrices.records.record_count,

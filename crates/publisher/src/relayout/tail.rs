@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
+use tpir_search::is_searchable;
 use tpir_store::{Store, View};
 use tpir_table::{Hash, MatrixId, PerMatrix, Record, StoredRecord, decode_row, hash_row};
 
@@ -12,6 +13,10 @@ const MAX_KEY_COUNT: usize = 10_000;
 const MAX_VALUE_BYTES: usize = 48 << 20;
 /// A new title rewrites a list for each of its words, which costs more than its record.
 const MAX_INDEX_ROW_BYTES: usize = 80 << 20;
+/// The old index does not show what these will cost if it is incomplete, or if their indexing was deferred.
+const MAX_NEW_TITLE_COUNT: usize = 1200;
+/// The index of a smaller table is cheap to rewrite whole.
+const MIN_LARGE_TABLE_RECORD_COUNT: u64 = 50_000;
 
 /// Each changed key's newest record, or `None` if it is deleted.
 type Changes = Vec<(Vec<u8>, Option<Record>)>;
@@ -23,13 +28,21 @@ pub struct Tail {
     /// Those of the index matrix of the draft's version.
     initial_index_leaves: Vec<Hash>,
     records: BTreeMap<Vec<u8>, Option<Record>>,
+    /// The number of times that a record has become searchable.
+    new_title_count: usize,
 }
 
 impl Tail {
     /// Starts at the store's version. Blocks.
     pub fn start(store: &Store) -> Result<Self> {
         let (view, leaves) = store.read_leaf_hashes()?;
-        Ok(Self { view, leaves: leaves.records, initial_index_leaves: leaves.index, records: BTreeMap::new() })
+        Ok(Self {
+            view,
+            leaves: leaves.records,
+            initial_index_leaves: leaves.index,
+            records: BTreeMap::new(),
+            new_title_count: 0,
+        })
     }
 
     /// The newest version that the tail includes.
@@ -60,8 +73,12 @@ impl Tail {
         let mut old_records: BTreeMap<_, _> =
             old_records.into_iter().flatten().map(|record| (record.key.clone(), record)).collect();
         for record in new_records.into_iter().flatten() {
-            if old_records.remove(&record.key).as_ref() != Some(&record) {
-                let logical_record = view.get_metadata().records.dictionary.decode_record(record.to_ref())?;
+            let old_record = old_records.remove(&record.key);
+            if old_record.as_ref() != Some(&record) {
+                let logical_record = decode_record(&view, &record)?;
+                let old_record = old_record.map(|record| decode_record(&self.view, &record)).transpose()?;
+                let was_searchable = old_record.as_ref().is_some_and(is_searchable);
+                self.new_title_count += usize::from(is_searchable(&logical_record) && !was_searchable);
                 self.records.insert(record.key, Some(logical_record));
                 self.check_size(0)?;
             }
@@ -76,6 +93,11 @@ impl Tail {
     }
 
     fn check_size(&self, value_bytes: usize) -> Result<()> {
+        let is_small = self.view.get_manifest().matrices.records.record_count < MIN_LARGE_TABLE_RECORD_COUNT;
+        ensure!(
+            is_small || self.new_title_count <= MAX_NEW_TITLE_COUNT,
+            "more than {MAX_NEW_TITLE_COUNT} titles were added during the relayout; repeat it when there are fewer edits"
+        );
         ensure!(
             self.records.len() <= MAX_KEY_COUNT && value_bytes <= MAX_VALUE_BYTES,
             "more than {MAX_KEY_COUNT} records or {MAX_VALUE_BYTES} bytes were edited during the relayout; \
@@ -83,6 +105,10 @@ impl Tail {
         );
         Ok(())
     }
+}
+
+fn decode_record(view: &View, record: &StoredRecord) -> Result<Record> {
+    Ok(view.get_metadata().records.dictionary.decode_record(record.to_ref())?)
 }
 
 /// Returns the records that only the old row has, and those that only the new one has.

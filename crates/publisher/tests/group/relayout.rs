@@ -80,6 +80,35 @@ fn deferred_records_are_counted_until_an_automatic_relayout_indexes_them() {
     wait_until("a relayout has indexed the records", || get_unindexed_count() == 0);
 }
 
+#[test]
+fn a_chosen_row_width_is_kept_until_the_automatic_one_is_requested() {
+    let fixture = Fixture::start();
+    start_scan_servers(&fixture, 7);
+    let relayout_table = |row_bytes| {
+        start_relayout(&fixture, RelayoutRequest { row_bytes, ..RelayoutRequest::default() });
+        wait_for_switch(&fixture);
+        fixture.run_request(fixture.client.get_table_info()).unwrap().row_bytes == 8192
+    };
+    assert_eq!([Some(8192), None, None, Some(0), None].map(relayout_table), [true, true, true, false, false]);
+}
+
+#[test]
+fn too_many_deferred_titles_in_the_tail_fail_the_relayout_of_a_large_table() {
+    let fixture = Fixture::start();
+    for start in (0..50_000).step_by(10_000) {
+        fixture
+            .apply_edits((start..start + 10_000).map(|index| create_put(&index.to_string(), "")).collect(), None)
+            .unwrap();
+    }
+    start_scan_servers(&fixture, 6);
+    start_relayout(&fixture, RelayoutRequest::default());
+    wait_until_only_operator_7_is_unready(&fixture, 0);
+    let create_titled = |index| Operation::put(format!("new-{index}"), Some("Asthma".into()), Vec::new());
+    let operations = (0..1201).map(|index| Operation { defer_index: true, ..create_titled(index) });
+    fixture.apply_edits(operations.collect(), None).unwrap();
+    wait_for_phase(&fixture, |phase| matches!(phase, RelayoutPhase::Failed { error } if error.contains("1200 titles")));
+}
+
 fn export_records(fixture: &Fixture) -> BTreeSet<String> {
     let (_, body) = fixture.send_raw_request("GET", tpir_protocol::edit::EXPORT_PATH, &fixture.token, "");
     body.lines().filter(|line| line.contains("\"key\"")).map(String::from).collect()
@@ -138,7 +167,7 @@ fn dry_run_and_invalid_row_width_change_nothing() {
     assert!(job.new_layout.unwrap().operator_bytes < job.old_layout.operator_bytes, "{job:?}");
 
     let with_row_bytes = |row_bytes| RelayoutRequest { row_bytes: Some(row_bytes), ..Default::default() };
-    assert!(fixture.run_request(fixture.client.start_relayout(with_row_bytes(0))).is_err());
+    assert!(fixture.run_request(fixture.client.start_relayout(with_row_bytes(u32::MAX))).is_err());
     start_relayout(&fixture, with_row_bytes(64));
     let job = wait_for_phase(&fixture, |phase| !phase.is_running());
     assert!(matches!(job.phase, RelayoutPhase::Failed { .. }), "{job:?}");
