@@ -82,5 +82,5 @@ fn a_replica_refuses_to_start_on_a_wrong_configuration() {
     assert!(get_error(|config| config.replica_index = 3).contains("replica_index is 3"));
     assert!(get_error(|config| config.edits.ack_quorum = 4).contains("ack_quorum is 4"));
     let replace_key = |config: &mut Config| std::fs::write(&config.signing_key_file, "0".repeat(64)).unwrap();
-    assert!(get_error(replace_key).contains("does not match the deployment's publisher_key"));
+    assert!(get_error(replace_key).contains("does not match a valid key"));
 }
