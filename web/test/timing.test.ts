@@ -10,6 +10,7 @@ import { RpcChannel } from "../src/rpc.js";
 import { DecoderService } from "../src/workers/decoder-service.js";
 import { Http2Transport } from "../src/workers/http2-transport.js";
 import { NetworkService } from "../src/workers/network-service.js";
+import { sleep } from "../src/workers/timers.js";
 import { initSync } from "../wasm/tpir_wasm.js";
 import { runProgram, TestCluster } from "./support/cluster.js";
 import { waitUntil } from "./support/server.js";
@@ -80,6 +81,23 @@ describe("the client's traffic", () => {
       void network.getRecord(1, undefined, key, 0n);
       await waitUntil(() => decodeRecord.mock.callCount() > index);
     }
+  });
+
+  test("prepares the decoder once, for an absent key too, before the first record's delay starts", async (context) => {
+    const decoder = new DecoderService();
+    const events: string[] = [];
+    const decodeRecord = decoder.decodeRecord.bind(decoder);
+    context.mock.method(decoder, "prepareDecoder", async () => {
+      await sleep(50);
+      events.push("prepared");
+    });
+    decoder.decodeRecord = (row) => {
+      events.push("decoded");
+      return decodeRecord(row);
+    };
+    const { network } = startServices(context, decoder);
+    for (const key of ["absent", "binary"]) await network.getRecord(1, undefined, key, 0n);
+    assert.deepEqual(events, ["prepared", "decoded", "decoded"]);
   });
 
   test("waits for the round delay of a slow device after every round, also the last", async (context) => {

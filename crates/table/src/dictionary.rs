@@ -96,6 +96,12 @@ impl Dictionary {
         Record::decode_content(record.key, &content)
     }
 
+    /// Unpacks the dictionary now, instead of in the first [`Self::decode_record`] of a compressed record. Clones share
+    /// the result.
+    pub fn prepare_decoder(&self) -> Result<(), TableError> {
+        self.load(&self.0.decoder, DDict::try_create).map(drop)
+    }
+
     /// Returns `None` for the empty dictionary.
     fn load<'a, T>(
         &self,

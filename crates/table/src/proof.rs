@@ -31,6 +31,8 @@ impl VerifiedRow {
     ///
     /// `dictionary` is the one that the manifest commits to. The running time depends on the row and on `key`.
     pub fn find_record(&self, key: &[u8], dictionary: &Dictionary) -> Result<Option<Record>, TableError> {
+        // This takes longer than decoding a record, and can fail, so it must not depend on whether `key` is present.
+        dictionary.prepare_decoder()?;
         find_record(&self.answer[PROOF_BYTES..], key)?.map(|record| dictionary.decode_record(record)).transpose()
     }
 }

@@ -23,6 +23,12 @@ enum DecodedRecord<'a> {
     Refused { code: &'a str, message: String },
 }
 
+/// Unpacks the dictionary of `row`, and makes the host compile [`decode_record`]. Nothing here depends on the key.
+#[wasm_bindgen(js_name = prepareDecoder)]
+pub fn prepare_decoder(row: &[u8]) -> Result<(), JsValue> {
+    decode_record(&parse_row(row)?.into_sample().to_bytes()).map(drop)
+}
+
 #[wasm_bindgen(js_name = decodeRecord, unchecked_return_type = "DecodedRecord")]
 pub fn decode_record(row: &[u8]) -> Result<JsValue, JsValue> {
     match parse_row(row)?.find_record() {

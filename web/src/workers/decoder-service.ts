@@ -1,10 +1,15 @@
 // The decoder worker: all work whose duration depends on a key or a term. It makes no request.
 
-import { decodeRecord, Search, type SearchStep } from "../../wasm/tpir_wasm.js";
+import { decodeRecord, prepareDecoder, Search, type SearchStep } from "../../wasm/tpir_wasm.js";
 import { type LookupResult, type RefusalCode, RefusalError } from "../types.js";
 
 export class DecoderService {
   readonly #searches = new Map<number, Search>();
+
+  /** Does the part of the first `decodeRecord` that is slow, and the same for every key. */
+  prepareDecoder(row: Uint8Array): void {
+    prepareDecoder(row);
+  }
 
   decodeRecord(row: Uint8Array): LookupResult {
     const decoded = decodeRecord(row);

@@ -11,7 +11,7 @@ import type { DecoderService } from "./decoder-service.js";
 import { LookupDriver, type ReportBytes } from "./lookup-driver.js";
 import type { Transport } from "./transport.js";
 
-/** Hides the decoding of one record, which takes microseconds once its code is compiled. */
+/** Hides the decoding of one record, which takes microseconds after `prepareDecoder`. */
 const RECORD_DELAY_MS = 5;
 const PROGRESS_INTERVAL_MS = 100;
 
@@ -31,6 +31,7 @@ export class NetworkService {
   readonly #application: RpcChannel<ApplicationService>;
   readonly #decoder: RpcChannel<DecoderService>;
   readonly #drivers = new Map<number, LookupDriver>();
+  readonly #decoderPreparations = new WeakMap<LookupDriver, Promise<void>>();
   #lastSearchId = 0;
 
   constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort) {
@@ -71,15 +72,20 @@ export class NetworkService {
     const driver = this.#getDriver(clientId);
     const keyBytes = new TextEncoder().encode(key);
     const pendingRow = driver.fetchRow(keyBytes, minVersion, this.#createProgressReporter(operationId));
-    // The timers and the decoder both finish in order, so results keep the order of their versions.
-    return driver.trackTask(
-      pendingRow.then((row) => this.#decoder.callMethodWithDelay(RECORD_DELAY_MS, "decodeRecord", row)),
-    );
+    return driver.trackTask(pendingRow.then((row) => this.#decodeRecord(driver, row)));
   }
 
   searchTitles(clientId: number, operationId: number | undefined, term: string): Promise<SearchResults> {
     const driver = this.#getDriver(clientId);
     return driver.trackTask(this.#runSearch(driver, term, this.#createProgressReporter(operationId)));
+  }
+
+  /** The preparation, the timers and the decoder all finish in order, so results keep the order of their versions. */
+  async #decodeRecord(driver: LookupDriver, row: Uint8Array): Promise<LookupResult> {
+    const preparation = this.#decoderPreparations.get(driver) ?? this.#decoder.callMethod("prepareDecoder", row);
+    this.#decoderPreparations.set(driver, preparation);
+    await preparation;
+    return this.#decoder.callMethodWithDelay(RECORD_DELAY_MS, "decodeRecord", row);
   }
 
   /** Restarts the search whenever its version expires. The pin bounds the restarts. */

@@ -1,15 +1,19 @@
 //! The result of a lookup's network phase, and the one step that depends on the key.
 
+use std::cell::RefCell;
 use std::fmt;
 
 use serde_bytes::Bytes;
 use tpir_protocol::{decode, encode};
-use tpir_table::{Blob, Dictionary, INDEX_KEY_PREFIX, Record, VerifiedRow};
+use tpir_table::{Blob, Dictionary, INDEX_KEY_PREFIX, PROOF_BYTES, Record, StoredRecordRef, VerifiedRow, encode_row};
 
 use crate::{Outcome, Refusal, RefusalReason};
 
 /// The lookup of this key sends no query. Its record's value is the public page of the index matrix.
 pub const PUBLIC_PAGE_KEY: [u8; 1] = [INDEX_KEY_PREFIX];
+
+/// One Zstandard block that repeats a zero byte 31 times, which is an untitled record under any dictionary.
+const SAMPLE_RECORD: StoredRecordRef = StoredRecordRef { key: b"sample", saved_bytes: 27, payload: &[0xFB, 0, 0, 0] };
 
 /// The verified row that holds the requested key if any row does. Nothing has parsed it yet.
 ///
@@ -55,6 +59,16 @@ impl FetchedRow {
         Ok(Outcome { version, record, attempt_count })
     }
 
+    /// Replaces the key and the row with a fixed compressed record, and keeps the dictionary. Finding that record makes
+    /// a host that compiles code lazily do so in a time that does not depend on the key.
+    #[must_use]
+    pub fn into_sample(self) -> Self {
+        let Content::Row(_, dictionary) = self.content else { return self };
+        let answer = [&[0; PROOF_BYTES][..], &encode_row([SAMPLE_RECORD])].concat();
+        let row = VerifiedRow::from_trusted_bytes(&answer).expect("the answer has a path");
+        Self { key: SAMPLE_RECORD.key.to_vec(), content: Content::Row(row, dictionary), ..self }
+    }
+
     /// Serialises the row with its key, for a thread that shares no memory with this one, such as a Web Worker.
     pub fn to_bytes(&self) -> Vec<u8> {
         let content = match &self.content {
@@ -65,14 +79,32 @@ impl FetchedRow {
     }
 
     /// Restores the output of [`Self::to_bytes`]. It does not verify the row again, so `bytes` must be trusted.
+    ///
+    /// It unpacks the dictionary unless this thread's previous row had the same, in a time independent of the key.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (version, attempt_count, key, content) = decode::<Encoding>(bytes).ok()?;
         let content = match content {
-            Ok((row, dictionary)) => Content::Row(VerifiedRow::from_trusted_bytes(row)?, dictionary),
+            Ok((row, dictionary)) => Content::Row(VerifiedRow::from_trusted_bytes(row)?, load_dictionary(dictionary)),
             Err(page) => Content::PublicPage(page),
         };
         Some(Self { version, attempt_count, key: key.to_vec(), content })
     }
+}
+
+/// Returns a dictionary equal to `dictionary` whose decoder is prepared.
+fn load_dictionary(dictionary: Dictionary) -> Dictionary {
+    thread_local!(static PREVIOUS: RefCell<Dictionary> = RefCell::default());
+    if dictionary.is_empty() {
+        return dictionary;
+    }
+    PREVIOUS.with_borrow_mut(|previous| {
+        if *previous != dictionary {
+            // `find_record` reports the same error.
+            _ = dictionary.prepare_decoder();
+            *previous = dictionary;
+        }
+        previous.clone()
+    })
 }
 
 /// Omits the key and the row.

@@ -129,3 +129,12 @@ async fn logs_and_debug_output_are_identical_for_different_keys() {
     assert!(outputs[0].contains("request failed"));
     assert_eq!(outputs[0], outputs[1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn sample_row_holds_the_same_record_for_every_key() {
+    let client = create_client(SimulatedTransport::new(respond_honestly), None);
+    for key in ["key-1", "absent"] {
+        let outcome = client.fetch_row(key, 0).await.unwrap().into_sample().find_record().unwrap();
+        assert_eq!(outcome.record(), Some(&tpir_table::Record::new("sample", [0; 28])));
+    }
+}

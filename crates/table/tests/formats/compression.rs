@@ -89,3 +89,12 @@ fn oversized_and_malformed_blobs_are_errors() {
         assert_eq!(Dictionary::from(blob).decode_record(stored.to_ref()), Err(TableError::MalformedBlob));
     }
 }
+
+/// The error shows that the dictionary is unpacked whatever the row holds.
+#[test]
+fn a_malformed_dictionary_fails_the_lookup_of_an_absent_key_too() {
+    let row = VerifiedRow::from_trusted_bytes(&[0; PROOF_BYTES + 64]).unwrap();
+    let malformed: Dictionary = postcard::from_bytes(&[2, 9, 9]).unwrap();
+    assert_eq!(row.find_record(b"absent", &Dictionary::default()), Ok(None));
+    assert_eq!(row.find_record(b"absent", &malformed), Err(TableError::MalformedBlob));
+}
