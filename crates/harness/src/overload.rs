@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use tpir_bench::load::LoadOptions;
 use tpir_bench::report::Report;
 use tpir_deploy::Role;
-use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 
 use crate::cluster::{ClusterArguments, NodeProcess, Shape, TestCluster};
 
@@ -47,13 +47,15 @@ pub async fn run_overload(Arguments { record_count, cluster: arguments }: Argume
     cluster.start(&[]).await?;
     let scan_servers: Vec<_> =
         OperatorId::all().map(|operator| &cluster.nodes[cluster.find_nodes(operator, Role::Scan)[0]]).collect();
-    let mut has_passed = check_overload(&cluster, &scan_servers).await?;
+    let (has_passed_with_all, peak_rate) = check_overload(&cluster, &scan_servers, 0.0).await?;
     for node in &scan_servers[..MAX_FAULT_COUNT] {
         node.stop(Signal::KILL).await?;
     }
-    has_passed &= check_overload(&cluster, &scan_servers[MAX_FAULT_COUNT..]).await?;
+    // A lookup costs five scans, which the remaining operators now share.
+    let expected_peak_rate = peak_rate * QUORUM_SIZE as f64 / OPERATOR_COUNT as f64;
+    let (has_passed, _) = check_overload(&cluster, &scan_servers[MAX_FAULT_COUNT..], expected_peak_rate).await?;
     cluster.stop().await?;
-    Ok(has_passed)
+    Ok(has_passed_with_all && has_passed)
 }
 
 /// Returns the highest goodput at any rate from well below the peak up to the rate of the overload.
@@ -72,8 +74,13 @@ async fn measure_peak_rate(cluster: &TestCluster) -> Result<f64> {
     }
 }
 
-/// Measures the peak of the operators that are running, and overloads them.
-async fn check_overload(cluster: &TestCluster, scan_servers: &[&NodeProcess]) -> Result<bool> {
+/// Measures the peak of the operators that are running, and overloads them. The goodput must also reach
+/// [`MIN_GOODPUT_SHARE`] of `expected_peak_rate`. Returns whether every limit held, and the measured peak.
+async fn check_overload(
+    cluster: &TestCluster,
+    scan_servers: &[&NodeProcess],
+    expected_peak_rate: f64,
+) -> Result<(bool, f64)> {
     // The probes overload the servers too, so the baseline precedes them.
     let initial_mib = read_max_memory_mib(scan_servers, "VmRSS:")?;
     let peak_rate = measure_peak_rate(cluster).await?;
@@ -90,6 +97,7 @@ async fn check_overload(cluster: &TestCluster, scan_servers: &[&NodeProcess]) ->
     let recovery_seconds =
         last_degraded.map_or(0.0, |entry| entry.start_seconds + 1.0 - 2.0 * STAGE_DURATION.as_secs_f64());
     let has_passed = (MIN_GOODPUT_SHARE..=MAX_GOODPUT_SHARE).contains(&goodput_share)
+        && overloaded.lookups_per_second >= MIN_GOODPUT_SHARE * expected_peak_rate
         && refusal_p99_ms <= MAX_REFUSAL_P99_MS
         && recovery_seconds <= MAX_RECOVERY_SECONDS
         && peak_mib <= initial_mib + MAX_MEMORY_GROWTH_MIB;
@@ -102,7 +110,7 @@ async fn check_overload(cluster: &TestCluster, scan_servers: &[&NodeProcess]) ->
         overloaded.warm.latency,
         overloaded.refusal_latency,
     );
-    Ok(has_passed)
+    Ok((has_passed, peak_rate))
 }
 
 async fn run_load(cluster: &TestCluster, rates: Vec<f64>, duration: Duration) -> Result<Report> {

@@ -167,7 +167,9 @@ fn overload_is_refused_quickly_without_a_full_query() {
         });
         let completion = simulation.run_lookup("key-1");
         assert!(completion.latency < 2 * QUERY_LATENCY, "seed {seed}: {completion:?}");
-        assert_eq!(completion.result.unwrap_err().reason, RefusalReason::Overloaded);
+        let refusal = completion.result.unwrap_err();
+        assert_eq!(refusal.reason, RefusalReason::Overloaded);
+        assert!(refusal.attempt_count <= 3, "seed {seed}: each attempt must exclude another operator");
         assert!(!simulation.requests.iter().any(SentRequest::is_full_query), "seed {seed}");
     }
 }

@@ -1,6 +1,5 @@
 //! The floor and `min_version`. The driver itself asserts that returned versions never decrease.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -15,17 +14,9 @@ use crate::table::get_version_at;
 #[test]
 fn concurrent_lookups_are_rarely_overtaken_by_the_floor() {
     let mut rng = StdRng::seed_from_u64(1);
-    // A lookup takes as long as the fifth of seven uniform latencies. Its members answer together, so none is late.
-    let mut delays = HashMap::new();
-    let mut simulation = Simulation::new(1, |request| {
-        let mut draw_delay =
-            || Duration::from_millis(*[(); 7].map(|()| rng.random_range(40..240)).select_nth_unstable(4).1);
-        let response = respond_honestly(request);
-        if request.is_query() {
-            response.with_delay(*delays.entry(request.time).or_insert_with(&mut draw_delay))
-        } else {
-            response
-        }
+    let mut simulation = Simulation::new(1, |request| match request.is_query() {
+        true => respond_honestly(request).with_delay(Duration::from_millis(rng.random_range(40..240))),
+        false => respond_honestly(request),
     });
     let completions = simulation.run_lookups(4000, Duration::from_millis(1));
     let repeat_count: u32 = completions.iter().map(|completion| completion.get_outcome().attempt_count() - 1).sum();

@@ -31,19 +31,18 @@ fn promises_hold_with_two_liars_and_lost_mirror_disks() {
 
 #[test]
 fn promises_hold_with_two_liars_and_lost_publisher_and_mirror_disks() {
-    create_model(MIXED_FAULTS, 2).assert_holds();
+    create_model(MIXED_FAULTS, 3).assert_holds();
 }
 
 #[test]
 fn promises_hold_with_two_liars_and_repeated_publisher_recovery() {
-    create_model(PUBLISHER_FAULTS, 4).assert_holds();
+    create_model(PUBLISHER_FAULTS, 5).assert_holds();
 }
 
 #[test]
 #[ignore = "visits millions of states"]
-fn promises_hold_with_more_versions() {
-    create_model(MIXED_FAULTS, 3).assert_holds();
-    create_model(PUBLISHER_FAULTS, 5).assert_holds();
+fn promises_hold_with_repeated_publisher_recovery_and_six_versions() {
+    create_model(PUBLISHER_FAULTS, 6).assert_holds();
 }
 
 #[test]
@@ -83,7 +82,8 @@ fn third_liar_needs_an_ack_quorum_of_six() {
 fn restored_mirror_host_counts_as_one_liar_while_every_newer_copy_is_unreachable() {
     for liar_count in 0..=2u8 {
         let create_variant = |mirror_host_rollbacks| {
-            let faults = Faults { mirror_host_rollbacks, publisher_losses: 1, ..NO_FAULTS };
+            let faults =
+                Faults { mirror_host_rollbacks, mirror_losses: liar_count.min(1), publisher_losses: 1, ..NO_FAULTS };
             Replication { liar_count: usize::from(liar_count), ..create_model(faults, 2) }
         };
         create_variant(2 - liar_count).assert_holds();
