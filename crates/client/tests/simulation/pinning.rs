@@ -46,7 +46,9 @@ async fn two_liars_with_mixed_strategies_fail_no_group() {
 
 #[tokio::test(start_paused = true)]
 async fn liars_cannot_keep_pinning_versions_that_only_three_honest_operators_serve() {
-    for is_silent in [false, true] {
+    // The first quorum is random, and may lack the liars.
+    let mut restart_counts = [0; 2];
+    for is_silent in [false, true].repeat(12) {
         let mut query_counts = HashMap::new();
         let transport = SimulatedTransport::new(move |request| match request.operator.get() {
             1 | 2 => {
@@ -66,9 +68,10 @@ async fn liars_cannot_keep_pinning_versions_that_only_three_honest_operators_ser
             _ => respond_honestly(request),
         });
         read_two_rounds(&transport.create_client(Default::default()), 1).await.unwrap();
-        assert!(transport.count_requests(QUERY_PATH) > 4 * 5, "the liars must cause a restart");
+        restart_counts[usize::from(is_silent)] += u32::from(transport.count_requests(QUERY_PATH) > 4 * 5);
         assert!(transport.get_age() < Duration::from_secs(3), "{:?}", transport.get_age());
     }
+    assert!(restart_counts.iter().all(|&count| count > 0), "the liars must cause restarts: {restart_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]

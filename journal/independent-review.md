@@ -1,0 +1,77 @@
+# Independent review of format 2
+
+A model that wrote none of the code read the quorum query, the changed tests, the root documents, the layout switch and
+the migration. A finding is *confirmed* only if a test or a local cluster showed it. Times are from one 32-vCPU host at a
+load average of 110 to 170.
+
+## P1 for the quorum query
+
+| Question | Result |
+|---|---|
+| Can three operators see four shares of one polynomial? | No path found. An attempt binds each share to one operator, a resend repeats it, and every other retry draws a new sharing. Browsers refuse redirects and shared hosts. |
+| Does a retry depend on the key? | No path found. Verification covers every bit of all decoded rows before anything parses them. The retry policy sees only reply kinds, times and that result. |
+| Can a term change the number of lookups? | No. There are always four, and a list's key is cut to a valid length. |
+| Does a record that fails to decode cause traffic? | No. |
+| Do the expected known answers derive from verified rows? | Yes. The checksums and the written blocks are separate computations, each tied to a signed root. |
+| Are the exhaustive checks real? | Yes. They call the product's generators, and show too that four operators do tell rows apart. |
+
+The reviewer planted two bugs again, in its own way. Verifying one row of three failed 5 of the simulation's 13 privacy
+and search tests. A generator seeded with the priority and the second failed 4.
+
+### The first decoding showed whether a key was present (confirmed, fixed)
+
+In Node.js and browsers, the decoder's result is collected after 5 ms. Only a present, compressed record made it unpack
+the dictionary, and made the host compile Zstandard. Whatever exceeds 5 ms delays the next request and the close.
+
+Milliseconds in `decodeRecord`, in new Node.js 20 processes, on a text table of 8,000 x 4 KB:
+
+| Code | Present, first call | Absent, first call | Present, second call |
+|---|---|---|---|
+| As reviewed | 3.3 to 23.2; 6 of 8 above 5 | 0.6 to 1.4 | 1.1 to 2.5 |
+| The dictionary is unpacked beforehand, for every key, and kept | 1.0 to 10.5; 3 of 8 above 5 | 0.8 to 2.2 | 0.2 to 0.4 |
+| A fixed sample record is decoded beforehand too (chosen), during a build | 1.0 to 9.5; 6 of 8 above 5 | 0.2 to 0.5 | 0.3 to 0.5 |
+| The same, after the build | 0.4 to 0.8, 5 runs | Not measured | 0.2 to 0.4 |
+
+The guess that the dictionary was the whole cost was wrong. The outliers in the third row are unexplained. They may be
+preemption by the host's optimising compiler: five runs without it took 0.4 to 0.9 ms, but so did five with it. The 5 ms
+therefore remain a margin that a saturated device can exceed. A longer delay for the first lookup was rejected, because
+the first *present* key may come later.
+
+Read but not measured: neither the 5 ms nor the native client's 1 ms grows with the table's value limit.
+
+## Tests
+
+| Restored fault test | Compared with the test before it was weakened |
+|---|---|
+| Arrivals | Poisson, no `nice`, 2% cold and 60 s, as at first. The rate is 1,200/s instead of 800, on eight cores instead of two. |
+| Bit flips | Stricter: eight detections, and one undetected error that changes an answer fails. It no longer runs on tables below 4 MiB or on text. |
+| The 5 s limit | It excuses only the time in which the client's floor exceeds the fifth operator's version, and now counts from the scheduled start. |
+| Overload | The peak is measured and bounded from above. But five operators were compared only with their own peak, so any collapse passed. They must now also reach 80% of five sevenths of the first peak. That limit has not been run. |
+
+Of the other tests that changed or were deleted, these had lost strictness:
+
+| Test | Loss | State |
+|---|---|---|
+| Replication model | Three bounds were one version lower, and a lost mirror disk was dropped from one case | Restored. All hold, with six versions in 15,822,931 states. |
+| Concurrent lookups and the floor | A quorum's members answered together | Restored. Independent latencies pass with 2 repeats and a p99 of 239 ms. |
+| Refusal under overload | No bound on attempts; twice the latency | At most three attempts. The latency follows from the quorum query. |
+| Liars that pin versions | Failed at random when the first quorum lacked the liars | Twelve runs for each kind of liar. Each has the time limit, and one must restart. |
+| Geometry | The budget for a cold lookup's bytes is gone | Open. The directory is now compressed, so its size needs a real table. |
+| npm package | The limit rose from 200 to 220 KB with Zstandard | Open |
+| Pacing | Four tests went with the old design | Accepted |
+
+## Root documents
+
+| Finding | State |
+|---|---|
+| A forced recovery continues at the Unix time in milliseconds, beyond a key's 2^36 versions. Raft committed that version, and the publishers exited. | Confirmed; fixed by the author, and checked again |
+| After a retirement above the table's version, the next key could sign nothing, with the same result. | The same |
+| An old copy of the key directory signed a second document with the same serial. `tpir owner publish` reported success although no node adopted it. | The same |
+| Readers kept the root document only in memory, and ignored an invalid chain in their configuration. | Read; reported to the author |
+| A retirement below a version that the old key signed cannot be undone. A mirror that was down at such a version does not start until its data and its high-water mark are deleted. | Confirmed; open |
+
+## Layout switch and migration
+
+Reading found no way to a wrong answer, a rollback or a lost edit. It covered the tail, the pause, a draft's lifetime,
+the store's switch and its recovery, a mirror's veto, and the retirement of format 1 data. The reviewer ran no new test of
+either.
