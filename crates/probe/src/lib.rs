@@ -18,7 +18,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tpir_client::{ClientConfig, ClientError, ClientFactory, Transport};
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
-use tpir_table::MatrixId;
+use tpir_table::{ManifestVerifier, MatrixId};
 
 pub use metrics::encode_metrics;
 pub use report::{EndpointReport, Fault, OperatorReport, Report};
@@ -31,6 +31,8 @@ type TransportFactory = Box<dyn Fn() -> Arc<dyn Transport> + Send + Sync>;
 
 pub struct Probe {
     config: ClientConfig,
+    /// Follows the root documents in head replies, as a reader does.
+    verifier: ManifestVerifier,
     factory: ClientFactory,
     create_transport: TransportFactory,
     max_latency: Duration,
@@ -45,7 +47,7 @@ impl Probe {
             Box::new(move || Arc::new(transport_factory.create_transport(Arc::default())));
         // Rejects a configuration that no reader could use.
         factory.create_client(create_transport(), Default::default())?;
-        Ok(Self { config, factory, create_transport, max_latency })
+        Ok(Self { verifier: config.create_verifier(), config, factory, create_transport, max_latency })
     }
 
     /// Passes each new set of connections through `wrap`.

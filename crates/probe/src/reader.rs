@@ -140,7 +140,12 @@ impl Probe {
 
     /// Reports the faults that one exchange shows by itself, and returns the answered queries.
     fn review_exchanges(&self, exchanges: &[Exchange], route: &Route, report: &mut Report) -> Vec<Sample> {
-        let verifier = self.config.create_verifier();
+        let verifier = &self.verifier;
+        for exchange in exchanges.iter().filter(|exchange| exchange.path == HEAD_PATH) {
+            let head = exchange.reply.as_ref().ok().and_then(|reply| decode::<HeadReply>(reply).ok());
+            // The next survey reports an invalid chain.
+            _ = head.map(|head| verifier.update_root(&head.root_chain));
+        }
         let manifests =
             Vec::from_iter(exchanges.iter().filter_map(|exchange| verifier.verify(&exchange.find_manifest()?).ok()));
         let mut samples = Vec::new();

@@ -3,13 +3,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tpir_client::Transport;
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::OperatorDescriptor;
-use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES};
+use tpir_protocol::lookup::{
+    HEAD_PATH, HeadReply, HeadRequest, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES,
+};
 
 use crate::{EndpointReport, Fault, OperatorReport, Probe, Report};
 
@@ -93,16 +94,14 @@ impl Probe {
         operator: OperatorId,
         address: &str,
     ) -> Result<(u64, Vec<String>)> {
-        let request = transport.post(operator, address, HEAD_PATH, Bytes::new(), MAX_HEAD_REPLY_BYTES);
+        let body = tpir_protocol::encode(&HeadRequest { root_serial: self.verifier.get_root().serial });
+        let request = transport.post(operator, address, HEAD_PATH, body.into(), MAX_HEAD_REPLY_BYTES);
         let body = timeout(HEAD_TIMEOUT, request).await.with_context(|| format!("no reply from {address}"))??;
-        let HeadReply { status, endpoints, .. } = tpir_protocol::decode(&body)?;
+        let HeadReply { status, root_chain, endpoints } = tpir_protocol::decode(&body)?;
+        self.verifier.update_root(&root_chain).with_context(|| format!("{address} sent a bad root chain"))?;
         let range = status.range.with_context(|| format!("{address} is loading, has no lease or lacks a shard"))?;
         let manifest = range.newest.with_context(|| format!("{address} sent no manifest"))?;
-        let manifest = self
-            .config
-            .create_verifier()
-            .verify(&manifest)
-            .with_context(|| format!("{address} sent a bad manifest"))?;
+        let manifest = self.verifier.verify(&manifest).with_context(|| format!("{address} sent a bad manifest"))?;
         Ok((manifest.version, endpoints.into_iter().map(|endpoint| endpoint.address).collect()))
     }
 }
