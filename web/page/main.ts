@@ -4,9 +4,9 @@ import {
   type Client,
   type ClientConfig,
   createClient,
+  type OperationOptions,
   type RefusalCode,
   RefusalError,
-  type SearchOptions,
 } from "../src/browser.js";
 import { getElement, readMetaJson } from "./dom.js";
 import { clearGuide, showGuide } from "./guide-view.js";
@@ -38,7 +38,7 @@ let currentAction: Action | undefined;
 /** Shows the outcome of `request`, unless the reader has started another action since. */
 async function runAction<T>(
   action: Action,
-  request: (client: Client, options: SearchOptions) => Promise<T>,
+  request: (client: Client, options: OperationOptions) => Promise<T>,
   showResult: (result: T) => void,
 ): Promise<void> {
   // A double tap makes one request.
@@ -62,7 +62,7 @@ function searchTitles(term: string): Promise<void> {
   showHits([], openGuide);
   return runAction(
     { kind: "searching", text: term },
-    (client, options) => client.search(term, options),
+    (client, options) => client.search(term, { ...options, preparesGet: true }),
     (results) => {
       showMessage("status", describeResults(results));
       showHits(results.hits, openGuide);
@@ -110,5 +110,5 @@ const operatorNames = config.operators.map((operator) => operator.name).join(", 
 getElement("operators").textContent = formatMessage("operators", { names: operatorNames });
 // On load, because a request on focus or on a keystroke would show operators how long the term took to type.
 pendingClient
-  .then((client) => (currentAction ? undefined : client.prepare()))
+  .then((client) => (currentAction ? undefined : client.prepare("search")))
   .catch(() => showMessage("alert", formatMessage("errorStart")));

@@ -1,6 +1,14 @@
 // The public client: validates calls and forwards them to the network worker.
 
-import type { ClientConfig, ClientOptions, GetOptions, LookupResult, SearchOptions, SearchResults } from "./types.js";
+import type {
+  ClientConfig,
+  ClientOptions,
+  GetOptions,
+  LookupResult,
+  Operation,
+  SearchOptions,
+  SearchResults,
+} from "./types.js";
 import { WorkerError, type WorkerPair } from "./worker-pair.js";
 
 /** Frees the state of a client that was dropped without `close`. Its connections end at their idle timeout. */
@@ -42,11 +50,14 @@ export class Client {
   }
 
   /**
-   * Connects and fetches public state, so that the next lookup starts sooner. It does not fail if operators do, and
-   * need not be awaited. Do not call it when a reader starts to type: operators would learn how long the typing took.
+   * Connects and fetches the public state that `operation` needs, by default that of both. It does not fail if
+   * operators do, and need not be awaited. Do not call it when a reader starts to type: operators would learn how long
+   * the typing took.
    */
-  prepare(): Promise<void> {
-    return this.#runOperation(undefined, () => this.#workers.network.callMethod("prepareClient", this.#clientId));
+  prepare(operation?: Operation): Promise<void> {
+    return this.#runOperation(undefined, () =>
+      this.#workers.network.callMethod("prepareClient", this.#clientId, operation),
+    );
   }
 
   /** Privately fetches the record with `key`. Rejects with a {@link RefusalError} if no result verifies. */
@@ -61,10 +72,10 @@ export class Client {
   }
 
   /** Privately searches the table. The number and timing of its lookups do not depend on `term`. */
-  async search(term: string, { onProgress }: SearchOptions = {}): Promise<SearchResults> {
+  async search(term: string, { onProgress, preparesGet = false }: SearchOptions = {}): Promise<SearchResults> {
     validateString("term", term);
     return this.#runOperation(onProgress, (operationId) =>
-      this.#workers.network.callMethod("searchTitles", this.#clientId, operationId, term),
+      this.#workers.network.callMethod("searchTitles", this.#clientId, operationId, term, preparesGet),
     );
   }
 

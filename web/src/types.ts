@@ -37,12 +37,19 @@ export interface Progress {
   receivedByteCount: number;
 }
 
-export interface SearchOptions {
+export type Operation = "search" | "get";
+
+export interface OperationOptions {
   /** Called at most ten times a second while replies arrive. */
   onProgress?: (progress: Progress) => void;
 }
 
-export interface GetOptions extends SearchOptions {
+export interface SearchOptions extends OperationOptions {
+  /** Starts `prepare("get")` when the search's last reply has arrived, at a time that does not depend on the term. */
+  preparesGet?: boolean;
+}
+
+export interface GetOptions extends OperationOptions {
   /** Waits for this version or a later one, for example to read an acknowledged edit. */
   minVersion?: bigint;
 }

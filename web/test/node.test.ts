@@ -97,6 +97,7 @@ describe("the Node.js client", () => {
     await assert.rejects(createClient(config, { timeoutMs: -1 }), RangeError);
     const client = await openClient(context);
     await assert.rejects(client.get(""), { code: "invalid_key" });
+    await assert.rejects(client.prepare("put" as never), /operation must be/);
     await assert.rejects(client.get(7 as never), TypeError);
     await assert.rejects(client.get("binary", { minVersion: -1n }), RangeError);
     await client.close();

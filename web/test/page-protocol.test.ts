@@ -5,7 +5,7 @@ import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { servePage } from "./support/cluster.js";
 import { describeInBrowsers, ProxiedDeployment } from "./support/deployment.js";
-import { type Behavior, isQuery, type QueryHeader } from "./support/proxy.js";
+import { type Behavior, isQuery, isRecordsMetadataRequest, type QueryHeader } from "./support/proxy.js";
 import { Reader } from "./support/reader.js";
 import { KIDNEY_GUIDE } from "./support/records.js";
 import { waitUntil } from "./support/server.js";
@@ -70,15 +70,24 @@ describe("the page's protocol", () => {
   };
 
   describeInBrowsers(prepare, (getReader, browserName) => {
-    test("connects and fetches the metadata on load, and sends nothing while the reader types", async () => {
+    test("connects and fetches the index's metadata on load, and sends nothing while the reader types", async () => {
       const reader = getReader();
       const listPaths = () => deployment.proxies.flatMap((proxy) => proxy.requests.map((request) => request.path));
-      await waitUntil(() => listPaths().length >= QUORUM_SIZE + 2);
+      await waitUntil(() => listPaths().length >= QUORUM_SIZE + 1);
       await reader.page.type("#term", "kidney", { delay: 50 });
-      assert.deepEqual(listPaths().sort(), [...Array(QUORUM_SIZE).fill("/v1/head"), "/v1/metadata", "/v1/metadata"]);
+      assert.deepEqual(listPaths().sort(), [...Array(QUORUM_SIZE).fill("/v1/head"), "/v1/metadata"]);
       await reader.page.keyboard.press("Enter");
       await reader.waitForOutcome();
       assert.deepEqual(await reader.listTexts("#hits .key"), [KIDNEY_GUIDE.key]);
+    });
+
+    test("fetches the records' metadata after a search, whether or not it found anything", async () => {
+      for (const term of ["kidney", "xylophone"]) {
+        await getReader().page.reload();
+        deployment.setBehaviors();
+        await getReader().searchTitles(term);
+        await waitUntil(() => deployment.proxies.some((proxy) => proxy.requests.some(isRecordsMetadataRequest)));
+      }
     });
 
     test("works after the connection was down at load", async () => {

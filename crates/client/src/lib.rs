@@ -20,4 +20,4 @@ pub use sans_io::{EndpointPolicy, FetchedRow, SearchError};
 pub use tpir_net::{NetError, Traffic};
 pub use tpir_protocol::deployment::ClientConfig;
 pub use tpir_search::{SearchHit, SearchResults};
-pub use tpir_table::Record;
+pub use tpir_table::{MatrixId, Record};

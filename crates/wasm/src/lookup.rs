@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde_bytes::Bytes;
 use tpir_client::sans_io::{self, Floor, LookupOptions, Step};
-use tpir_client::{ClientConfig, EndpointPolicy};
+use tpir_client::{ClientConfig, EndpointPolicy, MatrixId};
 use wasm_bindgen::prelude::*;
 
 use crate::request::{OutgoingRequest, RequestTable};
@@ -50,9 +50,16 @@ impl Session {
         self.floor.raise(version);
     }
 
+    /// `operation` is `"search"`, `"get"`, or absent for both.
     #[wasm_bindgen(js_name = startPreparation)]
-    pub fn start_preparation(&self, now_ms: f64) -> Result<Preparation, JsError> {
-        let unsent_requests = self.inner.prepare(generate_seed()?, parse_milliseconds(now_ms)?);
+    pub fn start_preparation(&self, operation: Option<String>, now_ms: f64) -> Result<Preparation, JsError> {
+        let matrices: &[MatrixId] = match operation.as_deref() {
+            None => &[MatrixId::Index, MatrixId::Records],
+            Some("search") => &[MatrixId::Index],
+            Some("get") => &[MatrixId::Records],
+            Some(_) => return Err(JsError::new(r#"operation must be "search", "get" or absent"#)),
+        };
+        let unsent_requests = self.inner.prepare(matrices, generate_seed()?, parse_milliseconds(now_ms)?);
         Ok(Preparation { unsent_requests, requests: RequestTable::new(self.inner.clone()) })
     }
 

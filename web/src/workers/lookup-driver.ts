@@ -1,7 +1,7 @@
 // Drives the WebAssembly state machine, which makes every decision, with a platform's network, clock and storage.
 
 import { type Lookup, type OutgoingRequest, type Preparation, Session, type VersionPin } from "../../wasm/tpir_wasm.js";
-import { type ClientConfig, type FloorStore, type RefusalCode, RefusalError } from "../types.js";
+import { type ClientConfig, type FloorStore, type Operation, type RefusalCode, RefusalError } from "../types.js";
 import { clampTimeout, sleep } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
 
@@ -43,8 +43,8 @@ export class LookupDriver {
     this.#floorLoaded = this.#persistFloor(0n).catch(() => {});
   }
 
-  async prepare(): Promise<void> {
-    const preparation = this.#session.startPreparation(performance.now());
+  async prepare(operation?: Operation): Promise<void> {
+    const preparation = this.#session.startPreparation(operation, performance.now());
     await Promise.all(preparation.takeRequests().map((request) => this.#runRequest(preparation, request)));
     preparation.free();
   }

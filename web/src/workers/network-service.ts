@@ -5,7 +5,14 @@
 
 import { Search, VersionPin } from "../../wasm/tpir_wasm.js";
 import { RpcChannel } from "../rpc.js";
-import { type ClientConfig, type FloorStore, type LookupResult, RefusalError, type SearchResults } from "../types.js";
+import {
+  type ClientConfig,
+  type FloorStore,
+  type LookupResult,
+  type Operation,
+  RefusalError,
+  type SearchResults,
+} from "../types.js";
 import type { ApplicationService } from "../worker-pair.js";
 import type { DecoderService } from "./decoder-service.js";
 import { LookupDriver, type ReportBytes } from "./lookup-driver.js";
@@ -63,9 +70,9 @@ export class NetworkService {
     return this.#getDriver(clientId).waitForCloseTime();
   }
 
-  prepareClient(clientId: number): Promise<void> {
+  prepareClient(clientId: number, operation?: Operation): Promise<void> {
     const driver = this.#getDriver(clientId);
-    return driver.trackTask(driver.prepare());
+    return driver.trackTask(driver.prepare(operation));
   }
 
   getRecord(clientId: number, operationId: number | undefined, key: string, minVersion: bigint): Promise<LookupResult> {
@@ -75,9 +82,14 @@ export class NetworkService {
     return driver.trackTask(pendingRow.then((row) => this.#decodeRecord(driver, row)));
   }
 
-  searchTitles(clientId: number, operationId: number | undefined, term: string): Promise<SearchResults> {
+  searchTitles(
+    clientId: number,
+    operationId: number | undefined,
+    term: string,
+    preparesGet = false,
+  ): Promise<SearchResults> {
     const driver = this.#getDriver(clientId);
-    return driver.trackTask(this.#runSearch(driver, term, this.#createProgressReporter(operationId)));
+    return driver.trackTask(this.#runSearch(driver, term, preparesGet, this.#createProgressReporter(operationId)));
   }
 
   /** The preparation, the timers and the decoder all finish in order, so results keep the order of their versions. */
@@ -89,11 +101,16 @@ export class NetworkService {
   }
 
   /** Restarts the search whenever its version expires. The pin bounds the restarts. */
-  async #runSearch(driver: LookupDriver, term: string, reportBytes: ReportBytes): Promise<SearchResults> {
+  async #runSearch(
+    driver: LookupDriver,
+    term: string,
+    preparesGet: boolean,
+    reportBytes: ReportBytes,
+  ): Promise<SearchResults> {
     const pin = new VersionPin();
     try {
       for (; ; pin.renew()) {
-        const results = await this.#runRounds(driver, term, pin, reportBytes);
+        const results = await this.#runRounds(driver, term, preparesGet, pin, reportBytes);
         if (results) return results;
       }
     } finally {
@@ -105,6 +122,7 @@ export class NetworkService {
   async #runRounds(
     driver: LookupDriver,
     term: string,
+    preparesGet: boolean,
     pin: VersionPin,
     reportBytes: ReportBytes,
   ): Promise<SearchResults | undefined> {
@@ -113,7 +131,7 @@ export class NetworkService {
     // A refusal of the first round can precede the `await` of this promise.
     pendingDelayMs.catch(() => {});
     try {
-      for (let keys = Search.listFirstKeys(); ;) {
+      for (let keys = Search.listFirstKeys(), isLastRound = false; ; isLastRound = true) {
         const outcomes = await Promise.allSettled(keys.map((key) => driver.fetchPinnedRow(key, pin, reportBytes)));
         const errors: unknown[] = outcomes.flatMap((outcome) =>
           outcome.status === "rejected" ? [outcome.reason] : [],
@@ -121,6 +139,8 @@ export class NetworkService {
         if (errors.some(isVersionExpiry)) return undefined;
         if (errors.length > 0) throw errors[0];
         const rows = outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? [outcome.value] : []));
+        // The next call of `get` reports any error of its preparation.
+        if (isLastRound && preparesGet) driver.trackTask(driver.prepare("get")).catch(() => {});
         const step = await this.#decoder.callMethodWithDelay(await pendingDelayMs, "advanceSearch", searchId, rows);
         if (step.kind === "done") return step.results;
         keys = step.keys;

@@ -25,6 +25,11 @@ export function isQuery(request: RecordedRequest): boolean {
   return request.path.endsWith("/query");
 }
 
+export function isRecordsMetadataRequest(request: RecordedRequest): boolean {
+  // The matrix follows the wire format.
+  return request.path.endsWith("/metadata") && request.body[1] === 0;
+}
+
 /** The fields of a query other than its priority and the content of its share. */
 export interface QueryHeader {
   manifestHash: string;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tpir_pir::{MAX_FAULT_COUNT, OperatorSet, QUORUM_SIZE};
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 use tpir_table::{INDEX_KEY_PREFIX, MatrixId, VerifiedManifest, validate_key};
 
 use super::attempt::Attempt;
@@ -308,14 +308,20 @@ impl Lookup {
                 }
             }
             None => {
+                // A reader submits a search some seconds after the preparation, whose statuses have expired by then.
+                let may_skip_heads = self.matrix == MatrixId::Index
+                    && !self.needs_all_heads
+                    && self.attempt_count == 0
+                    && self.pin.as_ref().is_some_and(|pin| !pin.is_renewed());
                 let session = &mut *self.session.lock();
-                self.candidates.choose_version(
+                let manifest = self.candidates.choose_version(
                     &session.statuses,
                     &mut session.verifier,
                     min_version,
                     self.retry_policy.excluded,
                     now,
-                )
+                );
+                manifest.or_else(|| may_skip_heads.then(|| session.find_recent_index_version(min_version, now))?)
             }
         };
         self.lacks_common_version &= manifest.is_none();
@@ -326,9 +332,10 @@ impl Lookup {
         let (timeout, age, asks_all) =
             (self.get_timeout(), self.get_age(now), mem::replace(&mut self.needs_all_heads, true));
         let mut session = self.session.lock();
+        let was_idle = !asks_all && !session.is_busy() && OperatorId::all().any(|id| session.statuses.has_replied(id));
         let heads = HeadRound::start(&mut session, asks_all, age, &mut self.outbox, &mut self.rng, now);
-        // Saves a cold client one round trip: this metadata is the chosen version's, or a small diff from it.
-        if session.matrices[self.matrix].cache.get_latest().is_none() {
+        // Saves a new or idle client one round trip: this metadata is the chosen version's, or a small diff from it.
+        if session.matrices[self.matrix].cache.get_latest().is_none() || was_idle {
             self.metadata_fetch = MetadataFetch::default();
             self.outbox.extend(self.metadata_fetch.create_request(
                 &mut session,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tpir_pir::{OperatorSet, QUORUM_SIZE};
 use tpir_table::MatrixId;
 
 use super::heads::HeadRound;
@@ -13,21 +14,23 @@ use super::request::Request;
 use super::session::Session;
 
 impl Session {
-    /// Returns the requests that connect to five operators and fetch the public state that the session lacks, so that
-    /// a later lookup starts sooner. `seed` selects endpoints and is not secret.
+    /// Returns the requests that connect to five operators and fetch the metadata of `matrices` that the session
+    /// lacks, so that a later lookup starts sooner. `seed` selects endpoints and is not secret.
     ///
     /// The driver runs each request as it does a lookup's, and drops the event of its reply. Nothing is retried: a
     /// lookup, which may start at any time, fetches whatever is still missing.
     ///
     /// Operators see the time from this call to the next lookup. Do not call it when a reader starts to type, because
     /// that time would then show the length of the text.
-    pub fn prepare(&self, seed: [u8; 32], now: Duration) -> Vec<Request> {
+    pub fn prepare(&self, matrices: &[MatrixId], seed: [u8; 32], now: Duration) -> Vec<Request> {
         let rng = &mut StdRng::from_seed(seed);
         let timeout = LookupOptions::default().timeout;
         let mut session = self.lock();
         let mut requests = Vec::new();
-        HeadRound::start(&mut session, false, Duration::ZERO, &mut requests, rng, now);
-        for matrix in [MatrixId::Index, MatrixId::Records] {
+        if OperatorSet::ALL.filter(|id| session.statuses.get_range(id, now).is_some()).len() < QUORUM_SIZE {
+            HeadRound::start(&mut session, false, Duration::ZERO, &mut requests, rng, now);
+        }
+        for &matrix in matrices {
             if session.matrices[matrix].cache.get_latest().is_none() {
                 requests.extend(MetadataFetch::default().create_request(&mut session, matrix, None, timeout, rng, now));
             }

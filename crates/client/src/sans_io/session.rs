@@ -241,6 +241,14 @@ impl SessionState {
         Some(snapshot)
     }
 
+    /// Returns the version of the cached index metadata, if a search may start with it instead of a head round.
+    pub(super) fn find_recent_index_version(&mut self, min_version: u64, now: Duration) -> Option<VerifiedManifest> {
+        // A newer root document may have retired the key that signed it.
+        let manifest = self.verifier.verify(self.matrices.index.cache.get_latest()?.manifest.signed())?;
+        (manifest.version >= min_version && self.statuses.was_recently_current(manifest.version, now))
+            .then_some(manifest)
+    }
+
     /// Returns the previous choice if it is recent and as many operators serve it as serve `chosen_version`.
     pub(super) fn find_fallback(
         &self,

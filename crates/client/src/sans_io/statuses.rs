@@ -8,6 +8,9 @@ use tpir_table::SignedManifest;
 /// An older claim is ignored, so a client that has been idle for this long starts with a head round.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(3);
 
+/// A search may use a version that was current this long ago. With the lease of 30 s, that keeps the promise of 60 s.
+const MAX_SEARCH_STATUS_AGE: Duration = Duration::from_secs(20);
+
 #[derive(Default)]
 pub(super) struct Statuses {
     latest: [Option<Status>; OPERATOR_COUNT],
@@ -111,6 +114,12 @@ impl Statuses {
     pub(super) fn is_served_by(&self, operator: OperatorId, version: u64, now: Duration) -> bool {
         self.get_range(operator, now)
             .is_some_and(|range| (range.oldest_version..=range.newest_version).contains(&version))
+    }
+
+    /// Returns whether three operators, so one honest one, had nothing newer than `version` a short while ago.
+    pub(super) fn was_recently_current(&self, version: u64, now: Duration) -> bool {
+        let statuses = self.latest.iter().flatten().filter(|status| now < status.sent_at + MAX_SEARCH_STATUS_AGE);
+        statuses.filter(|status| status.range.newest_version <= version).count() > MAX_FAULT_COUNT
     }
 
     /// Returns the number of operators that claim to serve `version`.

@@ -57,6 +57,10 @@ impl VersionPin {
         (state.candidates.clone(), *state.priority.get_or_insert(priority))
     }
 
+    pub(super) fn is_renewed(&self) -> bool {
+        self.0.lock().renewal_count > 0
+    }
+
     pub(super) fn has_floor(&self) -> bool {
         self.0.lock().initial_floor.is_some()
     }

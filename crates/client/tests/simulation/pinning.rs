@@ -6,7 +6,8 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tpir_client::sans_io::PUBLIC_PAGE_KEY;
 use tpir_client::{Client, ClientOptions, FetchedRow, Refusal, RefusalReason};
-use tpir_protocol::lookup::{self, QUERY_PATH};
+use tpir_protocol::lookup::{self, HEAD_PATH, QUERY_PATH};
+use tpir_table::INDEX_KEY_PREFIX;
 
 use crate::driver::{Response, START_TIME, SentRequest};
 use crate::liars::create_share_independent_liars;
@@ -147,4 +148,40 @@ async fn public_page_takes_one_round_trip_and_pins_both_matrices() {
     assert_eq!(page.record().unwrap().value, format_public_page(version));
     let records: Vec<_> = rows.into_iter().map(|row| row.find_record().unwrap().into_record()).collect();
     assert_eq!(records, [get_expected_record("key-1", version), None]);
+}
+
+/// Reads the public page and one index row as a search does, and returns their version.
+async fn read_index(client: &Client) -> u64 {
+    let read = client.read_at_one_version(|reader| async move {
+        reader.fetch_rows(&[PUBLIC_PAGE_KEY]).await?;
+        reader.fetch_rows(&[[INDEX_KEY_PREFIX, 1]]).await
+    });
+    read.await.unwrap()[0].version()
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_skips_the_head_round_for_20_seconds() {
+    for (idle_seconds, expects_heads) in [(4, false), (19, false), (21, true)] {
+        let transport = SimulatedTransport::new(respond_honestly);
+        let client = transport.create_client(Default::default());
+        let first_rows = client.read_at_one_version(async |reader| reader.fetch_rows(&[PUBLIC_PAGE_KEY]).await).await;
+        let (first_version, head_count) = (first_rows.unwrap()[0].version(), transport.count_requests(HEAD_PATH));
+        sleep(Duration::from_secs(idle_seconds)).await;
+        assert_eq!(read_index(&client).await > first_version, expects_heads, "after {idle_seconds} s");
+        assert_eq!(transport.count_requests(HEAD_PATH) > head_count, expects_heads, "after {idle_seconds} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_without_heads_recovers_when_its_version_has_expired() {
+    // The operators lag by 25 s at first, so the version that the client knows expires 5 s after they catch up.
+    let transport = SimulatedTransport::new(|request| {
+        let is_lagging = request.time < START_TIME + Duration::from_secs(1);
+        Server::with_lag(Duration::from_secs(if is_lagging { 25 } else { 0 })).handle_request(request)
+    });
+    let client = transport.create_client(Default::default());
+    read_index(&client).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(read_index(&client).await >= get_version_at(START_TIME + Duration::from_secs(10)));
+    assert!(transport.get_age() < Duration::from_secs(11), "{:?}", transport.get_age());
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH};
+use tpir_table::MatrixId;
 
 use crate::driver::{Response, SentRequest, Simulation};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, respond_honestly};
@@ -17,7 +18,7 @@ fn run_preparation(simulation: &mut Simulation, respond: impl Fn(&SentRequest) -
         simulation.session.handle_reply(request.context, respond(&sent).body.map(Into::into), simulation.now);
         request.path
     };
-    simulation.session.prepare([1; 32], time).into_iter().map(run_request).collect()
+    simulation.session.prepare(&MatrixId::ALL, [1; 32], time).into_iter().map(run_request).collect()
 }
 
 #[test]
@@ -27,7 +28,19 @@ fn prepared_lookup_takes_one_round_trip() {
     let completion = simulation.run_lookup("key-1");
     assert!(completion.result.is_ok());
     assert_eq!(completion.latency, QUERY_LATENCY);
+    assert_eq!(run_preparation(&mut simulation, respond_honestly), [""; 0]);
+    simulation.now += Duration::from_secs(4);
     assert_eq!(run_preparation(&mut simulation, respond_honestly), [HEAD_PATH; 5]);
+}
+
+#[test]
+fn idle_client_fetches_heads_and_changed_metadata_in_one_round_trip() {
+    let mut simulation = Simulation::new(1, respond_honestly);
+    run_preparation(&mut simulation, respond_honestly);
+    simulation.now += Duration::from_secs(4);
+    let completion = simulation.run_lookup("key-1");
+    assert!(completion.result.is_ok());
+    assert_eq!((completion.latency, simulation.count_requests(METADATA_PATH)), (ROUND_TRIP + QUERY_LATENCY, 1));
 }
 
 #[test]
@@ -42,7 +55,7 @@ fn lookup_succeeds_after_a_failed_preparation() {
 #[test]
 fn lookup_does_not_wait_long_for_a_preparation_whose_replies_never_arrive() {
     let mut simulation = Simulation::new(1, respond_honestly);
-    let outstanding_requests = simulation.session.prepare([1; 32], simulation.now);
+    let outstanding_requests = simulation.session.prepare(&MatrixId::ALL, [1; 32], simulation.now);
     let completion = simulation.run_lookup("key-1");
     assert!(completion.result.is_ok());
     assert!(completion.latency < Duration::from_secs(1), "{:?}", completion.latency);
