@@ -73,5 +73,9 @@ Of the other tests that changed or were deleted, these had lost strictness:
 ## Layout switch and migration
 
 Reading found no way to a wrong answer, a rollback or a lost edit. It covered the tail, the pause, a draft's lifetime,
-the store's switch and its recovery, a mirror's veto, and the retirement of format 1 data. The reviewer ran no new test of
-either.
+the store's switch and its recovery, a mirror's veto, and the retirement of format 1 data.
+
+One run combined them. A cluster of release 0.1.0 with 600 text records was migrated, and its export was unchanged. It
+then rotated both keys, ran three relayouts with a publisher killed 1.0 to 1.8 s after each began, retired the old key, and
+had every process killed. All 110 acknowledged puts and 36 deletes survived. A reader with the old configuration got 99
+of 99 right answers, in version order.
