@@ -3,6 +3,7 @@
 mod arguments;
 mod cell_parser;
 mod delimited;
+mod fields;
 mod header;
 mod hints;
 mod json;

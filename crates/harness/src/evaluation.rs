@@ -8,8 +8,8 @@ use tpir_bench::history::{Edit, History, Interval, Lookup};
 
 use crate::cluster::QueryCounts;
 use crate::cluster::quorum_log::QuorumChange;
+use crate::scenario::Episode;
 use crate::scenario::Scenario;
-use crate::schedule::Episode;
 
 /// Shorter than most faults, so that an operation cannot pass by waiting for the fault to end. A lookup's latency
 /// excludes only the time in which its client's floor exceeds the fifth operator's version, because P4 makes it wait.

@@ -10,9 +10,11 @@ mod liar;
 mod overload;
 mod pauses;
 mod proxy;
+mod random;
 mod run;
 mod scenario;
 mod schedule;
+mod timed_fault;
 
 use std::process::ExitCode;
 

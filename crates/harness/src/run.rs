@@ -13,7 +13,9 @@ use tpir_client::ClientOptions;
 use crate::cluster::TestCluster;
 use crate::evaluation::{LATENCY_LIMIT, RunResult, evaluate_history, list_available_intervals};
 use crate::fault::{Fault, Injector, clock, power_loss};
-use crate::schedule::{Episode, Schedule, TimedFault};
+use crate::scenario::Episode;
+use crate::schedule::Schedule;
+use crate::timed_fault::TimedFault;
 
 /// Longer than any episode, so that every edit must be acknowledged.
 const EDIT_TIMEOUT: Duration = Duration::from_secs(100);

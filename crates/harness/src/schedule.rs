@@ -8,8 +8,9 @@ use rand::{RngExt, SeedableRng};
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
 
 use crate::cluster::Shape;
-use crate::fault::{Fault, SeededRng};
-use crate::scenario::{Scenario, generate_episode};
+use crate::fault::Fault;
+use crate::random::{SeededRng, choose_one};
+use crate::scenario::{Episode, Scenario, generate_episode};
 
 /// Record count, value size, and whether the values are text. The empty table grows throughout its schedule.
 const TABLES: [(usize, usize, bool); 9] = [
@@ -35,47 +36,6 @@ pub struct Schedule {
     pub edits_per_second: f64,
     pub insert_share: f64,
     pub episodes: Vec<Episode>,
-}
-
-/// Concurrent faults. The cluster must recover completely after each episode.
-#[derive(Debug, PartialEq)]
-pub struct Episode {
-    pub scenario: Scenario,
-    pub faults: Vec<TimedFault>,
-}
-
-#[derive(Debug, PartialEq)]
-pub struct TimedFault {
-    pub step: Option<RelayoutStep>,
-    /// From `step`, or else from the start of the episode.
-    pub delay: Duration,
-    pub duration: Duration,
-    pub fault: Fault,
-}
-
-/// A moment in a relayout, recognised by the first node that logs it.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum RelayoutStep {
-    Build,
-    Download,
-    /// The pause and the commit follow at the leader's next poll.
-    Load,
-    Switch,
-    End,
-}
-
-impl RelayoutStep {
-    pub const ALL: [Self; 5] = [Self::Build, Self::Download, Self::Load, Self::Switch, Self::End];
-
-    pub fn get_log_pattern(self) -> &'static str {
-        match self {
-            Self::Build => "starting a relayout",
-            Self::Download => "downloaded the draft",
-            Self::Load => r#""is_draft":true"#,
-            Self::Switch => "switching to a new layout",
-            Self::End => "the relayout has ended",
-        }
-    }
 }
 
 impl Schedule {
@@ -106,21 +66,6 @@ impl Schedule {
     pub fn iterate_faults(&self) -> impl Iterator<Item = &Fault> {
         self.episodes.iter().flat_map(|episode| &episode.faults).map(|timed| &timed.fault)
     }
-}
-
-impl Episode {
-    pub fn get_max_lag(&self) -> Duration {
-        let get_lag = |timed: &TimedFault| if let Fault::Lag(_, lag) = timed.fault { lag } else { Duration::ZERO };
-        self.faults.iter().map(get_lag).max().unwrap_or_default()
-    }
-
-    fn get_duration(&self) -> Duration {
-        self.faults.iter().map(|timed| timed.delay + timed.duration).max().unwrap_or_default()
-    }
-}
-
-pub fn choose_one<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
-    *choices.choose(rng).expect("choices is not empty")
 }
 
 fn choose_shape(rng: &mut SeededRng) -> Shape {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use crate::entry_sizes::EntrySizes;
 use crate::segment_file::{SEGMENT_ROW_COUNT, SegmentFile, SegmentId, SegmentWriter};
-use crate::store::{Shared, Writer};
+use crate::shared::{Shared, Writer};
 use crate::{Result, StoreOptions, View};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);

@@ -7,9 +7,10 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::cell_parser::{Cell, CellParser};
+use super::fields::{Fields, find_field_index, is_same_name};
 use super::header::Header;
 use super::line_reader::LineReader;
-use super::mapping::{FieldMapping, Fields, find_field_index, is_same_name};
+use super::mapping::FieldMapping;
 use super::writer::{ESCAPE_CHARACTER, ESCAPED_FIELDS_FIELD};
 use super::{DecodedRow, FileFormat, RowDecoder, StatedHints, TableFileArgs};
 

@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::cell_parser::{CellParser, Dialect};
+use super::fields::{is_same_name, list_names};
 use super::line_reader::LineReader;
-use super::mapping::{KeyMatch, is_same_name, list_names, match_key_field, names_value_field};
+use super::mapping::{KeyMatch, match_key_field, names_value_field};
 use super::writer::ESCAPED_FIELDS_FIELD;
 use super::{ENCODING_HINT, FileFormat, Quoting, TableFileArgs, decode_text};
 

@@ -7,7 +7,7 @@ use serde_json::Value;
 use tpir_table::SearchHints;
 
 use super::TableFileArgs;
-use super::mapping::{Fields, find_default_field, require_field};
+use super::fields::{Fields, find_default_field, require_field};
 
 pub(super) const KEYWORDS_FIELD: &str = "keywords";
 /// Not `rank`, which many tables use for something else.

@@ -8,11 +8,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tpir_table::Record;
 
+use super::fields::{Fields, find_field_index, is_same_name, list_names, normalize_name};
 use super::json_array::{enter_array, read_element, remove_whitespace};
 use super::line_reader::LineReader;
-use super::mapping::{
-    FieldMapping, Fields, find_field_index, is_default_field, is_same_name, list_names, normalize_name,
-};
+use super::mapping::{FieldMapping, is_default_field};
 use super::{DecodedRow, RowDecoder, StatedHints, TableFileArgs, decode_text};
 
 /// The number of objects whose field names select the defaults. Reading all would parse every file twice.

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use tempfile::NamedTempFile;
 
 use super::Shape;
-use crate::fault::SeededRng;
+use crate::random::SeededRng;
 
 const VOCABULARY_SIZE: usize = 3000;
 const TITLE_BYTES: usize = 24;

@@ -12,10 +12,10 @@ use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use super::SeededRng;
 use super::power_loss::mark_files_durable;
 use crate::cluster::network::{Effect, Rule};
 use crate::cluster::{NodeProcess, TestCluster};
+use crate::random::SeededRng;
 
 /// Slow enough that a small table's snapshot is still arriving when the harness notices its staging directory.
 const SNAPSHOT_BYTES_PER_SECOND: u32 = 200_000;

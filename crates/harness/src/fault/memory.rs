@@ -18,8 +18,8 @@ use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QUERY_PATH, QueryKind, QueryOutc
 use tpir_protocol::{decode, encode};
 use tpir_table::{MatrixId, VerifiedManifest};
 
-use super::SeededRng;
 use crate::cluster::{NodeProcess, TestCluster, fetch_served_manifest};
+use crate::random::SeededRng;
 
 const CHUNK_BYTES: usize = 1024;
 /// A chunk of uniformly random bytes has about 251 distinct values.

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rand::SeedableRng;
-use rand::rngs::Xoshiro256PlusPlus;
 use rustix::process::Signal;
 use tokio::time::sleep;
 use tpir_deploy::Role;
@@ -26,9 +25,7 @@ use crate::cluster::network::{Effect, Rule};
 use crate::cluster::{NodeProcess, PUBLISHER_COUNT, TestCluster};
 use crate::liar::{Liar, Lie};
 use crate::proxy::impersonate_operator;
-
-/// A generator whose output is stable across releases of `rand`, so that a seed keeps its schedule.
-pub type SeededRng = Xoshiro256PlusPlus;
+use crate::random::SeededRng;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum NodeId {

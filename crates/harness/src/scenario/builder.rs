@@ -10,9 +10,10 @@ use tpir_pir::OperatorId;
 
 use crate::cluster::network::Effect;
 use crate::cluster::{PUBLISHER_COUNT, Shape};
-use crate::fault::{DiskFault, Fault, LEADER, NodeId, SeededRng};
+use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
-use crate::schedule::{RelayoutStep, TimedFault, choose_one};
+use crate::random::{SeededRng, choose_one};
+use crate::timed_fault::{RelayoutStep, TimedFault};
 
 pub const LOST_DISK_FAULTS: [DiskFault; 4] =
     [DiskFault::Old, DiskFault::OldMachine, DiskFault::Empty, DiskFault::EmptyMachine];

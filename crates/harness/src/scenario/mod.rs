@@ -12,9 +12,10 @@ use tpir_pir::OperatorId;
 use self::builder::{Builder, LOST_DISK_FAULTS, Span, list_mirrors, list_publishers, list_stateful_nodes};
 use crate::cluster::Shape;
 use crate::cluster::network::Effect;
-use crate::fault::{DiskFault, Fault, LEADER, NodeId, SeededRng};
+use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
-use crate::schedule::{Episode, choose_one};
+use crate::random::{SeededRng, choose_one};
+use crate::timed_fault::TimedFault;
 
 /// Longer than the 60 s of P3, so that a stale answer is detectable.
 const LONG_SPAN: Span = Span { start: 0.0, end: 68.0 };
@@ -133,6 +134,24 @@ impl Scenario {
             Self::MatrixBitFlip => !shape.is_text && shape.record_count * shape.value_bytes >= MIN_BIT_FLIP_TABLE_BYTES,
             _ => true,
         }
+    }
+}
+
+/// Concurrent faults. The cluster must recover completely after each episode.
+#[derive(Debug, PartialEq)]
+pub struct Episode {
+    pub scenario: Scenario,
+    pub faults: Vec<TimedFault>,
+}
+
+impl Episode {
+    pub fn get_max_lag(&self) -> Duration {
+        let get_lag = |timed: &TimedFault| if let Fault::Lag(_, lag) = timed.fault { lag } else { Duration::ZERO };
+        self.faults.iter().map(get_lag).max().unwrap_or_default()
+    }
+
+    pub fn get_duration(&self) -> Duration {
+        self.faults.iter().map(|timed| timed.delay + timed.duration).max().unwrap_or_default()
     }
 }
 

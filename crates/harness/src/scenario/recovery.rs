@@ -9,7 +9,7 @@ use super::builder::{Builder, LOST_DISK_FAULTS, Span, list_mirrors, list_publish
 use crate::cluster::network::Effect;
 use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
-use crate::schedule::choose_one;
+use crate::random::choose_one;
 
 /// The time from the start of an episode by which service must have resumed, while two operators are still down.
 pub const RECOVERY_DEADLINE: Duration = Duration::from_secs(16);

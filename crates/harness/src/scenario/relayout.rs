@@ -6,7 +6,8 @@ use tpir_pir::OperatorId;
 use super::builder::{Builder, Span, list_mirrors, list_publishers, list_stateful_nodes};
 use crate::fault::{Fault, LEADER, NodeId};
 use crate::liar::Lie;
-use crate::schedule::{RelayoutStep, choose_one};
+use crate::random::choose_one;
+use crate::timed_fault::RelayoutStep;
 
 const ROW_WIDTHS: [Option<u32>; 4] = [None, None, Some(8192), Some(12_288)];
 /// Longer than the leader's interval between polls for readiness, so that faults also fall into the pause.

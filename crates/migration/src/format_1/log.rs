@@ -2,15 +2,15 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tpir_protocol::replication::RequestBatch;
-use tpir_table::{Hash, RequestRecord};
+use tpir_table::{Hash, ManifestVerifier, RequestRecord};
 
 use super::database::open_database;
-use super::manifest::SignedManifest;
+use super::manifest::{Head, SignedManifest};
 use super::{Damage, decode_checked, ignore_damage};
 use crate::files::list_entries;
 
@@ -124,4 +124,12 @@ fn decode_values<T: DeserializeOwned>(
         let (key, value) = item.map_err(redb::Error::from)?;
         Ok((key.value(), decode_checked(value.value())?))
     }))
+}
+
+impl Head {
+    /// Verifies the signature of the newest version in the table directory `path`, but none of its rows. Blocks.
+    pub fn read(path: &Path, verifier: &ManifestVerifier) -> Result<Self> {
+        let manifest = Log::open(path).and_then(|log| log.read_newest_manifest()?.verify(verifier));
+        Ok(manifest.with_context(|| format!("cannot read the format 1 table {}", path.display()))?.to_head())
+    }
 }

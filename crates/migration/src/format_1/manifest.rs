@@ -1,13 +1,9 @@
 //! The format 1 manifest and its signature.
 
-use std::path::Path;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::Deserialize;
 use tpir_table::{Hash, ManifestVerifier, TableId};
-
-use super::log::Log;
 
 const CONTENT_DOMAIN: &[u8; 32] = b"tpir 2 format 1 content         ";
 
@@ -44,14 +40,6 @@ pub struct Head {
     pub manifest_hash: Hash,
     /// Commits to the records, the value limit and the request ids. The empty version of an epoch does not change it.
     pub content_hash: Hash,
-}
-
-impl Head {
-    /// Verifies the signature of the newest version in the table directory `path`, but none of its rows. Blocks.
-    pub fn read(path: &Path, verifier: &ManifestVerifier) -> Result<Self> {
-        let manifest = Log::open(path).and_then(|log| log.read_newest_manifest()?.verify(verifier));
-        Ok(manifest.with_context(|| format!("cannot read the format 1 table {}", path.display()))?.to_head())
-    }
 }
 
 impl Manifest {
