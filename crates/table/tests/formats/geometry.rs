@@ -3,12 +3,16 @@ use tpir_table::*;
 #[test]
 fn reference_and_production_tables_meet_their_byte_budgets() {
     const FRAMING_BYTES: usize = 5 * 1000;
-    for (record_count, value_bytes, warm_budget) in
-        [(1_000_000, 1024, 125_000), (2_000_000, 1250, 175_000), (2_000_000, 4096, 320_000)]
+    const HANDSHAKE_BYTES: usize = 5 * 7000;
+    const DICTIONARY_BYTES: usize = 27_000;
+    for (record_count, value_bytes, warm_budget, cold_budget) in
+        [(1_000_000, 1024, 125_000, 220_000), (2_000_000, 1250, 175_000, 300_000), (2_000_000, 4096, 320_000, 470_000)]
     {
         let size = MatrixSize::from_uniform_records(record_count, 10, value_bytes);
         let geometry = Geometry::choose(size, None).unwrap();
-        assert!(geometry.lookup_bytes() + FRAMING_BYTES < warm_budget, "{geometry:?}");
+        let (warm_bytes, directory_bytes) = (geometry.lookup_bytes() + FRAMING_BYTES, geometry.row_count() * 56 / 100);
+        assert!(warm_bytes < warm_budget, "{geometry:?}");
+        assert!(warm_bytes + directory_bytes + HANDSHAKE_BYTES + DICTIONARY_BYTES < cold_budget, "{geometry:?}");
         assert!(size.record_bytes > geometry.matrix_bytes() * 94 / 100);
     }
 }
