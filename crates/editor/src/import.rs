@@ -126,7 +126,7 @@ fn build_request(
                 None if !options.delete_missing_titles => Operation::put_value(&*edit.key, record.value),
                 title => Operation::put(&*edit.key, title, record.value),
             };
-            operation.with_hints(file.get_hint_changes(record.hints))
+            operation.with_hints(options.complete_hint_changes(file.get_hint_changes(record.hints)))
         }),
         None => Ok(Operation::delete(&*edit.key)),
     });

@@ -93,7 +93,7 @@ impl TableFile {
     }
 
     /// Returns what importing a record of this file with `hints` sets. The other hints of the record stay.
-    pub fn get_hint_changes(&self, SearchHints { keywords, rank }: SearchHints) -> HintChanges {
+    pub(crate) fn get_hint_changes(&self, SearchHints { keywords, rank }: SearchHints) -> HintChanges {
         let StatedHints { has_keywords, has_rank } = self.decoder.get_stated_hints();
         HintChanges {
             keywords: (has_keywords || !keywords.is_empty()).then_some(keywords),

@@ -11,8 +11,8 @@ use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 /// Operators learn the device's speed only in these steps.
 const DELAY_STEP_MS: u64 = 25;
 
-/// The reference workload is a fraction of the costliest search, and a device's speed varies.
-const SAFETY_FACTOR: u32 = 16;
+/// The costliest search takes about twice as long as the reference workload, and a device's speed varies.
+const SAFETY_FACTOR: u32 = 8;
 
 const REFERENCE_WORD_COUNT: u32 = 512;
 const REFERENCE_TITLE_COUNT: usize = 24;

@@ -172,7 +172,7 @@ fn round_delay_grows_in_steps_on_a_slow_device() {
         let now = Cell::new(Duration::ZERO);
         measure_round_delay(|| now.replace(now.get() + Duration::from_micros(step_us)))
     };
-    assert_eq!([0, 1_500, 9_000].map(measure_delay), [25, 25, 150].map(Duration::from_millis));
+    assert_eq!([0, 1_500, 9_000].map(measure_delay), [25, 25, 75].map(Duration::from_millis));
 }
 
 #[test]

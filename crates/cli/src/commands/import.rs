@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Delete the records whose keys are not in the file.
     #[arg(long)]
     delete_missing: bool,
-    /// Remove the title of each record whose row has none. Implied by --no-title.
+    /// Remove the title, keywords and rank of each record whose row lacks them. Implied by --no-title.
     #[arg(long)]
     delete_missing_titles: bool,
     /// Write nothing if more than this percentage of the table's records would be deleted.

@@ -146,6 +146,9 @@ fn keywords_and_ranks_reach_searches_and_stay_until_an_edit_sets_them() {
     assert_eq!(run_edit(&fixture, "import saved.csv").0["changed"], 1);
     assert_eq!(find_keys("peoria"), "a");
 
+    assert_eq!(run_edit(&fixture, "import towns.csv --delete-missing-titles").0["changed"], 2);
+    fixture.assert_exit_code("search carthage --config client.toml", 1);
+    run_edit(&fixture, import);
     run_edit(&fixture, "put a --value three --no-title");
     fixture.assert_exit_code("search peoria --config client.toml", 1);
 }

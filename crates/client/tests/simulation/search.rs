@@ -29,6 +29,8 @@ async fn search_finds_a_title_while_other_titles_are_imported() {
         let (client, term) = (client.clone(), title.clone());
         let results = tokio::spawn(async move { client.search(&term).await }).await.unwrap().unwrap();
         assert_eq!(results.hits.first().map(|hit| &hit.title), Some(&title));
+        // Lets the table pass several versions, however short the measured round delay is.
+        sleep(Duration::from_millis(90)).await;
     }
     let versions = transport.list_query_versions();
     assert_eq!(versions.len(), 12 * 4);

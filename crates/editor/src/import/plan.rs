@@ -29,7 +29,7 @@ struct ScannedRecord {
 pub struct ImportOptions {
     /// Deletes the records whose keys are not in the file.
     pub delete_missing: bool,
-    /// Removes the title of each record whose row has none.
+    /// Removes the title, the keywords and the rank of each record whose row lacks them.
     pub delete_missing_titles: bool,
     /// See [`tpir_protocol::edit::Operation::allow_wider_rows`].
     pub allow_wider_rows: bool,
@@ -143,6 +143,17 @@ impl ImportPlan {
     }
 }
 
+impl ImportOptions {
+    /// Adds the removal of the hints that a row lacks, if these options ask for it.
+    pub(super) fn complete_hint_changes(self, mut changes: HintChanges) -> HintChanges {
+        if self.delete_missing_titles {
+            changes.keywords.get_or_insert_default();
+            changes.rank.get_or_insert_default();
+        }
+        changes
+    }
+}
+
 impl ImportCounts {
     pub fn count_edits(&self) -> u64 {
         self.added + self.changed + self.deleted
@@ -159,9 +170,8 @@ impl ScannedRecord {
     }
 
     fn changes_hints(&self, entry: &KeyEntry, options: ImportOptions) -> bool {
-        let (old_hints, no_hints) = (get_hints(entry), SearchHints::default());
-        let removes_title = self.title.is_none() && options.delete_missing_titles;
-        self.hint_changes.apply_to(if removes_title { &no_hints } else { &old_hints }) != old_hints
+        let old_hints = get_hints(entry);
+        options.complete_hint_changes(self.hint_changes.clone()).apply_to(&old_hints) != old_hints
     }
 
     fn count_title_changes(&self, replaced_entry: Option<&KeyEntry>) -> u8 {
