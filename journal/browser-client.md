@@ -49,7 +49,7 @@ now connects on load instead; see `readers-page.md`.
 
 The delay that hides the work between rounds was first 25 ms. That work took 0.2 to 3.2 ms in most runs and 9 ms at
 worst, which leaves too little margin for a slow phone, so the delay became 50 ms. It now grows from there on a slow
-device; see `search.md`.
+device; see `search-tree.md`.
 
 ## First build
 

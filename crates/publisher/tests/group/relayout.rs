@@ -109,6 +109,16 @@ fn too_many_deferred_titles_in_the_tail_fail_the_relayout_of_a_large_table() {
     wait_for_phase(&fixture, |phase| matches!(phase, RelayoutPhase::Failed { error } if error.contains("1200 titles")));
 }
 
+#[test]
+fn many_new_titles_cause_a_relayout_that_rebuilds_the_search_index() {
+    let fixture = Fixture::start();
+    let create_titled = |index| Operation::put(format!("guide-{index}"), Some(format!("Asthma {index}")), Vec::new());
+    fixture.apply_edits((0..40).map(create_titled).collect(), None).unwrap();
+    start_scan_servers(&fixture, 7);
+    wait_for_switch(&fixture);
+    assert!(get_status(&fixture).job.unwrap().is_automatic);
+}
+
 fn export_records(fixture: &Fixture) -> BTreeSet<String> {
     let (_, body) = fixture.send_raw_request("GET", tpir_protocol::edit::EXPORT_PATH, &fixture.token, "");
     body.lines().filter(|line| line.contains("\"key\"")).map(String::from).collect()

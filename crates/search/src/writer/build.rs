@@ -16,6 +16,7 @@ use crate::Vocabulary;
 use crate::list::{ListKey, PostingList};
 
 const SHARD_COUNT: usize = 4096;
+const MAX_BACKLOG_LENGTH: usize = 8192;
 
 /// A list under construction is truncated whenever it reaches this length, which bounds the memory.
 const MAX_PENDING_POSTING_COUNT: usize = 512;
@@ -34,38 +35,57 @@ impl PendingList {
     }
 }
 
+type Shard = HashMap<ListKey, PendingList>;
+
 /// Builds the index of records that any number of threads add. It keeps keys and titles, and no values.
 pub struct IndexBuilder {
     indexer: Indexer,
-    shards: Vec<Mutex<HashMap<ListKey, PendingList>>>,
+    shards: Vec<Mutex<Shard>>,
+    /// For each rayon thread, the postings whose shard was locked. Waiting would cost a time slice on a busy host.
+    backlogs: Vec<Mutex<Vec<(ListKey, OwnedPosting)>>>,
     searchable_count: AtomicU64,
 }
 
 impl IndexBuilder {
     pub fn new(vocabulary: Vocabulary) -> Self {
-        let shards = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
-        Self { indexer: Indexer::new(vocabulary), shards, searchable_count: AtomicU64::new(0) }
+        Self {
+            indexer: Indexer::new(vocabulary),
+            shards: (0..SHARD_COUNT).map(|_| Mutex::default()).collect(),
+            backlogs: (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect(),
+            searchable_count: AtomicU64::new(0),
+        }
     }
 
     /// The key of `record` must be new.
     pub fn add_record(&self, record: &Record) {
         self.searchable_count.fetch_add(is_searchable(record).into(), Ordering::Relaxed);
-        for (key, posting) in self.indexer.list_postings(record) {
-            let mut shard = self.shards[FixedState::default().hash_one(&key) as usize % SHARD_COUNT].lock();
-            let list = match shard.get_mut(&key) {
-                Some(list) => list,
-                None => shard.entry(key.clone()).or_default(),
-            };
-            list.postings.push(posting);
-            if list.postings.len() >= MAX_PENDING_POSTING_COUNT {
-                list.truncate_postings(&key);
+        let postings = self.indexer.list_postings(record);
+        let mut backlog = self.backlogs[rayon::current_thread_index().unwrap_or(0) % self.backlogs.len()].lock();
+        for (key, posting) in postings {
+            match self.get_shard(&key).try_lock() {
+                Some(mut shard) => insert_posting(&mut shard, key, posting),
+                None => backlog.push((key, posting)),
             }
+        }
+        if backlog.len() >= MAX_BACKLOG_LENGTH {
+            self.flush_backlog(&mut backlog);
+        }
+    }
+
+    fn get_shard(&self, key: &ListKey) -> &Mutex<Shard> {
+        &self.shards[FixedState::default().hash_one(key) as usize % SHARD_COUNT]
+    }
+
+    fn flush_backlog(&self, backlog: &mut Vec<(ListKey, OwnedPosting)>) {
+        for (key, posting) in backlog.drain(..) {
+            insert_posting(&mut self.get_shard(&key).lock(), key, posting);
         }
     }
 
     /// Returns the public page, and the records of the index matrix sorted by key. A table without searchable records
     /// has none.
     pub fn finalize_index(self) -> (Vec<u8>, Vec<Record>) {
+        self.backlogs.iter().for_each(|backlog| self.flush_backlog(&mut backlog.lock()));
         let encode_list = |(key, mut list): (ListKey, PendingList)| {
             list.truncate_postings(&key);
             let postings = list.postings.iter().map(OwnedPosting::to_ref).collect();
@@ -82,5 +102,16 @@ impl IndexBuilder {
         }
         records.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
         (self.indexer.get_vocabulary().encode(), records)
+    }
+}
+
+fn insert_posting(shard: &mut Shard, key: ListKey, posting: OwnedPosting) {
+    let list = match shard.get_mut(&key) {
+        Some(list) => list,
+        None => shard.entry(key.clone()).or_default(),
+    };
+    list.postings.push(posting);
+    if list.postings.len() >= MAX_PENDING_POSTING_COUNT {
+        list.truncate_postings(&key);
     }
 }
