@@ -108,7 +108,7 @@ Narrower rows were not an option: the smallest value limit is 4 KiB.
 ## After the h2 client, pacing and sparse deltas
 
 A model that had not written the changes ran seeds 1 to 100 once each, with unchanged settings, on commit c511b95. All
-passed; [docs/testing.md](../docs/testing.md#results) has the totals. The overload test passed too, but its peaks were
+passed; [docs/performance.md](../docs/performance.md) has the totals. The overload test passed too, but its peaks were
 950 and 174 lookups/s against 1,007 and 219 before, and refusals took 43 ms against 25 at p99. Those are single runs on
 different machines. The longer poll delay would explain the refusals.
 

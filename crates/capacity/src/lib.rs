@@ -1,4 +1,4 @@
-//! Measures this machine's scan rate, and derives the hardware that an operator needs. See `docs/capacity.md`.
+//! Measures this machine's scan rate, and derives the hardware that an operator needs. See `docs/deployment.md`.
 
 #![forbid(unsafe_code)]
 

@@ -1,5 +1,5 @@
 //! The scan threads of one process. They answer queries at any recent version of any number of matrices, over one
-//! shard's columns. `docs/scan-server.md` describes the design.
+//! shard's columns. `docs/architecture.md` describes the design.
 //!
 //! [`Engine::create_matrix`] returns a [`MatrixLoader`], which consumes the mirror's chunks and becomes a
 //! [`MatrixWriter`] for the mirror's deltas. Queries go to the writer's [`ScanMatrix`]. To replace a matrix, load

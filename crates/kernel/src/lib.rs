@@ -1,4 +1,4 @@
-//! Batched matrix products over GF(2) and GF(8): the scan that answers queries. See `docs/kernel.md`.
+//! Batched matrix products over GF(2) and GF(8): the scan that answers queries. See `docs/architecture.md`.
 //!
 //! The field is GF(2)\[z\] / (z^3 + z + 1), and symbols are stored as three bit planes, plane `p` holding the
 //! coefficients of z^p. Rows and answers are sequences of 192-byte blocks (three planes of 512 symbols). A share is a

@@ -1,4 +1,4 @@
-//! Exhaustive, bounded checks of the rules behind durability and freshness. See `docs/model-checking.md`.
+//! Exhaustive, bounded checks of the rules behind durability and freshness. See `docs/testing.md`.
 //!
 //! Each model also has weakened rules, for which the checker must find a counterexample.
 

@@ -1,6 +1,6 @@
 //! The scan server: holds one shard of an operator's matrices in memory and answers queries at any leased version.
 //!
-//! It has no durable state. `docs/scan-server.md` describes the design.
+//! It has no durable state. `docs/architecture.md` describes the design.
 
 mod admission;
 mod balance;

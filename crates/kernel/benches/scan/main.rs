@@ -1,4 +1,4 @@
-//! Measures the scan kernels, the GFNI issue limit and ISA-L in one run. See `docs/kernel.md`.
+//! Measures the scan kernels, the GFNI issue limit and ISA-L in one run. See `docs/architecture.md`.
 
 #[allow(unsafe_code)]
 mod isal;
