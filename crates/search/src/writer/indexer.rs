@@ -4,14 +4,14 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use tpir_table::{Record, is_user_key};
 
+use super::term_table::{Term, TermTable};
 use super::text_terms::select_text_terms;
 use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH, ListKey, Posting, Relevance, hash_terms};
 use crate::query::take_rarest_term;
 use crate::score::{MAX_SCORE, Overlap, compute_score, compute_word_weight, get_text_quality};
-use crate::text::{find_expansion, is_stop_word, select_content_words, split_words, stem_word};
+use crate::text::{find_expansion, select_content_words, split_words};
 use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 
 /// Every posting repeats this much of the keywords. Later ones match only through their own lists.
@@ -76,49 +76,19 @@ pub(super) fn list_keyword_words(record: &Record) -> Vec<String> {
     record.hints.keywords.iter().flat_map(list_words).collect()
 }
 
-/// A word's stem, and what the vocabulary says of it.
-pub(super) struct Term<'a> {
-    pub stem: Cow<'a, str>,
-    pub statistics: Option<WordStatistics>,
-}
-
 /// A vocabulary, prepared for indexing records.
 pub struct Indexer {
     vocabulary: Vocabulary,
-    /// The stem and statistics of each word; `None` for a stop word.
-    words: HashMap<Box<str>, Option<(Box<str>, WordStatistics)>>,
-    stems: HashMap<Box<str>, WordStatistics>,
+    terms: TermTable,
 }
 
 impl Indexer {
     pub fn new(vocabulary: Vocabulary) -> Self {
-        let (mut words, mut stems) = (HashMap::default(), HashMap::default());
-        for word in &vocabulary.words {
-            let stem: Box<str> = stem_word(&word.text).into();
-            stems.insert(stem.clone(), word.statistics);
-            words.insert(word.text.as_str().into(), (!is_stop_word(&word.text)).then_some((stem, word.statistics)));
-        }
-        words.extend(crate::text::STOP_WORDS.map(|word| (word.into(), None)));
-        Self { vocabulary, words, stems }
+        Self { terms: TermTable::new(&vocabulary), vocabulary }
     }
 
     pub fn get_vocabulary(&self) -> &Vocabulary {
         &self.vocabulary
-    }
-
-    /// Returns `None` for a stop word.
-    pub(super) fn find_text_term(&self, word: &str) -> Option<Term<'_>> {
-        match self.words.get(word) {
-            Some(known) => known
-                .as_ref()
-                .map(|(stem, statistics)| Term { stem: Cow::from(&**stem), statistics: Some(*statistics) }),
-            None => Some(self.stem_unknown_word(word)),
-        }
-    }
-
-    fn stem_unknown_word(&self, word: &str) -> Term<'_> {
-        let stem = stem_word(word).into_owned();
-        Term { statistics: self.stems.get(&*stem).copied(), stem: stem.into() }
     }
 
     /// Returns the postings of `record`, at most one for each list.
@@ -128,10 +98,7 @@ impl Indexer {
         let title_words = select_content_words(&all_title_words);
         let keyword_words = list_keyword_words(record);
         let words: Vec<&str> = title_words.iter().copied().chain(keyword_words.iter().map(String::as_str)).collect();
-        let terms: Vec<Term> = words
-            .iter()
-            .map(|word| self.find_text_term(word).unwrap_or_else(|| self.stem_unknown_word(word)))
-            .collect();
+        let terms: Vec<Term> = words.iter().map(|word| self.terms.find_title_term(word)).collect();
         let weights: Vec<f32> =
             terms.iter().map(|term| compute_word_weight(term.statistics, &self.vocabulary)).collect();
         let title_weight = weights[..title_words.len()].iter().sum();
@@ -192,7 +159,7 @@ impl Indexer {
                 add_posting(key, Relevance { group, ..compute_relevance(weight, weight.min(title_weight), 0) });
             }
         }
-        for (term, text_strength) in select_text_terms(self, &record.value, &title_words, &terms) {
+        for (term, text_strength) in select_text_terms(&self.terms, &record.value, &title_words, &terms) {
             let expansion =
                 find_expansion(&term.stem, &title_words, 2).filter(|_| text_strength == ABBREVIATION_STRENGTH);
             let matched_title_weight = weights[expansion.unwrap_or_default()].iter().sum();

@@ -3,6 +3,7 @@
 mod build;
 mod indexer;
 mod statistics;
+mod term_table;
 mod text_terms;
 mod training;
 mod truncation;

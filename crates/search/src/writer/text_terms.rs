@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use foldhash::HashMap;
 
-use super::indexer::{Indexer, Term};
+use super::term_table::{Term, TermTable};
 use crate::list::ABBREVIATION_STRENGTH;
 use crate::text::{MAX_WORD_BYTES, find_expansion, visit_words};
 use crate::vocabulary::WordStatistics;
@@ -46,7 +46,7 @@ struct Occurrences {
 
 /// Returns the terms that best describe `value`, apart from `indexed_terms`, each with its `text_strength`.
 pub(super) fn select_text_terms<'a>(
-    indexer: &'a Indexer,
+    term_table: &'a TermTable,
     value: &[u8],
     title_words: &[&str],
     indexed_terms: &[Term],
@@ -60,7 +60,7 @@ pub(super) fn select_text_terms<'a>(
         if matches!(word, "called" | "known" | "call") {
             synonym_end = word_count + 4;
         } else if is_text_word(word)
-            && let Some(Term { stem, statistics }) = indexer.find_text_term(word)
+            && let Some(Term { stem, statistics }) = term_table.find_text_term(word)
         {
             let term = occurrences.entry(stem).or_insert(Occurrences {
                 statistics,
@@ -74,11 +74,10 @@ pub(super) fn select_text_terms<'a>(
     });
     // The saturation of BM25: a longer text needs more occurrences.
     let half_strength_count = 2.0 + word_count as f32 / 75.0;
-    let unknown_rarity = indexer.get_vocabulary().parameters.unknown_rarity;
     let mut candidates: Vec<(f32, Term, u8)> = Vec::with_capacity(occurrences.len());
     for (stem, Occurrences { statistics, weighted_count, is_capitalized }) in occurrences {
         let strength = weighted_count / (weighted_count + half_strength_count);
-        let rarity = f32::from(statistics.map_or(unknown_rarity, |statistics| statistics.rarity));
+        let rarity = f32::from(statistics.map_or(term_table.unknown_rarity, |statistics| statistics.rarity));
         if is_capitalized && find_expansion(&stem, title_words, 2).is_some() {
             candidates.push((f32::MAX, Term { stem, statistics }, ABBREVIATION_STRENGTH));
         } else if rarity >= MIN_RARITY {
