@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::{Percentiles, get_effective_latency_us, iterate_lookups};
 use crate::history::{Edit, EditOutcome, History, Interval, Lookup, Usage};
 
-/// `docs/benchmarking.md` defines each field. Byte counts are means per lookup.
+/// `docs/testing.md` defines each field. Byte counts are means per lookup.
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
     pub seconds: f64,
