@@ -6,7 +6,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tpir_placement::Planner;
 use tpir_store::{Position, Store, StoreError, View};
-use tpir_table::{PerMatrix, TableError, Transition, VersionRecord};
+use tpir_table::{MatrixId, PerMatrix, Record, TableError, Transition, VersionRecord, decode_row};
 
 use crate::index::IndexerCache;
 
@@ -88,6 +88,13 @@ pub fn build_planners(view: &View) -> Result<Planners> {
         }
         Ok(planner)
     })
+}
+
+/// Returns the user and credential records in row `row_index`. Blocks.
+pub fn read_row_records(view: &View, row_index: usize) -> Result<Vec<Record>> {
+    let (row, dictionary) =
+        (view.read_row(MatrixId::Records, row_index as u32)?, &view.get_metadata().records.dictionary);
+    Ok(decode_row(&row)?.into_iter().map(|record| dictionary.decode_record(record)).collect::<Result<_, _>>()?)
 }
 
 fn apply_transition(planners: &Planners, transition: &Transition) -> Result<Planners, TableError> {

@@ -8,13 +8,13 @@ use tokio_util::sync::CancellationToken;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutJob, RelayoutPhase};
 use tpir_replication::{Position, run_blocking};
 use tpir_store::{Draft, StagedTable, View};
-use tpir_table::{MatrixId, Record, decode_row};
+use tpir_table::MatrixId;
 
 use super::policy::is_worth_switching;
 use super::tail::Tail;
 use crate::build::{RecordSource, TablePlan};
 use crate::index::{MANUAL_WIDTH_KEY, is_index_outdated};
-use crate::local_table::{LocalTable, Planners, build_planners};
+use crate::local_table::{LocalTable, Planners, build_planners, read_row_records};
 use crate::raft::Proposal;
 use crate::replica::Replica;
 use crate::session::Session;
@@ -49,13 +49,6 @@ pub async fn build_draft(
         Ok(Some(BuiltDraft { planners: build_planners(draft.get_view())?, draft, tail }))
     })
     .await
-}
-
-/// Returns the user and credential records in row `row_index`. Blocks.
-pub fn read_row_records(view: &View, row_index: usize) -> Result<Vec<Record>> {
-    let (row, dictionary) =
-        (view.read_row(MatrixId::Records, row_index as u32)?, &view.get_metadata().records.dictionary);
-    Ok(decode_row(&row)?.into_iter().map(|record| dictionary.decode_record(record)).collect::<Result<_, _>>()?)
 }
 
 /// Returns `None` for the automatic width. See [`tpir_protocol::relayout::RelayoutRequest::row_bytes`]. Blocks.

@@ -11,8 +11,8 @@ use tpir_replication::run_blocking;
 use tpir_store::View;
 use tpir_table::{Dictionary, Geometry, Manifest, MatrixId, MatrixSize, Record, is_user_key};
 
-use super::build::read_row_records;
 use crate::index::is_index_outdated;
+use crate::local_table::read_row_records;
 use crate::replica::Replica;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
