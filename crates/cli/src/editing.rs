@@ -1,4 +1,4 @@
-//! What `put`, `delete`, `import` and `export` have in common.
+//! What the commands that use the edit API have in common.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -10,6 +10,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tpir_editor::{ApiClient, ApiError};
 use tpir_protocol::edit::{EditRequest, ErrorCode, HexHash, Operation, Precondition};
+use tpir_protocol::scope::KeyScope;
 
 use crate::exit_code;
 
@@ -21,7 +22,7 @@ pub struct EditorArguments {
     config: PathBuf,
     /// Print the result as JSON.
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 impl EditorArguments {
@@ -32,6 +33,23 @@ impl EditorArguments {
     pub fn print_result(&self, json: serde_json::Value, text: String) -> Result<()> {
         writeln!(io::stdout(), "{}", if self.json { json.to_string() } else { text })
             .context("cannot write to standard output")
+    }
+}
+
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct ScopeArguments {
+    /// Cover only the keys that start with this text. Repeat it for several prefixes.
+    #[arg(long = "prefix", value_name = "TEXT", allow_hyphen_values = true)]
+    prefixes: Vec<String>,
+}
+
+impl ScopeArguments {
+    pub fn to_scope(&self) -> Result<KeyScope> {
+        if self.prefixes.is_empty() {
+            return Ok(KeyScope::default());
+        }
+        KeyScope::try_from(self.prefixes.clone()).map_err(anyhow::Error::msg)
     }
 }
 
@@ -71,6 +89,10 @@ pub fn run_editor_task(task: impl Future<Output = Result<()>>) -> Result<ExitCod
         }
         Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::ConfirmationRequired => {
             eprintln!("error: {error:#} (--allow-wider-rows)");
+            Ok(exit_code::REFUSED.into())
+        }
+        Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::HistoryIncomplete => {
+            eprintln!("error: {error:#} (--allow-incomplete)");
             Ok(exit_code::REFUSED.into())
         }
         Some(ApiError::Rejected(_) | ApiError::Unavailable(_)) => {

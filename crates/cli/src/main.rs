@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 mod editing;
 mod exit_code;
+mod history_format;
 mod output;
 mod reader;
 mod runtime;
@@ -31,6 +32,10 @@ enum Command {
     Import(commands::import::Arguments),
     /// Write every record of the newest version to a file that `import` reads back.
     Export(commands::export::Arguments),
+    /// Show who changed a record, when, and what it held before; or list the imports.
+    History(commands::history::Arguments),
+    /// Undo one import, except for the records that were edited after it. Run it again to resume.
+    Revert(commands::revert::Arguments),
     /// Create the table of a new deployment, give it a new layout, or recover it after the publishers lost their disks.
     #[command(subcommand)]
     Table(commands::table::Arguments),
@@ -79,6 +84,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Delete(arguments) => commands::delete::run(arguments),
         Command::Import(arguments) => commands::import::run(arguments),
         Command::Export(arguments) => commands::export::run(arguments),
+        Command::History(arguments) => commands::history::run(arguments),
+        Command::Revert(arguments) => commands::revert::run(arguments),
         Command::Table(arguments) => commands::table::run(arguments),
         Command::Editor(arguments) => commands::editor::run(arguments),
         Command::Bench(arguments) => commands::bench::run(*arguments),

@@ -17,7 +17,11 @@ use tpir_protocol::edit::{
     self, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry, ReadReply,
     ReadRequest, ReserveRequest, TableInfo, UserRecord,
 };
+use tpir_protocol::history::{
+    self, HistoryReply, HistoryRequest, ImportList, LaterEditsReply, LaterEditsRequest, RevertReply, RevertRequest,
+};
 use tpir_protocol::relayout::{RELAYOUT_PATH, RelayoutRequest, RelayoutStatus};
+use tpir_protocol::scope::{KeyScope, ListingRequest};
 
 use self::leader_tracker::LeaderTracker;
 pub use self::record_stream::RecordStream;
@@ -25,7 +29,9 @@ pub use self::record_stream::RecordStream;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_REPLY_BYTES: usize = 4 << 20;
+const MAX_REPLY_BYTES: usize = 64 << 20;
+const READ_ONLY_PATHS: [&str; 5] =
+    [edit::READ_PATH, edit::KEYS_PATH, edit::EXPORT_PATH, history::HISTORY_PATH, history::LATER_EDITS_PATH];
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
@@ -46,6 +52,7 @@ pub struct ApiClient {
     replicas: Arc<[HttpClient]>,
     leader_tracker: Arc<LeaderTracker>,
     headers: HeaderMap,
+    listing_scope: KeyScope,
     timeout: Duration,
 }
 
@@ -76,6 +83,7 @@ impl ApiClient {
             // Separate connections, so that status requests do not queue behind large request bodies.
             leader_tracker: Arc::new(LeaderTracker::new(create_clients().collect())),
             headers: HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]),
+            listing_scope: KeyScope::default(),
             timeout: DEFAULT_TIMEOUT,
         }
     }
@@ -83,6 +91,18 @@ impl ApiClient {
     /// Sets the limit on one call, retries included. The default is 30 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Makes the history record this client's edits as one import.
+    pub fn with_import_id(mut self, import_id: &str) -> Result<Self, ApiError> {
+        history::validate_import_id(import_id).map_err(ApiError::InvalidArgument)?;
+        self.headers.insert(history::IMPORT_ID_HEADER, parse_header_value("import id", import_id)?);
+        Ok(self)
+    }
+
+    /// Limits [`Self::list_keys`] and [`Self::export_records`]. The default is the scope of the credential.
+    pub fn with_listing_scope(self, listing_scope: KeyScope) -> Self {
+        Self { listing_scope, ..self }
     }
 
     /// Applies `request` once. Without an `idempotency_key`, a random one covers the retries of this call.
@@ -117,11 +137,11 @@ impl ApiClient {
     }
 
     pub async fn list_keys(&self) -> Result<RecordStream<KeyEntry>, ApiError> {
-        self.send(Method::GET, edit::KEYS_PATH, &self.headers, Bytes::new(), RecordStream::open).await
+        self.open_stream(edit::KEYS_PATH).await
     }
 
     pub async fn export_records(&self) -> Result<RecordStream<UserRecord>, ApiError> {
-        self.send(Method::GET, edit::EXPORT_PATH, &self.headers, Bytes::new(), RecordStream::open).await
+        self.open_stream(edit::EXPORT_PATH).await
     }
 
     pub async fn update_credential(&self, request: &CredentialRequest) -> Result<EditReply, ApiError> {
@@ -130,6 +150,32 @@ impl ApiClient {
 
     pub async fn list_editors(&self) -> Result<EditorList, ApiError> {
         self.send(Method::GET, edit::EDITORS_PATH, &self.headers, Bytes::new(), read_json).await
+    }
+
+    pub async fn read_history(&self, request: &HistoryRequest) -> Result<HistoryReply, ApiError> {
+        self.post(history::HISTORY_PATH, request, None).await
+    }
+
+    pub async fn find_later_edits(&self, request: &LaterEditsRequest) -> Result<LaterEditsReply, ApiError> {
+        self.post(history::LATER_EDITS_PATH, request, None).await
+    }
+
+    pub async fn list_imports(&self) -> Result<ImportList, ApiError> {
+        self.send(Method::GET, history::IMPORTS_PATH, &self.headers, Bytes::new(), read_json).await
+    }
+
+    /// Reverts one page of an import. A rejected request may have reverted a part of it.
+    pub async fn revert_page(&self, request: &RevertRequest) -> Result<RevertReply, ApiError> {
+        self.post(history::REVERT_PATH, request, None).await
+    }
+
+    async fn open_stream<T: DeserializeOwned>(&self, path: &str) -> Result<RecordStream<T>, ApiError> {
+        if self.listing_scope.is_unrestricted() {
+            return self.send(Method::GET, path, &self.headers, Bytes::new(), RecordStream::open).await;
+        }
+        let request = ListingRequest { key_prefixes: self.listing_scope.clone() };
+        let body = serde_json::to_vec(&request).expect("request types have only string keys");
+        self.send(Method::POST, path, &self.headers, body.into(), RecordStream::open).await
     }
 
     async fn post<T: DeserializeOwned>(
@@ -161,7 +207,7 @@ impl ApiClient {
         let mut last_failure = None;
         let attempts = async {
             let mut retry_delay = MIN_RETRY_DELAY;
-            let is_edit = method == Method::POST && path != edit::READ_PATH;
+            let is_edit = method == Method::POST && !READ_ONLY_PATHS.contains(&path);
             let mut may_be_applied = false;
             loop {
                 let leader = self.leader_tracker.wait_for_leader(None).await;

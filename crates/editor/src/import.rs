@@ -12,7 +12,7 @@ use tpir_table::{Dictionary, Directory};
 
 use self::batches::split_into_batches;
 use self::plan::PendingEdit;
-pub use self::plan::{ImportCounts, ImportOptions, ImportPlan, ScannedFile};
+pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile};
 use crate::{ApiClient, ApiError, TableFile};
 
 /// Enough for three versions: one being compressed, one being committed, and one that awaits its receipts.
@@ -39,7 +39,7 @@ pub async fn apply_import(
 ) -> Result<u64> {
     let mut version = plan.base_version;
     let table = client.get_table_info().await?;
-    let defer_index = table.can_relayout && defer_new_titles(&mut plan);
+    let defer_index = table.can_relayout && defer_new_titles(&mut plan, table.record_count);
     if plan.added_bytes > 0 || max_value_bytes.is_some() {
         let dictionary = tpir_protocol::decode(&table.dictionary)?;
         let stored_bytes = plan.added_bytes as f64 * estimate_stored_fraction(file, &plan.puts, &dictionary)?;
@@ -48,7 +48,7 @@ pub async fn apply_import(
         let request = ReserveRequest { record_count, total_bytes, max_value_bytes };
         version = client.reserve_capacity(request).await?.version;
     }
-    let record_count = plan.counts.count_existing_records() + plan.counts.added;
+    let record_count = table.record_count + plan.counts.added;
     let build_request = |batch: &[PendingEdit]| build_request(file, batch, plan.options, defer_index);
     for mut edits in [plan.puts, plan.deletions].into_iter().filter(|edits| !edits.is_empty()) {
         let table = client.get_table_info().await?;
@@ -65,10 +65,10 @@ pub async fn apply_import(
 }
 
 /// Returns whether a relayout indexes the plan's new titles sooner than its requests would. If so, they cost nothing.
-fn defer_new_titles(plan: &mut ImportPlan) -> bool {
+fn defer_new_titles(plan: &mut ImportPlan, record_count: u64) -> bool {
     // A put that removes a title also counts, and only makes its batch too large.
     let is_new_title = |put: &&mut PendingEdit| put.title_change_count == 1;
-    let min_count = MIN_DEFERRED_TITLE_COUNT.max(plan.counts.count_existing_records() / MAX_RECORDS_PER_DEFERRED_TITLE);
+    let min_count = MIN_DEFERRED_TITLE_COUNT.max(record_count / MAX_RECORDS_PER_DEFERRED_TITLE);
     let is_deferred = plan.puts.iter_mut().filter(is_new_title).count() as u64 >= min_count;
     if is_deferred {
         plan.puts.iter_mut().filter(is_new_title).for_each(|put| put.title_change_count = 0);

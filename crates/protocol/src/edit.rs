@@ -1,10 +1,13 @@
 //! The publisher's HTTP JSON API for editors. `docs/openapi.json` describes the same messages.
 
+use std::collections::BTreeMap;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
 use tpir_table::{Record, SearchHints};
 
+use crate::scope::KeyScope;
 use crate::strict_json::{Object, deserialize_non_null};
 
 /// `GET`, no credential: [`ReplicaStatus`]. The only route that followers serve.
@@ -15,9 +18,9 @@ pub const EDITS_PATH: &str = "/v1/edits";
 pub const RESERVE_PATH: &str = "/v1/reserve";
 /// `POST` [`ReadRequest`]: [`ReadReply`]. The key travels in the body so that it never enters a URL.
 pub const READ_PATH: &str = "/v1/read";
-/// `GET`: JSON Lines of [`StreamLine`]`<`[`KeyEntry`]`>`.
+/// `GET`, or `POST` [`crate::scope::ListingRequest`]: JSON Lines of [`StreamLine`]`<`[`KeyEntry`]`>`.
 pub const KEYS_PATH: &str = "/v1/keys";
-/// `GET`: JSON Lines of [`StreamLine`]`<`[`UserRecord`]`>`.
+/// `GET`, or `POST` [`crate::scope::ListingRequest`]: JSON Lines of [`StreamLine`]`<`[`UserRecord`]`>`.
 pub const EXPORT_PATH: &str = "/v1/export";
 /// `GET`: [`TableInfo`].
 pub const TABLE_PATH: &str = "/v1/table";
@@ -350,6 +353,9 @@ pub struct TableInfo {
     pub unindexed_record_count: u64,
     /// Whether automatic relayouts are on and the leader has receipts from all seven mirrors.
     pub can_relayout: bool,
+    /// The keys that the caller's credential covers.
+    #[serde(default, skip_serializing_if = "KeyScope::is_unrestricted")]
+    pub key_prefixes: KeyScope,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -400,6 +406,8 @@ pub enum CredentialRequest {
     Issue {
         name: String,
         token_hash: HexHash,
+        #[serde(default, skip_serializing_if = "KeyScope::is_unrestricted")]
+        key_prefixes: KeyScope,
     },
     Revoke {
         name: String,
@@ -409,6 +417,9 @@ pub enum CredentialRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EditorList {
     pub editors: Vec<String>,
+    /// By name, for the editors whose credentials have prefixes.
+    #[serde(default)]
+    pub key_prefixes: BTreeMap<String, KeyScope>,
 }
 
 /// The body of every reply whose status is not 200.
@@ -437,12 +448,16 @@ impl ErrorReply {
 pub enum ErrorCode {
     InvalidRequest,
     Unauthorized,
+    /// The credential is valid, but its key prefixes do not cover the request.
+    Forbidden,
     PreconditionFailed,
     TooLarge,
     IdempotencyKeyReused,
     TableFull,
     /// A record would make every lookup much larger, and its operation lacks `allow_wider_rows`.
     ConfirmationRequired,
+    /// The history may lack a part of the import, and the revert lacks `allow_incomplete`.
+    HistoryIncomplete,
     /// A queue is full. This attempt changed nothing.
     Overloaded,
     /// The replica is not a leader that accepts requests. This attempt changed nothing.
@@ -456,7 +471,9 @@ impl ErrorCode {
         match self {
             Self::InvalidRequest => 400,
             Self::Unauthorized => 401,
+            Self::Forbidden => 403,
             Self::ConfirmationRequired => 409,
+            Self::HistoryIncomplete => 410,
             Self::PreconditionFailed => 412,
             Self::TooLarge => 413,
             Self::IdempotencyKeyReused => 422,

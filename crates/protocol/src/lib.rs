@@ -5,11 +5,13 @@ mod codec;
 pub mod deployment;
 pub mod edit;
 pub mod feed;
+pub mod history;
 pub mod lookup;
 pub mod peer;
 pub mod relayout;
 pub mod replication;
 pub mod root;
+pub mod scope;
 pub mod strict_json;
 
 pub use codec::{DecodeError, WIRE_FORMAT_VERSION, decode, encode};

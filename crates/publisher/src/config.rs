@@ -26,6 +26,8 @@ pub struct Config {
     #[serde(default)]
     pub edits: EditSettings,
     #[serde(default)]
+    pub history: HistorySettings,
+    #[serde(default)]
     pub raft: RaftSettings,
 }
 
@@ -48,6 +50,14 @@ pub struct EditSettings {
     pub timeout_ms: NonZeroU32,
     /// The leader starts a relayout when a new dictionary or geometry would shrink the table.
     pub automatic_relayout: bool,
+}
+
+/// The oldest history expires when it exceeds either limit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HistorySettings {
+    pub retention_days: NonZeroU32,
+    pub max_bytes: NonZeroU64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -76,6 +86,12 @@ impl Default for EditSettings {
     }
 }
 
+impl Default for HistorySettings {
+    fn default() -> Self {
+        const { Self { retention_days: NonZeroU32::new(90).unwrap(), max_bytes: NonZeroU64::new(100_000_000_000).unwrap() } }
+    }
+}
+
 impl Default for RaftSettings {
     fn default() -> Self {
         const { Self { leader_lease_ms: 900, retained_entry_count: NonZeroU64::new(16).unwrap() } }
@@ -94,8 +110,8 @@ impl EditSettings {
 impl Config {
     /// Returns a configuration with every optional setting at its default.
     pub fn new(node: NodeConfig, replica_index: usize, data_directory: PathBuf, signing_key_file: PathBuf) -> Self {
-        let (edits, raft) = Default::default();
-        Self { replica_index, data_directory, high_water_mark_file: None, signing_key_file, node, edits, raft }
+        let (edits, history, raft) = Default::default();
+        Self { replica_index, data_directory, high_water_mark_file: None, signing_key_file, node, edits, history, raft }
     }
 
     pub(crate) fn validate(&self, deployment: &Deployment) -> Result<()> {

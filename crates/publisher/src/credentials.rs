@@ -4,8 +4,10 @@
 //! an acknowledged edit like any other, and survives recovery from the mirrors.
 
 use anyhow::{Context, Result, ensure};
-use tpir_protocol::edit::{HexHash, compute_value_hash};
-use tpir_table::{CREDENTIAL_KEY_PREFIX, Record};
+use tpir_protocol::edit::{ErrorCode, ErrorReply, HexHash, compute_value_hash};
+use tpir_protocol::scope::KeyScope;
+use tpir_protocol::{decode, encode};
+use tpir_table::{CREDENTIAL_KEY_PREFIX, MAX_KEY_BYTES, Record};
 
 const MAX_NAME_BYTES: usize = 64;
 
@@ -29,10 +31,46 @@ impl Credential {
         Ok(Self { name: name.into(), token_hash: compute_value_hash(token.as_bytes()) })
     }
 
-    /// The credential is valid while the table holds exactly this record.
-    pub fn to_record(&self) -> Record {
-        Record::new(create_credential_key(&self.name), self.token_hash.0)
+    /// The value is the token's hash, followed by the key prefixes if there are any.
+    pub fn to_record(&self, scope: &KeyScope) -> Record {
+        let prefixes = if scope.is_unrestricted() { Vec::new() } else { encode(scope) };
+        Record::new(create_credential_key(&self.name), [&self.token_hash.0[..], &prefixes].concat())
     }
+
+    /// `read_record` reads a key of one version. Returns `None` if the credential is invalid in that version.
+    pub fn read_scope<E>(
+        &self,
+        read_record: impl FnOnce(&[u8]) -> Result<Option<Record>, E>,
+    ) -> Result<Option<KeyScope>, E> {
+        let record = read_record(&create_credential_key(&self.name))?;
+        // The stored hash is public, so the comparison need not take constant time.
+        Ok(record.filter(|record| record.value.starts_with(&self.token_hash.0)).as_ref().and_then(parse_scope))
+    }
+}
+
+/// `record` is the output of [`Credential::to_record`].
+pub(crate) fn parse_scope(record: &Record) -> Option<KeyScope> {
+    match record.value.get(size_of::<HexHash>()..)? {
+        [] => Some(KeyScope::default()),
+        prefixes => decode(prefixes).ok(),
+    }
+}
+
+/// `key` may also be a prefix, all of whose keys `scope` must contain.
+pub(crate) fn check_key_scope(scope: &KeyScope, key: &[u8]) -> Result<(), ErrorReply> {
+    if scope.contains_key(key) {
+        return Ok(());
+    }
+    let (key, prefixes) = (String::from_utf8_lossy(&key[..key.len().min(MAX_KEY_BYTES)]), scope.get_prefixes());
+    Err(ErrorReply::new(ErrorCode::Forbidden, format!("{key:?} is outside the credential's key prefixes {prefixes:?}")))
+}
+
+/// For an `action` that affects the whole table.
+pub(crate) fn require_unrestricted_scope(scope: &KeyScope, action: &str) -> Result<(), ErrorReply> {
+    if scope.is_unrestricted() {
+        return Ok(());
+    }
+    Err(ErrorReply::new(ErrorCode::Forbidden, format!("a credential with key prefixes may not {action}")))
 }
 
 pub(crate) fn create_credential_key(name: &str) -> Vec<u8> {

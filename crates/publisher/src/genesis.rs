@@ -47,7 +47,11 @@ pub fn create_table(
     };
     let read_chunk = |index| {
         if index == record_count {
-            return options.editor_tokens.iter().map(|token| Ok(Credential::from_token(token)?.to_record())).collect();
+            return options
+                .editor_tokens
+                .iter()
+                .map(|token| Ok(Credential::from_token(token)?.to_record(&Default::default())))
+                .collect();
         }
         Ok(vec![read_valid_record(index).with_context(|| format!("invalid record at index {index}"))?])
     };

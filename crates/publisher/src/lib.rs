@@ -3,10 +3,12 @@
 mod api;
 mod build;
 mod catch_up;
+mod checked_value;
 mod config;
 mod credentials;
 mod first_start;
 mod genesis;
+mod history;
 mod index;
 mod leader;
 mod local_table;
@@ -21,7 +23,7 @@ mod session;
 mod version_plan;
 
 pub use build::{RecordSource, TablePlan};
-pub use config::{Config, EditSettings, RaftSettings, load_signing_key};
+pub use config::{Config, EditSettings, HistorySettings, RaftSettings, load_signing_key};
 pub use credentials::generate_editor_token;
 pub use genesis::{TableOptions, create_table, initialize_data_directory};
 pub use recovery_override::request_recovery;

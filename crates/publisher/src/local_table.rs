@@ -8,6 +8,7 @@ use tpir_placement::Planner;
 use tpir_store::{Position, Store, StoreError, View};
 use tpir_table::{MatrixId, PerMatrix, Record, TableError, Transition, VersionRecord, decode_row};
 
+use crate::history::History;
 use crate::index::IndexerCache;
 
 pub type Planners = PerMatrix<Planner>;
@@ -16,6 +17,7 @@ pub type Planners = PerMatrix<Planner>;
 #[derive(Clone)]
 pub struct LocalTable {
     pub store: Store,
+    pub history: History,
     pub indexers: IndexerCache,
     planners: Arc<Mutex<Option<(Position, Planners)>>>,
     /// What this replica computed for its newest proposal, so that it does not compute it again at the commit.
@@ -23,8 +25,8 @@ pub struct LocalTable {
 }
 
 impl LocalTable {
-    pub fn new(store: Store) -> Self {
-        Self { store, indexers: IndexerCache::default(), planners: Arc::default(), proposed: Arc::default() }
+    pub fn new(store: Store, history: History) -> Self {
+        Self { store, history, indexers: IndexerCache::default(), planners: Arc::default(), proposed: Arc::default() }
     }
 
     /// Checks that `transition` is consistent with `planners`, and keeps both for when the version is committed.

@@ -12,6 +12,7 @@ use tpir_table::ManifestSigner;
 
 use crate::catch_up::Sources;
 use crate::config::Config;
+use crate::history::History;
 use crate::local_table::LocalTable;
 use crate::metrics::Metrics;
 use crate::raft::Member;
@@ -49,7 +50,8 @@ impl Replica {
         node.follow_root_durably(&mark_path)?;
         let signer = config.load_signer(node.verifier())?;
         let store = Store::open(&config.data_directory, node.verifier().clone())?;
-        let table = LocalTable::new(store.with_high_water_mark(&mark_path)?);
+        let history = History::open(&config.data_directory, config.history)?;
+        let table = LocalTable::new(store.with_high_water_mark(&mark_path)?, history);
         table.preload_planners();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
         let member = Arc::new(Member::open(&config, node, sources.clone(), signer.clone())?);
@@ -108,6 +110,7 @@ impl Replica {
         metrics.term.set(status.term as i64);
         metrics.version.set(status.version.unwrap_or(0) as i64);
         metrics.table_damage.inner().store(self.table.store.get_damage_count(), std::sync::atomic::Ordering::Relaxed);
-        status.is_ready
+        // Otherwise disks that are replaced in turn could lose the only copies of the history.
+        status.is_ready && self.table.history.is_synchronized.load(std::sync::atomic::Ordering::SeqCst)
     }
 }

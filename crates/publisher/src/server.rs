@@ -13,7 +13,7 @@ use crate::first_start::{find_unpublished_genesis, hide_unpublished_table, publi
 use crate::leader::run_terms;
 use crate::relayout::follow_draft_orders;
 use crate::replica::Replica;
-use crate::{api, raft};
+use crate::{api, history, raft};
 
 /// Runs a replica until SIGTERM, SIGINT or a failed disk write.
 pub async fn run(config: Config) -> Result<()> {
@@ -32,6 +32,7 @@ pub async fn run(config: Config) -> Result<()> {
         replica.source.build_router().route_layer(map_request_with_state(replica.clone(), hide_unpublished_table));
     let router = api::build_router(&replica)
         .merge(raft::build_router(&replica.member))
+        .merge(history::build_router(&replica.table.history))
         .merge(source_router)
         .merge(replica.recovery_override.clone().build_router());
 
@@ -52,6 +53,7 @@ async fn run_raft_member(replica: &Arc<Replica>) -> Result<()> {
         let raft = replica.member.join_group().await?;
         tokio::select! {
             error = replica.member.run(raft) => Err(error),
+            Err(error) = history::maintain_history(replica) => Err(error),
             never = run_terms(replica, raft) => match never {},
         }
     };

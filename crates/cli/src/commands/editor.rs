@@ -11,8 +11,9 @@ use tpir_editor::{ApiClient, ApiError};
 use tpir_net::{Identity, load_config, load_toml};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::edit::{CredentialRequest, ErrorCode, compute_value_hash};
+use tpir_protocol::scope::KeyScope;
 
-use crate::editing::run_editor_task;
+use crate::editing::{ScopeArguments, run_editor_task};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -24,6 +25,8 @@ pub enum Arguments {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
         #[command(flatten)]
+        scope: ScopeArguments,
+        #[command(flatten)]
         owner: OwnerArguments,
     },
     /// Revoke an editor's credential.
@@ -32,7 +35,7 @@ pub enum Arguments {
         #[command(flatten)]
         owner: OwnerArguments,
     },
-    /// Print the names of the editors that have a credential.
+    /// Print the names of the editors that have a credential, and their key prefixes.
     List {
         #[command(flatten)]
         owner: OwnerArguments,
@@ -53,7 +56,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = ApiClient::for_owner(&deployment, &Identity::load(&config.node.identity)?)?;
     run_editor_task(async {
         match arguments {
-            Arguments::Add { name, output, .. } => add_editor(&client, &deployment, name, &output).await?,
+            Arguments::Add { name, output, scope, .. } => {
+                add_editor(&client, &deployment, name, scope.to_scope()?, &output).await?
+            }
             Arguments::Revoke { name, .. } => {
                 let reply = client.update_credential(&CredentialRequest::Revoke { name: name.clone() }).await;
                 if matches!(&reply, Err(ApiError::Rejected(error)) if error.code == ErrorCode::PreconditionFailed) {
@@ -61,16 +66,31 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 }
                 println!("revoked {name} in version {}", reply?.version);
             }
-            Arguments::List { .. } => client.list_editors().await?.editors.iter().for_each(|name| println!("{name}")),
+            Arguments::List { .. } => {
+                let list = client.list_editors().await?;
+                for name in &list.editors {
+                    match list.key_prefixes.get(name) {
+                        Some(scope) => println!("{name}\t{:?}", scope.get_prefixes()),
+                        None => println!("{name}"),
+                    }
+                }
+            }
         }
         Ok(())
     })
 }
 
 /// Writes the file first, so that a credential is never valid while its token is lost.
-async fn add_editor(client: &ApiClient, deployment: &Deployment, name: String, output_file: &Path) -> Result<()> {
+async fn add_editor(
+    client: &ApiClient,
+    deployment: &Deployment,
+    name: String,
+    key_prefixes: KeyScope,
+    output_file: &Path,
+) -> Result<()> {
     let token = tpir_publisher::generate_editor_token(&name)?;
-    let request = CredentialRequest::Issue { name: name.clone(), token_hash: compute_value_hash(token.as_bytes()) };
+    let request =
+        CredentialRequest::Issue { name: name.clone(), token_hash: compute_value_hash(token.as_bytes()), key_prefixes };
 
     let text = toml::to_string(&deployment.to_editor_config(token))?;
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(output_file);

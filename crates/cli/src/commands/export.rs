@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use tpir_editor::{ApiClient, FileFormat, ReplacementFile, TableFileWriter};
 
-use crate::editing::{EditorArguments, run_editor_task, start_progress};
+use crate::editing::{EditorArguments, ScopeArguments, run_editor_task, start_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,6 +22,8 @@ pub struct Arguments {
     /// The output format [default: from the file extension, or else jsonl]
     #[arg(long)]
     format: Option<FileFormat>,
+    #[command(flatten)]
+    scope: ScopeArguments,
     #[command(flatten)]
     editor: EditorArguments,
 }
@@ -36,13 +38,18 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let format = format.unwrap_or(FileFormat::Jsonl);
     run_editor_task(async {
-        let client = arguments.editor.create_client()?;
+        let client = arguments.editor.create_client()?.with_listing_scope(arguments.scope.to_scope()?);
         let progress = if path.is_none() && io::stdout().is_terminal() {
             ProgressBar::hidden()
         } else {
             start_progress("Exporting", Some(client.get_table_info().await?.record_count))
         };
-        let Some(path) = path else { return write_records(&client, io::stdout(), format, &progress).await.map(drop) };
+        let Some(path) = path else {
+            let version = write_records(&client, io::stdout(), format, &progress).await?;
+            progress.finish_and_clear();
+            eprintln!("version {version}");
+            return Ok(());
+        };
         let version = replace_file(&client, &path, format, &progress)
             .await
             .with_context(|| format!("cannot export to {}", path.display()))?;

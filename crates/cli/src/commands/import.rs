@@ -12,10 +12,11 @@ use tpir_editor::{
 use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 
 use super::relayout::follow_job;
-use crate::editing::{EditorArguments, run_editor_task, start_progress};
+use crate::editing::{EditorArguments, ScopeArguments, run_editor_task, start_progress};
+use crate::history_format::{format_import, format_later_edits};
 
 /// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The first attempt may join a relayout that began before the last records were written.
 const MAX_RELAYOUT_COUNT: usize = 2;
 
@@ -30,7 +31,18 @@ pub struct Arguments {
     /// Validate the file and count the differences, but write nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Delete the records whose keys are not in the file.
+    /// List the keys that are added, changed and deleted.
+    #[arg(long)]
+    list_keys: bool,
+    /// The name under which `tpir history --imports` lists the import and `tpir revert` undoes it [default: random]
+    #[arg(long, value_name = "ID")]
+    import_id: Option<String>,
+    /// To restore an export of this version: leave alone, and list, the records edited since then outside imports.
+    #[arg(long, value_name = "VERSION")]
+    keep_edits_after: Option<u64>,
+    #[command(flatten)]
+    scope: ScopeArguments,
+    /// Delete the records whose keys are not in the file, within --prefix and the credential's prefixes.
     #[arg(long)]
     delete_missing: bool,
     /// Remove the title, keywords and rank of each record whose row lacks them. Implied by --no-title.
@@ -51,22 +63,63 @@ pub struct Arguments {
     table_file: TableFileArgs,
 }
 
+/// What precedes the summary, in both output formats.
+#[derive(Default)]
+struct Details {
+    report: serde_json::Map<String, serde_json::Value>,
+    text: String,
+}
+
+impl Details {
+    /// Removes the later corrections from `plan`, and reports them with the later imports, which it may undo.
+    async fn add_restore(&mut self, client: &ApiClient, plan: &mut ImportPlan, after_version: u64) -> Result<()> {
+        let later_edits = plan.keep_later_edits(client, after_version).await?;
+        let mut imports = client.list_imports().await?.imports;
+        imports.retain(|import| import.last_version > after_version);
+        self.text += &format_later_edits(&later_edits);
+        self.text.extend(imports.iter().map(|import| format!("overrides {}\n", format_import(import))));
+        self.report.extend([("later_edits".into(), json!(later_edits)), ("later_imports".into(), json!(imports))]);
+        Ok(())
+    }
+
+    fn add_keys(&mut self, plan: &ImportPlan) {
+        let keys = plan.list_changed_keys();
+        for (action, keys) in [("add", &keys.added), ("change", &keys.changed), ("delete", &keys.deleted)] {
+            self.text.extend(keys.iter().map(|key| format!("{action} {key:?}\n")));
+        }
+        self.report.insert("keys".into(), json!(keys));
+    }
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let path = arguments.path.as_ref().or(arguments.file.as_ref()).context("FILE is required")?;
     let file = TableFile::open(path, &arguments.table_file)?;
     eprintln!("{}: {}", path.display(), file.describe_mapping());
     run_editor_task(async {
-        let client = arguments.editor.create_client()?;
-        let plan = plan_import(&client, &file, &arguments).await?;
+        let import_id = arguments.import_id.clone().unwrap_or_else(|| format!("{:012x}", rand::random::<u64>() >> 16));
+        let client = arguments.editor.create_client()?.with_import_id(&import_id)?;
+        let client = client.with_listing_scope(arguments.scope.to_scope()?);
+        let mut plan = plan_import(&client, &file, &arguments).await?;
+        let mut details = Details::default();
+        if let Some(after_version) = arguments.keep_edits_after {
+            details.add_restore(&client, &mut plan, after_version).await?;
+        }
+        if arguments.list_keys {
+            details.add_keys(&plan);
+        }
         let (counts, mut version) = (plan.counts, plan.base_version);
         if !arguments.dry_run {
+            if counts.count_edits() > 0 {
+                eprintln!("import id {import_id}");
+                details.report.insert("import_id".into(), import_id.as_str().into());
+            }
             let progress = start_progress("Writing", Some(counts.count_edits()));
             let client = client.with_timeout(WRITE_TIMEOUT);
             version = apply_import(&client, &file, plan, arguments.max_value_bytes, |count| progress.inc(count))
                 .await
                 .with_context(|| {
                     format!(
-                        "stopped after {} of {} edits; run the command again to resume",
+                        "stopped after {} of {} edits; run the command again with --import-id {import_id} to resume",
                         progress.position(),
                         counts.count_edits()
                     )
@@ -74,7 +127,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             progress.finish_and_clear();
             version = version.max(index_deferred_records(&client).await?.unwrap_or(0));
         }
-        print_summary(&arguments, counts, version)
+        print_summary(&arguments, details, counts, version)
     })
 }
 
@@ -106,7 +159,8 @@ async fn index_deferred_records(client: &ApiClient) -> Result<Option<u64>> {
 }
 
 async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments) -> Result<ImportPlan> {
-    let table_limit = u32::try_from(client.get_table_info().await?.max_value_bytes)?;
+    let table = client.get_table_info().await?;
+    let table_limit = u32::try_from(table.max_value_bytes)?;
     let progress = start_progress("Validating", Some(file.get_byte_count()?));
     let scanned_file = ScannedFile::new(file, table_limit.max(arguments.max_value_bytes.unwrap_or(0)), |offset| {
         progress.set_position(offset)
@@ -115,6 +169,8 @@ async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments
     for warning in &scanned_file.warnings {
         eprintln!("warning: {warning}");
     }
+    scanned_file.check_scope(&arguments.scope.to_scope()?, "--prefix")?;
+    scanned_file.check_scope(&table.key_prefixes, "the credential's key prefixes")?;
     let _progress = start_progress("Comparing", None);
     let options = ImportOptions {
         delete_missing: arguments.delete_missing,
@@ -131,8 +187,9 @@ async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments
     Ok(plan)
 }
 
-fn print_summary(arguments: &Arguments, counts: ImportCounts, version: u64) -> Result<()> {
+fn print_summary(arguments: &Arguments, details: Details, counts: ImportCounts, version: u64) -> Result<()> {
     let mut report = json!(counts);
+    details.report.into_iter().for_each(|(name, value)| report[name] = value);
     report["version"] = version.into();
     report["dry_run"] = arguments.dry_run.into();
     let ImportCounts { added, changed, unchanged, deleted, kept, kept_titles } = counts;
@@ -145,5 +202,5 @@ fn print_summary(arguments: &Arguments, counts: ImportCounts, version: u64) -> R
     if kept_titles > 0 {
         text += &format!(", {kept_titles} titles not in the file (--delete-missing-titles deletes them)");
     }
-    arguments.editor.print_result(report, text)
+    arguments.editor.print_result(report, details.text + &text)
 }

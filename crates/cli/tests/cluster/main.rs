@@ -5,6 +5,7 @@ mod bench;
 mod deployment;
 mod editing;
 mod fixture;
+mod history;
 mod keys;
 mod lifecycle;
 mod load;

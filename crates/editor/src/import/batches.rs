@@ -78,6 +78,7 @@ mod tests {
         let mut edits = Vec::from_iter((0..20_000).map(|index| PendingEdit {
             key: format!("key-{index}").into(),
             location: None,
+            is_addition: false,
             content_bytes: 1000,
             title_change_count: 0,
         }));

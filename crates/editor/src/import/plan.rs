@@ -1,10 +1,14 @@
 //! The difference between a table file and the table.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::Serialize;
-use tpir_protocol::edit::{HexHash, HintChanges, KeyEntry, compute_content_hash, compute_value_hash};
+use tpir_protocol::edit::{
+    HexHash, HintChanges, KeyEntry, MAX_OPERATION_COUNT, compute_content_hash, compute_value_hash,
+};
+use tpir_protocol::history::{LaterEdit, LaterEditsRequest};
+use tpir_protocol::scope::KeyScope;
 use tpir_table::SearchHints;
 
 use crate::{ApiClient, ApiError, RecordLocation, TableFile};
@@ -59,10 +63,19 @@ pub struct ImportCounts {
     pub kept_titles: u64,
 }
 
+/// The keys that an import writes, each list sorted.
+#[derive(Debug, Default, Serialize)]
+pub struct ChangedKeys<'a> {
+    pub added: Vec<&'a str>,
+    pub changed: Vec<&'a str>,
+    pub deleted: Vec<&'a str>,
+}
+
 pub(super) struct PendingEdit {
     pub key: Box<str>,
     /// `None` deletes the key.
     pub location: Option<RecordLocation>,
+    pub is_addition: bool,
     /// The length of the key, the title and the value.
     pub content_bytes: u32,
     /// The number of titles that the edit adds to or removes from the search index.
@@ -87,6 +100,14 @@ impl ScannedFile {
             report_progress(location.offset());
         })?;
         Ok(Self { warnings: summary.warnings, records })
+    }
+
+    /// Fails if a key is outside `scope`, which the error calls `scope_name`.
+    pub fn check_scope(&self, scope: &KeyScope, scope_name: &str) -> Result<()> {
+        let outside_keys = self.records.keys().filter(|key| !scope.contains_key(key.as_bytes()));
+        let Some(key) = outside_keys.clone().min() else { return Ok(()) };
+        let (key_count, prefixes) = (outside_keys.count(), scope.get_prefixes());
+        bail!("{key_count} keys of the file, such as {key:?}, are outside {scope_name} {prefixes:?}")
     }
 }
 
@@ -122,6 +143,7 @@ impl ImportPlan {
                         title_change_count: has_title(&entry).into(),
                         key: entry.key.into(),
                         location: None,
+                        is_addition: false,
                     });
                 }
                 None => counts.kept += 1,
@@ -130,7 +152,7 @@ impl ImportPlan {
         for (key, record) in records {
             counts.added += 1;
             written_bytes += u64::from(record.content_bytes);
-            puts.push(record.to_edit(key, record.count_title_changes(None)));
+            puts.push(PendingEdit { is_addition: true, ..record.to_edit(key, record.count_title_changes(None)) });
         }
         Ok(Self {
             base_version: entries.version,
@@ -140,6 +162,42 @@ impl ImportPlan {
             deletions,
             added_bytes: written_bytes.saturating_sub(replaced_bytes),
         })
+    }
+
+    pub fn list_changed_keys(&self) -> ChangedKeys<'_> {
+        let mut keys = ChangedKeys::default();
+        for put in &self.puts {
+            if put.is_addition { &mut keys.added } else { &mut keys.changed }.push(&put.key);
+        }
+        keys.deleted.extend(self.deletions.iter().map(|deletion| &*deletion.key));
+        [&mut keys.added, &mut keys.changed, &mut keys.deleted].into_iter().for_each(|list| list.sort_unstable());
+        keys
+    }
+
+    /// Removes the keys that were edited after `after_version` other than by an import, and returns those edits.
+    /// Fails if the history has a gap after that version.
+    pub async fn keep_later_edits(&mut self, client: &ApiClient, after_version: u64) -> Result<Vec<LaterEdit>> {
+        let mut later_edits = Vec::new();
+        for edits in [&self.puts, &self.deletions].into_iter().flat_map(|edits| edits.chunks(MAX_OPERATION_COUNT)) {
+            let keys = edits.iter().map(|edit| edit.key.to_string()).collect();
+            let reply = client.find_later_edits(&LaterEditsRequest { keys, after_version }).await?;
+            if let Some(gap) = reply.gaps.last() {
+                bail!(
+                    "the history lacks edits between versions {} and {}, so corrections after version {after_version} cannot all be found",
+                    gap.after_version,
+                    gap.before_version
+                );
+            }
+            later_edits.extend(reply.later_edits);
+        }
+        let kept_keys = HashSet::<&str>::from_iter(later_edits.iter().map(|edit| &*edit.key));
+        self.puts.retain(|put| !kept_keys.contains(&*put.key));
+        self.deletions.retain(|deletion| !kept_keys.contains(&*deletion.key));
+        self.counts.added = self.puts.iter().filter(|put| put.is_addition).count() as u64;
+        self.counts.changed = self.puts.len() as u64 - self.counts.added;
+        self.counts.deleted = self.deletions.len() as u64;
+        later_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+        Ok(later_edits)
     }
 }
 
@@ -182,7 +240,13 @@ impl ScannedRecord {
     }
 
     fn to_edit(&self, key: Box<str>, title_change_count: u8) -> PendingEdit {
-        PendingEdit { key, location: Some(self.location), content_bytes: self.content_bytes, title_change_count }
+        PendingEdit {
+            key,
+            location: Some(self.location),
+            is_addition: false,
+            content_bytes: self.content_bytes,
+            title_change_count,
+        }
     }
 }
 

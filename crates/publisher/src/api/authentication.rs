@@ -9,6 +9,7 @@ use axum::http::request::Parts;
 use openraft::ReadPolicy;
 use tpir_node::PeerIdentity;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
+use tpir_protocol::scope::KeyScope;
 use tpir_store::View;
 use tpir_table::MatrixId;
 
@@ -69,11 +70,27 @@ impl Caller {
         }
     }
 
-    /// Returns a version that includes every acknowledged edit.
-    pub async fn read_current_view(&self) -> Result<View, ErrorReply> {
+    /// Returns a version that includes every acknowledged edit, and the keys that the caller may read in it.
+    pub async fn read_scoped_view(&self) -> Result<(View, KeyScope), ErrorReply> {
         self.session.confirm_leadership(ReadPolicy::ReadIndex).await.map_err(create_unavailable_error)?;
         let view = self.get_view()?;
-        if self.is_valid_at(view.clone()).await? { Ok(view) } else { Err(create_unauthorized_error()) }
+        let scope = self.read_scope_at(view.clone()).await?.ok_or_else(create_unauthorized_error)?;
+        Ok((view, scope))
+    }
+
+    /// Waits for `acknowledgment` until the session ends or `edits.timeout_ms` passes.
+    pub async fn wait_for_acknowledgment<T>(
+        &self,
+        acknowledgment: impl Future<Output = Option<T>>,
+    ) -> Result<T, ErrorReply> {
+        let timeout = Duration::from_millis(self.state.replica.config.edits.timeout_ms.get().into());
+        let create_error =
+            |reason| ErrorReply::new(ErrorCode::OutcomeUnknown, format!("{reason}; it may have been applied"));
+        tokio::time::timeout(timeout, self.session.end_token.run_until_cancelled(acknowledgment))
+            .await
+            .map_err(|_| create_error(format!("the mirrors did not acknowledge the edit within {timeout:?}")))?
+            .flatten()
+            .ok_or_else(|| create_error("the replica stopped leading before it acknowledged the edit".into()))
     }
 
     /// Only guards admission. Each edit and read checks the credential again, at its own version.
@@ -86,7 +103,7 @@ impl Caller {
             // Concurrent requests do not repeat this verification.
             *verified_at = Instant::now();
         }
-        let is_valid = self.is_valid_at(self.get_view()?).await?;
+        let is_valid = self.read_scope_at(self.get_view()?).await?.is_some();
         let mut verified_tokens = self.state.verified_tokens.lock();
         if is_valid {
             verified_tokens.insert(token_hash, Instant::now());
@@ -96,10 +113,10 @@ impl Caller {
         Ok(is_valid)
     }
 
-    async fn is_valid_at(&self, view: View) -> Result<bool, ErrorReply> {
-        let Some(record) = self.credential.as_ref().map(Credential::to_record) else { return Ok(true) };
-        // The stored hash is public, so the comparison need not take constant time.
-        run_blocking(move || Ok(view.read_record(MatrixId::Records, &record.key)?.as_ref() == Some(&record))).await
+    /// Returns `None` if the credential is invalid in `view`.
+    async fn read_scope_at(&self, view: View) -> Result<Option<KeyScope>, ErrorReply> {
+        let Some(credential) = self.credential.clone() else { return Ok(Some(KeyScope::default())) };
+        run_blocking(move || Ok(credential.read_scope(|key| view.read_record(MatrixId::Records, key))?)).await
     }
 
     fn get_view(&self) -> Result<View, ErrorReply> {

@@ -1,7 +1,7 @@
 //! The routes that change the table.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::Request as HttpRequest;
 use axum::http::HeaderMap;
@@ -13,6 +13,7 @@ use tpir_protocol::edit::{
     Action, CredentialRequest, EditReply, EditRequest, ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER,
     MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation, Precondition,
 };
+use tpir_protocol::history::{IMPORT_ID_HEADER, validate_import_id};
 use tpir_store::View;
 use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
@@ -43,7 +44,7 @@ pub async fn update_credential(
     submit_change(caller, request, convert_credential).await
 }
 
-fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, ErrorReply> {
+pub fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, ErrorReply> {
     if !(1..=MAX_OPERATION_COUNT).contains(&operations.len()) {
         let code = if operations.is_empty() { ErrorCode::InvalidRequest } else { ErrorCode::TooLarge };
         let message = format!("the request has {} operations; expected 1 to {MAX_OPERATION_COUNT}", operations.len());
@@ -73,9 +74,14 @@ fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> 
     let (CredentialRequest::Issue { name, .. } | CredentialRequest::Revoke { name }) = &request;
     validate_name(name).map_err(create_invalid_error)?;
     let (action, precondition) = match request {
-        CredentialRequest::Issue { name, token_hash } => {
-            (EditAction::Put(Put::new(Credential { name, token_hash }.to_record(), false, Default::default())), None)
-        }
+        CredentialRequest::Issue { name, token_hash, key_prefixes } => (
+            EditAction::Put(Put::new(
+                Credential { name, token_hash }.to_record(&key_prefixes),
+                false,
+                Default::default(),
+            )),
+            None,
+        ),
         CredentialRequest::Revoke { name } => {
             (EditAction::Delete(create_credential_key(&name)), Some(Precondition::Present))
         }
@@ -83,7 +89,7 @@ fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> 
     Ok(Change::Edits(vec![ConditionalEdit { action, precondition, allow_wider_rows: false, defer_index: false }]))
 }
 
-fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
+pub fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
     let Change::Edits(edits) = change else { return Ok(()) };
     edits.par_iter_mut().with_min_len(16).try_for_each(|edit| match &mut edit.action {
         EditAction::Put(put) => put.compress_record(view),
@@ -93,10 +99,12 @@ fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
 
 /// Parses the body of `request` as a `T`, queues the result of `convert`, and waits for the acknowledgment.
 async fn submit_change<T: DeserializeOwned + 'static>(
-    Caller { state, session, credential }: Caller,
+    caller: Caller,
     request: HttpRequest,
     convert: fn(T) -> Result<Change, ErrorReply>,
 ) -> ApiResult<Json<EditReply>> {
+    let (state, credential) = (&caller.state, caller.credential.clone());
+    let import_id = parse_import_id(request.headers())?;
     let request_id = compute_request_id(request.headers(), credential.as_ref())?;
     let (body, _permit) = state.read_body(request.into_body()).await?;
     let store = state.replica.table.store.clone();
@@ -107,30 +115,33 @@ async fn submit_change<T: DeserializeOwned + 'static>(
             Err(error) => return Ok(Err(error)),
         };
         compress_records(&mut change, &store.get_view()?)?;
-        Ok(Ok(Request { change, record, credential, is_partly_applied: false }))
+        Ok(Ok(Request { change, record, credential, import_id, is_partly_applied: false }))
     };
     let request = run_blocking(parse_request).await??;
+    Ok(Json(EditReply { version: submit_request(&caller, request).await? }))
+}
 
-    let (replica, started_at) = (&state.replica, Instant::now());
+/// Queues `request`, and returns its version once that is acknowledged.
+pub async fn submit_request(caller: &Caller, request: Request) -> Result<u64, ErrorReply> {
+    let (replica, started_at) = (&caller.state.replica, Instant::now());
     let _open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);
-    let acknowledgment = session.end_token.run_until_cancelled(async {
-        let outcome = session.queue.push_back(request).await.ok()?;
+    let acknowledgment = async {
+        let outcome = caller.session.queue.push_back(request).await.ok()?;
         replica.wait_for_receipts(outcome.version).await;
         Some(outcome)
-    });
-    let timeout = Duration::from_millis(replica.config.edits.timeout_ms.get().into());
-    let create_error =
-        |reason| ErrorReply::new(ErrorCode::OutcomeUnknown, format!("{reason}; it may have been applied"));
-    let outcome = tokio::time::timeout(timeout, acknowledgment)
-        .await
-        .map_err(|_| create_error(format!("the mirrors did not acknowledge the edit within {timeout:?}")))?
-        .flatten()
-        .ok_or_else(|| create_error("the replica stopped leading before it acknowledged the edit".into()))?;
+    };
+    let outcome = caller.wait_for_acknowledgment(acknowledgment).await?;
     if let Some(rejection) = outcome.rejection {
-        return Err(rejection.into());
+        return Err(rejection);
     }
     replica.metrics.ack_seconds.observe(started_at.elapsed().as_secs_f64());
-    Ok(Json(EditReply { version: outcome.version }))
+    Ok(outcome.version)
+}
+
+fn parse_import_id(headers: &HeaderMap) -> Result<Option<String>, ErrorReply> {
+    let import_id = headers.get(IMPORT_ID_HEADER).map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
+    import_id.as_deref().map(validate_import_id).transpose().map_err(create_invalid_error)?;
+    Ok(import_id)
 }
 
 /// Idempotency keys of different editors never collide, since a name contains no zero byte.

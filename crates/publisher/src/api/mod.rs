@@ -3,6 +3,7 @@
 mod authentication;
 mod edits;
 mod error;
+mod history;
 mod reads;
 mod relayout;
 mod router;

@@ -9,6 +9,7 @@ use super::authentication::Caller;
 use super::error::ApiResult;
 use super::state::run_blocking;
 use super::validation::parse_json;
+use crate::credentials::check_key_scope;
 use crate::index::read_unindexed_count;
 use crate::rejection::convert_table_error;
 
@@ -16,7 +17,8 @@ pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) 
     let (body, _permit) = caller.state.read_body(body).await?;
     let ReadRequest { key } = parse_json(&body)?;
     validate_key(key.as_bytes()).map_err(convert_table_error)?;
-    let view = caller.read_current_view().await?;
+    let (view, scope) = caller.read_scoped_view().await?;
+    check_key_scope(&scope, key.as_bytes())?;
     let version = view.get_position().version;
     let key_bytes = key.clone().into_bytes();
     let record = run_blocking(move || Ok(view.read_record(MatrixId::Records, &key_bytes)?)).await?;
@@ -26,7 +28,7 @@ pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) 
 }
 
 pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<Json<TableInfo>> {
-    let view = caller.read_current_view().await?;
+    let (view, key_prefixes) = caller.read_scoped_view().await?;
     let index_view = view.clone();
     let unindexed_record_count = run_blocking(move || read_unindexed_count(&index_view)).await?;
     let manifest = view.get_manifest();
@@ -42,5 +44,6 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         dictionary: tpir_protocol::encode(&metadata.dictionary),
         unindexed_record_count,
         can_relayout: caller.state.replica.can_relayout(),
+        key_prefixes,
     }))
 }

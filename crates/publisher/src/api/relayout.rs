@@ -8,6 +8,7 @@ use tpir_table::{MAX_ROW_BLOCK_COUNT, PLANE_BYTES};
 use super::authentication::Caller;
 use super::error::ApiResult;
 use super::validation::parse_json;
+use crate::credentials::require_unrestricted_scope;
 use crate::rejection::create_invalid_error;
 
 const MAX_ROW_BYTES: u32 = MAX_ROW_BLOCK_COUNT * PLANE_BYTES as u32;
@@ -18,7 +19,11 @@ pub async fn start_relayout(Extension(caller): Extension<Caller>, body: Body) ->
     if let Some(row_bytes) = request.row_bytes.filter(|&row_bytes| row_bytes > MAX_ROW_BYTES) {
         return Err(create_invalid_error(format!("row_bytes is {row_bytes}; expected 0 to {MAX_ROW_BYTES}")).into());
     }
-    let view = caller.read_current_view().await?;
+    let (view, scope) = caller.read_scoped_view().await?;
+    // An import needs the default relayout to index its titles.
+    if request != RelayoutRequest::default() {
+        require_unrestricted_scope(&scope, "start a relayout with options")?;
+    }
     let job = caller.session.relayout.submit_request(request, false, view.get_manifest());
     Ok(Json(RelayoutStatus { layout_id: view.get_manifest().layout_id, job: Some(job) }))
 }
@@ -26,5 +31,5 @@ pub async fn start_relayout(Extension(caller): Extension<Caller>, body: Body) ->
 pub async fn get_relayout_status(Extension(caller): Extension<Caller>) -> ApiResult<Json<RelayoutStatus>> {
     // Read first, so that the version is at least as new as the job.
     let job = caller.session.relayout.get_job();
-    Ok(Json(RelayoutStatus { layout_id: caller.read_current_view().await?.get_manifest().layout_id, job }))
+    Ok(Json(RelayoutStatus { layout_id: caller.read_scoped_view().await?.0.get_manifest().layout_id, job }))
 }

@@ -8,12 +8,13 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use tpir_protocol::edit;
+use tpir_protocol::history::{HISTORY_PATH, IMPORTS_PATH, LATER_EDITS_PATH, REVERT_PATH};
 use tpir_protocol::relayout::RELAYOUT_PATH;
 
 use super::authentication::authenticate_request;
 use super::state::ApiState;
 use super::validation::validate_request;
-use super::{edits, reads, relayout, scans};
+use super::{edits, history, reads, relayout, scans};
 use crate::replica::Replica;
 
 pub fn build_router(replica: &Arc<Replica>) -> Router {
@@ -26,8 +27,12 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         .route(RELAYOUT_PATH, post(relayout::start_relayout).get(relayout::get_relayout_status))
         .route(edit::READ_PATH, post(reads::read_user_record))
         .route(edit::TABLE_PATH, get(reads::get_table_info))
-        .route(edit::KEYS_PATH, get(scans::list_keys))
-        .route(edit::EXPORT_PATH, get(scans::export_records))
+        .route(edit::KEYS_PATH, get(scans::list_keys).post(scans::list_keys))
+        .route(edit::EXPORT_PATH, get(scans::export_records).post(scans::export_records))
+        .route(HISTORY_PATH, post(history::read_key_history))
+        .route(LATER_EDITS_PATH, post(history::find_later_edits))
+        .route(IMPORTS_PATH, get(history::list_imports))
+        .route(REVERT_PATH, post(history::revert_import))
         .route_layer(map_request_with_state(state.clone(), authenticate_request))
         .route_layer(map_request(validate_request))
         .route_layer(map_response_with_state(state.clone(), count_response))

@@ -1,10 +1,13 @@
 //! The routes that read every row of one version.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
 use axum::body::Body;
+use axum::extract::Request;
+use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -14,13 +17,15 @@ use tokio::sync::mpsc;
 use tpir_protocol::edit::{
     EditorList, ErrorReply, KeyEntry, StreamLine, UserRecord, compute_content_hash, compute_value_hash,
 };
+use tpir_protocol::scope::{KeyScope, ListingRequest};
 use tpir_store::View;
 use tpir_table::{MatrixId, Record, SearchHints, decode_row};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
 use super::state::run_blocking;
-use crate::credentials::parse_credential_key;
+use super::validation::parse_json;
+use crate::credentials::{check_key_scope, parse_credential_key, parse_scope};
 
 /// The size of the rows that one blocking task reads.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -28,8 +33,8 @@ const PARALLEL_CHUNK_COUNT: usize = 4;
 /// A stream that its client does not read for this long is closed, because its view keeps old data on the disk.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub async fn list_keys(Extension(caller): Extension<Caller>) -> ApiResult<Response> {
-    stream_user_records(caller, |key, record| {
+pub async fn list_keys(Extension(caller): Extension<Caller>, request: Request) -> ApiResult<Response> {
+    stream_user_records(caller, request, |key, record| {
         let value_hash = compute_value_hash(&record.value);
         let content_hash = compute_content_hash(record.title.as_deref(), &record.hints, value_hash);
         let SearchHints { keywords, rank } = record.hints;
@@ -38,36 +43,50 @@ pub async fn list_keys(Extension(caller): Extension<Caller>) -> ApiResult<Respon
     .await
 }
 
-pub async fn export_records(Extension(caller): Extension<Caller>) -> ApiResult<Response> {
-    stream_user_records(caller, UserRecord::new).await
+pub async fn export_records(Extension(caller): Extension<Caller>, request: Request) -> ApiResult<Response> {
+    stream_user_records(caller, request, UserRecord::new).await
 }
 
 pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Json<EditorList>> {
     caller.require_owner()?;
     let _permit = caller.state.admit_scan()?;
-    let chunks = scan_records(caller.read_current_view().await?, |names: &mut Vec<String>, record| {
-        names.extend(parse_credential_key(&record.key).map(String::from));
+    let (view, _) = caller.read_scoped_view().await?;
+    let is_credential = |key: &[u8]| parse_credential_key(key).is_some();
+    let chunks = scan_records(view, is_credential, |editors: &mut Vec<(String, KeyScope)>, record| {
+        editors.extend(parse_credential_key(&record.key).map(String::from).zip(parse_scope(&record)));
     });
-    let mut editors = chunks.try_concat().await?;
-    editors.sort_unstable();
-    Ok(Json(EditorList { editors }))
+    let mut key_prefixes = BTreeMap::from_iter(chunks.try_concat().await?);
+    let editors = key_prefixes.keys().cloned().collect();
+    key_prefixes.retain(|_, scope| !scope.is_unrestricted());
+    Ok(Json(EditorList { editors, key_prefixes }))
 }
 
-/// Replies with one JSON line for each user record. A failure ends the stream without its end line.
+/// Replies with one JSON line for each user record in the requested scope, or else in the caller's.
+/// A failure ends the stream without its end line.
 async fn stream_user_records<T: Serialize + 'static>(
     caller: Caller,
+    request: Request,
     convert: fn(String, Record) -> T,
 ) -> ApiResult<Response> {
     let permit = caller.state.admit_scan()?;
-    let view = caller.read_current_view().await?;
+    let (view, mut scope) = caller.read_scoped_view().await?;
+    if request.method() == Method::POST {
+        let ListingRequest { key_prefixes } = parse_json(&caller.state.read_body(request.into_body()).await?.0)?;
+        key_prefixes.get_prefixes().iter().try_for_each(|prefix| check_key_scope(&scope, prefix.as_bytes()))?;
+        scope = key_prefixes;
+    }
     let version = view.get_position().version;
-    let chunks = scan_records(view, move |(lines, line_count): &mut (Vec<u8>, u64), record| {
-        // Only user keys are UTF-8.
-        if let Ok(key) = String::from_utf8(record.key.clone()) {
-            append_line(lines, &StreamLine::Record(convert(key, record)));
-            *line_count += 1;
-        }
-    });
+    let chunks = scan_records(
+        view,
+        move |key| scope.contains_key(key),
+        move |(lines, line_count): &mut (Vec<u8>, u64), record| {
+            // Only user keys are UTF-8.
+            if let Ok(key) = String::from_utf8(record.key.clone()) {
+                append_line(lines, &StreamLine::Record(convert(key, record)));
+                *line_count += 1;
+            }
+        },
+    );
     let (sender, mut receiver) = mpsc::channel(1);
     tokio::spawn(async move {
         let _permit = permit;
@@ -103,9 +122,10 @@ fn append_line(buffer: &mut Vec<u8>, line: &impl Serialize) {
     buffer.push(b'\n');
 }
 
-/// Folds the records of each chunk of rows into a `T`, in row order.
+/// Folds the records whose keys pass `is_selected` into a `T` for each chunk of rows, in row order.
 fn scan_records<T: Default + Send + 'static>(
     view: View,
+    is_selected: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
     add_record: impl Fn(&mut T, Record) + Copy + Send + 'static,
 ) -> impl Stream<Item = Result<T, ErrorReply>> {
     let row_count = view.get_metadata().records.directory.row_count();
@@ -113,7 +133,10 @@ fn scan_records<T: Default + Send + 'static>(
     let fold_rows = move |view: View, row_indices: Range<u32>| {
         let mut chunk = T::default();
         for row_index in row_indices {
-            for stored in decode_row(&view.read_row(MatrixId::Records, row_index)?)? {
+            for stored in decode_row(&view.read_row(MatrixId::Records, row_index)?)?
+                .into_iter()
+                .filter(|stored| is_selected(stored.key))
+            {
                 add_record(&mut chunk, view.get_metadata().records.dictionary.decode_record(stored)?);
             }
         }
@@ -121,6 +144,7 @@ fn scan_records<T: Default + Send + 'static>(
     };
     let tasks = (0..row_count).step_by(chunk_row_count).map(move |first_row_index| {
         let (view, end_row_index) = (view.clone(), row_count.min(first_row_index + chunk_row_count as u32));
+        let fold_rows = fold_rows.clone();
         run_blocking(move || fold_rows(view, first_row_index..end_row_index))
     });
     stream::iter(tasks).buffered(PARALLEL_CHUNK_COUNT)

@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use tokio::sync::oneshot;
 use tpir_placement::{Edit, PlacementError};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_record_hash};
+use tpir_protocol::scope::KeyScope;
 use tpir_search::is_searchable;
 use tpir_store::{Position, View};
 use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, TableError};
@@ -15,6 +16,8 @@ use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, TableEr
 use super::pacer::VersionCost;
 use super::row_width::Growth;
 use crate::config::EditSettings;
+use crate::credentials::{check_key_scope, require_unrestricted_scope};
+use crate::history::{Attribution, Entry, Recorder, ReplacedBytes};
 use crate::local_table::{LocalTable, Planners};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
@@ -69,6 +72,7 @@ struct BatchBuilder<'a> {
     version: u64,
     /// The body hash of each accepted request, by request id.
     body_hashes: BTreeMap<Hash, Hash>,
+    history: Recorder,
 }
 
 pub fn build_batch(
@@ -83,7 +87,14 @@ pub fn build_batch(
     let rows = RowCache::new(&view);
     let indexer = table.indexers.load_indexer(&view)?;
     let plan = VersionPlan::new(&rows, &planners, &indexer);
-    let mut builder = BatchBuilder { view: &view, settings, plan, version, body_hashes: BTreeMap::new() };
+    let mut builder = BatchBuilder {
+        view: &view,
+        settings,
+        plan,
+        version,
+        body_hashes: BTreeMap::new(),
+        history: Recorder::default(),
+    };
 
     let (mut replies, mut cumulative_bytes) = (Vec::new(), [0; 2]);
     for class in RequestClass::ALL {
@@ -93,6 +104,7 @@ pub fn build_batch(
         let deadline = Instant::now() + MAX_PLANNING_TIME;
         while builder.plan.count_changed_bytes() < byte_limit
             && builder.plan.count_pending_index_changes() < MAX_PENDING_INDEX_CHANGE_COUNT
+            && !builder.history.is_full()
             && Instant::now() < deadline
             && let Some(mut queued) = requests.next()
         {
@@ -139,7 +151,10 @@ impl BatchBuilder<'_> {
         let read_row = |matrix, row_index| rows.read_row(matrix, row_index);
         let transition =
             table.store.with_state(|_, state| state.prepare_version(self.version, &change, read_row))??;
-        let proposal = Proposal::new(transition.manifest.clone(), &change)?;
+        let earlier_history = table.history.begin_read(self.view.get_manifest())?;
+        let history = self.history.finish(&earlier_history, self.version, transition.manifest.request_count)?;
+        let proposal =
+            Proposal { history: history.map(Box::new), ..Proposal::new(transition.manifest.clone(), &change)? };
         let changed_rows = transition.matrices.values().flat_map(|matrix| &matrix.rows);
         let changed_bytes = changed_rows.map(|row| row.old_row.len().max(row.new_row.len())).sum();
         table.prepare_commit(planners, transition).context("the planned version is inconsistent")?;
@@ -148,19 +163,26 @@ impl BatchBuilder<'_> {
 
     /// A rejected request leaves the plan unchanged.
     fn add_request(&mut self, request: &mut Request) -> Result<Decision, RequestError> {
-        if let Some(record) = request.credential.as_ref().map(|credential| credential.to_record())
-            && self.plan.get_record(MatrixId::Records, &record.key)?.as_ref() != Some(&record)
-        {
-            return Err(create_unauthorized_error().into());
-        }
+        let scope = match &request.credential {
+            Some(credential) => credential
+                .read_scope(|key| self.plan.get_record(MatrixId::Records, key))?
+                .ok_or_else(create_unauthorized_error)?,
+            None => KeyScope::default(),
+        };
         if let Some(record) = request.record
             && let Some(version) = self.find_duplicate(record)?
         {
             return Ok(Decision::Duplicate { version });
         }
+        self.check_scope(&request.change, &scope)?;
         let class = request.get_class();
         let decision = match &mut request.change {
-            Change::Edits(edits) => self.add_edits(std::mem::take(edits), class)?,
+            Change::Edits(edits) => {
+                let entries = self.add_edits(std::mem::take(edits), class)?;
+                let editor = request.credential.as_ref().map(|credential| credential.name.clone());
+                self.history.add_request(Attribution { editor, import_id: request.import_id.take() }, &entries);
+                Decision::Applied
+            }
             Change::Reserve(reservation) => {
                 if !request.is_partly_applied {
                     self.check_reservation(*reservation)?;
@@ -177,6 +199,18 @@ impl BatchBuilder<'_> {
         Ok(decision)
     }
 
+    fn check_scope(&self, change: &Change, scope: &KeyScope) -> Result<(), ErrorReply> {
+        match change {
+            Change::Edits(edits) => edits.iter().enumerate().try_for_each(|(index, edit)| {
+                check_key_scope(scope, edit.get_key()).map_err(|error| error.with_operation_index(index))
+            }),
+            Change::Reserve(reservation) if reservation.max_value_bytes > Some(self.plan.max_value_bytes) => {
+                require_unrestricted_scope(scope, "raise max_value_bytes")
+            }
+            Change::Reserve(_) => Ok(()),
+        }
+    }
+
     fn find_duplicate(&self, record: RequestRecord) -> Result<Option<u64>, RequestError> {
         let stored = self.view.find_request(&record.id).map_err(|error| RequestError::Internal(error.into()))?;
         let pending = self.body_hashes.get(&record.id).map(|&body_hash| (self.version, body_hash));
@@ -189,17 +223,20 @@ impl BatchBuilder<'_> {
         }
     }
 
+    /// Returns the history of the edits.
     fn add_edits(
         &mut self,
         conditional_edits: Vec<ConditionalEdit>,
         class: RequestClass,
-    ) -> Result<Decision, RequestError> {
+    ) -> Result<Vec<Entry>, RequestError> {
         self.check_row_bytes(&conditional_edits)?;
         let confirmations = Vec::from_iter(conditional_edits.iter().map(|edit| edit.allow_wider_rows));
         let edits = conditional_edits.into_par_iter().with_min_len(16).enumerate();
-        let edits: Vec<_> = edits.map(|(operation_index, edit)| self.resolve_edit(edit, operation_index)).collect();
+        let replaced_bytes = ReplacedBytes::default();
+        let edits: Vec<_> =
+            edits.map(|(operation_index, edit)| self.resolve_edit(edit, operation_index, &replaced_bytes)).collect();
         // Collected in order, so that the error is that of the first invalid operation.
-        let edits: Vec<RecordEdit> = edits.into_iter().collect::<Result<_, _>>()?;
+        let (edits, entries): (Vec<RecordEdit>, Vec<_>) = edits.into_iter().collect::<Result<_, _>>()?;
         let unconfirmed_puts = edits.iter().enumerate().filter_map(|(index, edit)| match &edit.edit {
             Edit::Put(stored) if !confirmations[index] => Some((stored.encoded_bytes(), index)),
             _ => None,
@@ -228,26 +265,35 @@ impl BatchBuilder<'_> {
             )?;
         }
         self.plan.commit_edits(prepared);
-        Ok(Decision::Applied)
+        Ok(entries.into_iter().flatten().collect())
     }
 
-    /// Checks `edit` against the record that it replaces.
-    fn resolve_edit(&self, edit: ConditionalEdit, operation_index: usize) -> Result<RecordEdit, RequestError> {
+    /// Checks `edit` against the record that it replaces. A credential has no history entry.
+    fn resolve_edit(
+        &self,
+        edit: ConditionalEdit,
+        operation_index: usize,
+        replaced_bytes: &ReplacedBytes,
+    ) -> Result<(RecordEdit, Option<Entry>), RequestError> {
         let old_record = self.plan.get_record(MatrixId::Records, edit.get_key())?;
         check_precondition(edit.precondition, old_record.as_ref())
             .map_err(|error| error.with_operation_index(operation_index))?;
-        let defer_index = edit.defer_index;
-        let (edit, new_record) = match edit.action {
+        old_record.iter().try_for_each(|record| replaced_bytes.add_record(record))?;
+        let (defer_index, user_key) = (edit.defer_index, String::from_utf8(edit.get_key().to_vec()).ok());
+        let (edit, new_record, content_hash) = match edit.action {
             EditAction::Put(mut put) => {
                 let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
                 put.inherit_fields(old_record.as_ref());
                 put.record.validate(self.plan.max_value_bytes).map_err(convert_error)?;
                 let new_record = is_searchable(&put.record).then(|| put.record.clone());
-                (Edit::Put(put.into_stored_record(self.view).map_err(convert_error)?), new_record)
+                let content_hash = compute_record_hash(&put.record);
+                (Edit::Put(put.into_stored_record(self.view).map_err(convert_error)?), new_record, Some(content_hash))
             }
-            EditAction::Delete(key) => (Edit::Delete(key), None),
+            EditAction::Delete(key) => (Edit::Delete(key), None, None),
         };
-        Ok(RecordEdit { edit, old_record: old_record.filter(is_searchable), new_record, defer_index })
+        let searchable_record = old_record.as_ref().filter(|record| is_searchable(record)).cloned();
+        let entry = user_key.map(|key| Entry { key, previous: old_record, content_hash });
+        Ok((RecordEdit { edit, old_record: searchable_record, new_record, defer_index }, entry))
     }
 
     /// Runs before the first step only, since the steps themselves raise the row count.

@@ -2,25 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableTable, Table, TableDefinition};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tpir_protocol::{decode, encode};
 
 use super::types::{Checkpoint, Entry, LogId, Vote};
+use crate::checked_value::{Corruption, decode_value, encode_value, is_corruption};
 
 const FILE_NAME: &str = "raft.redb";
-/// Each value is a format version byte, the encoded item, and the BLAKE3 hash of both.
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
-
-#[derive(Debug, thiserror::Error)]
-#[error("the Raft log is corrupt: {0}")]
-struct Corruption(&'static str);
 
 /// Everything but the entries.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -108,25 +101,4 @@ fn write_entries(table: &mut Table<u64, &[u8]>, header: &Header, new_entries: &[
     let index_range = header.get_index_range();
     table.retain_in(..index_range.start, |_, _| false)?;
     Ok(table.retain_in(index_range.end.., |_, _| false)?)
-}
-
-fn is_corruption(error: &anyhow::Error) -> bool {
-    match error.downcast_ref() {
-        Some(redb::Error::Io(error)) => matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof),
-        Some(redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_)) => true,
-        _ => error.is::<Corruption>(),
-    }
-}
-
-fn encode_value(item: &impl Serialize) -> Vec<u8> {
-    let mut value = encode(item);
-    let checksum = blake3::hash(&value);
-    value.extend_from_slice(checksum.as_bytes());
-    value
-}
-
-fn decode_value<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
-    let (bytes, checksum) = value.split_last_chunk::<32>().ok_or(Corruption("a value is truncated"))?;
-    ensure!(blake3::hash(bytes) == *checksum, Corruption("a checksum does not match"));
-    Ok(decode(bytes)?)
 }

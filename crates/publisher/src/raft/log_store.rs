@@ -125,7 +125,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
         let mut byte_count = 0;
         let fitting_entries = entries.iter().take_while(|entry| {
             if let EntryPayload::Normal(proposal) = &entry.payload {
-                byte_count += proposal.changes.len();
+                byte_count += proposal.count_bytes();
             }
             byte_count <= MAX_BATCH_BYTES
         });

@@ -24,7 +24,9 @@ use super::network::{APPEND_PATH, FLOOR_PATH, PRE_VOTE_PATH, SNAPSHOT_PATH, TRAN
 use super::state_machine::Raft;
 use super::types::{Checkpoint, LogId, TypeConfig, Vote};
 use super::vote_floor::VoteFloor;
+use crate::history::MAX_HISTORY_BATCH_BYTES;
 
+const MAX_REQUEST_BYTES: usize = MAX_VERSIONS_REPLY_BYTES + MAX_HISTORY_BATCH_BYTES;
 /// Bounds the memory of a follower that cannot apply entries, for example while it copies the table.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 64;
 
@@ -49,7 +51,7 @@ where
         if peer != PeerIdentity::Owner {
             return Err((StatusCode::FORBIDDEN, "this route requires a certificate of the owner".into()));
         }
-        let request = async { anyhow::Ok(decode(&tpir_net::read_body(body, MAX_VERSIONS_REPLY_BYTES).await?)?) };
+        let request = async { anyhow::Ok(decode(&tpir_net::read_body(body, MAX_REQUEST_BYTES).await?)?) };
         let request = request.await.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
         let reply = handle(member, request).await;
         reply.map(|reply| encode(&reply)).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))

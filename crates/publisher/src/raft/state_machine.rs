@@ -36,8 +36,16 @@ impl StateMachine {
         Self { log, sources, signer, checkpoint }
     }
 
+    /// Stores the version and its history concurrently.
+    async fn apply_proposal(&self, proposal: &mut Proposal) -> Result<()> {
+        let Some(batch) = proposal.history.take() else { return self.append_version(proposal).await };
+        let insertion = self.sources.table.history.start_insertion(*batch, self.log.disk_monitor.track_write()).await;
+        self.append_version(proposal).await?;
+        insertion.await?
+    }
+
     /// Returns once the store has the version of `proposal` or a later one.
-    async fn apply_proposal(&self, proposal: &Proposal) -> Result<()> {
+    async fn append_version(&self, proposal: &Proposal) -> Result<()> {
         let is_applied = |head: Position| head.version >= proposal.manifest.version;
         let is_sufficient = |head: Position| is_applied(head) || head.manifest_hash == proposal.manifest.previous_hash;
         while !is_applied(self.sources.catch_up_until(is_sufficient).await) {
@@ -69,6 +77,9 @@ impl StateMachine {
 
     async fn store_checkpoint(&self) -> io::Result<Checkpoint> {
         let checkpoint = self.checkpoint.borrow().clone();
+        // Entries before the checkpoint are never replayed.
+        let history = self.sources.table.history.clone();
+        tokio::task::spawn_blocking(move || history.sync_to_disk()).await?.map_err(io::Error::other)?;
         let update = |header: &mut Header| {
             // A snapshot that is built may finish after a newer one is installed.
             if header.checkpoint.as_ref().is_none_or(|stored| stored.last_applied <= checkpoint.last_applied) {
@@ -101,8 +112,8 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                 EntryPayload::Membership(membership) => {
                     checkpoint.membership = StoredMembership::new(Some(entry.log_id), membership);
                 }
-                EntryPayload::Normal(proposal) => {
-                    self.apply_proposal(&proposal).await.map_err(|error| io::Error::other(format!("{error:#}")))?;
+                EntryPayload::Normal(mut proposal) => {
+                    self.apply_proposal(&mut proposal).await.map_err(|error| io::Error::other(format!("{error:#}")))?;
                     checkpoint.committed_position = Some(Position::from(&*proposal.manifest));
                 }
             }

@@ -14,6 +14,7 @@ use super::log_store::LogStore;
 use super::state_machine::StateMachine;
 use super::types::{Entry, LeaderId, LogId, TypeConfig, Vote};
 use crate::catch_up::Sources;
+use crate::history::History;
 use crate::local_table::LocalTable;
 
 struct Builder;
@@ -22,7 +23,8 @@ impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for Builder {
     async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<TypeConfig>> {
         let (directory, signer) = (tempfile::tempdir().unwrap(), ManifestSigner::new(get_signing_key()));
         let store = Store::open(directory.path(), get_verifier()).unwrap();
-        let sources = Arc::new(Sources::with_clients(LocalTable::new(store), Vec::new(), Vec::new()));
+        let history = History::open(directory.path(), Default::default()).unwrap();
+        let sources = Arc::new(Sources::with_clients(LocalTable::new(store, history), Vec::new(), Vec::new()));
         let log = LogStore::open(directory.path()).unwrap();
         Ok((directory, log.clone(), StateMachine::new(log, sources, signer)))
     }

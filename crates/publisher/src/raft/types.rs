@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::replication::{MAX_VERSIONS_REPLY_BYTES, Position};
 use tpir_table::{Manifest, TableChange};
 
+use crate::history::HistoryBatch;
+
 openraft::declare_raft_types!(
     /// A node id is a replica index. Addresses come from each replica's own deployment file.
     pub TypeConfig: D = Proposal, R = (), Node = EmptyNode
@@ -27,6 +29,8 @@ pub struct Proposal {
     pub manifest: Box<Manifest>,
     /// The output of `TableChange::encode`.
     pub changes: Bytes,
+    /// Present if the version applies a request. It is no part of the signed version.
+    pub history: Option<Box<HistoryBatch>>,
 }
 
 /// The whole Raft state machine. It names a version of the table and holds none of its rows: signed versions need no
@@ -56,7 +60,11 @@ impl Proposal {
             "the version has {} bytes; the limit is {MAX_BYTES}",
             changes.len()
         );
-        Ok(Self { manifest: manifest.into(), changes: changes.into() })
+        Ok(Self { manifest: manifest.into(), changes: changes.into(), history: None })
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.changes.len() + self.history.as_ref().map_or(0, |batch| batch.count_bytes())
     }
 }
 

@@ -15,6 +15,8 @@ pub struct Request {
     pub record: Option<RequestRecord>,
     /// Checked again when the request is planned, so that no edit follows its editor's revocation. `None` for the owner.
     pub credential: Option<Credential>,
+    /// Recorded in the history.
+    pub import_id: Option<String>,
     /// Set once a version holds a step of this request, which is then a reservation.
     pub is_partly_applied: bool,
 }

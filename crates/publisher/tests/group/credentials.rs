@@ -16,7 +16,11 @@ fn a_revocation_survives_the_loss_of_every_publisher_disk() {
         |fixture: &Fixture| fixture.run_request(editor.apply_edits(&request, Some("id"))).map_err(|error| error.code);
     assert_eq!(send_edit(&fixture), Err(ErrorCode::Unauthorized));
 
-    let issue = CredentialRequest::Issue { name: "second".into(), token_hash: compute_value_hash(token.as_bytes()) };
+    let issue = CredentialRequest::Issue {
+        name: "second".into(),
+        token_hash: compute_value_hash(token.as_bytes()),
+        key_prefixes: Default::default(),
+    };
     fixture.run_request(owner.update_credential(&issue)).unwrap();
     assert_eq!(fixture.run_request(owner.list_editors()).unwrap().editors, ["first", "second"]);
     assert_eq!(send_edit(&fixture).unwrap().version, 3);

@@ -218,6 +218,12 @@ impl Fixture {
         self.run_request(self.client.apply_edits(&request, idempotency_key)).map(|reply| reply.version)
     }
 
+    /// Applies one request of the import `import_id`, and returns its version.
+    pub fn import_records(&self, import_id: &str, operations: Vec<Operation>) -> u64 {
+        let client = self.client.clone().with_import_id(import_id).unwrap();
+        self.run_request(client.apply_edits(&EditRequest { operations }, None)).unwrap().version
+    }
+
     pub fn run_request<T>(&self, request: impl Future<Output = Result<T, ApiError>>) -> Result<T, ErrorReply> {
         self.runtime.block_on(request).map_err(|error| match error {
             ApiError::Rejected(reply) => reply,

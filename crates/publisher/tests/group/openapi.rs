@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 use tpir_net::{HttpClient, TlsClientConfig};
 use tpir_protocol::edit::{self, ErrorCode};
+use tpir_protocol::history;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, create_put};
 
 fn assert_valid(document: &Value, schema: &Value, instance: &Value) {
     assert!(schema.is_object(), "no schema describes {instance}");
@@ -28,10 +29,15 @@ fn every_documented_example_succeeds_with_a_reply_that_matches_its_schema() {
         edit::EXPORT_PATH,
         edit::TABLE_PATH,
         edit::EDITORS_PATH,
+        history::HISTORY_PATH,
+        history::IMPORTS_PATH,
+        history::REVERT_PATH,
+        history::LATER_EDITS_PATH,
     ];
     assert_eq!(BTreeSet::from_iter(paths.keys().map(String::as_str)), BTreeSet::from(expected_paths));
 
     let fixture = Fixture::start();
+    fixture.import_records("release-17", vec![create_put("aspirin", "1"), create_put("logo", "1")]);
     let error_schema = &document["components"]["schemas"]["Error"];
     let deployment = &fixture.deployment;
     let tls = TlsClientConfig::new(&deployment.owner_ca_certificate_pem, Some(&fixture.load_owner_identity())).unwrap();
@@ -60,7 +66,8 @@ fn every_documented_example_succeeds_with_a_reply_that_matches_its_schema() {
     }
     for code in error_schema["properties"]["code"]["enum"].as_array().unwrap() {
         let status = serde_json::from_value::<ErrorCode>(code.clone()).unwrap().get_http_status();
-        let reference = &paths[edit::EDITS_PATH]["post"]["responses"][status.to_string()]["$ref"];
+        let path = if code == "history_incomplete" { history::REVERT_PATH } else { edit::EDITS_PATH };
+        let reference = &paths[path]["post"]["responses"][status.to_string()]["$ref"];
         assert_eq!(*reference, format!("#/components/responses/{}", code.as_str().unwrap()));
     }
 }

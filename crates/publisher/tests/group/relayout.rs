@@ -16,7 +16,7 @@ use tpir_testing::{fetch_metric, wait_until};
 use crate::fixture::{Fixture, RECORD_COUNT, create_put};
 
 /// Starts one scan server for each operator. Those of the first `loading_count` operators claim to load every draft.
-fn start_scan_servers(fixture: &Fixture, loading_count: u8) -> Arc<AtomicU8> {
+pub fn start_scan_servers(fixture: &Fixture, loading_count: u8) -> Arc<AtomicU8> {
     let loading_count = Arc::new(AtomicU8::new(loading_count));
     for (operator, config) in fixture.deployment.operators.iter().zip(&fixture.mirror_configs) {
         let identity = Identity::load(&config.node.identity).unwrap();
@@ -58,7 +58,7 @@ fn wait_until_only_operator_7_is_unready(fixture: &Fixture, replica_count: usize
 }
 
 /// Returns the version that switched.
-fn wait_for_switch(fixture: &Fixture) -> u64 {
+pub fn wait_for_switch(fixture: &Fixture) -> u64 {
     let job = wait_for_phase(fixture, |phase| !phase.is_running());
     let RelayoutPhase::Completed { version, .. } = job.phase else { panic!("{job:?}") };
     assert_eq!(get_status(fixture).layout_id, job.layout_id);

@@ -51,7 +51,7 @@ fn every_route_rejects_query_parameters_and_null_unknown_and_repeated_fields() {
                 assert_invalid(&fixture, create_request(""), r#"{"version":3}"#, "takes no body");
                 continue;
             };
-            assert_invalid(&fixture, create_request(""), &body.replacen('{', r#"{"dry_run":true,"#, 1), "dry_run");
+            assert_invalid(&fixture, create_request(""), &body.replacen('{', r#"{"simulate":true,"#, 1), "simulate");
             assert_invalid(
                 &fixture,
                 create_request(""),

@@ -1,0 +1,100 @@
+//! `tpir history`: the past edits of one key, or the list of imports.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::json;
+use tpir_editor::ApiClient;
+use tpir_protocol::edit::UserRecord;
+use tpir_protocol::history::{HistoryReply, HistoryRequest, PastEdit};
+
+use crate::editing::{EditorArguments, run_editor_task};
+use crate::history_format::{format_gap, format_import, format_origin};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The key of the record, which need not exist any more.
+    #[arg(required_unless_present = "imports", allow_hyphen_values = true)]
+    key: Option<String>,
+    /// List the imports and their ids instead.
+    #[arg(long, conflicts_with_all = ["key", "value_before", "limit"])]
+    imports: bool,
+    /// Show at most this many edits, newest first.
+    #[arg(long, value_name = "COUNT", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+    /// Print only the value that the record had before its first edit in this version.
+    #[arg(long, value_name = "VERSION", conflicts_with_all = ["json", "limit"])]
+    value_before: Option<u64>,
+    #[command(flatten)]
+    editor: EditorArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    run_editor_task(async {
+        let client = arguments.editor.create_client()?;
+        match (arguments.key, arguments.value_before) {
+            (Some(key), Some(version)) => print_previous_value(&client, key, version).await,
+            (Some(key), None) => print_edits(&client, &arguments.editor, key, arguments.limit as usize).await,
+            (None, _) => print_imports(&client, &arguments.editor).await,
+        }
+    })
+}
+
+async fn print_edits(client: &ApiClient, editor: &EditorArguments, key: String, limit: usize) -> Result<()> {
+    let mut request = HistoryRequest { key, before_version: None };
+    let HistoryReply { version, mut edits, next_before_version, gaps } = client.read_history(&request).await?;
+    request.before_version = next_before_version;
+    while edits.len() < limit && request.before_version.is_some() {
+        let page = client.read_history(&request).await?;
+        edits.extend(page.edits);
+        request.before_version = page.next_before_version;
+    }
+    let is_truncated = edits.len() > limit || request.before_version.is_some();
+    edits.truncate(limit);
+    let mut lines = Vec::from_iter(edits.iter().map(format_edit));
+    if edits.is_empty() {
+        lines.push(format!("the history has no edit of {:?}", request.key));
+    }
+    lines.extend(is_truncated.then(|| "there are older edits; --limit shows them".into()));
+    lines.extend(gaps.iter().map(format_gap));
+    let report = json!({"version": version, "edits": edits, "is_truncated": is_truncated, "gaps": gaps});
+    editor.print_result(report, lines.join("\n"))
+}
+
+async fn print_previous_value(client: &ApiClient, key: String, version: u64) -> Result<()> {
+    let request = HistoryRequest { key, before_version: Some(version.saturating_add(1)) };
+    let edit = client.read_history(&request).await?.edits.into_iter().rfind(|edit| edit.origin.version == version);
+    let edit = edit.with_context(|| format!("the history has no edit of {:?} in version {version}", request.key))?;
+    let record = edit.previous.with_context(|| format!("{:?} was absent before version {version}", request.key))?;
+    io::stdout().write_all(&record.value).and_then(|()| io::stdout().flush()).context("cannot write to standard output")
+}
+
+async fn print_imports(client: &ApiClient, editor: &EditorArguments) -> Result<()> {
+    let list = client.list_imports().await?;
+    let mut lines = Vec::from_iter(list.imports.iter().map(format_import));
+    lines.extend(list.imports.is_empty().then(|| "the history has no import".into()));
+    lines.extend((list.omitted_count > 0).then(|| format!("{} older imports are not listed", list.omitted_count)));
+    lines.extend(list.gaps.iter().map(format_gap));
+    editor.print_result(json!(list), lines.join("\n"))
+}
+
+fn format_edit(PastEdit { origin, previous, content_hash }: &PastEdit) -> String {
+    let action = match (previous, content_hash) {
+        (_, None) => "deleted",
+        (None, Some(_)) => "added",
+        (Some(_), Some(_)) => "changed",
+    };
+    let mut text = format!("{}: {action}", format_origin(origin));
+    if let Some(UserRecord { title, keywords, rank, value, .. }) = previous {
+        text.extend(title.as_ref().map(|title| format!("\n  previous title: {title:?}")));
+        text.extend((!keywords.is_empty()).then(|| format!("\n  previous keywords: {keywords:?}")));
+        text.extend((*rank != 0).then(|| format!("\n  previous rank: {rank}")));
+        text += &match str::from_utf8(value) {
+            Ok(value) => format!("\n  previous value: {value:?}"),
+            Err(_) => format!("\n  previous value in Base64: {}", BASE64_STANDARD.encode(value)),
+        };
+    }
+    text
+}

@@ -1,0 +1,165 @@
+//! The JSON messages with which an editor reads the history and reverts an import. See `docs/history.md`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::edit::{HexHash, UserRecord};
+use crate::strict_json::deserialize_non_null;
+
+/// `POST` [`HistoryRequest`]: [`HistoryReply`].
+pub const HISTORY_PATH: &str = "/v1/history";
+/// `GET`: [`ImportList`].
+pub const IMPORTS_PATH: &str = "/v1/imports";
+/// `POST` [`RevertRequest`]: [`RevertReply`].
+pub const REVERT_PATH: &str = "/v1/revert";
+/// `POST` [`LaterEditsRequest`]: [`LaterEditsReply`].
+pub const LATER_EDITS_PATH: &str = "/v1/later-edits";
+
+/// The edit requests with the same value of this header form one import.
+pub const IMPORT_ID_HEADER: &str = "import-id";
+pub const MAX_IMPORT_ID_BYTES: usize = 64;
+
+/// Checks an id that an editor chose. It has no colon, unlike the result of [`create_revert_id`].
+pub fn validate_import_id(id: &str) -> Result<(), String> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if (1..=MAX_IMPORT_ID_BYTES).contains(&id.len()) && id.bytes().all(is_allowed) {
+        return Ok(());
+    }
+    Err(format!("an import id must be 1 to {MAX_IMPORT_ID_BYTES} ASCII letters, digits, hyphens, underscores and dots"))
+}
+
+/// Returns the id of the import that the edits which revert `import_id` form.
+pub fn create_revert_id(import_id: &str) -> String {
+    format!("revert:{import_id}")
+}
+
+/// Who made an edit, and when.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditOrigin {
+    pub version: u64,
+    /// By the leader's clock.
+    pub unix_time_ms: u64,
+    /// `None` for the owner.
+    pub editor: Option<String>,
+    pub import_id: Option<String>,
+}
+
+/// Edit requests whose history is missing: it has expired, predates the history, or was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryGap {
+    /// The requests are newer than this version. 0 if no older history exists.
+    pub after_version: u64,
+    /// The requests are older than this version.
+    pub before_version: u64,
+    pub request_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HistoryRequest {
+    pub key: String,
+    /// Lists only older edits.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub before_version: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryReply {
+    pub version: u64,
+    /// Newest first.
+    pub edits: Vec<PastEdit>,
+    /// The `before_version` of the next page, if there is one.
+    pub next_before_version: Option<u64>,
+    pub gaps: Vec<HistoryGap>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastEdit {
+    #[serde(flatten)]
+    pub origin: EditOrigin,
+    /// `None` if the key was absent before the edit.
+    pub previous: Option<UserRecord>,
+    /// That of the record after the edit. `None` for a deletion.
+    pub content_hash: Option<HexHash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportList {
+    /// Newest first.
+    pub imports: Vec<ImportSummary>,
+    /// The number of older imports that the list omits.
+    pub omitted_count: u64,
+    pub gaps: Vec<HistoryGap>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportSummary {
+    pub import_id: String,
+    /// Of the first edit. `None` for the owner.
+    pub editor: Option<String>,
+    /// Of the first edit.
+    pub unix_time_ms: u64,
+    pub first_version: u64,
+    pub last_version: u64,
+    pub added: u64,
+    pub changed: u64,
+    pub deleted: u64,
+    /// Edits before `last_version` that the history lacks.
+    pub missing: u64,
+}
+
+/// Reverts one page of an import. Repeating a request is harmless.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevertRequest {
+    pub import_id: String,
+    /// The `next_cursor` of the previous page.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    #[serde(default)]
+    pub dry_run: bool,
+    /// Confirms the revert of an import of which the history may lack a part.
+    #[serde(default)]
+    pub allow_incomplete: bool,
+    /// See [`crate::edit::Operation::allow_wider_rows`].
+    #[serde(default)]
+    pub allow_wider_rows: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevertReply {
+    /// An acknowledged version that contains this page's edits. In a dry run, the version that it was compared with.
+    pub version: u64,
+    /// The number of the import's edits in this page, and in all pages.
+    pub page_edit_count: u64,
+    pub total_edit_count: u64,
+    pub reverted: u64,
+    /// Records that already have their content from before the import.
+    pub unchanged: u64,
+    /// Records that the credential does not cover, and which stay as they are.
+    pub out_of_scope: u64,
+    /// Records that were edited after the import, and which stay as they are.
+    pub later_edits: Vec<LaterEdit>,
+    pub next_cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaterEdit {
+    pub key: String,
+    /// Of the newest such edit. `None` if it is in a gap of the history.
+    pub origin: Option<EditOrigin>,
+}
+
+/// Asks which of `keys` were edited after `after_version`, other than by an import.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LaterEditsRequest {
+    pub keys: Vec<String>,
+    pub after_version: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaterEditsReply {
+    pub later_edits: Vec<LaterEdit>,
+    /// Those that may hold requests after `after_version`.
+    pub gaps: Vec<HistoryGap>,
+}

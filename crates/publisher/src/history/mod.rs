@@ -1,0 +1,20 @@
+//! The history of edits. See `docs/history.md`.
+//!
+//! The leader records a [`HistoryBatch`] for each version. It travels in the version's Raft entry, so it is committed
+//! with the version and never reaches an operator. A batch names a range of the table's edit requests, which the
+//! manifest counts, so each replica knows exactly which batches it lacks.
+
+mod backfill;
+mod batch;
+mod reader;
+mod revert;
+mod store;
+mod tables;
+#[cfg(test)]
+mod tests;
+
+pub use backfill::{build_router, maintain_history};
+pub use batch::{Attribution, Entry, HistoryBatch, MAX_HISTORY_BATCH_BYTES, Recorder, ReplacedBytes};
+pub use reader::HistoryReader;
+pub use revert::{RevertPage, plan_revert_page};
+pub use store::History;

@@ -1,0 +1,252 @@
+//! Consistent reads of the history up to one version. All calls block.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::{ControlFlow, Range};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+use redb::{ReadOnlyTable, ReadTransaction, ReadableTable};
+use tpir_protocol::edit::UserRecord;
+use tpir_protocol::history::{
+    EditOrigin, HistoryGap, HistoryReply, ImportList, ImportSummary, LaterEdit, LaterEditsReply, PastEdit,
+};
+
+use super::batch::{Attribution, BatchHeader, Chunk, Entry, HistoryBatch, ImportPart, compute_fingerprint};
+use super::tables::{self, ChunkId, State, read_headers, read_state};
+use crate::checked_value::decode_value;
+
+/// A page of a key's history ends with the version that reaches either limit.
+const PAGE_EDIT_COUNT: usize = 100;
+const PAGE_BYTES: usize = 1 << 20;
+const MAX_LISTED_IMPORT_COUNT: usize = 1000;
+
+pub struct HistoryReader {
+    pub version: u64,
+    /// That of the manifest of `version`.
+    pub(super) request_count: u64,
+    pub(super) state: State,
+    headers: ReadOnlyTable<u64, &'static [u8]>,
+    chunks: ReadOnlyTable<ChunkId, &'static [u8]>,
+    run_starts: ReadOnlyTable<u64, ()>,
+    import_parts: ReadOnlyTable<(&'static str, u64, u32), ()>,
+    key_index: ReadOnlyTable<(u32, u64, u64, u32), ()>,
+    partitions: ReadOnlyTable<u32, u64>,
+}
+
+/// A request of an import, with the fields of its batch.
+pub(super) struct LocatedPart {
+    pub part: ImportPart,
+    pub batch: u64,
+    version: u64,
+    unix_time_ms: u64,
+}
+
+impl HistoryReader {
+    pub(super) fn open(transaction: &ReadTransaction, version: u64, request_count: u64) -> Result<Self> {
+        Ok(Self {
+            version,
+            request_count,
+            state: read_state(&transaction.open_table(tables::STATE)?)?,
+            headers: transaction.open_table(tables::HEADERS)?,
+            chunks: transaction.open_table(tables::CHUNKS)?,
+            run_starts: transaction.open_table(tables::RUN_STARTS)?,
+            import_parts: transaction.open_table(tables::IMPORT_PARTS)?,
+            key_index: transaction.open_table(tables::KEY_INDEX)?,
+            partitions: transaction.open_table(tables::PARTITIONS)?,
+        })
+    }
+
+    /// Returns one page of the edits of `key`.
+    pub fn read_key_history(&self, key: &str, before_version: Option<u64>) -> Result<HistoryReply> {
+        let (mut edits, mut byte_count, mut next_before_version) = (Vec::<PastEdit>::new(), 0, None);
+        self.visit_entries(&[key], 0..before_version.unwrap_or(u64::MAX), |_, origin, entry| {
+            let is_full = edits.len() >= PAGE_EDIT_COUNT || byte_count >= PAGE_BYTES;
+            if let Some(last) = edits.last().filter(|last| is_full && last.origin.version != origin.version) {
+                next_before_version = Some(last.origin.version);
+                return ControlFlow::Break(());
+            }
+            byte_count += entry.estimate_bytes();
+            let previous = entry.previous.map(|record| UserRecord::new(entry.key, record));
+            edits.push(PastEdit { origin: origin.clone(), previous, content_hash: entry.content_hash });
+            ControlFlow::Continue(())
+        })?;
+        Ok(HistoryReply { version: self.version, edits, next_before_version, gaps: self.list_gaps_after(0)? })
+    }
+
+    /// Returns the newest edit of each of `keys` that follows `after_version` and belongs to no import.
+    pub fn find_later_edits(&self, keys: &[&str], after_version: u64) -> Result<LaterEditsReply> {
+        let mut origins = BTreeMap::new();
+        self.visit_entries(keys, after_version.saturating_add(1)..u64::MAX, |_, origin, entry| {
+            if origin.import_id.is_none() {
+                origins.entry(entry.key).or_insert_with(|| origin.clone());
+            }
+            ControlFlow::Continue(())
+        })?;
+        let later_edits = origins.into_iter().map(|(key, origin)| LaterEdit { key, origin: Some(origin) }).collect();
+        Ok(LaterEditsReply { later_edits, gaps: self.list_gaps_after(after_version)? })
+    }
+
+    /// Lists all imports, or only what `editor` wrote of each.
+    pub fn list_imports(&self, editor: Option<&str>) -> Result<ImportList> {
+        let (mut imports, mut min_id) = (Vec::new(), String::new());
+        while let Some(item) = self.import_parts.range((&*min_id, 0, 0)..)?.next() {
+            let import_id = item?.0.value().0.to_owned();
+            let mut parts = self.read_import_parts(&import_id)?;
+            parts.retain(|located| editor.is_none() || located.part.editor.as_deref() == editor);
+            imports.extend(summarize_import(&parts));
+            min_id = import_id + "\0";
+        }
+        imports.sort_by_key(|import| Reverse(import.last_version));
+        let omitted_count = imports.len().saturating_sub(MAX_LISTED_IMPORT_COUNT) as u64;
+        imports.truncate(MAX_LISTED_IMPORT_COUNT);
+        Ok(ImportList { imports, omitted_count, gaps: self.list_gaps_after(0)? })
+    }
+
+    /// Returns the gaps that may hold a request of a later version than `version`.
+    pub(super) fn list_gaps_after(&self, version: u64) -> Result<Vec<HistoryGap>> {
+        let gaps = self.list_gaps()?.into_iter().map(|(_, gap)| gap);
+        Ok(gaps.filter(|gap| gap.before_version - 1 > version).collect())
+    }
+
+    /// Returns each gap with its range of requests, oldest first.
+    pub(super) fn list_gaps(&self) -> Result<Vec<(Range<u64>, HistoryGap)>> {
+        let mut successors = Vec::new();
+        for item in self.run_starts.range(..self.request_count)? {
+            successors.extend(self.find_header(item?.0.value())?.map(|header| (header.requests.start, header.version)));
+        }
+        successors.push((self.request_count, self.version + 1));
+        let mut gaps = Vec::new();
+        for (end, before_version) in successors {
+            let mut predecessors = self.list_headers(0..end)?.rev();
+            let predecessor = predecessors.next().transpose()?;
+            let (start, after_version) = predecessor.map_or((0, 0), |header| (header.requests.end, header.version));
+            if start < end {
+                gaps.push((start..end, HistoryGap { after_version, before_version, request_count: end - start }));
+            }
+        }
+        Ok(gaps)
+    }
+
+    /// Returns the newest batches within `requests`, until they exceed `max_bytes`.
+    pub(super) fn read_batches(&self, requests: Range<u64>, max_bytes: usize) -> Result<Vec<HistoryBatch>> {
+        let (mut batches, mut byte_count) = (Vec::new(), 0);
+        for header in self.list_headers(requests.clone())?.rev() {
+            let header = header?;
+            if byte_count >= max_bytes {
+                break;
+            } else if header.requests.end <= requests.end {
+                let chunks = self.chunks.range((header.requests.start, 0)..=(header.requests.start, u32::MAX))?;
+                let chunks = chunks.map(|item| decode_value(item?.1.value())).collect::<Result<_>>()?;
+                let batch = HistoryBatch { header, chunks };
+                byte_count += size_of_val(&batch) + batch.count_bytes();
+                batches.push(batch);
+            }
+        }
+        Ok(batches)
+    }
+
+    pub(super) fn find_oldest_header(&self) -> Result<Option<BatchHeader>> {
+        self.list_headers(0..u64::MAX)?.next().transpose()
+    }
+
+    /// Includes the edits that precede the stored ones.
+    pub(super) fn count_import_edits(&self, import_id: &str) -> Result<u64> {
+        let last = self.list_import_parts(import_id)?.next_back().transpose()?;
+        Ok(last.map_or(0, |located| located.part.preceding_count + located.part.count_edits()))
+    }
+
+    pub(super) fn read_import_parts(&self, import_id: &str) -> Result<Vec<LocatedPart>> {
+        self.list_import_parts(import_id)?.collect()
+    }
+
+    pub(super) fn find_chunk(&self, chunk_id: ChunkId) -> Result<Option<Chunk>> {
+        self.chunks.get(chunk_id)?.map(|value| decode_value(value.value())).transpose()
+    }
+
+    /// Calls `visit` for each entry of `keys` in `versions`, newest first.
+    pub(super) fn visit_entries(
+        &self,
+        keys: &[&str],
+        versions: Range<u64>,
+        mut visit: impl FnMut(ChunkId, &EditOrigin, Entry) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let (chunk_ids, keys) = (self.find_chunk_ids(keys, versions.start)?, HashSet::<&&str>::from_iter(keys));
+        for chunk_id in chunk_ids.into_iter().rev() {
+            let header = self.find_header(chunk_id.0)?.filter(|header| versions.contains(&header.version));
+            let Some(BatchHeader { version, unix_time_ms, .. }) = header else { continue };
+            let Some(chunk) = self.find_chunk(chunk_id)? else { continue };
+            let Attribution { editor, import_id } = chunk.attribution.clone();
+            let origin = EditOrigin { version, unix_time_ms, editor, import_id };
+            for entry in chunk.decode_entries()? {
+                if keys.contains(&&*entry.key) && visit(chunk_id, &origin, entry).is_break() {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a superset of the chunks that hold one of `keys` from `min_version` on.
+    fn find_chunk_ids(&self, keys: &[&str], min_version: u64) -> Result<BTreeSet<ChunkId>> {
+        let mut fingerprints = Vec::from_iter(keys.iter().map(|key| compute_fingerprint(key)));
+        fingerprints.sort_unstable();
+        let mut partitions = Vec::new();
+        for item in self.partitions.iter()? {
+            let (partition, max_version) = item?;
+            partitions.extend((max_version.value() >= min_version).then(|| partition.value()));
+        }
+        let search_partition = |partition: u32| {
+            let mut chunk_ids = Vec::new();
+            for &fingerprint in &fingerprints {
+                let range = (partition, fingerprint, 0, 0)..=(partition, fingerprint, u64::MAX, u32::MAX);
+                for item in self.key_index.range(range)? {
+                    let (_, _, batch, chunk_index) = item?.0.value();
+                    chunk_ids.push((batch, chunk_index));
+                }
+            }
+            Ok(chunk_ids)
+        };
+        let chunk_ids: Vec<_> = partitions.into_par_iter().map(search_partition).collect::<Result<_>>()?;
+        Ok(chunk_ids.into_iter().flatten().collect())
+    }
+
+    fn list_import_parts(&self, import_id: &str) -> Result<impl DoubleEndedIterator<Item = Result<LocatedPart>>> {
+        let items = self.import_parts.range((import_id, 0, 0)..(import_id, self.request_count, 0))?;
+        let locate_part = |(_, batch, part_index): (&str, u64, u32)| {
+            let Some(header) = self.find_header(batch)? else { return Ok(None) };
+            let part = header.import_parts.into_iter().nth(part_index as usize).context("an import part is missing")?;
+            Ok(Some(LocatedPart { part, batch, version: header.version, unix_time_ms: header.unix_time_ms }))
+        };
+        Ok(items.map(move |item| locate_part(item?.0.value())).filter_map(Result::transpose))
+    }
+
+    fn find_header(&self, batch: u64) -> Result<Option<BatchHeader>> {
+        self.list_headers(batch..batch + 1)?.next().transpose()
+    }
+
+    /// Omits the batches that this reader's version does not include.
+    fn list_headers(&self, starts: Range<u64>) -> Result<impl DoubleEndedIterator<Item = Result<BatchHeader>>> {
+        let is_newer = |header: &BatchHeader| header.requests.end > self.request_count || header.version > self.version;
+        let headers = read_headers(&self.headers, starts)?.map(|stored| Ok(stored?.header));
+        Ok(headers.filter(move |header| !header.as_ref().is_ok_and(is_newer)))
+    }
+}
+
+/// Returns `None` if there are no `parts`.
+pub(super) fn summarize_import(parts: &[LocatedPart]) -> Option<ImportSummary> {
+    let (first, last) = (parts.first()?, parts.last()?);
+    let sum_parts = |count: fn(&ImportPart) -> u64| parts.iter().map(|located| count(&located.part)).sum();
+    let edit_count = last.part.preceding_count + last.part.count_edits();
+    Some(ImportSummary {
+        import_id: first.part.import_id.clone(),
+        editor: first.part.editor.clone(),
+        unix_time_ms: first.unix_time_ms,
+        first_version: first.version,
+        last_version: last.version,
+        added: sum_parts(|part| part.added),
+        changed: sum_parts(|part| part.changed),
+        deleted: sum_parts(|part| part.deleted),
+        missing: edit_count.saturating_sub(sum_parts(ImportPart::count_edits)),
+    })
+}

@@ -1,0 +1,238 @@
+//! The history's file and its writes. Calls block unless they are `async`.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Context, Result};
+use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, WriteTransaction};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tpir_table::Manifest;
+
+use super::batch::{BatchHeader, HistoryBatch, get_unix_time_ms};
+use super::reader::HistoryReader;
+use super::tables::{self, ChunkId, State, StoredHeader, read_headers, read_state};
+use crate::checked_value::{encode_value, is_corruption};
+use crate::config::HistorySettings;
+
+const FILE_NAME: &str = "history.redb";
+const CACHE_BYTES: usize = 32 << 20;
+const PARTITION_KEY_COUNT: u64 = 1 << 16;
+/// What a row costs beside its value, in a half-full page.
+const ROW_OVERHEAD_BYTES: u64 = 48;
+/// Bounds the time for which expiry by age delays an insertion.
+const MAX_EXPIRED_BYTES: u64 = 16 << 20;
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// Clones refer to the same history.
+#[derive(Clone)]
+pub struct History {
+    database: Arc<Database>,
+    settings: HistorySettings,
+    /// Held from before a version enters the table until its batch is readable.
+    insertion_lock: Arc<tokio::sync::Mutex<()>>,
+    /// False while another replica may have batches that this one lacks.
+    pub is_synchronized: Arc<AtomicBool>,
+}
+
+struct Writer<'a> {
+    state: State,
+    headers: Table<'a, u64, &'static [u8]>,
+    chunks: Table<'a, ChunkId, &'static [u8]>,
+    run_starts: Table<'a, u64, ()>,
+    import_parts: Table<'a, (&'static str, u64, u32), ()>,
+    key_index: Table<'a, (u32, u64, u64, u32), ()>,
+    partitions: Table<'a, u32, u64>,
+}
+
+impl History {
+    /// Opens or creates the file in `directory`. A corrupt file is replaced by an empty one.
+    pub fn open(directory: &Path, settings: HistorySettings) -> Result<Self> {
+        let path = directory.join(FILE_NAME);
+        let open_file = || {
+            let database =
+                Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path);
+            let database = Arc::new(database.map_err(redb::Error::from)?);
+            let history = Self { database, settings, insertion_lock: Arc::default(), is_synchronized: Arc::default() };
+            history.sync_to_disk().map(|()| history)
+        };
+        let result = match open_file() {
+            Err(error) if is_corruption(&error) => {
+                tracing::error!(path = %path.display(), error = format!("{error:#}"), "discarding a corrupt history");
+                std::fs::remove_file(&path)?;
+                open_file()
+            }
+            result => result,
+        };
+        File::open(directory)?.sync_all()?;
+        result.with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// Starts to store a committed batch. It is not fsynced, since the Raft log has it until [`Self::sync_to_disk`].
+    pub async fn start_insertion<G: Send + 'static>(
+        &self,
+        batch: HistoryBatch,
+        write_guard: G,
+    ) -> JoinHandle<Result<()>> {
+        let (history, guard) = (self.clone(), self.insertion_lock.clone().lock_owned().await);
+        spawn_blocking(move || {
+            let _guards = (guard, write_guard);
+            history.insert_batches(&[batch], Durability::None)
+        })
+    }
+
+    /// Completes when the batch of every version that the Raft log has delivered to the table is readable.
+    pub async fn wait_for_insertion(&self) {
+        drop(self.insertion_lock.lock().await);
+    }
+
+    /// Returns the history up to the version of `manifest`.
+    pub fn begin_read(&self, manifest: &Manifest) -> Result<HistoryReader> {
+        self.begin_read_at(manifest.version, manifest.request_count)
+    }
+
+    pub fn sync_to_disk(&self) -> Result<()> {
+        self.write(Durability::Immediate, |_| Ok(()))
+    }
+
+    pub(super) fn begin_read_at(&self, version: u64, request_count: u64) -> Result<HistoryReader> {
+        HistoryReader::open(&self.database.begin_read()?, version, request_count)
+    }
+
+    pub(super) fn insert_batches(&self, batches: &[HistoryBatch], durability: Durability) -> Result<()> {
+        self.write(durability, |writer| {
+            batches.iter().try_for_each(|batch| writer.insert_batch(batch))?;
+            writer.remove_expired_batches(self.compute_expiry_time(get_unix_time_ms()), self.settings.max_bytes.get())
+        })
+    }
+
+    /// Removes some of the batches that have expired at `unix_time_ms`. Writes nothing if there are none.
+    pub(super) fn remove_expired_batches(&self, unix_time_ms: u64) -> Result<()> {
+        let (expiry_time_ms, max_bytes) = (self.compute_expiry_time(unix_time_ms), self.settings.max_bytes.get());
+        let reader = self.begin_read_at(u64::MAX, u64::MAX)?;
+        let oldest = reader.find_oldest_header()?;
+        if oldest.is_none_or(|header| header.unix_time_ms >= expiry_time_ms) && reader.state.stored_bytes <= max_bytes {
+            return Ok(());
+        }
+        drop(reader);
+        self.write(Durability::Immediate, |writer| writer.remove_expired_batches(expiry_time_ms, max_bytes))
+    }
+
+    fn compute_expiry_time(&self, unix_time_ms: u64) -> u64 {
+        unix_time_ms.saturating_sub(u64::from(self.settings.retention_days.get()) * DAY_MS)
+    }
+
+    fn write(&self, durability: Durability, action: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
+        let mut transaction = self.database.begin_write()?;
+        transaction.set_durability(durability)?;
+        let mut writer = Writer::open(&transaction)?;
+        action(&mut writer)?;
+        transaction.open_table(tables::STATE)?.insert((), &*encode_value(&writer.state))?;
+        drop(writer);
+        transaction.commit().context("cannot write the history")
+    }
+}
+
+impl<'a> Writer<'a> {
+    fn open(transaction: &'a WriteTransaction) -> Result<Self> {
+        Ok(Self {
+            state: read_state(&transaction.open_table(tables::STATE)?)?,
+            headers: transaction.open_table(tables::HEADERS)?,
+            chunks: transaction.open_table(tables::CHUNKS)?,
+            run_starts: transaction.open_table(tables::RUN_STARTS)?,
+            import_parts: transaction.open_table(tables::IMPORT_PARTS)?,
+            key_index: transaction.open_table(tables::KEY_INDEX)?,
+            partitions: transaction.open_table(tables::PARTITIONS)?,
+        })
+    }
+
+    /// Of batches that share a request number, the one with the highest version stays: a recovery replaced the others.
+    fn insert_batch(&mut self, HistoryBatch { header, chunks }: &HistoryBatch) -> Result<()> {
+        let (start, end) = (header.requests.start, header.requests.end);
+        let conflicts = read_headers(&self.headers, 0..end)?.rev();
+        let conflicts = conflicts.take_while(|other| !matches!(other, Ok(other) if other.header.requests.end <= start));
+        let conflicts: Vec<StoredHeader> = conflicts.collect::<Result<_>>()?;
+        if start < self.state.expired_request_count
+            || conflicts.iter().any(|other| other.header.version >= header.version)
+        {
+            return Ok(());
+        }
+        conflicts.iter().try_for_each(|other| self.remove_batch(other))?;
+
+        let predecessor = read_headers(&self.headers, 0..start)?.next_back().transpose()?;
+        if predecessor.is_none_or(|predecessor| predecessor.header.requests.end != start) {
+            self.run_starts.insert(start, ())?;
+        }
+        self.run_starts.remove(end)?;
+        let mut stored_bytes = estimate_stored_bytes(&encode_value(header));
+        for (chunk_index, chunk) in (0..).zip(chunks) {
+            let value = encode_value(chunk);
+            self.chunks.insert((start, chunk_index), &*value)?;
+            self.index_keys(&chunk.fingerprints, (start, chunk_index), header.version)?;
+            stored_bytes += estimate_stored_bytes(&value) + ROW_OVERHEAD_BYTES * chunk.fingerprints.len() as u64;
+        }
+        for (part_index, part) in (0..).zip(&header.import_parts) {
+            self.import_parts.insert((&*part.import_id, start, part_index), ())?;
+            stored_bytes += estimate_stored_bytes(part.import_id.as_bytes());
+        }
+        self.headers.insert(start, &*encode_value(&StoredHeader { header: header.clone(), stored_bytes }))?;
+        self.state.stored_bytes += stored_bytes;
+        Ok(())
+    }
+
+    fn index_keys(&mut self, fingerprints: &[u64], (start, chunk_index): ChunkId, version: u64) -> Result<()> {
+        let State { partition, partition_key_count, .. } = &mut self.state;
+        if *partition_key_count >= PARTITION_KEY_COUNT {
+            (*partition, *partition_key_count) = (*partition + 1, 0);
+        }
+        *partition_key_count += fingerprints.len() as u64;
+        for &fingerprint in fingerprints {
+            self.key_index.insert((*partition, fingerprint, start, chunk_index), ())?;
+        }
+        let max_version = self.partitions.get(*partition)?.map_or(version, |stored| stored.value().max(version));
+        self.partitions.insert(*partition, max_version)?;
+        Ok(())
+    }
+
+    fn remove_batch(&mut self, StoredHeader { header, stored_bytes }: &StoredHeader) -> Result<()> {
+        let BatchHeader { requests, import_parts, .. } = header;
+        self.headers.remove(requests.start)?;
+        self.chunks.retain_in((requests.start, 0)..=(requests.start, u32::MAX), |_, _| false)?;
+        for (part_index, part) in (0..).zip(import_parts) {
+            self.import_parts.remove((&*part.import_id, requests.start, part_index))?;
+        }
+        self.run_starts.remove(requests.start)?;
+        if self.headers.get(requests.end)?.is_some() {
+            self.run_starts.insert(requests.end, ())?;
+        }
+        self.state.stored_bytes -= stored_bytes;
+        Ok(())
+    }
+
+    fn remove_expired_batches(&mut self, expiry_time_ms: u64, max_bytes: u64) -> Result<()> {
+        let (min_bytes, mut expired_version) = (self.state.stored_bytes.saturating_sub(MAX_EXPIRED_BYTES), None);
+        loop {
+            let Some(oldest) = read_headers(&self.headers, 0..u64::MAX)?.next().transpose()? else { break };
+            let is_too_old = oldest.header.unix_time_ms < expiry_time_ms && self.state.stored_bytes > min_bytes;
+            if !is_too_old && self.state.stored_bytes <= max_bytes {
+                break;
+            }
+            self.remove_batch(&oldest)?;
+            self.state.expired_request_count = oldest.header.requests.end;
+            expired_version = Some(oldest.header.version);
+        }
+        let Some(expired_version) = expired_version else { return Ok(()) };
+        for item in self.partitions.extract_if(.., |_, max_version| max_version <= expired_version)? {
+            let partition = item?.0.value();
+            self.key_index.retain_in((partition, 0, 0, 0)..(partition + 1, 0, 0, 0), |_, _| false)?;
+        }
+        Ok(())
+    }
+}
+
+/// redb leaves pages at least half full, and rounds a large value's page up to a power of two.
+fn estimate_stored_bytes(value: &[u8]) -> u64 {
+    let byte_count = value.len() as u64 + ROW_OVERHEAD_BYTES;
+    if byte_count <= 2048 { 2 * byte_count } else { byte_count.next_power_of_two() }
+}

@@ -1,0 +1,108 @@
+use std::num::NonZero;
+use std::ops::Range;
+
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use redb::Durability;
+use tpir_table::Record;
+
+use super::batch::get_unix_time_ms;
+use super::*;
+use crate::config::HistorySettings;
+
+const DAY_MS: u64 = 86_400_000;
+
+fn create_batch(history: &History, version: u64, requests: Range<u64>, entries: &[Entry]) -> HistoryBatch {
+    let mut recorder = Recorder::default();
+    recorder.add_request(Attribution::default(), entries);
+    let reader = history.begin_read_at(version - 1, requests.start).unwrap();
+    recorder.finish(&reader, version, requests.end).unwrap().unwrap()
+}
+
+fn create_entry(key: &str, value: Vec<u8>) -> Entry {
+    Entry { key: key.into(), previous: Some(Record::new(key, value)), content_hash: None }
+}
+
+fn insert_edit(history: &History, version: u64, requests: Range<u64>) {
+    let batch = create_batch(history, version, requests, &[create_entry("key", Vec::new())]);
+    history.insert_batches(&[batch], Durability::None).unwrap();
+}
+
+/// Reads every page.
+fn list_versions(reader: &HistoryReader) -> Vec<u64> {
+    let (mut versions, mut before_version) = (Vec::new(), Some(u64::MAX));
+    while before_version.is_some() {
+        let page = reader.read_key_history("key", before_version).unwrap();
+        versions.extend(page.edits.iter().map(|edit| edit.origin.version));
+        before_version = page.next_before_version;
+    }
+    versions
+}
+
+#[test]
+fn gaps_are_exactly_the_missing_requests_in_any_order_of_insertion() {
+    let directory = tempfile::tempdir().unwrap();
+    let history = History::open(directory.path(), HistorySettings::default()).unwrap();
+    let (mut indices, mut is_stored) = (Vec::from_iter(0..250), [false; 250]);
+    indices.shuffle(&mut StdRng::seed_from_u64(1));
+    for index in indices {
+        (0..2).for_each(|_| insert_edit(&history, index + 2, index..index + 1));
+        is_stored[index as usize] = true;
+        let gaps = history.begin_read_at(251, 250).unwrap().list_gaps().unwrap();
+        assert!(
+            gaps.into_iter()
+                .flat_map(|(requests, _)| requests)
+                .eq((0..250).filter(|&index| !is_stored[index as usize]))
+        );
+    }
+    assert_eq!(list_versions(&history.begin_read_at(251, 250).unwrap()), Vec::from_iter((2..=251).rev()));
+    assert_eq!(list_versions(&history.begin_read_at(3, 2).unwrap()), [3, 2]);
+}
+
+#[test]
+fn a_recovery_replaces_the_batches_of_superseded_versions() {
+    let directory = tempfile::tempdir().unwrap();
+    let history = History::open(directory.path(), HistorySettings::default()).unwrap();
+    for (version, requests) in [(2, 0..1), (3, 1..2), (4, 2..4), (103, 1..3), (3, 1..2)] {
+        insert_edit(&history, version, requests);
+    }
+    let reader = history.begin_read_at(103, 3).unwrap();
+    assert_eq!((list_versions(&reader), reader.list_gaps().unwrap()), (vec![103, 2], vec![]));
+}
+
+#[test]
+fn batches_expire_after_the_retention_period_and_do_not_return() {
+    let directory = tempfile::tempdir().unwrap();
+    let history = History::open(directory.path(), HistorySettings::default()).unwrap();
+    insert_edit(&history, 2, 0..1);
+    history.remove_expired_batches(get_unix_time_ms() + 89 * DAY_MS).unwrap();
+    assert_eq!(list_versions(&history.begin_read_at(2, 1).unwrap()), [2]);
+    history.remove_expired_batches(get_unix_time_ms() + 91 * DAY_MS).unwrap();
+    insert_edit(&history, 2, 0..1);
+    let reader = history.begin_read_at(2, 1).unwrap();
+    assert_eq!((list_versions(&reader), reader.state.stored_bytes), (vec![], 0));
+    assert_eq!(reader.list_gaps().unwrap()[0].0, 0..1);
+}
+
+#[test]
+fn the_file_stays_near_max_bytes() {
+    const MAX_BYTES: u64 = 16 << 20;
+    let (directory, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(2));
+    let settings = HistorySettings { max_bytes: NonZero::new(MAX_BYTES).unwrap(), ..HistorySettings::default() };
+    let history = History::open(directory.path(), settings).unwrap();
+    for index in 0..800 {
+        let (entry_count, value_bytes) = [(1, 1000), (1000, 10), (100, 3000), (3, 100)][index as usize % 4];
+        let entries = Vec::from_iter((0..entry_count).map(|key| {
+            let mut value = vec![0u8; value_bytes];
+            rng.fill(&mut value[..]);
+            create_entry(&format!("{index}-{key}"), value)
+        }));
+        let durability = if index % 16 == 0 { Durability::Immediate } else { Durability::None };
+        history.insert_batches(&[create_batch(&history, index + 2, index..index + 1, &entries)], durability).unwrap();
+    }
+    let file_bytes = std::fs::metadata(directory.path().join("history.redb")).unwrap().len();
+    assert!(file_bytes < 3 * MAX_BYTES, "{file_bytes}");
+    let reader = history.begin_read_at(801, 800).unwrap();
+    assert_eq!(["0-0", "797-999"].map(|key| reader.read_key_history(key, None).unwrap().edits.len()), [0, 1]);
+}
