@@ -15,7 +15,7 @@ use tpir_protocol::encode;
 use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QUERY_PATH, QueryKind, QueryRequest};
 use tpir_table::{MatrixId, VerifiedManifest, verify_half};
 
-use crate::reader::{Route, parse_answer, post_with_timeout};
+use crate::request::{Route, parse_answer, post_with_timeout};
 use crate::{Fault, Report};
 
 /// A reader's query that an operator answered.

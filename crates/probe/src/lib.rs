@@ -10,6 +10,7 @@ mod audit;
 mod metrics;
 mod reader;
 mod report;
+mod request;
 mod survey;
 
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use tpir_table::{ManifestVerifier, MatrixId};
 pub use metrics::encode_metrics;
 pub use report::{EndpointReport, Fault, OperatorReport, Report};
 
-use crate::reader::Route;
+use crate::request::Route;
 
 pub const DEFAULT_MAX_LATENCY: Duration = Duration::from_secs(1);
 

@@ -10,27 +10,23 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
-use tokio::time::timeout;
 use tpir_client::{ClientError, ClientOptions, NetError, Transport};
-use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet};
+use tpir_pir::{OperatorId, OperatorSet};
 use tpir_protocol::decode;
 use tpir_protocol::lookup::{
     DirectoryContent, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataRequest, MetadataUpdate, QUERY_PATH,
-    QueryKind, QueryOutcome, QueryReply, QueryRequest, Refusal,
+    QueryKind, QueryReply, QueryRequest, Refusal,
 };
 use tpir_table::{MatrixId, MatrixMetadata, SignedManifest, VerifiedManifest};
 
 use crate::audit::{Audit, Sample};
+use crate::request::{Route, parse_answer, post_with_timeout};
 use crate::{Fault, Probe, Report};
 
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A reader that cannot query the planned quorum in this time may use any operator.
 const MAX_EXCLUSION_DURATION: Duration = Duration::from_secs(3);
 const KEY_LENGTH: usize = 24;
-
-/// The one endpoint of each operator that a reader uses, by [`OperatorId::index`]. `None` if none serves.
-pub(crate) type Route = [Option<Arc<str>>; OPERATOR_COUNT];
 
 struct Exchange {
     operator: OperatorId,
@@ -79,27 +75,6 @@ impl Transport for RecordingTransport {
             });
             result
         })
-    }
-}
-
-pub(crate) async fn post_with_timeout(
-    transport: &dyn Transport,
-    operator: OperatorId,
-    address: &str,
-    path: &str,
-    request: Bytes,
-    max_reply_bytes: usize,
-) -> Result<Bytes, NetError> {
-    let reply = timeout(REQUEST_TIMEOUT, transport.post(operator, address, path, request, max_reply_bytes)).await;
-    reply.map_err(|_| NetError::Transport(format!("no reply within {REQUEST_TIMEOUT:?}")))?
-}
-
-/// Returns the answer in the reply to a query. The error of a refusal is a [`Refusal`].
-pub(crate) fn parse_answer(reply: &[u8], expected_bytes: usize) -> Result<Vec<u8>> {
-    match decode::<QueryReply>(reply)?.outcome {
-        QueryOutcome::Answer(answer) if answer.len() == expected_bytes => Ok(answer.to_vec()),
-        QueryOutcome::Answer(answer) => bail!("an answer has {} bytes, expected {expected_bytes}", answer.len()),
-        QueryOutcome::Refused(refusal) => Err(refusal.into()),
     }
 }
 
