@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::{Instant, timeout_at};
-use tpir_client::{Client, ClientConfig, ClientFactory, ClientOptions};
+use tpir_client::{Client, ClientConfig, ClientFactory, ClientOptions, OUTDATED_CONFIG_MESSAGE};
 
+use crate::exit_code;
 use crate::runtime::block_on_threads;
 
 #[derive(clap::Args)]
@@ -37,7 +38,7 @@ pub fn run_reader<T: Send>(
     let options = ClientOptions { lookup_timeout, floor_file: config.floor_file, ..ClientOptions::default() };
     let client = factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)?;
     std::thread::scope(|scope| {
-        let report_thread = block_on_threads(1, async move {
+        let (report_thread, is_config_outdated) = block_on_threads(1, async move {
             let started_at = Instant::now();
             let output = request(&client).await;
             // Closing cancels the outstanding requests. If some never finish, close on a whole second from the start,
@@ -45,8 +46,13 @@ pub fn run_reader<T: Send>(
             let close_deadline = started_at + Duration::from_secs(started_at.elapsed().as_secs() + 1);
             let report_thread = scope.spawn(|| report_output(output));
             _ = timeout_at(close_deadline, client.wait_until_idle()).await;
-            Ok(report_thread)
+            Ok((report_thread, client.is_config_outdated()))
         })?;
-        report_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        let exit_code = report_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        // A refusal has said so already.
+        if is_config_outdated && exit_code != exit_code::REFUSED.into() {
+            eprintln!("warning: {OUTDATED_CONFIG_MESSAGE}");
+        }
+        Ok(exit_code)
     })
 }

@@ -14,8 +14,8 @@ pub mod sans_io;
 pub use native::{
     Client, ClientError, ClientFactory, ClientOptions, FetchedSearch, HttpTransport, PinnedReader, Transport,
 };
-pub use outcome::{Outcome, Refusal, RefusalReason};
-pub use sans_io::{EndpointPolicy, FetchedRow, SearchError};
+pub use outcome::{OUTDATED_CONFIG_MESSAGE, Outcome, Refusal, RefusalReason};
+pub use sans_io::{EndpointPolicy, FetchedRow, SearchError, Trust};
 #[cfg(feature = "native")]
 pub use tpir_net::{NetError, Traffic};
 pub use tpir_protocol::deployment::ClientConfig;

@@ -5,6 +5,10 @@ use std::fmt;
 use tpir_pir::OperatorId;
 use tpir_table::{MAX_KEY_BYTES, Record};
 
+/// What to tell a user whose configuration is outdated.
+pub const OUTDATED_CONFIG_MESSAGE: &str = "the client configuration is outdated: the table's operators or keys have \
+    changed; get the current client.toml from the table's owner, or update the application";
+
 /// A verified record, or its verified absence, as of one version. Only a lookup constructs one.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Outcome {
@@ -71,6 +75,9 @@ pub enum RefusalReason {
     VersionExpired,
     #[error("cannot persist the version floor: {0}")]
     FloorStorage(String),
+    /// The operators or keys have changed in a way that this client cannot follow. Holds the immediate cause.
+    #[error("{OUTDATED_CONFIG_MESSAGE} ({0})")]
+    OutdatedConfig(Box<RefusalReason>),
 }
 
 impl RefusalReason {
@@ -85,6 +92,7 @@ impl RefusalReason {
             Self::TimedOut => "timed_out",
             Self::VersionExpired => "version_expired",
             Self::FloorStorage(_) => "floor_storage",
+            Self::OutdatedConfig(_) => "outdated_config",
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use rustls::pki_types::CertificateDer;
 use rustls::server::ParsedCertificate;
 use tokio::sync::watch;
+use tpir_protocol::root::hash_node_key;
 
 /// The hash of a certificate's public key. Unlike the certificate's bytes, the holder cannot vary it.
 pub type KeyHash = [u8; 32];
@@ -32,5 +33,5 @@ impl Revocations {
 }
 
 pub fn hash_certificate_key(certificate: &CertificateDer) -> Result<KeyHash, rustls::Error> {
-    Ok(blake3::hash(&ParsedCertificate::try_from(certificate)?.subject_public_key_info()).into())
+    Ok(hash_node_key(&ParsedCertificate::try_from(certificate)?.subject_public_key_info()))
 }

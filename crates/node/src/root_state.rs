@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
@@ -19,7 +19,7 @@ use tpir_net::{HttpClient, Revocations};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
 use tpir_protocol::{decode, encode};
-use tpir_table::{ManifestVerifier, RootChain};
+use tpir_table::{ManifestVerifier, RootChain, RootDocument};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -97,6 +97,12 @@ impl RootState {
     fn adopt_update(&self, update: RootUpdate) -> Result<()> {
         let file = self.file.lock();
         let Some(document) = update.verify(&self.verifier.get_root())? else { return Ok(()) };
+        // Anybody can remove the earlier changes of root key from a chain. Readers and a restart need them.
+        let first = RootDocument::from_single_key(document.table_id, self.verifier.get_first_root_key());
+        ensure!(
+            first.verify_successor(&update.chain).ok().flatten().as_ref() == Some(&document),
+            "the root chain does not start at publisher_key"
+        );
         if let Some(path) = &*file {
             replace_file(path, &encode(&update)).with_context(|| format!("cannot write {}", path.display()))?;
         }

@@ -50,3 +50,8 @@ impl RootUpdate {
         Ok(document)
     }
 }
+
+/// Returns the hash by which a root document revokes the DER-encoded `SubjectPublicKeyInfo` in `public_key`.
+pub fn hash_node_key(public_key: &[u8]) -> Hash {
+    blake3::hash(public_key).into()
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tpir_client::Transport;
+use tpir_client::{Transport, Trust};
 use tpir_net::NetError;
 use tpir_pir::OperatorId;
 use tpir_protocol::lookup::{QUERY_PATH, QueryOutcome, QueryReply};
@@ -41,6 +41,10 @@ impl Transport for FaultyTransport {
             let is_corrupted = path == QUERY_PATH && corrupt_operators.contains(&operator);
             Ok(if is_corrupted { modify_answer(reply, flip_random_bit) } else { reply })
         })
+    }
+
+    fn update_trust(&self, trust: &Trust) {
+        self.inner.update_trust(trust);
     }
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {

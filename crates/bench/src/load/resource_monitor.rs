@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use tokio_util::sync::CancellationToken;
-use tpir_client::Transport;
+use tpir_client::{Transport, Trust};
 use tpir_net::NetError;
 use tpir_pir::OperatorId;
 
@@ -69,6 +69,10 @@ impl Transport for MonitoredTransport {
     ) -> BoxFuture<'a, Result<Bytes, NetError>> {
         let reply = self.inner.post(operator, endpoint, path, body, max_reply_bytes);
         Box::pin(reply.inspect_err(|error| self.monitor.record_error(error)))
+    }
+
+    fn update_trust(&self, trust: &Trust) {
+        self.inner.update_trust(trust);
     }
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use super::floor_file::FloorFile;
+use super::root_directory::RootDirectory;
 use super::worker::run_off_thread;
 use super::{ClientError, ClientFactory, ClientOptions, Transport};
 use crate::sans_io::{Event, Floor, Lookup, LookupOptions, Request, Session, Step};
@@ -34,6 +36,9 @@ pub struct Client {
 struct Shared {
     session: Session,
     transport: Arc<dyn Transport>,
+    /// The session's trust revision that `transport` has received.
+    transport_revision: Mutex<u32>,
+    root_directory: Option<RootDirectory>,
     lookup_timeout: Duration,
     lookup_permits: Semaphore,
     clock_origin: Instant,
@@ -58,6 +63,7 @@ impl Client {
         transport: Arc<dyn Transport>,
         floor: u64,
         floor_file: Option<FloorFile>,
+        root_directory: Option<RootDirectory>,
         options: &ClientOptions,
     ) -> Self {
         // A closed tracker still accepts tasks; closing only lets `wait` return when there are none.
@@ -65,8 +71,16 @@ impl Client {
         request_tasks.close();
         let lookup_timeout = options.lookup_timeout;
         let lookup_permits = Semaphore::new(options.max_concurrent_lookups.get().min(Semaphore::MAX_PERMITS));
-        let shared =
-            Shared { session, transport, lookup_timeout, lookup_permits, clock_origin: Instant::now(), request_tasks };
+        let shared = Shared {
+            session,
+            transport,
+            transport_revision: Mutex::new(0),
+            root_directory,
+            lookup_timeout,
+            lookup_permits,
+            clock_origin: Instant::now(),
+            request_tasks,
+        };
         Self { shared: Arc::new(shared), floor: Floor::new(floor), floor_file }
     }
 
@@ -79,6 +93,12 @@ impl Client {
     /// Returns the version below which this client returns no result.
     pub fn get_floor(&self) -> u64 {
         self.floor.get()
+    }
+
+    /// Returns whether the operators have changed in a way that this client cannot follow. Lookups may still
+    /// succeed, with fewer operators to spare. See [`crate::OUTDATED_CONFIG_MESSAGE`].
+    pub fn is_config_outdated(&self) -> bool {
+        self.shared.session.is_config_outdated()
     }
 
     /// Privately fetches the record with `key`. Requests already sent complete even if the future is dropped.
@@ -136,11 +156,11 @@ impl Client {
                     }
                 }
                 Step::PersistFloor(version) => {
+                    let attempt_count = lookup.attempt_count();
+                    let refuse = |message| Refusal { reason: RefusalReason::FloorStorage(message), attempt_count };
+                    self.shared.save_root_record().await.map_err(refuse)?;
                     let Some(floor_file) = &self.floor_file else { continue };
-                    self.floor.raise(floor_file.raise_version(version).await.map_err(|message| Refusal {
-                        reason: RefusalReason::FloorStorage(message),
-                        attempt_count: lookup.attempt_count(),
-                    })?);
+                    self.floor.raise(floor_file.raise_version(version).await.map_err(refuse)?);
                 }
                 Step::Done(result) => return result,
             }
@@ -156,10 +176,27 @@ impl Client {
 impl Shared {
     async fn run_request(self: Arc<Self>, request: Request, event_sender: mpsc::UnboundedSender<Event>) {
         let Request { operator, endpoint, path, .. } = &request;
+        self.update_transport();
         let result = (self.await_reply(&request).await)
             .inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
         // The receiver is gone once the lookup has ended; the session still uses the reply's status.
         _ = event_sender.send(self.session.handle_reply(request.context, result.ok(), self.clock_origin.elapsed()));
+        self.update_transport();
+        // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
+        _ = self.save_root_record().await;
+    }
+
+    fn update_transport(&self) {
+        let mut transport_revision = self.transport_revision.lock();
+        let revision = self.session.get_trust_revision();
+        if std::mem::replace(&mut *transport_revision, revision) != revision {
+            self.transport.update_trust(&self.session.get_trust());
+        }
+    }
+
+    async fn save_root_record(&self) -> Result<(), String> {
+        let Some(directory) = &self.root_directory else { return Ok(()) };
+        directory.save_record(&self.session).await
     }
 
     async fn await_reply(&self, request: &Request) -> Result<Bytes, NetError> {

@@ -9,9 +9,10 @@ use tpir_net::{ConfigError, TlsClientConfig, TlsError, Traffic};
 use tpir_pir::OperatorId;
 
 use super::floor_file::FloorFile;
+use super::root_directory::RootDirectory;
 use super::{Client, HttpTransport, Transport};
 use crate::sans_io::{InvalidConfig, LookupOptions, Session};
-use crate::{ClientConfig, EndpointPolicy};
+use crate::{ClientConfig, EndpointPolicy, Trust};
 
 const DEFAULT_MAX_CONCURRENT_LOOKUPS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
@@ -32,7 +33,8 @@ pub struct ClientOptions {
     pub endpoint_policy: EndpointPolicy,
     /// See [`LookupOptions::timeout`].
     pub lookup_timeout: Duration,
-    /// Where the floor is persisted. With `None`, the floor lasts as long as the client.
+    /// Where the floor is persisted, and beside it, in `<floor_file>.roots`, the root documents that the client has
+    /// learned. With `None`, both last as long as the client.
     pub floor_file: Option<PathBuf>,
     /// Bounds the lookups that a client, with its clones and forks, runs at once. The default is 1,024. Further ones
     /// wait in order of arrival, without shares or requests, and the wait counts towards `lookup_timeout`.
@@ -55,6 +57,7 @@ impl Default for ClientOptions {
 #[derive(Clone)]
 pub struct ClientFactory {
     config: Arc<ClientConfig>,
+    configured_trust: Trust,
     tls_configs: Arc<[TlsClientConfig]>,
 }
 
@@ -64,12 +67,16 @@ impl ClientFactory {
             TlsClientConfig::new(&operator.ca_certificate_pem, None)
                 .map_err(|source| ClientError::Tls { operator: operator.id, source })
         });
-        Ok(Self { tls_configs: tls_configs.collect::<Result<_, _>>()?, config: Arc::new(config.clone()) })
+        Ok(Self {
+            tls_configs: tls_configs.collect::<Result<_, _>>()?,
+            configured_trust: Trust::from_config(config)?,
+            config: Arc::new(config.clone()),
+        })
     }
 
     /// Creates a transport with no connections that adds its TCP payload bytes to `traffic`.
     pub fn create_transport(&self, traffic: Arc<Traffic>) -> HttpTransport {
-        HttpTransport::new(self.tls_configs.clone(), traffic)
+        HttpTransport::new(self.configured_trust.clone(), self.tls_configs.clone(), traffic)
     }
 
     /// Creates a client that knows no version. It uses `options.floor_file`, not the configuration's.
@@ -77,6 +84,8 @@ impl ClientFactory {
         let session = Session::new(&self.config, options.endpoint_policy)?;
         let floor_file = options.floor_file.clone().map(|path| FloorFile::new(path, self.config.table_id));
         let floor = floor_file.as_ref().map_or(Ok(0), FloorFile::read_version).map_err(ClientError::FloorStorage)?;
-        Ok(Client::from_parts(session, transport, floor, floor_file, &options))
+        let open_directory = |path| RootDirectory::open(path, &session).map_err(ClientError::FloorStorage);
+        let root_directory = options.floor_file.as_deref().map(open_directory).transpose()?;
+        Ok(Client::from_parts(session, transport, floor, floor_file, root_directory, &options))
     }
 }

@@ -12,7 +12,7 @@ use tpir_table::TableId;
 
 const FORMAT_VERSION: u32 = 1;
 /// Bounds the wait for a slow disk, or for a stopped process that holds the lock.
-const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(super) struct FloorFile {

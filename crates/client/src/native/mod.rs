@@ -4,6 +4,7 @@ mod client;
 mod factory;
 mod floor_file;
 mod pinned_reader;
+mod root_directory;
 mod search;
 mod transport;
 mod worker;

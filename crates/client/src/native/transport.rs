@@ -5,10 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
-use tpir_net::{HttpClient, NetError, TlsClientConfig, Traffic};
+use parking_lot::{Mutex, RwLock};
+use tpir_net::{HttpClient, NetError, Revocations, TlsClientConfig, Traffic};
 use tpir_pir::OperatorId;
 use tpir_protocol::lookup::MAX_ENDPOINT_COUNT;
+
+use crate::Trust;
 
 /// A connection that has been unused for this long closes when the client next contacts its operator.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -31,12 +33,18 @@ pub trait Transport: Send + Sync {
     fn count_received_bytes(&self, _operator: OperatorId, _endpoint: &str) -> u64 {
         0
     }
+
+    /// Receives the operators' CAs and the revoked keys whenever the client has learned newer ones than its
+    /// configuration has. A wrapper must forward it, since the default keeps authenticating servers as before.
+    fn update_trust(&self, _trust: &Trust) {}
 }
 
 /// HTTP/2 over TLS, with one lazily opened connection per endpoint in use.
 pub struct HttpTransport {
-    /// Indexed by [`OperatorId::index`], as is `connections`.
-    tls_configs: Arc<[TlsClientConfig]>,
+    /// Locked before `connections`. The TLS settings are those of its operators.
+    trust: RwLock<(Trust, Arc<[TlsClientConfig]>)>,
+    revocations: Revocations,
+    /// Indexed by [`OperatorId::index`].
     connections: Vec<Mutex<Vec<Connection>>>,
     traffic: Arc<Traffic>,
 }
@@ -47,17 +55,26 @@ struct Connection {
 }
 
 impl HttpTransport {
-    pub(super) fn new(tls_configs: Arc<[TlsClientConfig]>, traffic: Arc<Traffic>) -> Self {
-        Self { connections: tls_configs.iter().map(|_| Mutex::default()).collect(), tls_configs, traffic }
+    pub(super) fn new(trust: Trust, tls_configs: Arc<[TlsClientConfig]>, traffic: Arc<Traffic>) -> Self {
+        Self {
+            connections: tls_configs.iter().map(|_| Mutex::default()).collect(),
+            revocations: Revocations::new(trust.root.revoked_node_keys.iter().copied()),
+            trust: RwLock::new((trust, tls_configs)),
+            traffic,
+        }
     }
 
     fn get_http_client(&self, operator: OperatorId, endpoint: &str) -> HttpClient {
         let now = Instant::now();
+        let (_, tls_configs) = &*self.trust.read();
         // Least recently used first. The bound matters when a liar keeps advertising new addresses.
         let mut connections = self.connections[operator.index()].lock();
         let client = match connections.iter().position(|connection| connection.client.address() == endpoint) {
             Some(index) => connections.remove(index).client,
-            None => HttpClient::for_slow_link(endpoint, &self.tls_configs[operator.index()], self.traffic.clone()),
+            None => {
+                let tls = tls_configs[operator.index()].clone().with_revocations(&self.revocations);
+                HttpClient::for_slow_link(endpoint, &tls, self.traffic.clone())
+            }
         };
         connections.retain(|connection| now.duration_since(connection.used_at) < IDLE_TIMEOUT);
         if connections.len() == MAX_ENDPOINT_COUNT {
@@ -84,5 +101,28 @@ impl Transport for HttpTransport {
         let connections = self.connections[operator.index()].lock();
         let connection = connections.iter().find(|connection| connection.client.address() == endpoint);
         connection.map_or(0, |connection| connection.client.count_received_bytes())
+    }
+
+    /// Several clients may share this transport, so it ignores whatever is older than what it has.
+    fn update_trust(&self, trust: &Trust) {
+        let (current, tls_configs) = &mut *self.trust.write();
+        if trust.root.serial > current.root.serial {
+            self.revocations.replace_keys(trust.root.revoked_node_keys.iter().copied());
+            current.root = trust.root.clone();
+        }
+        if trust.operators_serial <= current.operators_serial {
+            return;
+        }
+        for (index, (old, new)) in current.operators.iter().zip(&*trust.operators).enumerate() {
+            if old.ca_certificate_pem == new.ca_certificate_pem {
+                continue;
+            }
+            match TlsClientConfig::new(&new.ca_certificate_pem, None) {
+                Ok(tls) => Arc::make_mut(tls_configs)[index] = tls,
+                Err(error) => tracing::warn!(operator = %new.id, %error, "the new ca_certificate_pem is unusable"),
+            }
+            self.connections[index].lock().clear();
+        }
+        (current.operators, current.operators_serial) = (trust.operators.clone(), trust.operators_serial);
     }
 }

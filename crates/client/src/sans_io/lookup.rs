@@ -1,6 +1,7 @@
 //! The state machine of one lookup: heads, version choice, metadata, attempts and ordered return.
 
 mod attempts;
+mod versions;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -8,11 +9,10 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 use tpir_table::{INDEX_KEY_PREFIX, MatrixId, VerifiedManifest, validate_key};
 
 use super::attempt::Attempt;
-use super::fetched_row::{Content, FetchedRow, PUBLIC_PAGE_KEY};
+use super::fetched_row::{Content, FetchedRow};
 use super::floor::{Floor, Registration};
 use super::heads::HeadRound;
 use super::metadata_fetch::MetadataFetch;
@@ -52,7 +52,7 @@ pub enum Step {
     /// Wait until this time or until the next event, whichever is first.
     WaitUntil(Duration),
     /// If the floor is persistent, atomically store the maximum of this version and the stored one, and pass that
-    /// maximum to [`Floor::raise`].
+    /// maximum to [`Floor::raise`]. First store [`Session::export_root_record`] if it has changed.
     PersistFloor(u64),
     /// Do not poll again. Call [`FetchedRow::find_record`] off the I/O thread, and return results in the order of
     /// these steps.
@@ -86,6 +86,10 @@ pub struct Lookup {
     lacks_common_version: bool,
     /// Only the first head round of a lookup may leave operators out.
     needs_all_heads: bool,
+    /// The manifest of the row that awaits its return.
+    accepted_manifest: Option<VerifiedManifest>,
+    /// The session's revision at which this lookup last checked its manifests.
+    trust_revision: u32,
 }
 
 enum Phase {
@@ -146,6 +150,8 @@ impl Lookup {
             registration: None,
             lacks_common_version: false,
             needs_all_heads: false,
+            accepted_manifest: None,
+            trust_revision: 0,
             rng,
         }
     }
@@ -205,11 +211,13 @@ impl Lookup {
     }
 
     fn advance_phase(&mut self, phase: Phase, now: Duration) -> Result<Transition, RefusalReason> {
+        let phase = self.discard_untrusted_work(phase);
         if !matches!(phase, Phase::Holding { .. } | Phase::Persisting(_) | Phase::Refused(_)) {
             if let Some(next_phase) = self.verify_attempts(now)? {
                 return Ok((next_phase, None));
             }
             self.check_deadline(now)?;
+            self.outbox.extend(self.session.lock().create_root_requests(&mut self.rng, now));
         }
         Ok(match phase {
             Phase::BackingOff { until, .. } if now < until => (phase, Some(Step::WaitUntil(until))),
@@ -236,7 +244,10 @@ impl Lookup {
                 let is_overtaken = self.floor.raise(row.version) > row.version && self.pin.is_none();
                 if is_overtaken { self.restart_above_floor() } else { self.finish(Ok(row)) }
             }
-            Phase::Refused(reason) => self.finish(Err(Refusal { reason, attempt_count: self.attempt_count })),
+            Phase::Refused(reason) => {
+                let reason = self.session.lock().explain_refusal(reason);
+                self.finish(Err(Refusal { reason, attempt_count: self.attempt_count }))
+            }
         })
     }
 
@@ -285,131 +296,13 @@ impl Lookup {
             return Phase::ChoosingVersion;
         }
         self.register_version(manifest.version);
+        self.accepted_manifest = Some(manifest.clone());
         let row =
             FetchedRow { version: manifest.version, attempt_count: self.attempt_count, key: self.key.clone(), content };
         Phase::Holding { row, until: self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR)) }
     }
 
-    /// Returns `None` if the statuses offer no version.
-    fn choose_version(&mut self, now: Duration) -> Result<Option<Phase>, RefusalReason> {
-        let min_version = self.get_min_version();
-        let manifest = match self.pin.as_ref().and_then(VersionPin::get_manifest) {
-            Some(manifest) if manifest.version < min_version => {
-                return Err(RefusalReason::NoCommonVersion { min_version });
-            }
-            Some(manifest) => {
-                let statuses = &self.session.lock().statuses;
-                let refusers = OperatorSet::ALL.filter(|id| statuses.is_refused_by(id, manifest.version, now));
-                match &self.pin {
-                    Some(pin) if refusers.len() > MAX_FAULT_COUNT => {
-                        return Err(pin.select_expiry_refusal(self.get_timeout(), now));
-                    }
-                    _ => Some(manifest),
-                }
-            }
-            None => {
-                // A reader submits a search some seconds after the preparation, whose statuses have expired by then.
-                let may_skip_heads = self.matrix == MatrixId::Index
-                    && !self.needs_all_heads
-                    && self.attempt_count == 0
-                    && self.pin.as_ref().is_some_and(|pin| !pin.is_renewed());
-                let session = &mut *self.session.lock();
-                let manifest = self.candidates.choose_version(
-                    &session.statuses,
-                    &mut session.verifier,
-                    min_version,
-                    self.retry_policy.excluded,
-                    now,
-                );
-                manifest.or_else(|| may_skip_heads.then(|| session.find_recent_index_version(min_version, now))?)
-            }
-        };
-        self.lacks_common_version &= manifest.is_none();
-        Ok(manifest.map(Phase::AwaitingMetadata))
-    }
-
-    fn start_head_round(&mut self, now: Duration) -> Phase {
-        let (timeout, age, asks_all) =
-            (self.get_timeout(), self.get_age(now), mem::replace(&mut self.needs_all_heads, true));
-        let mut session = self.session.lock();
-        let was_idle = !asks_all && !session.is_busy() && OperatorId::all().any(|id| session.statuses.has_replied(id));
-        let heads = HeadRound::start(&mut session, asks_all, age, &mut self.outbox, &mut self.rng, now);
-        // Saves a new or idle client one round trip: this metadata is the chosen version's, or a small diff from it.
-        if session.matrices[self.matrix].cache.get_latest().is_none() || was_idle {
-            self.metadata_fetch = MetadataFetch::default();
-            self.outbox.extend(self.metadata_fetch.create_request(
-                &mut session,
-                self.matrix,
-                None,
-                timeout,
-                &mut self.rng,
-                now,
-            ));
-        }
-        Phase::AwaitingHeads(Box::new(heads))
-    }
-
-    fn await_heads(&mut self, mut heads: Box<HeadRound>, now: Duration) -> Result<Transition, RefusalReason> {
-        if let Some(deadline) = heads.poll(&mut self.session.lock(), &mut self.outbox, &mut self.rng, now) {
-            return Ok((Phase::AwaitingHeads(heads), Some(Step::WaitUntil(deadline))));
-        }
-        let round = &heads.round;
-        self.lacks_common_version = round.count_successes() >= QUORUM_SIZE;
-        if self.lacks_common_version
-            && let Some(phase) = self.choose_version(now)?
-        {
-            self.retry_policy.check_overload(round, &self.session.lock())?;
-            return Ok((phase, None));
-        }
-        let needs_heads = self.retry_policy.record_failed_round(round, &mut self.session.lock(), now)?;
-        Ok((Phase::BackingOff { until: now + self.retry_policy.take_backoff(), needs_heads }, None))
-    }
-
-    fn await_metadata(&mut self, manifest: VerifiedManifest, now: Duration) -> Result<Transition, RefusalReason> {
-        let (min_version, timeout) = (self.get_min_version(), self.get_timeout());
-        if manifest.version < min_version {
-            return Ok(self.restart_above_floor());
-        }
-        let mut session = self.session.lock();
-        let mut snapshot = session.select_snapshot(self.matrix, &manifest, now);
-        if snapshot.is_none() {
-            if self.metadata_fetch.has_failed() {
-                let is_refused = mem::take(&mut self.metadata_fetch).has_version_refusal;
-                if let Some(pin) = self.pin.as_ref().filter(|pin| is_refused && pin.get_manifest().is_some()) {
-                    return Err(pin.select_expiry_refusal(timeout, now));
-                }
-                self.candidates.reject_version(&manifest);
-                return Ok((
-                    Phase::BackingOff { until: now + self.retry_policy.take_backoff(), needs_heads: true },
-                    None,
-                ));
-            }
-            let request = self.metadata_fetch.create_request(
-                &mut session,
-                self.matrix,
-                Some(&manifest),
-                timeout,
-                &mut self.rng,
-                now,
-            );
-            self.outbox.extend(request);
-            // The previous choice may be the version that a pinned group has just given up.
-            if self.attempt_count == 0 && self.pin.is_none() {
-                snapshot = session.find_fallback(self.matrix, manifest.version, min_version, now);
-            }
-        }
-        drop(session);
-        Ok(match snapshot {
-            Some(snapshot) if self.matrix == MatrixId::Index && self.key == PUBLIC_PAGE_KEY => {
-                let content = Content::PublicPage(snapshot.metadata.public_page.clone());
-                (self.accept_content(&snapshot.manifest, content, Duration::ZERO, now), None)
-            }
-            Some(snapshot) => (self.start_attempt(snapshot, now), None),
-            None => (Phase::AwaitingMetadata(manifest), Some(Step::WaitUntil(self.compute_recheck_time(now)))),
-        })
-    }
-
-    /// Repeats a lookup that the floor has overtaken.
+    /// Repeats a lookup that the floor has overtaken, or whose version is no longer trusted.
     fn restart_above_floor(&mut self) -> Transition {
         self.registration = None;
         self.candidates = Candidates::default();

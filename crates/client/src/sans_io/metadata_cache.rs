@@ -74,6 +74,10 @@ impl MetadataCache {
         self.0.front()
     }
 
+    pub(super) fn retain(&mut self, is_kept: impl FnMut(&Snapshot) -> bool) {
+        self.0.retain(is_kept);
+    }
+
     pub(super) fn insert(&mut self, snapshot: Snapshot) {
         if self.find_snapshot(&snapshot.manifest).is_none() {
             self.0.truncate(CACHE_CAPACITY - 1);

@@ -10,27 +10,9 @@ use tpir_protocol::encode;
 use tpir_protocol::lookup::MetadataRequest;
 use tpir_table::{MatrixId, VerifiedManifest};
 
+use super::pending_download::PendingDownload;
 use super::request::{Event, Reply, Request, RequestKind};
 use super::session::SessionState;
-
-/// Hedge delays, in head latencies. The first covers a whole directory in TCP slow start. The second applies to
-/// a source that has not answered its head request either.
-const LIVE_SOURCE_HEDGE_FACTOR: u32 = 6;
-const SILENT_SOURCE_HEDGE_FACTOR: u32 = 2;
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(30);
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(4);
-/// A source that is sending may be a liar that never finishes, or honest on a slow link. It gets at most this fraction
-/// of the lookup's timeout, so two liars leave half of it.
-const SENDING_SOURCE_TIMEOUT_DIVISOR: u32 = 4;
-
-/// The latest metadata request of a session for one matrix, while it is outstanding.
-#[derive(Clone, Copy)]
-pub(super) struct PendingDownload {
-    pub(super) round_id: u64,
-    source: OperatorId,
-    sent_at: Duration,
-    hedge_count: u32,
-}
 
 /// The metadata requests of one lookup for one version.
 #[derive(Default)]
@@ -53,9 +35,9 @@ impl MetadataFetch {
         now: Duration,
     ) -> Option<Request> {
         let pending = session.matrices[matrix].pending_download;
-        if pending
-            .is_some_and(|pending| now < pending.sent_at + pending.compute_hedge_delay(session, lookup_timeout, now))
-        {
+        if pending.is_some_and(|pending| {
+            now < pending.sent_at + pending.compute_hedge_delay(&session.statuses, lookup_timeout, now)
+        }) {
             return None;
         }
         // One of three sources is honest, and another download would only take bandwidth from it.
@@ -120,22 +102,5 @@ impl MetadataFetch {
     /// Returns whether so many operators failed that five cannot be serving the version.
     pub(super) fn has_failed(&self) -> bool {
         self.failure_count > MAX_FAULT_COUNT
-    }
-}
-
-impl PendingDownload {
-    fn compute_hedge_delay(&self, session: &SessionState, lookup_timeout: Duration, now: Duration) -> Duration {
-        let Some(head_latency) = session.statuses.estimate_head_latency() else { return MAX_HEDGE_DELAY };
-        let is_sending = session.statuses.is_transferring(self.source, now);
-        let max_delay = if is_sending {
-            MAX_HEDGE_DELAY.max(lookup_timeout / SENDING_SOURCE_TIMEOUT_DIVISOR)
-        } else {
-            MAX_HEDGE_DELAY
-        };
-        let is_live = is_sending || session.statuses.get_range(self.source, now).is_some();
-        let factor = if is_live { LIVE_SOURCE_HEDGE_FACTOR } else { SILENT_SOURCE_HEDGE_FACTOR };
-        // Concurrent downloads share the link, so each hedge waits longer.
-        let download_count = self.hedge_count.saturating_add(1);
-        (head_latency * factor).max(MIN_HEDGE_DELAY).saturating_mul(download_count).min(max_delay)
     }
 }

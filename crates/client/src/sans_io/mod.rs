@@ -8,6 +8,7 @@
 //! A lookup ends with a [`FetchedRow`], in which the driver finds the key off its I/O thread.
 
 mod attempt;
+mod config;
 mod endpoints;
 mod fetched_row;
 mod floor;
@@ -16,23 +17,31 @@ mod lookup;
 mod manifests;
 mod metadata_cache;
 mod metadata_fetch;
+mod operator_list;
 mod operators;
+mod pending_download;
 mod preparation;
+mod replies;
 mod request;
 mod resend;
 mod retry;
+mod root_record;
 mod round;
 mod session;
 mod statuses;
 mod title_search;
+mod trust;
 mod version_choice;
 mod version_pin;
 
+pub use config::InvalidConfig;
 pub use endpoints::EndpointPolicy;
 pub use fetched_row::{FetchedRow, PUBLIC_PAGE_KEY};
 pub use floor::Floor;
 pub use lookup::{Lookup, LookupOptions, Step};
 pub use request::{Event, Request, RequestContext};
-pub use session::{InvalidConfig, Session};
+pub use root_record::{DamagedRootRecord, RootRecord};
+pub use session::Session;
 pub use title_search::{FIRST_SEARCH_KEYS, SearchError, TitleSearch};
+pub use trust::Trust;
 pub use version_pin::VersionPin;

@@ -28,14 +28,20 @@ struct Operator {
     avoidance_duration: Duration,
 }
 
+impl Operator {
+    fn new(endpoints: EndpointPool) -> Self {
+        Self { endpoints, avoided_until: Duration::ZERO, avoidance_duration: MIN_AVOIDANCE_DURATION }
+    }
+}
+
 impl Operators {
     pub(super) fn new(pools: Vec<EndpointPool>) -> Self {
-        let create_operator = |endpoints| Operator {
-            endpoints,
-            avoided_until: Duration::ZERO,
-            avoidance_duration: MIN_AVOIDANCE_DURATION,
-        };
-        Self { operators: pools.into_iter().map(create_operator).collect(), contacted: OperatorSet::default() }
+        Self { operators: pools.into_iter().map(Operator::new).collect(), contacted: OperatorSet::default() }
+    }
+
+    /// Gives `operator` new endpoints, and forgets the failures of the old ones.
+    pub(super) fn reset_operator(&mut self, operator: OperatorId, endpoints: EndpointPool) {
+        self.operators[operator.index()] = Operator::new(endpoints);
     }
 
     pub(super) fn get_endpoints(&mut self, operator: OperatorId) -> &mut EndpointPool {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::lookup::{HEAD_PATH, MAX_ENVELOPE_BYTES, MAX_HEAD_REPLY_BYTES, METADATA_PATH, QUERY_PATH, Refusal};
+use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH};
 use tpir_table::{Hash, MAX_BLOB_BYTES, MAX_ROW_COUNT, MatrixId, MatrixMetadata, VerifiedManifest};
 
 /// A directory, a dictionary and a public page, with room for packing that expands them.
@@ -55,6 +56,7 @@ pub struct Event {
 #[derive(Clone)]
 pub(super) enum RequestKind {
     Head,
+    Root,
     Metadata { matrix: MatrixId, manifest_hash: Option<Hash>, base: Option<Arc<MatrixMetadata>> },
     Query { manifest: VerifiedManifest, answer_bytes: usize, is_resend: bool },
 }
@@ -72,6 +74,7 @@ impl Request {
     pub(super) fn new(context: RequestContext, body: Bytes) -> Self {
         let (path, max_reply_bytes) = match context.kind {
             RequestKind::Head => (HEAD_PATH, MAX_HEAD_REPLY_BYTES),
+            RequestKind::Root => (ROOT_PATH, MAX_ROOT_MESSAGE_BYTES),
             RequestKind::Metadata { .. } => (METADATA_PATH, MAX_ENVELOPE_BYTES + MAX_METADATA_BYTES),
             RequestKind::Query { answer_bytes, .. } => (QUERY_PATH, MAX_ENVELOPE_BYTES + answer_bytes),
         };

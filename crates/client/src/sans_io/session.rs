@@ -6,23 +6,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, Quorum};
-use tpir_protocol::browser_url::{BrowserUrlError, validate_browser_urls};
-use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
-use tpir_protocol::lookup::{
-    DirectoryContent, HeadReply, HeadRequest, MetadataReply, MetadataUpdate, QueryOutcome, QueryReply, ServerStatus,
-};
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, Quorum};
+use tpir_protocol::deployment::ClientConfig;
+use tpir_protocol::lookup::{DirectoryContent, HeadRequest, MetadataUpdate};
 use tpir_protocol::{decode, encode};
 use tpir_table::{Hash, MatrixId, MatrixMetadata, PerMatrix, VerifiedManifest};
 
-use super::endpoints::{EndpointPolicy, EndpointPool, Health};
+use super::config::{InvalidConfig, create_endpoint_pools};
+use super::endpoints::{EndpointPolicy, Health};
 use super::manifests::ManifestCache;
 use super::metadata_cache::{MetadataCache, Snapshot};
-use super::metadata_fetch::PendingDownload;
+use super::operator_list::OperatorList;
 use super::operators::Operators;
-use super::request::{Event, Reply, Request, RequestContext, RequestKind};
+use super::pending_download::PendingDownload;
+use super::request::{Request, RequestContext, RequestKind};
 use super::round::Round;
-use super::statuses::{ClaimedRange, Statuses};
+use super::statuses::Statuses;
 
 /// A busy client sends heads this often, to learn of added, drained and recovered endpoints.
 const HEAD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -35,19 +34,12 @@ const MAX_FALLBACK_AGE: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Session(Arc<Mutex<SessionState>>);
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum InvalidConfig {
-    #[error("the configuration must list operators 1 to {OPERATOR_COUNT} in order")]
-    OperatorSet,
-    #[error("operator {operator} has an empty `{field}` list")]
-    NoEndpoint { operator: OperatorId, field: &'static str },
-    #[error(transparent)]
-    InvalidBrowserUrl(#[from] BrowserUrlError),
-}
-
 pub(super) struct SessionState {
     pub(super) statuses: Statuses,
     pub(super) verifier: ManifestCache,
+    pub(super) operator_list: OperatorList,
+    /// See [`Session::get_trust_revision`].
+    pub(super) trust_revision: u32,
     pub(super) matrices: PerMatrix<MatrixKnowledge>,
     /// The latest metadata sources that were too slow, newest first. Others are preferred.
     pub(super) slow_sources: [Option<OperatorId>; MAX_FAULT_COUNT],
@@ -64,70 +56,26 @@ pub(super) struct MatrixKnowledge {
     pub(super) cache: MetadataCache,
     pub(super) pending_download: Option<PendingDownload>,
     /// The latest chosen version whose metadata was cached, and the time of that choice.
-    previous_choice: Option<(Snapshot, Duration)>,
+    pub(super) previous_choice: Option<(Snapshot, Duration)>,
 }
 
 impl Session {
     pub fn new(config: &ClientConfig, policy: EndpointPolicy) -> Result<Self, InvalidConfig> {
-        if !config.operators.iter().map(|descriptor| descriptor.id).eq(OperatorId::all()) {
-            return Err(InvalidConfig::OperatorSet);
-        }
-        if policy == EndpointPolicy::Browser {
-            validate_browser_urls(&config.operators)?;
-        }
-        let create_pool = |descriptor: &OperatorDescriptor| {
-            let (field, addresses) = match policy {
-                EndpointPolicy::Browser => ("browser_urls", &descriptor.browser_urls),
-                EndpointPolicy::Sticky | EndpointPolicy::Spread => ("endpoints", &descriptor.endpoints),
-            };
-            EndpointPool::new(addresses, policy).ok_or(InvalidConfig::NoEndpoint { operator: descriptor.id, field })
-        };
+        let operators = Operators::new(create_endpoint_pools(&config.operators, policy)?);
+        let verifier = ManifestCache::new(config)?;
         Ok(Self(Arc::new(Mutex::new(SessionState {
             statuses: Statuses::default(),
-            verifier: ManifestCache::new(config.create_verifier()),
+            operator_list: OperatorList::new(&config.operators, &verifier.get_root(), policy),
+            verifier,
+            trust_revision: 0,
             matrices: PerMatrix::default(),
             slow_sources: Default::default(),
-            operators: Operators::new(config.operators.iter().map(create_pool).collect::<Result<_, _>>()?),
+            operators,
             verified_quorum: None,
             attempt_count: 0,
             next_refresh_at: Duration::ZERO,
             last_round_id: 0,
         }))))
-    }
-
-    /// Processes the result of a request. `body` is `None` after a timeout, a transport error, an oversized reply
-    /// or a status other than 200. The event may be dropped if the lookup has ended.
-    pub fn handle_reply(&self, context: RequestContext, body: Option<Bytes>, now: Duration) -> Event {
-        let mut state = self.lock();
-        let parsed = body.and_then(|body| state.process_body(&context, &body, now));
-        let (reply, status) = parsed.unwrap_or((Reply::Failed, None));
-        let health = match (&reply, &status) {
-            (Reply::Failed, _) => Some(Health::Failed),
-            (_, Some(status)) if status.is_draining => Some(Health::Draining),
-            (_, Some(_)) => Some(Health::Serving),
-            (_, None) => None,
-        };
-        state.operators.get_endpoints(context.operator).record_reply(&context.endpoint, health, context.sent_at, now);
-        let reports_fallbacks = status.as_ref().is_some_and(|status| status.reports_fallbacks);
-        if let Some(range) = status.and_then(|status| resolve_range(status, &context.kind)) {
-            state.statuses.record_status(context.operator, range, reports_fallbacks, context.sent_at, now);
-        }
-        if let RequestKind::Metadata { matrix, .. } = context.kind {
-            let is_success = matches!(reply, Reply::Success(_));
-            state.matrices[matrix]
-                .pending_download
-                .take_if(|pending| is_success || pending.round_id == context.round_id);
-        }
-        if matches!((&context.kind, &reply), (RequestKind::Query { .. }, Reply::Success(_))) {
-            state.operators.record_answer(context.operator, context.sent_at);
-        }
-        let is_resend = matches!(context.kind, RequestKind::Query { is_resend: true, .. });
-        Event { operator: context.operator, round_id: context.round_id, received_at: now, is_resend, reply }
-    }
-
-    /// Records that part of the reply to a request has arrived. A lookup then waits longer before it repeats requests.
-    pub fn handle_progress(&self, context: &RequestContext, now: Duration) {
-        self.lock().statuses.record_transfer(context.operator, now);
     }
 
     /// Serialises the records' latest directory with its dictionary and manifest. All are public and independent of
@@ -195,7 +143,7 @@ impl SessionState {
     }
 
     fn encode_head_request(&self) -> Bytes {
-        encode(&HeadRequest { root_serial: self.verifier.get_root_serial() }).into()
+        encode(&HeadRequest { root_serial: self.verifier.get_root().serial }).into()
     }
 
     /// Counts an attempt, and returns a busy client's periodic head requests if they are due. No lookup waits for them.
@@ -265,47 +213,7 @@ impl SessionState {
         is_usable.then(|| snapshot.clone())
     }
 
-    /// Returns `None` if `body` is malformed or does not match the request.
-    fn process_body(
-        &mut self,
-        context: &RequestContext,
-        body: &Bytes,
-        now: Duration,
-    ) -> Option<(Reply, Option<ServerStatus>)> {
-        match &context.kind {
-            RequestKind::Head => {
-                let HeadReply { status, root_chain, endpoints } = decode(body).ok()?;
-                if self.verifier.update_root(&root_chain)? {
-                    self.matrices.records.previous_choice = None;
-                    self.matrices.index.previous_choice = None;
-                }
-                self.operators.get_endpoints(context.operator).set_advertised(&endpoints);
-                self.statuses.record_head_latency(context.operator, now.saturating_sub(context.sent_at));
-                status
-                    .range
-                    .as_ref()
-                    .is_some_and(|range| range.newest.is_some())
-                    .then_some((Reply::Success(Bytes::new()), Some(status)))
-            }
-            RequestKind::Metadata { matrix, manifest_hash, base } => match decode::<MetadataReply>(body).ok()? {
-                Ok(update) => {
-                    self.insert_metadata(*matrix, *manifest_hash, update, base.as_deref())?;
-                    Some((Reply::Success(Bytes::new()), None))
-                }
-                Err(refusal) => Some((refusal.into(), None)),
-            },
-            RequestKind::Query { answer_bytes, .. } => {
-                let QueryReply { status, outcome } = decode(body).ok()?;
-                match outcome {
-                    QueryOutcome::Answer(answer) if answer.len() != *answer_bytes => None,
-                    QueryOutcome::Answer(answer) => Some((Reply::Success(body.slice_ref(answer)), Some(status))),
-                    QueryOutcome::Refused(refusal) => Some((refusal.into(), Some(status))),
-                }
-            }
-        }
-    }
-
-    fn insert_metadata(
+    pub(super) fn insert_metadata(
         &mut self,
         matrix: MatrixId,
         expected_hash: Option<Hash>,
@@ -319,20 +227,4 @@ impl SessionState {
         self.matrices[matrix].cache.insert(Snapshot::verify(manifest, matrix, update, base)?);
         Some(())
     }
-}
-
-/// The reply to a query omits the newest manifest if it is the one that the query named.
-fn resolve_range(status: ServerStatus, kind: &RequestKind) -> Option<ClaimedRange> {
-    let range = status.range?;
-    let newest = match (range.newest, kind) {
-        (Some(newest), _) => newest,
-        (None, RequestKind::Query { manifest, .. }) => manifest.signed().clone(),
-        (None, _) => return None,
-    };
-    Some(ClaimedRange {
-        oldest_version: range.oldest_version,
-        newest_version: newest.get_claimed_version(),
-        newest,
-        is_feed_stalled: range.is_feed_stalled,
-    })
 }

@@ -76,6 +76,11 @@ impl Statuses {
         operators.filter_map(|operator| self.transfer_times[operator.index()]).max().unwrap_or_default()
     }
 
+    /// Returns the newest manifest that each operator has claimed, however long ago.
+    pub(super) fn list_claimed_manifests(&self) -> impl Iterator<Item = &SignedManifest> {
+        self.latest.iter().flatten().map(|status| &status.range.newest)
+    }
+
     pub(super) fn has_replied(&self, operator: OperatorId) -> bool {
         self.latest[operator.index()].is_some()
     }

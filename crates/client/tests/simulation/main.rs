@@ -20,5 +20,8 @@ mod preparation;
 mod privacy;
 #[cfg(feature = "native")]
 mod progress;
+mod root;
+#[cfg(feature = "native")]
+mod root_storage;
 #[cfg(feature = "native")]
 mod search;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use tpir_client::{Client, ClientFactory, ClientOptions, NetError, Transport};
+use tpir_client::{Client, ClientError, ClientFactory, ClientOptions, NetError, Transport};
 use tpir_pir::{OperatorId, QUORUM_SIZE};
 
 use crate::driver::{Response, START_TIME, SentRequest};
@@ -45,10 +45,14 @@ impl SimulatedTransport {
     }
 
     pub fn create_client(self: &Arc<Self>, options: ClientOptions) -> Client {
+        self.try_create_client(options).unwrap()
+    }
+
+    pub fn try_create_client(self: &Arc<Self>, options: ClientOptions) -> Result<Client, ClientError> {
         let mut config = create_config();
         let certificate_pem = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
         config.operators.iter_mut().for_each(|operator| operator.ca_certificate_pem = certificate_pem.clone());
-        ClientFactory::new(&config).unwrap().create_client(self.clone(), options).unwrap()
+        ClientFactory::new(&config).unwrap().create_client(self.clone(), options)
     }
 
     pub fn get_age(&self) -> Duration {

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tpir_bench::load::TransportWrapper;
-use tpir_client::Transport;
+use tpir_client::{Transport, Trust};
 use tpir_net::NetError;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::decode;
@@ -75,6 +75,10 @@ impl Transport for RoutedTransport {
             let route = routes.wait_for(|route| *route != Route::Blocked).await.expect("self holds the sender").clone();
             self.inner.post(operator, route.resolve_endpoint(endpoint), path, body, max_reply_bytes).await
         })
+    }
+
+    fn update_trust(&self, trust: &Trust) {
+        self.inner.update_trust(trust);
     }
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {

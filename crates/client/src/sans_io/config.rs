@@ -1,0 +1,40 @@
+//! Validation of a list of operators.
+
+use tpir_pir::{OPERATOR_COUNT, OperatorId};
+use tpir_protocol::browser_url::{BrowserUrlError, validate_browser_urls};
+use tpir_protocol::deployment::OperatorDescriptor;
+
+use super::endpoints::{EndpointPolicy, EndpointPool};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidConfig {
+    #[error("the configuration must list operators 1 to {OPERATOR_COUNT} in order")]
+    OperatorSet,
+    #[error("operator {operator} has an empty `{field}` list")]
+    NoEndpoint { operator: OperatorId, field: &'static str },
+    #[error(transparent)]
+    InvalidBrowserUrl(#[from] BrowserUrlError),
+    #[error("`root_chain` does not match `table_id` and `publisher_key`: {0}")]
+    RootChain(String),
+}
+
+/// Returns each operator's pool, in order of id.
+pub(super) fn create_endpoint_pools(
+    operators: &[OperatorDescriptor],
+    policy: EndpointPolicy,
+) -> Result<Vec<EndpointPool>, InvalidConfig> {
+    if !operators.iter().map(|descriptor| descriptor.id).eq(OperatorId::all()) {
+        return Err(InvalidConfig::OperatorSet);
+    }
+    if policy == EndpointPolicy::Browser {
+        validate_browser_urls(operators)?;
+    }
+    let create_pool = |descriptor: &OperatorDescriptor| {
+        let (field, addresses) = match policy {
+            EndpointPolicy::Browser => ("browser_urls", &descriptor.browser_urls),
+            EndpointPolicy::Sticky | EndpointPolicy::Spread => ("endpoints", &descriptor.endpoints),
+        };
+        EndpointPool::new(addresses, policy).ok_or(InvalidConfig::NoEndpoint { operator: descriptor.id, field })
+    };
+    operators.iter().map(create_pool).collect()
+}

@@ -1,0 +1,160 @@
+//! Which root-signed changes of operators a client follows by itself.
+//!
+//! A root key that could swap four operators could read lookups. So a client replaces at most one of its configured
+//! operators, ever, and changes nothing until five of the others have confirmed that they hold the same document.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tpir_pir::{OperatorId, OperatorSet, QUORUM_SIZE};
+use tpir_protocol::deployment::OperatorDescriptor;
+use tpir_protocol::encode;
+use tpir_table::{Hash, RootDocument};
+
+use super::config::create_endpoint_pools;
+use super::endpoints::{EndpointPolicy, EndpointPool};
+
+/// Operators that have not confirmed are asked again after this long. The interval doubles each time.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(64);
+
+pub(super) struct OperatorList {
+    policy: EndpointPolicy,
+    configured: Arc<[OperatorDescriptor]>,
+    configured_serial: u64,
+    /// As the configuration's root document lists them. The file itself may give other addresses, such as a proxy's.
+    configured_hashes: Vec<Hash>,
+    current: Arc<[OperatorDescriptor]>,
+    adoption: Option<Adoption>,
+    /// Present while the newest root document lists other operators than the current ones.
+    proposal: Option<Proposal>,
+}
+
+/// A confirmed list.
+#[derive(Clone)]
+pub(super) struct Adoption {
+    pub(super) serial: u64,
+    /// The one operator that this or an earlier list has replaced. Restoring it does not permit another.
+    pub(super) replaced: Option<OperatorId>,
+    pub(super) signed_operators: Vec<OperatorDescriptor>,
+}
+
+#[derive(Default)]
+struct Proposal {
+    confirmers: OperatorSet,
+    is_rejected: bool,
+    next_request_at: Duration,
+    request_interval: Duration,
+}
+
+/// The operators whose descriptors have changed, with their new endpoints.
+pub(super) type Changes = Vec<(OperatorId, EndpointPool)>;
+
+impl OperatorList {
+    pub(super) fn new(operators: &[OperatorDescriptor], root: &RootDocument, policy: EndpointPolicy) -> Self {
+        let configured = Arc::<[_]>::from(operators);
+        let configured_hashes = if root.serial == 0 { hash_operators(operators) } else { root.operator_hashes.clone() };
+        let (current, configured_serial) = (configured.clone(), root.serial);
+        Self { policy, configured, configured_serial, configured_hashes, current, adoption: None, proposal: None }
+    }
+
+    pub(super) fn get_operators(&self) -> &Arc<[OperatorDescriptor]> {
+        &self.current
+    }
+
+    /// The serial of the root document from which the current operators come.
+    pub(super) fn get_serial(&self) -> u64 {
+        self.adoption.as_ref().map_or(self.configured_serial, |adoption| adoption.serial)
+    }
+
+    pub(super) fn get_adoption(&self) -> Option<&Adoption> {
+        self.adoption.as_ref()
+    }
+
+    /// Identifies the configuration against which a replacement counts.
+    pub(super) fn compute_config_hash(&self) -> Hash {
+        blake3::hash(&encode(&(self.configured_serial, &self.configured_hashes))).into()
+    }
+
+    pub(super) fn has_proposal(&self) -> bool {
+        self.proposal.is_some()
+    }
+
+    pub(super) fn has_rejected_proposal(&self) -> bool {
+        self.proposal.as_ref().is_some_and(|proposal| proposal.is_rejected)
+    }
+
+    /// Compares the current operators with those of `root`, the newest document, which nobody has confirmed yet.
+    pub(super) fn reset_proposal(&mut self, root: &RootDocument) {
+        let adopted_hashes = self.adoption.as_ref().map(|adoption| hash_operators(&adoption.signed_operators));
+        let is_current = root.operator_hashes == *adopted_hashes.as_ref().unwrap_or(&self.configured_hashes);
+        self.proposal = (root.serial > self.get_serial() && !is_current).then(Proposal::default);
+    }
+
+    /// Returns the operators to ask for their root document now.
+    pub(super) fn take_due_operators(&mut self, now: Duration) -> OperatorSet {
+        let is_due = |proposal: &&mut Proposal| !proposal.is_rejected && now >= proposal.next_request_at;
+        let Some(proposal) = self.proposal.as_mut().filter(is_due) else { return OperatorSet::default() };
+        proposal.request_interval = (2 * proposal.request_interval).clamp(MIN_REQUEST_INTERVAL, MAX_REQUEST_INTERVAL);
+        proposal.next_request_at = now + proposal.request_interval;
+        OperatorSet::ALL - proposal.confirmers
+    }
+
+    /// Records that `confirmer` holds `root`, the newest document. Returns the changes if that completes the quorum.
+    pub(super) fn record_confirmation(
+        &mut self,
+        confirmer: OperatorId,
+        root: &RootDocument,
+        signed_operators: Vec<OperatorDescriptor>,
+    ) -> Option<Changes> {
+        if self.proposal.is_none() || hash_operators(&signed_operators) != root.operator_hashes {
+            return None;
+        }
+        let mut adoption = Adoption { serial: root.serial, replaced: None, signed_operators };
+        let replaced = self.resolve_operators(&adoption).map(|(_, replaced)| replaced);
+        let proposal = self.proposal.as_mut()?;
+        proposal.is_rejected = replaced.is_none();
+        proposal.confirmers |= OperatorSet::from_iter([confirmer]);
+        adoption.replaced = replaced?;
+        if (proposal.confirmers - adoption.replaced.into_iter().collect()).len() < QUORUM_SIZE {
+            return None;
+        }
+        self.proposal = None;
+        self.apply_adoption(adoption)
+    }
+
+    /// Returns `None`, and changes nothing, unless `adoption` is newer than the current list and within the limit.
+    pub(super) fn apply_adoption(&mut self, adoption: Adoption) -> Option<Changes> {
+        let (operators, replaced) =
+            self.resolve_operators(&adoption).filter(|_| adoption.serial > self.get_serial())?;
+        let pools = OperatorId::all().zip(create_endpoint_pools(&operators, self.policy).ok()?);
+        let changes = pools.filter(|(id, _)| operators[id.index()] != self.current[id.index()]).collect();
+        (self.current, self.adoption) = (operators.into(), Some(Adoption { replaced, ..adoption }));
+        Some(changes)
+    }
+
+    /// Returns the operators to use under `adoption`, and the one replaced so far. Returns `None` if the list is
+    /// invalid, or if it would replace a second one.
+    fn resolve_operators(&self, adoption: &Adoption) -> Option<(Vec<OperatorDescriptor>, Option<OperatorId>)> {
+        let select_descriptor = |(index, signed): (usize, &OperatorDescriptor)| {
+            let is_unchanged = self.configured_hashes.get(index) == Some(&signed.compute_hash());
+            self.configured.get(index).filter(|_| is_unchanged).unwrap_or(signed).clone()
+        };
+        let operators = Vec::from_iter(adoption.signed_operators.iter().enumerate().map(select_descriptor));
+        create_endpoint_pools(&operators, self.policy).ok()?;
+        let replaced = OperatorSet::ALL
+            .filter(|id| is_replacement(&self.configured[id.index()], &operators[id.index()]))
+            | self.adoption.iter().chain([adoption]).filter_map(|adoption| adoption.replaced).collect();
+        (replaced.len() <= 1).then(|| (operators, replaced.iter().next()))
+    }
+}
+
+/// Returns whether a field that decides who can read a share has changed. The CA authenticates every address.
+fn is_replacement(old: &OperatorDescriptor, new: &OperatorDescriptor) -> bool {
+    let OperatorDescriptor { ca_certificate_pem, browser_urls, id: _, name: _, mirror_address: _, endpoints: _ } = new;
+    *ca_certificate_pem != old.ca_certificate_pem || *browser_urls != old.browser_urls
+}
+
+fn hash_operators(operators: &[OperatorDescriptor]) -> Vec<Hash> {
+    operators.iter().map(OperatorDescriptor::compute_hash).collect()
+}

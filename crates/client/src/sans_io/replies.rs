@@ -1,0 +1,113 @@
+//! What a session learns from each reply.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tpir_protocol::decode;
+use tpir_protocol::lookup::{HeadReply, MetadataReply, QueryOutcome, QueryReply, ServerStatus};
+use tpir_protocol::root::RootReply;
+
+use super::endpoints::Health;
+use super::request::{Event, Reply, RequestContext, RequestKind};
+use super::session::{Session, SessionState};
+use super::statuses::ClaimedRange;
+
+impl Session {
+    /// Processes the result of a request. `body` is `None` after a timeout, a transport error, an oversized reply
+    /// or a status other than 200. The event may be dropped if the lookup has ended.
+    pub fn handle_reply(&self, context: RequestContext, body: Option<Bytes>, now: Duration) -> Event {
+        let mut state = self.lock();
+        let parsed = body.and_then(|body| state.process_body(&context, &body, now));
+        let (reply, status) = parsed.unwrap_or((Reply::Failed, None));
+        let health = match (&reply, &status) {
+            // A proxy may not forward this route, which says nothing about lookups.
+            _ if matches!(context.kind, RequestKind::Root) => None,
+            (Reply::Failed, _) => Some(Health::Failed),
+            (_, Some(status)) if status.is_draining => Some(Health::Draining),
+            (_, Some(_)) => Some(Health::Serving),
+            (_, None) => None,
+        };
+        state.operators.get_endpoints(context.operator).record_reply(&context.endpoint, health, context.sent_at, now);
+        let reports_fallbacks = status.as_ref().is_some_and(|status| status.reports_fallbacks);
+        if let Some(range) = status.and_then(|status| resolve_range(status, &context.kind)) {
+            state.statuses.record_status(context.operator, range, reports_fallbacks, context.sent_at, now);
+        }
+        if let RequestKind::Metadata { matrix, .. } = context.kind {
+            let is_success = matches!(reply, Reply::Success(_));
+            state.matrices[matrix]
+                .pending_download
+                .take_if(|pending| is_success || pending.round_id == context.round_id);
+        }
+        if matches!((&context.kind, &reply), (RequestKind::Query { .. }, Reply::Success(_))) {
+            state.operators.record_answer(context.operator, context.sent_at);
+        }
+        let is_resend = matches!(context.kind, RequestKind::Query { is_resend: true, .. });
+        Event { operator: context.operator, round_id: context.round_id, received_at: now, is_resend, reply }
+    }
+
+    /// Records that part of the reply to a request has arrived. A lookup then waits longer before it repeats requests.
+    pub fn handle_progress(&self, context: &RequestContext, now: Duration) {
+        self.lock().statuses.record_transfer(context.operator, now);
+    }
+}
+
+impl SessionState {
+    /// Returns `None` if `body` is malformed or does not match the request.
+    fn process_body(
+        &mut self,
+        context: &RequestContext,
+        body: &Bytes,
+        now: Duration,
+    ) -> Option<(Reply, Option<ServerStatus>)> {
+        match &context.kind {
+            RequestKind::Head => {
+                let HeadReply { status, root_chain, endpoints } = decode(body).ok()?;
+                self.adopt_chain(&root_chain);
+                self.operators.get_endpoints(context.operator).set_advertised(&endpoints);
+                self.statuses.record_head_latency(context.operator, now.saturating_sub(context.sent_at));
+                status
+                    .range
+                    .as_ref()
+                    .is_some_and(|range| range.newest.is_some())
+                    .then_some((Reply::Success(Bytes::new()), Some(status)))
+            }
+            RequestKind::Root => {
+                self.process_root_update(context.operator, decode::<RootReply>(body).ok()?.update?);
+                Some((Reply::Success(Bytes::new()), None))
+            }
+            RequestKind::Metadata { matrix, manifest_hash, base } => match decode::<MetadataReply>(body).ok()? {
+                // The chain that names a new signing key may arrive later, with a head.
+                Ok(update) if self.verifier.has_unknown_signer(&update.manifest) => Some((Reply::VersionRefused, None)),
+                Ok(update) => {
+                    self.insert_metadata(*matrix, *manifest_hash, update, base.as_deref())?;
+                    Some((Reply::Success(Bytes::new()), None))
+                }
+                Err(refusal) => Some((refusal.into(), None)),
+            },
+            RequestKind::Query { answer_bytes, .. } => {
+                let QueryReply { status, outcome } = decode(body).ok()?;
+                match outcome {
+                    QueryOutcome::Answer(answer) if answer.len() != *answer_bytes => None,
+                    QueryOutcome::Answer(answer) => Some((Reply::Success(body.slice_ref(answer)), Some(status))),
+                    QueryOutcome::Refused(refusal) => Some((refusal.into(), Some(status))),
+                }
+            }
+        }
+    }
+}
+
+/// The reply to a query omits the newest manifest if it is the one that the query named.
+fn resolve_range(status: ServerStatus, kind: &RequestKind) -> Option<ClaimedRange> {
+    let range = status.range?;
+    let newest = match (range.newest, kind) {
+        (Some(newest), _) => newest,
+        (None, RequestKind::Query { manifest, .. }) => manifest.signed().clone(),
+        (None, _) => return None,
+    };
+    Some(ClaimedRange {
+        oldest_version: range.oldest_version,
+        newest_version: newest.get_claimed_version(),
+        newest,
+        is_feed_stalled: range.is_feed_stalled,
+    })
+}

@@ -1,0 +1,118 @@
+//! How a session follows root documents. No lookup waits for any of it, and none of it depends on a key.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
+use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
+use tpir_protocol::encode;
+use tpir_protocol::root::{RootRequest, RootUpdate, hash_node_key};
+use tpir_table::{MatrixId, RootChain, RootDocument};
+
+use super::config::InvalidConfig;
+use super::manifests::ManifestCache;
+use super::operator_list::Changes;
+use super::request::{Request, RequestKind};
+use super::session::{Session, SessionState};
+use crate::RefusalReason;
+
+/// What a driver needs to authenticate servers.
+#[derive(Clone, Debug)]
+pub struct Trust {
+    /// The newest document that the client knows.
+    pub root: Arc<RootDocument>,
+    /// The operators in use, in order of id.
+    pub operators: Arc<[OperatorDescriptor]>,
+    /// The serial of the document from which `operators` come.
+    pub operators_serial: u64,
+}
+
+impl Trust {
+    pub fn from_config(config: &ClientConfig) -> Result<Self, InvalidConfig> {
+        let root = ManifestCache::new(config)?.get_root();
+        Ok(Self { operators_serial: root.serial, root, operators: config.operators.as_slice().into() })
+    }
+
+    /// `public_key` is the DER-encoded `SubjectPublicKeyInfo` of a server's certificate.
+    pub fn is_key_revoked(&self, public_key: &[u8]) -> bool {
+        self.root.revoked_node_keys.contains(&hash_node_key(public_key))
+    }
+}
+
+impl Session {
+    /// Starts at zero, and rises whenever [`Self::get_trust`] and [`Self::export_root_record`] change.
+    pub fn get_trust_revision(&self) -> u32 {
+        self.lock().trust_revision
+    }
+
+    pub fn get_trust(&self) -> Trust {
+        let SessionState { verifier, operator_list, .. } = &*self.lock();
+        let (operators, operators_serial) = (operator_list.get_operators().clone(), operator_list.get_serial());
+        Trust { root: verifier.get_root(), operators, operators_serial }
+    }
+
+    /// Returns whether the operators have changed in a way that this session does not follow by itself.
+    pub fn is_config_outdated(&self) -> bool {
+        self.lock().operator_list.has_rejected_proposal()
+    }
+}
+
+impl SessionState {
+    /// Moves to the newest document of `chain` if that is a valid successor, and forgets what it rejects.
+    pub(super) fn adopt_chain(&mut self, chain: &RootChain) {
+        if chain.is_empty() || !self.verifier.update_root(chain) {
+            return;
+        }
+        self.trust_revision += 1;
+        self.operator_list.reset_proposal(&self.verifier.get_root());
+        for matrix in [MatrixId::Records, MatrixId::Index] {
+            self.matrices[matrix].previous_choice = None;
+            self.matrices[matrix].cache.retain(|snapshot| self.verifier.is_trusted(&snapshot.manifest));
+        }
+    }
+
+    /// Returns the requests for confirmation of a new list of operators, if any are due.
+    pub(super) fn create_root_requests(&mut self, rng: &mut StdRng, now: Duration) -> Vec<Request> {
+        let operators = self.operator_list.take_due_operators(now);
+        let create_request = |operator| {
+            let body = encode(&RootRequest { serial: self.operator_list.get_serial(), update: None });
+            let round_id = self.allocate_round_id();
+            Request::new(self.create_context(operator, None, round_id, RequestKind::Root, rng, now), body.into())
+        };
+        operators.iter().map(create_request).collect()
+    }
+
+    /// Counts `update` as a confirmation by `operator` if it ends in the newest document.
+    pub(super) fn process_root_update(&mut self, operator: OperatorId, update: RootUpdate) {
+        self.adopt_chain(&update.chain);
+        let root = self.verifier.get_root();
+        if self.operator_list.has_proposal()
+            && self.verifier.verify_chain(&update.chain).as_ref() == Some(&root)
+            && let Some(changes) = self.operator_list.record_confirmation(operator, &root, update.operators)
+        {
+            self.apply_operator_changes(changes);
+        }
+    }
+
+    pub(super) fn apply_operator_changes(&mut self, changes: Changes) {
+        self.trust_revision += 1;
+        for (operator, endpoints) in changes {
+            self.operators.reset_operator(operator, endpoints);
+        }
+    }
+
+    /// Returns `reason`, or the outdated configuration if that can have caused it.
+    pub(super) fn explain_refusal(&mut self, reason: RefusalReason) -> RefusalReason {
+        use RefusalReason::{NoCommonVersion, OutdatedConfig, TimedOut, Unavailable};
+        let lacks_operators = matches!(reason, Unavailable(_) | TimedOut | NoCommonVersion { .. });
+        let is_outdated = lacks_operators && (self.operator_list.has_proposal() || self.has_unknown_signing_key());
+        if is_outdated { OutdatedConfig(reason.into()) } else { reason }
+    }
+
+    /// One of three operators is honest, and its head would have carried any chain that this session can follow.
+    fn has_unknown_signing_key(&mut self) -> bool {
+        let manifests = self.statuses.list_claimed_manifests();
+        manifests.filter(|signed| self.verifier.has_unknown_signer(signed)).count() > MAX_FAULT_COUNT
+    }
+}
