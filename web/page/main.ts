@@ -22,6 +22,7 @@ const REFUSAL_MESSAGES: Record<RefusalCode, MessageName> = {
   no_common_version: "errorNoCommonVersion",
   timed_out: "errorTimedOut",
   floor_storage: "errorFloorStorage",
+  outdated_config: "errorOutdatedConfig",
 };
 
 const config = readMetaJson<ClientConfig>("config");

@@ -19,10 +19,23 @@ export interface ClientConfig {
   operators: OperatorDescriptor[];
 }
 
-/** Keeps the highest version that a client has returned. */
+/** A root document or list of operators that a client has learned. Equal names mean equal bytes. */
+export interface RootRecord {
+  name: string;
+  bytes: Uint8Array;
+}
+
+/**
+ * Keeps the highest version that a client has returned, and its root records. Without the two methods for those, a
+ * restarted client accepts a retired key until an operator tells it otherwise.
+ */
 export interface FloorStore {
   /** Atomically and durably stores the maximum of `version` and the stored version, and returns that maximum. */
   raiseVersion(version: bigint): Promise<bigint>;
+  /** Durably adds `record` to the stored ones. */
+  addRootRecord?(record: RootRecord): Promise<void>;
+  /** Returns all stored records, in any order. */
+  readRootRecords?(): Promise<RootRecord[]>;
 }
 
 export interface ClientOptions {
@@ -74,7 +87,7 @@ export interface SearchResults {
 }
 
 export type RefusalCode =
-  "invalid_key" | "overloaded" | "unavailable" | "unverifiable" | "no_common_version" | "timed_out" | "floor_storage";
+  "invalid_key" | "overloaded" | "unavailable" | "unverifiable" | "no_common_version" | "timed_out" | "floor_storage" | "outdated_config";
 
 /** A lookup that ended without a verified result. */
 export class RefusalError extends Error {

@@ -4,13 +4,15 @@
 // Neither it nor the application can therefore delay a request, a reply to a ping, or the closing of a connection.
 
 import { RpcChannel } from "./rpc.js";
-import type { FloorStore, Progress } from "./types.js";
+import type { FloorStore, Progress, RootRecord } from "./types.js";
 import type { NetworkService } from "./workers/network-service.js";
 import type { WorkerSetup } from "./workers/start.js";
 
 /** The methods that the network worker calls on the application's thread. */
 export interface ApplicationService {
   raiseFloor(clientId: number, version: bigint): Promise<bigint>;
+  addRootRecord(clientId: number, record: RootRecord): Promise<void>;
+  readRootRecords(clientId: number): Promise<RootRecord[]>;
   reportProgress(operationId: number, progress: Progress): void;
 }
 
@@ -36,12 +38,15 @@ export class WorkerPair {
 
   constructor(module: WebAssembly.Module, spawnWorker: SpawnWorker) {
     const [application, decoder] = [new MessageChannel(), new MessageChannel()];
+    const getStore = (clientId: number): FloorStore => {
+      const store = this.floorStores.get(clientId);
+      if (!store) throw new Error(`client ${clientId} has no floorStore`);
+      return store;
+    };
     const service: ApplicationService = {
-      raiseFloor: async (clientId, version) => {
-        const store = this.floorStores.get(clientId);
-        if (!store) throw new Error(`client ${clientId} has no floorStore`);
-        return store.raiseVersion(version);
-      },
+      raiseFloor: async (clientId, version) => getStore(clientId).raiseVersion(version),
+      addRootRecord: async (clientId, record) => getStore(clientId).addRootRecord?.(record),
+      readRootRecords: async (clientId) => getStore(clientId).readRootRecords?.() ?? [],
       reportProgress: (operationId, progress) => this.progressListeners.get(operationId)?.(progress),
     };
     this.network = new RpcChannel(application.port1, service);

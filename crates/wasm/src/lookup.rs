@@ -1,7 +1,7 @@
 //! Bindings of [`tpir_client::sans_io`].
 
-use serde::Serialize;
-use serde_bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use serde_bytes::{ByteBuf, Bytes};
 use tpir_client::sans_io::{self, Floor, LookupOptions, Step};
 use tpir_client::{ClientConfig, EndpointPolicy, MatrixId};
 use wasm_bindgen::prelude::*;
@@ -29,6 +29,13 @@ enum LookupStep<'a> {
     Refused { code: &'a str, message: String },
 }
 
+/// A [`sans_io::RootRecord`].
+#[derive(Serialize, Deserialize)]
+struct RootRecord {
+    name: String,
+    bytes: ByteBuf,
+}
+
 /// The state that one client's lookups share.
 #[wasm_bindgen]
 pub struct Session {
@@ -48,6 +55,40 @@ impl Session {
     #[wasm_bindgen(js_name = raiseFloor)]
     pub fn raise_floor(&self, version: u64) {
         self.floor.raise(version);
+    }
+
+    #[wasm_bindgen(js_name = getTrustRevision)]
+    pub fn get_trust_revision(&self) -> u32 {
+        self.inner.get_trust_revision()
+    }
+
+    #[wasm_bindgen(js_name = exportRootRecord, unchecked_return_type = "{ name: string; bytes: Uint8Array }")]
+    pub fn export_root_record(&self) -> Result<JsValue, JsValue> {
+        let sans_io::RootRecord { name, bytes } = self.inner.export_root_record();
+        convert_to_js(&RootRecord { name, bytes: bytes.into() })
+    }
+
+    #[wasm_bindgen(js_name = importRootRecords)]
+    pub fn import_root_records(
+        &self,
+        #[wasm_bindgen(unchecked_param_type = "{ name: string; bytes: Uint8Array }[]")] records: JsValue,
+    ) -> Result<(), JsValue> {
+        let records: Vec<RootRecord> = serde_wasm_bindgen::from_value(records)?;
+        let convert_record = |RootRecord { name, bytes }| sans_io::RootRecord { name, bytes: bytes.into_vec() };
+        let records = Vec::from_iter(records.into_iter().map(convert_record));
+        Ok(self.inner.import_root_records(&records).map_err(JsError::from)?)
+    }
+
+    /// Returns the CA that now authenticates the operator with id `operator`.
+    #[wasm_bindgen(js_name = getCaCertificatePem)]
+    pub fn get_ca_certificate_pem(&self, operator: u8) -> Option<String> {
+        let trust = self.inner.get_trust();
+        Some(trust.operators.iter().find(|descriptor| descriptor.id.get() == operator)?.ca_certificate_pem.clone())
+    }
+
+    #[wasm_bindgen(js_name = isKeyRevoked)]
+    pub fn is_key_revoked(&self, public_key: &[u8]) -> bool {
+        self.inner.get_trust().is_key_revoked(public_key)
     }
 
     /// `operation` is `"search"`, `"get"`, or absent for both.

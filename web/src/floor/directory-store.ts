@@ -1,12 +1,13 @@
 // The Node.js floor.
 
-import { createHash } from "node:crypto";
-import { mkdir, open, readdir, rm, writeFile } from "node:fs/promises";
+import { createHash, randomUUID } from "node:crypto";
+import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
-import type { FloorStore } from "../types.js";
+import type { FloorStore, RootRecord } from "../types.js";
 
 /** Other names, such as `.DS_Store`, are not floors. */
 const FLOOR_NAME_PATTERN = /^v\d+-/;
+const ROOT_RECORD_NAME_PATTERN = /^[^.].*\.record$/;
 const FORMAT_1_PATTERN = /^v1-(?<tableId>.+)-(?<version>\d+)$/;
 const FORMAT_2_PATTERN = /^v2-(?<tableId>.+)-(?<version>\d+)-[0-9a-f]{8}$/;
 
@@ -15,6 +16,8 @@ const FORMAT_2_PATTERN = /^v2-(?<tableId>.+)-(?<version>\d+)-[0-9a-f]{8}$/;
  * none: a process creates the file of a higher version before it removes those of lower ones.
  *
  * A name ends with a checksum, so a damaged name is an error and never a lower version.
+ *
+ * Each root record is a file in the same directory.
  */
 export class DirectoryFloorStore implements FloorStore {
   readonly #directory: string;
@@ -27,7 +30,7 @@ export class DirectoryFloorStore implements FloorStore {
   }
 
   async raiseVersion(version: bigint): Promise<bigint> {
-    if (await mkdir(this.#directory, { recursive: true, mode: 0o700 })) await syncDirectory(dirname(this.#directory));
+    await this.#createDirectory();
     const storedVersions = await this.#readVersions();
     const floor = findMaximum(version, storedVersions.values());
     if (floor === 0n) return floor;
@@ -43,6 +46,24 @@ export class DirectoryFloorStore implements FloorStore {
       if (storedVersion <= floor && name !== floorName) await rm(join(this.#directory, name), { force: true });
     }
     return findMaximum(floor, currentVersions.values());
+  }
+
+  async addRootRecord({ name, bytes }: RootRecord): Promise<void> {
+    await this.#createDirectory();
+    const temporaryPath = join(this.#directory, `.${randomUUID()}.tmp`);
+    await writeFile(temporaryPath, bytes, { flush: true });
+    await rename(temporaryPath, join(this.#directory, name));
+    await syncDirectory(this.#directory);
+  }
+
+  async readRootRecords(): Promise<RootRecord[]> {
+    await this.#createDirectory();
+    const names = (await readdir(this.#directory)).filter((name) => ROOT_RECORD_NAME_PATTERN.test(name));
+    return Promise.all(names.map(async (name) => ({ name, bytes: await readFile(join(this.#directory, name)) })));
+  }
+
+  async #createDirectory(): Promise<void> {
+    if (await mkdir(this.#directory, { recursive: true, mode: 0o700 })) await syncDirectory(dirname(this.#directory));
   }
 
   /** Returns this table's versions by file name. */

@@ -1,9 +1,10 @@
 // The browser's floor. IndexedDB transactions, unlike localStorage updates, are atomic across tabs.
 
-import type { FloorStore } from "../types.js";
+import type { FloorStore, RootRecord } from "../types.js";
 
 const DATABASE_NAME = "tpir";
 const DATABASE_VERSION = 1;
+/** Holds each floor under its table id, and each root record under `[table id, name]`. */
 const STORE_NAME = "floors";
 
 /**
@@ -18,15 +19,8 @@ export class IndexedDbFloorStore implements FloorStore {
   }
 
   async raiseVersion(version: bigint): Promise<bigint> {
-    let database: IDBDatabase;
-    try {
-      // Browsers close idle connections, for example when the user clears site data, so none is kept.
-      database = await openDatabase();
-    } catch (error) {
-      // Browsers report blocked storage under several names. This one means that a later release stored a floor.
-      if ((error as Error | null)?.name === "VersionError") throw error;
-      return version;
-    }
+    const database = await openDatabaseIfAllowed();
+    if (!database) return version;
     return new Promise<bigint>((resolve, reject) => {
       const transaction = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
       const store = transaction.objectStore(STORE_NAME);
@@ -44,6 +38,39 @@ export class IndexedDbFloorStore implements FloorStore {
         if (floor > storedVersion) store.put(floor, this.#tableId);
       };
     }).finally(() => database.close());
+  }
+
+  async addRootRecord(record: RootRecord): Promise<void> {
+    const database = await openDatabaseIfAllowed();
+    if (!database) return;
+    await new Promise((resolve) => {
+      const transaction = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
+      transaction.oncomplete = transaction.onabort = resolve;
+      transaction.objectStore(STORE_NAME).put(record, [this.#tableId, record.name]);
+    }).finally(() => database.close());
+  }
+
+  async readRootRecords(): Promise<RootRecord[]> {
+    const database = await openDatabaseIfAllowed();
+    if (!database) return [];
+    return new Promise<RootRecord[]>((resolve, reject) => {
+      // An array sorts after every string.
+      const keys = IDBKeyRange.bound([this.#tableId], [this.#tableId, []]);
+      const request = database.transaction(STORE_NAME).objectStore(STORE_NAME).getAll(keys);
+      request.onsuccess = () => resolve(request.result);
+      request.onerror = () => reject(request.error);
+    }).finally(() => database.close());
+  }
+}
+
+/** Browsers close idle connections, for example when the user clears site data, so callers keep none. */
+async function openDatabaseIfAllowed(): Promise<IDBDatabase | undefined> {
+  try {
+    return await openDatabase();
+  } catch (error) {
+    // Browsers report blocked storage under several names. This one means that a later release stored a floor.
+    if ((error as Error | null)?.name === "VersionError") throw error;
+    return undefined;
   }
 }
 

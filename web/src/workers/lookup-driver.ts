@@ -2,6 +2,7 @@
 
 import { type Lookup, type OutgoingRequest, type Preparation, Session, type VersionPin } from "../../wasm/tpir_wasm.js";
 import { type ClientConfig, type FloorStore, type Operation, type RefusalCode, RefusalError } from "../types.js";
+import { StoredState } from "./stored-state.js";
 import { clampTimeout, sleep } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
 
@@ -20,11 +21,10 @@ export type ReportBytes = (byteCount: number) => void;
 export class LookupDriver {
   readonly #session: Session;
   readonly #transport: Transport;
-  readonly #floorStore: FloorStore | null;
+  readonly #storedState: StoredState;
   readonly #timeoutMs: number | undefined;
   /** Lookups, searches, and the requests that outlive them. */
   readonly #pendingTasks = new Set<Promise<unknown>>();
-  readonly #floorLoaded: Promise<void>;
   #lastTaskEndMs: number | undefined;
   #pendingCloseTime: Promise<void> | undefined;
 
@@ -37,10 +37,8 @@ export class LookupDriver {
   ) {
     this.#session = new Session(config, transport.usesBrowserUrls);
     this.#transport = transport;
-    this.#floorStore = createFloorStore();
+    this.#storedState = new StoredState(this.#session, createFloorStore());
     this.#timeoutMs = timeoutMs;
-    // This only avoids an attempt below the stored floor. Each lookup checks the store, and reports its errors.
-    this.#floorLoaded = this.#persistFloor(0n).catch(() => {});
   }
 
   async prepare(operation?: Operation): Promise<void> {
@@ -51,12 +49,12 @@ export class LookupDriver {
 
   /** Returns the verified row of `key`, serialized for the decoder worker. */
   async fetchRow(key: Uint8Array, minVersion: bigint, reportBytes: ReportBytes): Promise<Uint8Array> {
-    await this.#floorLoaded;
+    await this.#storedState.loadState();
     return this.#runLookup(this.#session.startLookup(key, minVersion, this.#timeoutMs, performance.now()), reportBytes);
   }
 
   async fetchPinnedRow(key: Uint8Array, pin: VersionPin, reportBytes: ReportBytes): Promise<Uint8Array> {
-    await this.#floorLoaded;
+    await this.#storedState.loadState();
     return this.#runLookup(this.#session.startPinnedLookup(key, pin, this.#timeoutMs, performance.now()), reportBytes);
   }
 
@@ -96,11 +94,14 @@ export class LookupDriver {
   }
 
   async #runRequest(owner: Lookup | Preparation, request: OutgoingRequest, reportBytes?: ReportBytes): Promise<void> {
-    const body = await sendRequest(this.#transport, request, (byteCount) => {
+    const body = await sendRequest(this.#transport, this.#session, request, (byteCount) => {
       owner.handleProgress(request.requestIndex, performance.now());
       reportBytes?.(byteCount);
     });
     owner.handleReply(request.requestIndex, body, performance.now());
+    // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
+    const saving = this.#storedState.startSavingRootRecord();
+    if (saving) this.trackTask(saving).catch(() => {});
   }
 
   async #runLookup(lookup: Lookup, reportBytes: ReportBytes): Promise<Uint8Array> {
@@ -123,7 +124,7 @@ export class LookupDriver {
             });
             break;
           case "persistFloor":
-            await this.#persistFloor(step.version);
+            await this.#storedState.persistFloor(step.version);
             break;
           case "fetched":
             return step.row;
@@ -133,20 +134,6 @@ export class LookupDriver {
       }
     } finally {
       void this.trackTask(Promise.all(requests).finally(() => lookup.free()));
-    }
-  }
-
-  async #persistFloor(version: bigint): Promise<void> {
-    if (!this.#floorStore) return;
-    try {
-      const floor: unknown = await this.#floorStore.raiseVersion(version);
-      // The bindings would reduce any other value modulo 2^64.
-      if (typeof floor !== "bigint" || floor < version || BigInt.asUintN(64, floor) !== floor) {
-        throw new RangeError(`raiseVersion(${version}) returned ${floor}, expected a 64-bit bigint that is not lower`);
-      }
-      this.#session.raiseFloor(floor);
-    } catch (error) {
-      throw new RefusalError("floor_storage", `cannot persist the version floor: ${error}`);
     }
   }
 }

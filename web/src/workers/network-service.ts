@@ -23,7 +23,7 @@ const RECORD_DELAY_MS = 5;
 const PROGRESS_INTERVAL_MS = 100;
 
 export interface Platform {
-  createTransport(config: ClientConfig): Transport;
+  createTransport(): Transport;
   createFloorStore(config: ClientConfig): FloorStore | null;
 }
 
@@ -51,9 +51,13 @@ export class NetworkService {
     const createFloorStore = (): FloorStore | null => {
       if (floorLocation === "memory") return null;
       if (floorLocation === "platform") return this.#platform.createFloorStore(config);
-      return { raiseVersion: (version) => this.#application.callMethod("raiseFloor", clientId, version) };
+      return {
+        raiseVersion: (version) => this.#application.callMethod("raiseFloor", clientId, version),
+        addRootRecord: (record) => this.#application.callMethod("addRootRecord", clientId, record),
+        readRootRecords: () => this.#application.callMethod("readRootRecords", clientId),
+      };
     };
-    const transport = this.#platform.createTransport(config);
+    const transport = this.#platform.createTransport();
     this.#drivers.set(clientId, new LookupDriver(config, timeoutMs, transport, createFloorStore));
   }
 

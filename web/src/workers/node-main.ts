@@ -7,7 +7,7 @@ import { startWorker, type WorkerSetup } from "./start.js";
 
 parentPort?.once("message", (setup: WorkerSetup) =>
   startWorker(setup, {
-    createTransport: (config) => new Http2Transport(config),
+    createTransport: () => new Http2Transport(),
     createFloorStore: (config) =>
       config.floor_file ? new DirectoryFloorStore(`${config.floor_file}.d`, config.table_id) : null,
   }),

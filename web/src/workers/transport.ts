@@ -10,12 +10,19 @@ export interface OperatorRequest {
   body: Uint8Array<ArrayBuffer>;
 }
 
+/** How to authenticate servers, according to the newest root document that the client knows. */
+export interface Trust {
+  getCaCertificatePem(operator: number): string | undefined;
+  /** `publicKey` is a DER-encoded `SubjectPublicKeyInfo`. */
+  isKeyRevoked(publicKey: Uint8Array): boolean;
+}
+
 export interface Transport {
   /** Whether `endpoint` comes from an operator's `browser_urls` instead of its `endpoints`. */
   readonly usesBrowserUrls: boolean;
 
   /** Posts `request` and yields the chunks of a reply with status 200. Throws on any other outcome. */
-  postRequest(request: OperatorRequest, signal: AbortSignal): AsyncIterable<Uint8Array>;
+  postRequest(request: OperatorRequest, signal: AbortSignal, trust: Trust): AsyncIterable<Uint8Array>;
 
   close?(): void;
 }
@@ -30,6 +37,7 @@ export interface RequestLimits {
 /** Returns the body of the reply, or `undefined` if the request fails or exceeds one of its limits. */
 export async function sendRequest(
   transport: Transport,
+  trust: Trust,
   request: OperatorRequest & RequestLimits,
   handleChunk: (byteCount: number) => void,
 ): Promise<Uint8Array | undefined> {
@@ -41,7 +49,7 @@ export async function sendRequest(
   try {
     const body = new Uint8Array(request.maxReplyBytes);
     let length = 0;
-    for await (const chunk of transport.postRequest(request, controller.signal)) {
+    for await (const chunk of transport.postRequest(request, controller.signal, trust)) {
       if (chunk.length === 0) continue;
       // Throws a RangeError once the reply exceeds maxReplyBytes.
       body.set(chunk, length);

@@ -1,0 +1,75 @@
+// Keeps a session's floor and root records in a store.
+
+import type { Session } from "../../wasm/tpir_wasm.js";
+import { type FloorStore, RefusalError } from "../types.js";
+
+export class StoredState {
+  readonly #session: Session;
+  readonly #store: FloorStore | null;
+  /** Absent after a failure, so that the next lookup tries again. */
+  #loading: Promise<void> | undefined;
+  /** The session's trust revision that is durable once `#saving` resolves. */
+  #savedRevision = 0;
+  #saving: Promise<void> | undefined;
+
+  constructor(session: Session, store: FloorStore | null) {
+    this.#session = session;
+    this.#store = store;
+    // Each lookup reports the error.
+    this.loadState().catch(() => {});
+  }
+
+  /** Resolves once the session knows the stored state. No lookup may start earlier. */
+  loadState(): Promise<void> {
+    this.#loading ??= Promise.all([this.#importRootRecords(), this.#raiseFloor(0n)]).then(
+      () => {},
+      (error) => {
+        this.#loading = undefined;
+        throw createRefusal(error);
+      },
+    );
+    return this.#loading;
+  }
+
+  async persistFloor(version: bigint): Promise<void> {
+    try {
+      await (this.startSavingRootRecord() ?? this.#saving);
+      await this.#raiseFloor(version);
+    } catch (error) {
+      throw createRefusal(error);
+    }
+  }
+
+  /** Returns `undefined` if the session has learned nothing since the last call that did not fail. */
+  startSavingRootRecord(): Promise<void> | undefined {
+    const revision = this.#session.getTrustRevision();
+    if (revision === this.#savedRevision) return undefined;
+    this.#savedRevision = revision;
+    this.#saving = this.#store?.addRootRecord?.(this.#session.exportRootRecord()).catch((error: unknown) => {
+      this.#savedRevision = 0;
+      throw error;
+    });
+    return this.#saving;
+  }
+
+  async #importRootRecords(): Promise<void> {
+    const records = (await this.#store?.readRootRecords?.()) ?? [];
+    const isSaved = this.#session.getTrustRevision() === this.#savedRevision;
+    this.#session.importRootRecords(records);
+    if (isSaved) this.#savedRevision = this.#session.getTrustRevision();
+  }
+
+  async #raiseFloor(version: bigint): Promise<void> {
+    if (!this.#store) return;
+    const floor: unknown = await this.#store.raiseVersion(version);
+    // The bindings would reduce any other value modulo 2^64.
+    if (typeof floor !== "bigint" || floor < version || BigInt.asUintN(64, floor) !== floor) {
+      throw new RangeError(`raiseVersion(${version}) returned ${floor}, expected a 64-bit bigint that is not lower`);
+    }
+    this.#session.raiseFloor(floor);
+  }
+}
+
+function createRefusal(error: unknown): RefusalError {
+  return new RefusalError("floor_storage", `cannot persist the version floor: ${error}`);
+}
