@@ -67,6 +67,15 @@ export class TestCluster {
     return JSON.parse(output).old_layout.record_bytes;
   }
 
+  /** Runs `tpir owner` with the cluster's keys. */
+  async runOwnerCommand(...parameters: string[]): Promise<void> {
+    await runTpir("owner", ...parameters, "--keys", this.getPath("keys/owner"));
+  }
+
+  getPath(relativePath: string): string {
+    return join(this.#clusterDirectory, relativePath);
+  }
+
   async killOperators(...operators: number[]): Promise<void> {
     const output = await runTpir("cluster", "status", "--dir", this.#clusterDirectory, "--json");
     const processes: { operator: number | null; pid: number | null }[] = JSON.parse(output).processes;

@@ -9,6 +9,7 @@ use tpir_protocol::deployment::Deployment;
 use tpir_protocol::encode;
 use tpir_protocol::replication::{HEAD_PATH, HeadRequest};
 use tpir_table::{ManifestSigner, TableError};
+use tpir_testing::files::copy_directory;
 use tpir_testing::{fetch_metric, wait_until};
 
 use crate::fixture::{Fixture, get_metrics_address};
@@ -70,6 +71,47 @@ fn signing_and_root_keys_rotate_under_load_without_a_refusal() {
 }
 
 #[test]
+fn mirrors_that_hold_forged_versions_return_to_the_publishers_table() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let last_version = fixture.put_value("dosage", b"genuine");
+    let processes = fixture.list_processes();
+    let publishers = || processes.iter().filter(|process| process.role == Role::Publisher);
+    let get_copy_path = |name: &str| fixture.get_path(&format!("{name}-genuine"));
+    // The replicas' directories stand in for the thief, and their copies for the real publishers.
+    fixture.stop_processes(Signal::TERM, |process| process.role == Role::Publisher);
+    publishers().for_each(|publisher| copy_directory(&publisher.directory, &get_copy_path(&publisher.name)));
+    for _ in 0..3 {
+        fixture.start_cluster("");
+        assert_eq!(fixture.get_value("dosage", fixture.put_value("dosage", b"forged")), b"forged");
+        fixture.stop_processes(Signal::KILL, |process| process.role == Role::Publisher);
+    }
+    fixture.run_command("cluster down --dir .");
+
+    fixture.run_command("owner rotate-signing-key --keys keys/owner");
+    fixture.run_command(&format!("owner retire-signing-keys --keys keys/owner --last-version {last_version}"));
+    for process in &processes {
+        let directory = &process.directory;
+        if process.role == Role::Publisher {
+            fs::remove_dir_all(directory).unwrap();
+            fs::rename(get_copy_path(&process.name), directory).unwrap();
+            fs::copy(fixture.get_path("keys/owner/signing.key"), directory.join("signing.key")).unwrap();
+        } else if process.role == Role::Mirror {
+            fs::remove_dir_all(directory.join("data")).unwrap();
+            fs::remove_file(directory.join("data.high-water-mark")).unwrap();
+            fixture.run_command(&format!("node init mirror --config {}/config.toml", process.name));
+        }
+        fs::copy(fixture.get_path("keys/owner/deployment.toml"), directory.join("deployment.toml")).unwrap();
+    }
+    fs::copy(fixture.get_path("keys/owner/client.toml"), fixture.get_path("client.toml")).unwrap();
+    fixture.start_cluster("");
+    let version = fixture.put_value("other", b"");
+    // The forged versions have raised this reader's floor above the genuine table.
+    fixture.assert_exit_code("get dosage --config client.toml --timeout 1", 3);
+    fs::remove_file(fixture.get_path("client.floor")).unwrap();
+    assert_eq!(fixture.get_value("dosage", version), b"genuine");
+}
+
+#[test]
 fn a_key_is_not_retired_while_an_operator_serves_its_version() {
     let fixture = Fixture::with_synthetic_cluster("");
     fixture.assert_usage_error("owner retire-signing-keys --keys keys/owner --last-version 9", "rotate-signing-key");
@@ -127,7 +169,7 @@ fn an_editor_sends_no_token_to_a_revoked_publisher() {
 #[test]
 fn a_stale_copy_of_the_key_directory_can_neither_seem_published_nor_undo_a_revocation() {
     let fixture = Fixture::with_synthetic_cluster("");
-    tpir_testing::files::copy_directory(&fixture.get_path("keys/owner"), &fixture.get_path("stale"));
+    copy_directory(&fixture.get_path("keys/owner"), &fixture.get_path("stale"));
     fixture.run_command("node renew --dir mirror-1 --keys keys/operator-1");
     fixture.find_process("mirror-1").send_signal(Signal::HUP).unwrap();
     fixture.run_command("owner revoke-certificate --keys keys/owner mirror-1/previous.crt");

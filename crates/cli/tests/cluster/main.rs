@@ -16,6 +16,7 @@ mod privacy;
 mod probe;
 mod recovery;
 mod relayout;
+mod root_readers;
 mod runbook;
 mod scan;
 mod scan_client;

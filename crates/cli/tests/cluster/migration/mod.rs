@@ -4,6 +4,7 @@
 //! log, are two edits behind. publisher-0 and mirror 7 are backups from an earlier epoch.
 
 mod local_cluster;
+mod offline_root;
 mod power_loss;
 mod real_deployment;
 
