@@ -63,6 +63,8 @@ pub struct OperatorReport {
 pub struct EndpointReport {
     pub address: String,
     pub version: Option<u64>,
+    /// The serial of its newest root document.
+    pub root_serial: Option<u64>,
     /// Of its slowest reply.
     pub latency_ms: Option<u64>,
     /// Zero if no reader's quorum included the endpoint, which then has not been checked for lies.

@@ -11,6 +11,7 @@ use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{
     HEAD_PATH, HeadReply, HeadRequest, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES,
 };
+use tpir_table::RootDocument;
 
 use crate::{EndpointReport, Fault, OperatorReport, Probe, Report};
 
@@ -18,6 +19,12 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A version normally reaches every scan server within a fraction of this time.
 const MAX_LAG: Duration = Duration::from_secs(2);
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+struct Head {
+    version: u64,
+    root_serial: u64,
+    advertised: Vec<String>,
+}
 
 impl Probe {
     /// Returns a report with the head of every configured and advertised endpoint.
@@ -34,8 +41,8 @@ impl Probe {
             let mut endpoint = EndpointReport { address: address.clone(), ..EndpointReport::default() };
             let started_at = Instant::now();
             match self.fetch_head(transport, operator.id, address).await {
-                Ok((version, advertised)) => {
-                    endpoint.version = Some(version);
+                Ok(Head { version, root_serial, advertised }) => {
+                    (endpoint.version, endpoint.root_serial) = (Some(version), Some(root_serial));
                     endpoint.record_latency(started_at.elapsed());
                     (endpoint, advertised)
                 }
@@ -77,8 +84,10 @@ impl Probe {
                     return endpoint.add_fault(Fault::Lagging, evidence);
                 }
                 sleep(LAG_POLL_INTERVAL).await;
-                version =
-                    self.fetch_head(&*transport, operator, &endpoint.address).await.map_or(version, |head| head.0);
+                version = self
+                    .fetch_head(&*transport, operator, &endpoint.address)
+                    .await
+                    .map_or(version, |head| head.version);
             }
         };
         let checks = report.operators.iter_mut().flat_map(|OperatorReport { id, endpoints, .. }| {
@@ -87,22 +96,21 @@ impl Probe {
         join_all(checks).await;
     }
 
-    /// Returns the endpoint's newest version, and the addresses that it advertises.
-    async fn fetch_head(
-        &self,
-        transport: &dyn Transport,
-        operator: OperatorId,
-        address: &str,
-    ) -> Result<(u64, Vec<String>)> {
-        let body = tpir_protocol::encode(&HeadRequest { root_serial: self.verifier.get_root().serial });
+    async fn fetch_head(&self, transport: &dyn Transport, operator: OperatorId, address: &str) -> Result<Head> {
+        // Serial zero makes the endpoint show its own chain, however old.
+        let body = tpir_protocol::encode(&HeadRequest { root_serial: 0 });
         let request = transport.post(operator, address, HEAD_PATH, body.into(), MAX_HEAD_REPLY_BYTES);
         let body = timeout(HEAD_TIMEOUT, request).await.with_context(|| format!("no reply from {address}"))??;
         let HeadReply { status, root_chain, endpoints } = tpir_protocol::decode(&body)?;
-        self.verifier.update_root(&root_chain).with_context(|| format!("{address} sent a bad root chain"))?;
+        let first_root = RootDocument::from_single_key(self.config.table_id, self.config.publisher_key);
+        let root = self.verifier.update_root(&root_chain).and_then(|_| first_root.verify_successor(&root_chain));
+        let root_serial =
+            root.with_context(|| format!("{address} sent a bad root chain"))?.map_or(0, |root| root.serial);
         let range = status.range.with_context(|| format!("{address} is loading, has no lease or lacks a shard"))?;
         let manifest = range.newest.with_context(|| format!("{address} sent no manifest"))?;
         let manifest = self.verifier.verify(&manifest).with_context(|| format!("{address} sent a bad manifest"))?;
-        Ok((manifest.version, endpoints.into_iter().map(|endpoint| endpoint.address).collect()))
+        let advertised = endpoints.into_iter().map(|endpoint| endpoint.address).collect();
+        Ok(Head { version: manifest.version, root_serial, advertised })
     }
 }
 

@@ -143,6 +143,7 @@ fn print_report(report: &Report) -> Result<()> {
             format!("{serving_count}/{} serving", serving_count + operator.errors.len()),
             format_optional(operator.version),
             format_optional(operator.lag),
+            format_optional(operator.endpoints.iter().filter_map(|endpoint| endpoint.root_serial).min()),
             format_optional(
                 operator
                     .endpoints
@@ -160,10 +161,11 @@ fn print_report(report: &Report) -> Result<()> {
             format_optional(publisher.status.map(describe_replica)),
             format_optional(publisher.status.and_then(|status| status.version)),
             "-".into(),
+            "-".into(),
             format_optional(publisher.error.as_ref()),
         ]
     });
-    print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "FAULT"], operator_rows.chain(publisher_rows))?;
+    print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "ROOT", "FAULT"], operator_rows.chain(publisher_rows))?;
     writeln!(stdout())?;
     for operator in &report.lookups.operators {
         for endpoint in &operator.endpoints {

@@ -61,7 +61,8 @@ fn signing_and_root_keys_rotate_under_load_without_a_refusal() {
     fixture.stop_processes(Signal::KILL, |_| true);
     fixture.start_cluster("");
     assert_eq!(fixture.get_value("rotated", fixture.put_value("other", b"")), b"value");
-    fixture.run_command("status --config client.toml");
+    let status = fixture.run_json_command("status --config client.toml");
+    assert_eq!(status["operators"][0]["endpoints"][0]["root_serial"], 4, "{status}");
     fixture.write_file("client.toml", fixture.read_file("keys/owner/client.toml"));
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let manifest = runtime.block_on(async { ScanClient::new(&fixture).fetch_snapshot(1).await.manifest });
