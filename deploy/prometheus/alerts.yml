@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: A certificate expires within 14 days.
 
+      - alert: TpirRootDocumentOutdated
+        expr: tpir_root_serial < scalar(max(tpir_root_serial))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Another node holds a newer root document.
+
       - alert: TpirConnectionsRejected
         expr: rate(tpir_connections_rejected_total[5m]) > 0
         for: 5m

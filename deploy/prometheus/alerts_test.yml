@@ -263,3 +263,15 @@ tests:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
               summary: The probe has completed no round for 10 minutes.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_root_serial{instance="faulty"}', values: "1+0x20" }
+      - { series: 'tpir_root_serial{instance="healthy"}', values: "1+0x5 2+0x14" }
+    alert_rule_test:
+      - alertname: TpirRootDocumentOutdated
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: Another node holds a newer root document.
