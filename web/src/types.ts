@@ -87,7 +87,14 @@ export interface SearchResults {
 }
 
 export type RefusalCode =
-  "invalid_key" | "overloaded" | "unavailable" | "unverifiable" | "no_common_version" | "timed_out" | "floor_storage" | "outdated_config";
+  | "invalid_key"
+  | "overloaded"
+  | "unavailable"
+  | "unverifiable"
+  | "no_common_version"
+  | "timed_out"
+  | "floor_storage"
+  | "outdated_config";
 
 /** A lookup that ended without a verified result. */
 export class RefusalError extends Error {

@@ -101,12 +101,13 @@ describe("an outdated page", () => {
           assert.match(await reader.getText("[role=alert]"), pattern);
         };
         await assertAlert(/out of date/);
-        // The next visit reads the record, which is evident once it is damaged.
+        // A damaged record beside the stored one shows that the next visit reads them.
         await reader.waitUntil(`new Promise((resolve) => {
           indexedDB.open("tpir").onsuccess = ({ target: { result: database } }) => {
             const store = database.transaction("floors", "readwrite").objectStore("floors");
             const request = store.openCursor(IDBKeyRange.lowerBound([]));
-            request.onsuccess = () => request.result?.update({ ...request.result.value, bytes: new Uint8Array(40) });
+            request.onsuccess = () => request.result &&
+              store.put({ name: "other", bytes: new Uint8Array(40) }, [request.result.key[0], "other"]);
             store.transaction.oncomplete = () => resolve(request.result !== null);
           };
         })`);

@@ -25,7 +25,7 @@ let config: ClientConfig;
 function startServices(context: TestContext, decoder = new DecoderService()) {
   const [applicationChannel, decoderChannel] = [new MessageChannel(), new MessageChannel()];
   const record = { queryTimes: [] as number[], lastReplyTime: 0, closeTime: 0 };
-  const transport = new Http2Transport(config);
+  const transport = new Http2Transport();
   const platform = {
     createFloorStore: () => null,
     createTransport: () => ({
