@@ -59,10 +59,15 @@ impl Session {
     /// A chain that does not continue this configuration's is ignored, as are the operators that another configuration
     /// adopted. A new configuration therefore overrides whatever a stolen root key has signed.
     pub fn import_root_records(&self, records: &[RootRecord]) -> Result<(), DamagedRootRecord> {
-        let mut contents = records.iter().map(RootRecord::parse_content).collect::<Result<Vec<_>, _>>()?;
         let state = &mut *self.lock();
-        contents.sort_by_cached_key(|(_, chain, _)| state.verifier.verify_chain(chain).map(|document| document.serial));
-        for (config_hash, chain, adoption) in contents {
+        let mut contents: Vec<(u64, Content)> = Vec::new();
+        for record in records {
+            let content = record.parse_content()?;
+            let serial = state.verifier.verify_chain(&content.1).map_or(0, |document| document.serial);
+            // Oldest first, so that each change of root key applies before a rival chain that ignores it.
+            contents.insert(contents.partition_point(|&(other, _)| other <= serial), (serial, content));
+        }
+        for (_, (config_hash, chain, adoption)) in contents {
             state.adopt_chain(&chain);
             if config_hash == state.operator_list.compute_config_hash()
                 && let Some((serial, replaced, signed_operators)) = adoption
