@@ -37,7 +37,8 @@ preemption by the host's optimising compiler: five runs without it took 0.4 to 0
 therefore remain a margin that a saturated device can exceed. A longer delay for the first lookup was rejected, because
 the first *present* key may come later.
 
-Read but not measured: neither the 5 ms nor the native client's 1 ms grows with the table's value limit.
+Read but not measured: neither the 5 ms nor the native client's 1 ms grew with the table's value limit. Both now add 1 ms
+for each 50 KB of row width and value limit. That rate is an assumption about a slow phone.
 
 ## Tests
 

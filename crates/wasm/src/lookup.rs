@@ -15,7 +15,7 @@ export type LookupStep =
   | { kind: "send"; request: OutgoingRequest }
   | { kind: "wait"; untilMs: number }
   | { kind: "persistFloor"; version: bigint }
-  | { kind: "fetched"; row: Uint8Array }
+  | { kind: "fetched"; row: Uint8Array; decodingDelayMs: number }
   | { kind: "refused"; code: string; message: string };
 "#;
 
@@ -25,7 +25,7 @@ enum LookupStep<'a> {
     Send { request: OutgoingRequest },
     Wait { until_ms: f64 },
     PersistFloor { version: u64 },
-    Fetched { row: &'a Bytes },
+    Fetched { row: &'a Bytes, decoding_delay_ms: u32 },
     Refused { code: &'a str, message: String },
 }
 
@@ -178,7 +178,10 @@ impl Lookup {
             Step::Send(request) => convert_to_js(&LookupStep::Send { request: self.requests.add_request(request) }),
             Step::WaitUntil(time) => convert_to_js(&LookupStep::Wait { until_ms: time.as_secs_f64() * 1000.0 }),
             Step::PersistFloor(version) => convert_to_js(&LookupStep::PersistFloor { version }),
-            Step::Done(Ok(row)) => convert_to_js(&LookupStep::Fetched { row: Bytes::new(&row.to_bytes()) }),
+            Step::Done(Ok(row)) => convert_to_js(&LookupStep::Fetched {
+                row: Bytes::new(&row.to_bytes()),
+                decoding_delay_ms: row.compute_decoding_delay().as_millis() as u32,
+            }),
             Step::Done(Err(refusal)) => {
                 convert_to_js(&LookupStep::Refused { code: refusal.reason.get_code(), message: refusal.to_string() })
             }

@@ -25,6 +25,7 @@ export class LookupDriver {
   readonly #timeoutMs: number | undefined;
   /** Lookups, searches, and the requests that outlive them. */
   readonly #pendingTasks = new Set<Promise<unknown>>();
+  #decodingDelayMs = 0;
   #lastTaskEndMs: number | undefined;
   #pendingCloseTime: Promise<void> | undefined;
 
@@ -56,6 +57,11 @@ export class LookupDriver {
   async fetchPinnedRow(key: Uint8Array, pin: VersionPin, reportBytes: ReportBytes): Promise<Uint8Array> {
     await this.#storedState.loadState();
     return this.#runLookup(this.#session.startPinnedLookup(key, pin, this.#timeoutMs, performance.now()), reportBytes);
+  }
+
+  /** The longest that the sizes of any row so far call for. A delay that shrank could reorder results. */
+  get decodingDelayMs(): number {
+    return this.#decodingDelayMs;
   }
 
   trackTask<T>(task: Promise<T>): Promise<T> {
@@ -127,6 +133,7 @@ export class LookupDriver {
             await this.#storedState.persistFloor(step.version);
             break;
           case "fetched":
+            this.#decodingDelayMs = Math.max(this.#decodingDelayMs, step.decodingDelayMs);
             return step.row;
           case "refused":
             throw new RefusalError(step.code as RefusalCode, step.message);

@@ -18,7 +18,7 @@ import type { DecoderService } from "./decoder-service.js";
 import { LookupDriver, type ReportBytes } from "./lookup-driver.js";
 import type { Transport } from "./transport.js";
 
-/** Hides the decoding of one record, which takes microseconds after `prepareDecoder`. */
+/** Hides the decoding of one small record, which takes microseconds after `prepareDecoder`. */
 const RECORD_DELAY_MS = 5;
 const PROGRESS_INTERVAL_MS = 100;
 
@@ -101,7 +101,7 @@ export class NetworkService {
     const preparation = this.#decoderPreparations.get(driver) ?? this.#decoder.callMethod("prepareDecoder", row);
     this.#decoderPreparations.set(driver, preparation);
     await preparation;
-    return this.#decoder.callMethodWithDelay(RECORD_DELAY_MS, "decodeRecord", row);
+    return this.#decoder.callMethodWithDelay(RECORD_DELAY_MS + driver.decodingDelayMs, "decodeRecord", row);
   }
 
   /** Restarts the search whenever its version expires. The pin bounds the restarts. */

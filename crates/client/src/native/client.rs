@@ -17,7 +17,7 @@ use super::{ClientError, ClientFactory, ClientOptions, Transport};
 use crate::sans_io::{Event, Floor, Lookup, LookupOptions, Request, Session, Step};
 use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason};
 
-/// [`Client::get`] returns this long after the row has verified. Finding a key in a row takes microseconds.
+/// [`Client::get`] returns this long after the row has verified, plus [`FetchedRow::compute_decoding_delay`].
 const FIND_RECORD_DELAY: Duration = Duration::from_millis(1);
 /// Progress is first checked after this long, and then at intervals of an eighth of the request's age.
 const FIRST_PROGRESS_CHECK_DELAY: Duration = Duration::from_millis(160);
@@ -103,7 +103,7 @@ impl Client {
 
     /// Privately fetches the record with `key`. Requests already sent complete even if the future is dropped.
     ///
-    /// It parses the row on another thread and returns after a fixed delay, so the time of the caller's next request
+    /// It parses the row on another thread and returns after a delay that is the same for every key, so the time of the caller's next request
     /// or close does not show how long that took.
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Outcome, Refusal> {
         self.get_with_min_version(key, 0).await
@@ -117,7 +117,8 @@ impl Client {
             let version = row.version();
             // Concurrent lookups at higher versions hold their results meanwhile, so a repetition is rare.
             let _registration = self.floor.register_lookup(version);
-            let result = run_off_thread(FIND_RECORD_DELAY, move || row.find_record()).await;
+            let delay = FIND_RECORD_DELAY + row.compute_decoding_delay();
+            let result = run_off_thread(delay, move || row.find_record()).await;
             if self.floor.get() <= version {
                 return result;
             }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::fmt;
+use std::time::Duration;
 
 use serde_bytes::Bytes;
 use tpir_protocol::{decode, encode};
@@ -11,6 +12,9 @@ use crate::{Outcome, Refusal, RefusalReason};
 
 /// The lookup of this key sends no query. Its record's value is the public page of the index matrix.
 pub const PUBLIC_PAGE_KEY: [u8; 1] = [INDEX_KEY_PREFIX];
+
+/// The assumed rate at which a slow phone parses a row and decompresses a record: 50 MB/s.
+const DECODED_BYTES_PER_MILLISECOND: u64 = 50_000;
 
 /// One Zstandard block that repeats a zero byte 31 times, which is an untitled record under any dictionary.
 const SAMPLE_RECORD: StoredRecordRef = StoredRecordRef { key: b"sample", saved_bytes: 27, payload: &[0xFB, 0, 0, 0] };
@@ -22,6 +26,7 @@ const SAMPLE_RECORD: StoredRecordRef = StoredRecordRef { key: b"sample", saved_b
 pub struct FetchedRow {
     pub(super) version: u64,
     pub(super) attempt_count: u32,
+    pub(super) max_value_bytes: u32,
     pub(super) key: Vec<u8>,
     pub(super) content: Content,
 }
@@ -32,8 +37,8 @@ pub(super) enum Content {
     PublicPage(Blob),
 }
 
-/// The version, attempt count and key, then a row with its dictionary or else a public page.
-type Encoding<'a> = (u64, u32, &'a Bytes, Result<(&'a Bytes, Dictionary), Blob>);
+/// The version, attempt count, value limit and key, then a row with its dictionary or else a public page.
+type Encoding<'a> = (u64, u32, u32, &'a Bytes, Result<(&'a Bytes, Dictionary), Blob>);
 
 impl FetchedRow {
     pub fn version(&self) -> u64 {
@@ -45,12 +50,20 @@ impl FetchedRow {
         self.attempt_count
     }
 
+    /// Returns how long a driver waits, besides its fixed margin, to hide the duration of [`Self::find_record`].
+    /// It depends only on the table's row width and value limit.
+    pub fn compute_decoding_delay(&self) -> Duration {
+        let Content::Row(row, _) = &self.content else { return Duration::ZERO };
+        let byte_count = row.as_bytes().len() as u64 + u64::from(self.max_value_bytes);
+        Duration::from_millis(byte_count / DECODED_BYTES_PER_MILLISECOND)
+    }
+
     /// Finds the requested key in the row and decompresses its record. The running time depends on the key, so do not
     /// call this on a thread that serves connections, and let no request or close wait for it.
     ///
     /// An error means that the publisher signed a malformed row. Do not retry: only that row's keys fail.
     pub fn find_record(self) -> Result<Outcome, Refusal> {
-        let Self { version, attempt_count, key, content } = self;
+        let Self { version, attempt_count, key, content, .. } = self;
         let record = match content {
             Content::Row(row, dictionary) => row.find_record(&key, &dictionary),
             Content::PublicPage(page) => page.unpack().map(|page| (!page.is_empty()).then(|| Record::new(key, page))),
@@ -75,19 +88,19 @@ impl FetchedRow {
             Content::Row(row, dictionary) => Ok((Bytes::new(row.as_bytes()), dictionary.clone())),
             Content::PublicPage(page) => Err(page.clone()),
         };
-        encode::<Encoding>(&(self.version, self.attempt_count, Bytes::new(&self.key), content))
+        encode::<Encoding>(&(self.version, self.attempt_count, self.max_value_bytes, Bytes::new(&self.key), content))
     }
 
     /// Restores the output of [`Self::to_bytes`]. It does not verify the row again, so `bytes` must be trusted.
     ///
     /// It unpacks the dictionary unless this thread's previous row had the same, in a time independent of the key.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (version, attempt_count, key, content) = decode::<Encoding>(bytes).ok()?;
+        let (version, attempt_count, max_value_bytes, key, content) = decode::<Encoding>(bytes).ok()?;
         let content = match content {
             Ok((row, dictionary)) => Content::Row(VerifiedRow::from_trusted_bytes(row)?, load_dictionary(dictionary)),
             Err(page) => Content::PublicPage(page),
         };
-        Some(Self { version, attempt_count, key: key.to_vec(), content })
+        Some(Self { version, attempt_count, max_value_bytes, key: key.to_vec(), content })
     }
 }
 

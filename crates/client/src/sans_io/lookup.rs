@@ -297,8 +297,13 @@ impl Lookup {
         }
         self.register_version(manifest.version);
         self.accepted_manifest = Some(manifest.clone());
-        let row =
-            FetchedRow { version: manifest.version, attempt_count: self.attempt_count, key: self.key.clone(), content };
+        let row = FetchedRow {
+            version: manifest.version,
+            attempt_count: self.attempt_count,
+            max_value_bytes: manifest.max_value_bytes,
+            key: self.key.clone(),
+            content,
+        };
         Phase::Holding { row, until: self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR)) }
     }
 

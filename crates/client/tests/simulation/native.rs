@@ -13,6 +13,7 @@ use tpir_protocol::lookup::QUERY_PATH;
 
 use crate::driver::{Response, SentRequest};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
+use crate::table::Table;
 use crate::transport::SimulatedTransport;
 
 fn create_client(transport: Arc<SimulatedTransport>, floor_file: Option<&Path>) -> Client {
@@ -35,6 +36,19 @@ async fn lookups_beyond_the_bound_wait_without_traffic_until_their_timeout() {
             .all(|result| result.as_ref().is_err_and(|refusal| refusal.reason == RefusalReason::TimedOut))
     );
     assert_eq!(transport.count_requests(QUERY_PATH), 6 * 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn delay_after_the_last_answer_follows_the_value_limit_and_not_the_key() {
+    for (table, expected_delay_ms) in [(Table::Untitled, 1), (Table::WithHighValueLimit, 21)] {
+        for key in ["key-7", "absent"] {
+            let transport =
+                SimulatedTransport::new(move |request| Server { table, ..Server::default() }.handle_request(request));
+            create_client(transport.clone(), None).get(key).await.unwrap();
+            let expected = ROUND_TRIP + QUERY_LATENCY + Duration::from_millis(expected_delay_ms);
+            assert_eq!(transport.get_age(), expected, "{key}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

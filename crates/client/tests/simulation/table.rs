@@ -12,9 +12,9 @@ use tpir_protocol::lookup::{QueryKind, QueryRequest};
 use tpir_search::{IndexBuilder, VocabularyTrainer};
 use tpir_table::synthetic::{generate_key, generate_value, parse_key};
 use tpir_table::{
-    Blob, DEFAULT_MAX_VALUE_BYTES, Dictionary, Directory, Geometry, LEVELS_PER_TIER, LayoutId, Manifest,
-    ManifestSigner, MatrixManifest, MatrixMetadata, MatrixState, OPEN_SEPARATOR, PerMatrix, Record, SigningKey,
-    StoredRecord, TIER_COUNT, TableId, VerifiedManifest, encode_row, hash_row,
+    Blob, DEFAULT_MAX_VALUE_BYTES, Dictionary, Directory, Geometry, LEVELS_PER_TIER, LayoutId, MAX_VALUE_BYTES,
+    Manifest, ManifestSigner, MatrixManifest, MatrixMetadata, MatrixState, OPEN_SEPARATOR, PerMatrix, Record,
+    SigningKey, StoredRecord, TIER_COUNT, TableId, VerifiedManifest, encode_row, hash_row,
 };
 
 pub const GEOMETRY: Geometry = Geometry { group_count: 64, row_block_count: 10 };
@@ -36,12 +36,14 @@ pub enum Table {
     Titled,
     /// Every tenth row of the index is signed but does not parse.
     TitledWithMalformedRow,
+    /// Permits the largest values, and holds none.
+    WithHighValueLimit,
 }
 
 impl Table {
     pub fn get_version(self, version: u64) -> &'static Version {
-        static VERSIONS: [[OnceLock<Version>; MAX_VERSION_COUNT]; 3] =
-            [const { [const { OnceLock::new() }; MAX_VERSION_COUNT] }; 3];
+        static VERSIONS: [[OnceLock<Version>; MAX_VERSION_COUNT]; 4] =
+            [const { [const { OnceLock::new() }; MAX_VERSION_COUNT] }; 4];
         VERSIONS[self as usize][version as usize].get_or_init(|| build_version(self, version))
     }
 }
@@ -161,7 +163,8 @@ fn build_version(table: Table, version: u64) -> Version {
     let public_page = Blob::pack(&public_page).unwrap();
     let (index_manifest, index) = build_matrix(index_geometry, create_metadata(public_page), index_rows);
     let matrices = PerMatrix { records: records_manifest, index: index_manifest };
-    let genesis = Manifest::create_genesis(TABLE_ID, LayoutId([4; 16]), DEFAULT_MAX_VALUE_BYTES, matrices);
+    let max_value_bytes = if table == Table::WithHighValueLimit { MAX_VALUE_BYTES } else { DEFAULT_MAX_VALUE_BYTES };
+    let genesis = Manifest::create_genesis(TABLE_ID, LayoutId([4; 16]), max_value_bytes, matrices);
     Version { manifest: SIGNER.sign(Manifest { version, ..genesis }).unwrap(), matrices: PerMatrix { records, index } }
 }
 
