@@ -26,7 +26,7 @@ version of 167 edits takes 25 to 62 ms of its 200, so pipelining was not built.
 The token cache briefly let a revoked editor repeat an old request and get its version, because the retry was looked up
 before the credential. Nothing was applied. A test caught it.
 
-`docs/publisher.md` has the resulting figures.
+`docs/replication.md` has the resulting figures.
 
 ## Left as it is
 

@@ -1,4 +1,4 @@
-//! The JSON messages with which an editor reads the history and reverts an import. See `docs/history.md`.
+//! The JSON messages with which an editor reads the history and reverts an import. See `docs/editing.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! The JSON messages with which an editor starts and follows a relayout. See `docs/relayout.md`.
+//! The JSON messages with which an editor starts and follows a relayout. See `docs/editing.md`.
 
 use serde::{Deserialize, Serialize};
 use tpir_table::{Geometry, LayoutId, PerMatrix};

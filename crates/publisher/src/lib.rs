@@ -1,4 +1,4 @@
-//! The publisher: a Raft group that orders edits into signed versions. See `docs/publisher.md`.
+//! The publisher: a Raft group that orders edits into signed versions. See `docs/replication.md`.
 
 mod api;
 mod build;

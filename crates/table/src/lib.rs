@@ -1,6 +1,6 @@
 //! The table's data formats: records, rows, key directories, Merkle trees, manifests and versions.
 //!
-//! This crate performs no I/O and builds for WebAssembly. `docs/formats.md` specifies the byte layouts.
+//! This crate performs no I/O and builds for WebAssembly. `docs/protocol.md` specifies the byte layouts.
 
 mod blob;
 mod compression;

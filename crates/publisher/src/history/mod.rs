@@ -1,4 +1,4 @@
-//! The history of edits. See `docs/history.md`.
+//! The history of edits. See `docs/editing.md`.
 //!
 //! The leader records a [`HistoryBatch`] for each version. It travels in the version's Raft entry, so it is committed
 //! with the version and never reaches an operator. A batch names a range of the table's edit requests, which the

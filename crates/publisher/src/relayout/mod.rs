@@ -1,4 +1,4 @@
-//! Moving the live table to a new layout. See `docs/relayout.md`.
+//! Moving the live table to a new layout. See `docs/editing.md`.
 //!
 //! The leader builds a draft from one version, waits until the other nodes have loaded it, pauses the sequencer, and
 //! commits one version that applies the edits since then to the draft. Until that commit, nothing depends on the job,
