@@ -55,3 +55,38 @@ device; see `search-tree.md`.
 
 On an empty cache with 4 jobs, `web/build.sh` took 310 s, of which 225 s was `cargo install wasm-bindgen-cli`. A
 20-line program over the `wasm-bindgen-cli-support` library compiles in 33 s and writes identical files.
+
+## Zstandard
+
+The C library compiles with clang, and the linker drops the encoder. With zstd's default decoder the module was 177 KB
+gzipped. Its `thin` feature and the ranked search, added together, left it at 177 KB. The package is 207 KB.
+
+## A first visit on a phone
+
+Chromium's throttling has no handshakes and no slow start, so `npm run measure` now puts a TCP proxy with both in front
+of the operators. It drops no packets. Table: 2M x 4 KB of text with about 8 titled edits a second, TLS, release servers on
+the same host at a load average of 55 to 440. The reader types for 4 s and chooses for 4 s. Both clients ran at the same
+time, 20 visits each. Milliseconds, median / p95:
+
+| | 1.6 Mbit/s, 150 ms: before | After | 12 Mbit/s, 50 ms: before | After |
+|---|---|---|---|---|
+| Submit to results | 1,431 / 1,517 | 1,112 / 1,381 | 514 / 1,006 | 496 / 698 |
+| Tap to guide | 1,339 / 1,540 | 1,185 / 1,270 | 397 / 513 | 299 / 476 |
+| Visit, KB | 497 / 497 | 485 / 491 | 497 / 498 | 485 / 486 |
+| Cold lookup, from the first packet (284 KB) | 2,029 / 2,263 | 2,028 / 2,201 | 625 / 845 | 587 / 801 |
+| Search submitted before the script has loaded | 1,948 / 2,251 | 2,023 / 2,601 | 654 / 1,091 | 650 / 1,090 |
+
+The changes touch neither of the last two rows, so those show the noise. They were measured together, but each acts on
+another row:
+
+- **A search uses the version of its cached metadata**, if three operators had nothing newer within 20 s. That saves the
+  head round and the diff, two round trips of the first row. With the 30 s lease, results are at most 50 s old. Records
+  keep the limit of 3 s, so that a lookup after an edit is no staler.
+- **An idle client asks for the diff together with the heads**: one round trip of the second row.
+- **The page fetches the records' metadata after the search**, not on load. It then cannot delay a search that is
+  submitted in the first second, which this benchmark does not cover, and its later diff is smaller. The network worker
+  starts it before ranking; a call from the page would show how long the results took to arrive and render.
+
+The cold lookup misses 0.55 s on the fast link. By calculation, its two handshakes, the metadata in slow start from one
+operator, and a query and an answer that each exceed the initial window take about eight round trips, before the scan. Fetching
+a fifth of the directory from each operator should save two of them, but needs a protocol change, and was not built.

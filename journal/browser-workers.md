@@ -25,9 +25,20 @@ the same flaw, since `close()` is a message; it sleeps until 2 ms before its dea
 
 A process that exits also closes its sockets, so it stays alive until the time at which `close()` would disconnect.
 
-An attempt to measure the AUC of the close time, old against new, was inconclusive. At a load average near 100 the old
-client gave 0.45 to 0.47 and the new one 0.49 to 0.58, and the observer missed 6 to 22 of each 100 connections, which
-misaligned the labels. The tests therefore assert structure and lower bounds, not distributions.
+A first attempt to measure the AUC of the close time was inconclusive: the observer missed 6 to 22 of each 100
+connections, which misaligned the labels. The second ran one search at a time on 2,173 guides, behind seven HTTP/2 proxies
+in one process. They released each round's replies together, then pinged continuously and timed the first close. The terms
+were `flu` and a question of 12 words; the load average was 60 to 190.
+
+| AUC of close time / longest ping | f65740c | Two workers |
+|---|---|---|
+| A new process for each search, 100 of each term (standard error 0.04) | 0.51 / 0.52 | 0.47 / 0.50 |
+| One warm process, 150 of each (0.03) | 0.50 / 0.46 | 0.49 / 0.55 |
+| Median longest ping of the warm process | 12 ms | 4 ms |
+
+No value differs from chance, the old client's included: the 0.8 was the native client's, and did not reproduce in
+Node.js, where the times spread over 3 to 12 ms between their quartiles. Without a positive control this shows no large
+leak, and no improvement either. The tests therefore assert structure and lower bounds, not distributions.
 
 ## Cost
 
