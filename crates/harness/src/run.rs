@@ -139,7 +139,7 @@ async fn run_restarting_client(generator: &Generator, directory: &Path) -> Resul
     while generator.stop_token().run_until_cancelled(sleep(CLIENT_RESTART_DELAY)).await.is_some() {
         let (key, scheduled_us) = ("absent".into(), clock.get_time_us());
         let lookup = ScheduledLookup { client: RESTARTING_CLIENT_ID, key, is_cold: true, scheduled_us };
-        lookups.push(lookup.perform(&generator.create_cold_client(options.clone())?, clock).await);
+        lookups.push(lookup.run_lookup(&generator.create_cold_client(options.clone())?, clock).await);
     }
     Ok(lookups)
 }

@@ -1,7 +1,7 @@
 //! A new layout that waits beside the table until a version switches to it.
 
 use std::ops::Bound;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use tempfile::TempDir;
 use tpir_table::{Hash, ManifestVerifier, MatrixState, PerMatrix, TableState};
@@ -54,7 +54,7 @@ impl Draft {
         let log_writer = log.begin_write()?;
         copy_request_batches(current, 0, &log_writer)?;
         log_writer.commit()?;
-        let (view, _) = open_table(staging.path().into(), log, Weak::new(), |signed| verifier.verify_draft(signed))?;
+        let (view, _) = open_table(staging.path().into(), log, None, |signed| verifier.verify_draft(signed))?;
         Ok((Self::new(view, state), staging))
     }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::view::TableFiles;
+use crate::view::{DamageHandler, TableFiles};
 use crate::{Position, Result, StoreError, View};
 
 #[derive(Default)]
@@ -34,17 +34,19 @@ impl Head {
         Ok(())
     }
 
-    pub fn invalidate_table(&self, files: &TableFiles, reason: &str) {
+    pub fn record_damage(&self, reason: &str) {
+        tracing::error!(reason, "the stored table is damaged and will not be served until it is replaced");
+        self.damage_count.fetch_add(1, Ordering::SeqCst);
+    }
+}
+
+impl DamageHandler for Head {
+    fn invalidate_table(&self, files: &TableFiles, reason: &str) {
         let mut current = self.view.lock();
         files.is_damaged.store(true, Ordering::SeqCst);
         if current.take_if(|view| std::ptr::eq(&**view.files(), files)).is_some() {
             self.record_damage(reason);
             self.position.send_replace(None);
         }
-    }
-
-    pub fn record_damage(&self, reason: &str) {
-        tracing::error!(reason, "the stored table is damaged and will not be served until it is replaced");
-        self.damage_count.fetch_add(1, Ordering::SeqCst);
     }
 }

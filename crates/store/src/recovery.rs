@@ -9,18 +9,17 @@ use tpir_table::{Geometry, MatrixId, PerMatrix, SignedManifest, TableError, Tabl
 
 use crate::entry::Entry;
 use crate::entry_sizes::EntrySizes;
-use crate::head::Head;
 use crate::log::Log;
 use crate::segment::{Segment, Segments};
 use crate::segment_file::{SEGMENT_ROW_COUNT, SegmentFile, SegmentId};
-use crate::view::TableFiles;
+use crate::view::{DamageHandler, TableFiles};
 use crate::{Result, StoreError, View};
 
-/// `log` is the open log of the directory `path`. Damage that a view finds later is reported to `head`.
+/// `log` is the open log of the directory `path`. Damage that a view finds later is reported to `damage_handler`.
 pub(crate) fn open_table(
     path: PathBuf,
     log: Log,
-    head: Weak<Head>,
+    damage_handler: Option<Weak<dyn DamageHandler>>,
     verify_manifest: impl FnOnce(&SignedManifest) -> std::result::Result<VerifiedManifest, TableError>,
 ) -> Result<(View, EntrySizes)> {
     let reader = log.begin_read()?;
@@ -38,7 +37,7 @@ pub(crate) fn open_table(
     if segments.values().any(|segment| segment.base_version() > manifest.version) {
         return Err(StoreError::from_damage("a segment file is newer than the log"));
     }
-    let files = TableFiles { path, log, is_damaged: false.into(), request_index: Default::default(), head };
+    let files = TableFiles { path, log, is_damaged: false.into(), request_index: Default::default(), damage_handler };
     Ok((View::new(Arc::new(files), manifest, Arc::new(checkpoint.metadata), segments)?, entry_sizes))
 }
 

@@ -118,7 +118,7 @@ impl Shared {
         let open_draft = |current: View| {
             let verify_manifest =
                 |signed: &_| self.verifier.verify_draft(signed).or_else(|_| self.verifier.verify(signed));
-            let (view, _) = open_table(path.clone(), Log::open(&path)?, Weak::new(), verify_manifest)?;
+            let (view, _) = open_table(path.clone(), Log::open(&path)?, None, verify_manifest)?;
             let state = verify_table(&view)?;
             if view.get_manifest().is_draft {
                 *self.draft.lock() = Some(Draft::new(view, state));
@@ -160,7 +160,7 @@ impl Shared {
         get_state: impl FnOnce(&View) -> Result<TableState>,
     ) -> Result<()> {
         let (view, entry_sizes) =
-            open_table(path, log, Arc::downgrade(&self.head), |signed| self.verifier.verify(signed))?;
+            open_table(path, log, Some(Arc::downgrade(&self.head) as Weak<_>), |signed| self.verifier.verify(signed))?;
         *writer = Some(Writer { state: get_state(&view)?, entry_sizes });
         if self.high_water_mark.get().is_some_and(|mark| mark.get_manifest().is_some()) {
             self.raise_high_water_mark(view.get_manifest())?;

@@ -13,7 +13,6 @@ use tpir_table::{
 };
 
 use crate::entry::{Entry, LoggedRow};
-use crate::head::Head;
 use crate::log::{Log, LogReader};
 use crate::requests::RequestIndex;
 use crate::segment::Segments;
@@ -35,13 +34,19 @@ struct Inner {
     files: Arc<TableFiles>,
 }
 
+/// Learns that a read has found the table of `files` damaged.
+pub(crate) trait DamageHandler: Send + Sync {
+    fn invalidate_table(&self, files: &TableFiles, reason: &str);
+}
+
 /// What all views of one table directory share.
 pub(crate) struct TableFiles {
     pub path: PathBuf,
     pub log: Log,
     pub is_damaged: AtomicBool,
     pub request_index: Mutex<RequestIndex>,
-    pub head: Weak<Head>,
+    /// `None` for a draft.
+    pub damage_handler: Option<Weak<dyn DamageHandler>>,
 }
 
 /// What one version changed. The first version of a layout changes that layout's draft.
@@ -168,8 +173,10 @@ impl View {
     /// Runs `action`, and invalidates this view's table if it finds damage.
     pub(crate) fn detect_damage<T>(&self, action: impl FnOnce() -> Result<T>) -> Result<T> {
         action().inspect_err(|error| {
-            if let (StoreError::Damaged(reason), Some(head)) = (error, self.files().head.upgrade()) {
-                head.invalidate_table(self.files(), reason);
+            if let StoreError::Damaged(reason) = error
+                && let Some(handler) = self.files().damage_handler.as_ref().and_then(Weak::upgrade)
+            {
+                handler.invalidate_table(self.files(), reason);
             }
         })
     }

@@ -4,6 +4,7 @@
 
 mod blob;
 mod compression;
+mod constant_time;
 mod dictionary;
 mod directory;
 mod error;

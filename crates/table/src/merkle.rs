@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use subtle::{Choice, ConditionallySelectable};
 
-use crate::row::is_zero;
+use crate::constant_time::{hash_pair, is_zero, select_hash};
 use crate::{GROUP_ROW_COUNT, Hash, ZERO_HASH};
 
 /// A tier is the part of a Merkle path that one fold of a share selects.
@@ -150,14 +149,6 @@ impl MerkleTree {
 /// Hashes two sibling nodes in constant time. The parent of two zero nodes is zero.
 pub(crate) fn hash_parent(left: &Hash, right: &Hash) -> Hash {
     select_hash(&hash_pair(PARENT_DOMAIN, left, right), &ZERO_HASH, is_zero(left) & is_zero(right))
-}
-
-pub(crate) fn hash_pair(domain: &[u8; 32], left: &Hash, right: &Hash) -> Hash {
-    blake3::keyed_hash(domain, [*left, *right].as_flattened()).into()
-}
-
-pub(crate) fn select_hash(if_false: &Hash, if_true: &Hash, condition: Choice) -> Hash {
-    std::array::from_fn(|index| u8::conditional_select(&if_false[index], &if_true[index], condition))
 }
 
 fn xor_hashes(left: &Hash, right: &Hash) -> Hash {

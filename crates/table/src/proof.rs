@@ -3,7 +3,8 @@
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 use tpir_pir::{PLANE_COUNT, split_planes};
 
-use crate::merkle::{hash_parent, select_hash};
+use crate::constant_time::select_hash;
+use crate::merkle::hash_parent;
 use crate::{
     Dictionary, GROUP_ROW_COUNT, MatrixId, MatrixManifest, PROOF_BYTES, Record, TableError, VerifiedManifest,
     ZERO_HASH, find_record, hash_row,

@@ -4,7 +4,7 @@
 
 use subtle::{Choice, ConstantTimeEq};
 
-use crate::merkle::{hash_pair, select_hash};
+use crate::constant_time::{hash_pair, is_zero, select_hash};
 use crate::{Hash, StoredRecordRef, TableError, ZERO_HASH};
 
 const SEGMENT_BYTES: usize = 8192;
@@ -62,8 +62,4 @@ pub fn hash_row(row: &[u8]) -> Hash {
         chain = select_hash(&link, &ZERO_HASH, is_padding);
     }
     chain
-}
-
-pub(crate) fn is_zero(bytes: &[u8]) -> Choice {
-    bytes.iter().fold(0, |union, byte| union | byte).ct_eq(&0)
 }

@@ -58,7 +58,7 @@ impl Connector {
 
 impl ScheduledLookup {
     /// Performs the lookup now.
-    pub async fn perform(self, client: &Client, clock: Clock) -> Lookup {
+    pub async fn run_lookup(self, client: &Client, clock: Clock) -> Lookup {
         let started_us = clock.get_time_us();
         let result = client.get(&self.key).await;
         self.create_result(result, started_us, clock)

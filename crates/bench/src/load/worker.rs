@@ -31,7 +31,7 @@ impl Worker {
     /// Starts `lookup` and does not wait for it, which keeps the load open loop.
     pub fn spawn_lookup(&self, client: Client, lookup: ScheduledLookup) {
         let clock = self.clock;
-        self.spawn_operation(async move { lookup.perform(&client, clock).await });
+        self.spawn_operation(async move { lookup.run_lookup(&client, clock).await });
     }
 
     /// Like [`Self::spawn_lookup`], with a search for `title` first.
