@@ -17,7 +17,8 @@ use tpir_net::HttpClient;
 use tpir_node::PeerIdentity;
 use tpir_protocol::{decode, encode};
 
-use super::batch::{HistoryBatch, MAX_HISTORY_BATCH_BYTES, get_unix_time_ms};
+use super::batch::{HistoryBatch, get_unix_time_ms};
+use super::recorder::MAX_HISTORY_BATCH_BYTES;
 use super::store::History;
 use crate::catch_up::RETRY_DELAY;
 use crate::replica::Replica;
@@ -73,8 +74,9 @@ async fn expire_and_list_gaps(replica: &Replica) -> Result<Option<Vec<Range<u64>
         history.remove_expired_batches(get_unix_time_ms())?;
         let reader = history.begin_read(&manifest)?;
         let gaps = reader.list_gaps()?.into_iter();
-        let gaps = gaps.map(|(requests, _)| requests.start.max(reader.state.expired_request_count)..requests.end);
-        anyhow::Ok((Vec::from_iter(gaps.filter(|requests| !requests.is_empty())), reader.state.stored_bytes))
+        let gaps =
+            gaps.map(|(requests, _)| requests.start.max(reader.tables.state.expired_request_count)..requests.end);
+        anyhow::Ok((Vec::from_iter(gaps.filter(|requests| !requests.is_empty())), reader.tables.state.stored_bytes))
     };
     let (gaps, stored_bytes) = spawn_blocking(list_gaps).await??;
     replica.metrics.history_bytes.set(stored_bytes as i64);

@@ -7,6 +7,7 @@
 mod backfill;
 mod batch;
 mod reader;
+mod recorder;
 mod revert;
 mod store;
 mod tables;
@@ -14,7 +15,8 @@ mod tables;
 mod tests;
 
 pub use backfill::{build_router, maintain_history};
-pub use batch::{Attribution, Entry, HistoryBatch, MAX_HISTORY_BATCH_BYTES, Recorder, ReplacedBytes};
+pub use batch::{Attribution, Entry, HistoryBatch};
 pub use reader::HistoryReader;
+pub use recorder::{MAX_HISTORY_BATCH_BYTES, Recorder, ReplacedBytes};
 pub use revert::{RevertPage, plan_revert_page};
 pub use store::History;

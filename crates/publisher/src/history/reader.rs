@@ -6,14 +6,14 @@ use std::ops::{ControlFlow, Range};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use redb::{ReadOnlyTable, ReadTransaction, ReadableTable};
+use redb::{ReadTransaction, ReadableTable};
 use tpir_protocol::edit::UserRecord;
 use tpir_protocol::history::{
     EditOrigin, HistoryGap, HistoryReply, ImportList, ImportSummary, LaterEdit, LaterEditsReply, PastEdit,
 };
 
 use super::batch::{Attribution, BatchHeader, Chunk, Entry, HistoryBatch, ImportPart, compute_fingerprint};
-use super::tables::{self, ChunkId, State, read_headers, read_state};
+use super::tables::{ChunkId, Tables, read_headers};
 use crate::checked_value::decode_value;
 
 /// A page of a key's history ends with the version that reaches either limit.
@@ -25,13 +25,7 @@ pub struct HistoryReader {
     pub version: u64,
     /// That of the manifest of `version`.
     pub(super) request_count: u64,
-    pub(super) state: State,
-    headers: ReadOnlyTable<u64, &'static [u8]>,
-    chunks: ReadOnlyTable<ChunkId, &'static [u8]>,
-    run_starts: ReadOnlyTable<u64, ()>,
-    import_parts: ReadOnlyTable<(&'static str, u64, u32), ()>,
-    key_index: ReadOnlyTable<(u32, u64, u64, u32), ()>,
-    partitions: ReadOnlyTable<u32, u64>,
+    pub(super) tables: Tables<ReadTransaction>,
 }
 
 /// A request of an import, with the fields of its batch.
@@ -44,17 +38,7 @@ pub(super) struct LocatedPart {
 
 impl HistoryReader {
     pub(super) fn open(transaction: &ReadTransaction, version: u64, request_count: u64) -> Result<Self> {
-        Ok(Self {
-            version,
-            request_count,
-            state: read_state(&transaction.open_table(tables::STATE)?)?,
-            headers: transaction.open_table(tables::HEADERS)?,
-            chunks: transaction.open_table(tables::CHUNKS)?,
-            run_starts: transaction.open_table(tables::RUN_STARTS)?,
-            import_parts: transaction.open_table(tables::IMPORT_PARTS)?,
-            key_index: transaction.open_table(tables::KEY_INDEX)?,
-            partitions: transaction.open_table(tables::PARTITIONS)?,
-        })
+        Ok(Self { version, request_count, tables: Tables::open(transaction)? })
     }
 
     /// Returns one page of the edits of `key`.
@@ -90,7 +74,7 @@ impl HistoryReader {
     /// Lists all imports, or only what `editor` wrote of each.
     pub fn list_imports(&self, editor: Option<&str>) -> Result<ImportList> {
         let (mut imports, mut min_id) = (Vec::new(), String::new());
-        while let Some(item) = self.import_parts.range((&*min_id, 0, 0)..)?.next() {
+        while let Some(item) = self.tables.import_parts.range((&*min_id, 0, 0)..)?.next() {
             let import_id = item?.0.value().0.to_owned();
             let mut parts = self.read_import_parts(&import_id)?;
             parts.retain(|located| editor.is_none() || located.part.editor.as_deref() == editor);
@@ -112,7 +96,7 @@ impl HistoryReader {
     /// Returns each gap with its range of requests, oldest first.
     pub(super) fn list_gaps(&self) -> Result<Vec<(Range<u64>, HistoryGap)>> {
         let mut successors = Vec::new();
-        for item in self.run_starts.range(..self.request_count)? {
+        for item in self.tables.run_starts.range(..self.request_count)? {
             successors.extend(self.find_header(item?.0.value())?.map(|header| (header.requests.start, header.version)));
         }
         successors.push((self.request_count, self.version + 1));
@@ -136,7 +120,8 @@ impl HistoryReader {
             if byte_count >= max_bytes {
                 break;
             } else if header.requests.end <= requests.end {
-                let chunks = self.chunks.range((header.requests.start, 0)..=(header.requests.start, u32::MAX))?;
+                let chunks =
+                    self.tables.chunks.range((header.requests.start, 0)..=(header.requests.start, u32::MAX))?;
                 let chunks = chunks.map(|item| decode_value(item?.1.value())).collect::<Result<_>>()?;
                 let batch = HistoryBatch { header, chunks };
                 byte_count += size_of_val(&batch) + batch.count_bytes();
@@ -161,7 +146,7 @@ impl HistoryReader {
     }
 
     pub(super) fn find_chunk(&self, chunk_id: ChunkId) -> Result<Option<Chunk>> {
-        self.chunks.get(chunk_id)?.map(|value| decode_value(value.value())).transpose()
+        self.tables.chunks.get(chunk_id)?.map(|value| decode_value(value.value())).transpose()
     }
 
     /// Calls `visit` for each entry of `keys` in `versions`, newest first.
@@ -192,7 +177,7 @@ impl HistoryReader {
         let mut fingerprints = Vec::from_iter(keys.iter().map(|key| compute_fingerprint(key)));
         fingerprints.sort_unstable();
         let mut partitions = Vec::new();
-        for item in self.partitions.iter()? {
+        for item in self.tables.partitions.iter()? {
             let (partition, max_version) = item?;
             partitions.extend((max_version.value() >= min_version).then(|| partition.value()));
         }
@@ -200,7 +185,7 @@ impl HistoryReader {
             let mut chunk_ids = Vec::new();
             for &fingerprint in &fingerprints {
                 let range = (partition, fingerprint, 0, 0)..=(partition, fingerprint, u64::MAX, u32::MAX);
-                for item in self.key_index.range(range)? {
+                for item in self.tables.key_index.range(range)? {
                     let (_, _, batch, chunk_index) = item?.0.value();
                     chunk_ids.push((batch, chunk_index));
                 }
@@ -212,7 +197,7 @@ impl HistoryReader {
     }
 
     fn list_import_parts(&self, import_id: &str) -> Result<impl DoubleEndedIterator<Item = Result<LocatedPart>>> {
-        let items = self.import_parts.range((import_id, 0, 0)..(import_id, self.request_count, 0))?;
+        let items = self.tables.import_parts.range((import_id, 0, 0)..(import_id, self.request_count, 0))?;
         let locate_part = |(_, batch, part_index): (&str, u64, u32)| {
             let Some(header) = self.find_header(batch)? else { return Ok(None) };
             let part = header.import_parts.into_iter().nth(part_index as usize).context("an import part is missing")?;
@@ -228,7 +213,7 @@ impl HistoryReader {
     /// Omits the batches that this reader's version does not include.
     fn list_headers(&self, starts: Range<u64>) -> Result<impl DoubleEndedIterator<Item = Result<BatchHeader>>> {
         let is_newer = |header: &BatchHeader| header.requests.end > self.request_count || header.version > self.version;
-        let headers = read_headers(&self.headers, starts)?.map(|stored| Ok(stored?.header));
+        let headers = read_headers(&self.tables.headers, starts)?.map(|stored| Ok(stored?.header));
         Ok(headers.filter(move |header| !header.as_ref().is_ok_and(is_newer)))
     }
 }

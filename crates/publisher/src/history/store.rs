@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result};
-use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, WriteTransaction};
+use redb::{Database, Durability, ReadableDatabase, ReadableTable, WriteTransaction};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tpir_table::Manifest;
 
 use super::batch::{BatchHeader, HistoryBatch, get_unix_time_ms};
 use super::reader::HistoryReader;
-use super::tables::{self, ChunkId, State, StoredHeader, read_headers, read_state};
+use super::tables::{self, ChunkId, State, StoredHeader, Tables, read_headers};
 use crate::checked_value::{encode_value, is_corruption};
 use crate::config::HistorySettings;
 
@@ -36,15 +36,7 @@ pub struct History {
     pub is_synchronized: Arc<AtomicBool>,
 }
 
-struct Writer<'a> {
-    state: State,
-    headers: Table<'a, u64, &'static [u8]>,
-    chunks: Table<'a, ChunkId, &'static [u8]>,
-    run_starts: Table<'a, u64, ()>,
-    import_parts: Table<'a, (&'static str, u64, u32), ()>,
-    key_index: Table<'a, (u32, u64, u64, u32), ()>,
-    partitions: Table<'a, u32, u64>,
-}
+type Writer<'a> = Tables<&'a WriteTransaction>;
 
 impl History {
     /// Opens or creates the file in `directory`. A corrupt file is replaced by an empty one.
@@ -112,7 +104,9 @@ impl History {
         let (expiry_time_ms, max_bytes) = (self.compute_expiry_time(unix_time_ms), self.settings.max_bytes.get());
         let reader = self.begin_read_at(u64::MAX, u64::MAX)?;
         let oldest = reader.find_oldest_header()?;
-        if oldest.is_none_or(|header| header.unix_time_ms >= expiry_time_ms) && reader.state.stored_bytes <= max_bytes {
+        if oldest.is_none_or(|header| header.unix_time_ms >= expiry_time_ms)
+            && reader.tables.state.stored_bytes <= max_bytes
+        {
             return Ok(());
         }
         drop(reader);
@@ -126,7 +120,7 @@ impl History {
     fn write(&self, durability: Durability, action: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
         let mut transaction = self.database.begin_write()?;
         transaction.set_durability(durability)?;
-        let mut writer = Writer::open(&transaction)?;
+        let mut writer = Writer::open(&&transaction)?;
         action(&mut writer)?;
         transaction.open_table(tables::STATE)?.insert((), &*encode_value(&writer.state))?;
         drop(writer);
@@ -134,19 +128,7 @@ impl History {
     }
 }
 
-impl<'a> Writer<'a> {
-    fn open(transaction: &'a WriteTransaction) -> Result<Self> {
-        Ok(Self {
-            state: read_state(&transaction.open_table(tables::STATE)?)?,
-            headers: transaction.open_table(tables::HEADERS)?,
-            chunks: transaction.open_table(tables::CHUNKS)?,
-            run_starts: transaction.open_table(tables::RUN_STARTS)?,
-            import_parts: transaction.open_table(tables::IMPORT_PARTS)?,
-            key_index: transaction.open_table(tables::KEY_INDEX)?,
-            partitions: transaction.open_table(tables::PARTITIONS)?,
-        })
-    }
-
+impl Writer<'_> {
     /// Of batches that share a request number, the one with the highest version stays: a recovery replaced the others.
     fn insert_batch(&mut self, HistoryBatch { header, chunks }: &HistoryBatch) -> Result<()> {
         let (start, end) = (header.requests.start, header.requests.end);

@@ -1,7 +1,7 @@
 //! The tables of the history's redb file. A batch is named by the start of its range of requests.
 
 use anyhow::Result;
-use redb::{ReadableTable, TableDefinition};
+use redb::{Key, ReadOnlyTable, ReadTransaction, ReadableTable, Table, TableDefinition, Value, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
 use super::batch::BatchHeader;
@@ -12,18 +12,30 @@ pub type ChunkId = (u64, u32);
 
 /// The only value is a [`State`].
 pub const STATE: TableDefinition<(), &[u8]> = TableDefinition::new("state");
-/// Batch to [`StoredHeader`].
-pub const HEADERS: TableDefinition<u64, &[u8]> = TableDefinition::new("headers");
-pub const CHUNKS: TableDefinition<ChunkId, &[u8]> = TableDefinition::new("chunks");
-/// The batches whose predecessor is absent.
-pub const RUN_STARTS: TableDefinition<u64, ()> = TableDefinition::new("run_starts");
-/// An import's id, a batch, and an index into that batch's `import_parts`.
-pub const IMPORT_PARTS: TableDefinition<(&str, u64, u32), ()> = TableDefinition::new("import_parts");
-/// A partition, a key's fingerprint, and a [`ChunkId`], whose batch may have been removed. Insertions go to the newest
-/// partition, so they rewrite few pages however large the index is.
-pub const KEY_INDEX: TableDefinition<(u32, u64, u64, u32), ()> = TableDefinition::new("key_index");
-/// A partition of [`KEY_INDEX`] to the highest version in it.
-pub const PARTITIONS: TableDefinition<u32, u64> = TableDefinition::new("partitions");
+
+/// The tables in one transaction.
+pub struct Tables<A: Access> {
+    pub state: State,
+    /// Batch to [`StoredHeader`].
+    pub headers: A::Table<u64, &'static [u8]>,
+    pub chunks: A::Table<ChunkId, &'static [u8]>,
+    /// The batches whose predecessor is absent.
+    pub run_starts: A::Table<u64, ()>,
+    /// An import's id, a batch, and an index into that batch's `import_parts`.
+    pub import_parts: A::Table<(&'static str, u64, u32), ()>,
+    /// A partition, a key's fingerprint, and a [`ChunkId`], whose batch may have been removed. Insertions go to the
+    /// newest partition, so they rewrite few pages however large the index is.
+    pub key_index: A::Table<(u32, u64, u64, u32), ()>,
+    /// A partition of `key_index` to the highest version in it.
+    pub partitions: A::Table<u32, u64>,
+}
+
+/// A read or write transaction.
+pub trait Access {
+    type Table<K: Key + 'static, V: Value + 'static>: ReadableTable<K, V>;
+
+    fn open<K: Key + 'static, V: Value + 'static>(&self, table: TableDefinition<K, V>) -> Result<Self::Table<K, V>>;
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
@@ -42,8 +54,35 @@ pub struct StoredHeader {
     pub stored_bytes: u64,
 }
 
-pub fn read_state(table: &impl ReadableTable<(), &'static [u8]>) -> Result<State> {
-    table.get(())?.map_or_else(|| Ok(State::default()), |value| decode_value(value.value()))
+impl Access for ReadTransaction {
+    type Table<K: Key + 'static, V: Value + 'static> = ReadOnlyTable<K, V>;
+
+    fn open<K: Key + 'static, V: Value + 'static>(&self, table: TableDefinition<K, V>) -> Result<Self::Table<K, V>> {
+        Ok(self.open_table(table)?)
+    }
+}
+
+impl<'a> Access for &'a WriteTransaction {
+    type Table<K: Key + 'static, V: Value + 'static> = Table<'a, K, V>;
+
+    fn open<K: Key + 'static, V: Value + 'static>(&self, table: TableDefinition<K, V>) -> Result<Self::Table<K, V>> {
+        Ok(self.open_table(table)?)
+    }
+}
+
+impl<A: Access> Tables<A> {
+    pub fn open(transaction: &A) -> Result<Self> {
+        let state = transaction.open(STATE)?.get(())?.map(|value| decode_value(value.value())).transpose()?;
+        Ok(Self {
+            state: state.unwrap_or_default(),
+            headers: transaction.open(TableDefinition::new("headers"))?,
+            chunks: transaction.open(TableDefinition::new("chunks"))?,
+            run_starts: transaction.open(TableDefinition::new("run_starts"))?,
+            import_parts: transaction.open(TableDefinition::new("import_parts"))?,
+            key_index: transaction.open(TableDefinition::new("key_index"))?,
+            partitions: transaction.open(TableDefinition::new("partitions"))?,
+        })
+    }
 }
 
 /// Returns the headers of the batches that start in `starts`.

@@ -81,7 +81,7 @@ fn batches_expire_after_the_retention_period_and_do_not_return() {
     history.remove_expired_batches(get_unix_time_ms() + 91 * DAY_MS).unwrap();
     insert_edit(&history, 2, 0..1);
     let reader = history.begin_read_at(2, 1).unwrap();
-    assert_eq!((list_versions(&reader), reader.state.stored_bytes), (vec![], 0));
+    assert_eq!((list_versions(&reader), reader.tables.state.stored_bytes), (vec![], 0));
     assert_eq!(reader.list_gaps().unwrap()[0].0, 0..1);
 }
 
