@@ -107,8 +107,9 @@ fn print_totals(results: &[RunResult]) {
     let loss_count = failover_times_us.len();
     println!("edits resumed after {loss_count} leader losses: {}", Percentiles::from_microseconds(failover_times_us));
     println!(
-        "{} edits acknowledged, {} lookups refused",
+        "{} edits acknowledged, {} searches answered, {} lookups refused",
         results.iter().map(|result| result.acknowledged_count).sum::<usize>(),
+        results.iter().map(|result| result.search_count).sum::<usize>(),
         results.iter().map(|result| result.refused_count).sum::<usize>()
     );
     let QueryCounts { quorum, resent, full, repeated } =

@@ -27,6 +27,8 @@ pub struct RunResult {
     pub query_counts: QueryCounts,
     pub refused_count: usize,
     pub acknowledged_count: usize,
+    /// The searches among the answers.
+    pub search_count: usize,
     /// For each loss of the leader, the time until an edit submitted after it was acknowledged.
     pub failover_times_us: Vec<u64>,
 }
@@ -83,6 +85,7 @@ pub fn evaluate_history(history: &History, timeline: &Timeline, quorum_changes: 
         query_counts: QueryCounts::default(),
         refused_count: lookups.len() - answers().count(),
         acknowledged_count: acknowledged().count(),
+        search_count: 0,
         failover_times_us: failover_times_us.collect(),
     })
 }
@@ -115,7 +118,10 @@ fn is_slow_edit(edit: &Edit, timeline: &Timeline) -> bool {
     })
 }
 
-fn describe_failures(description: &str, mut failures: impl Iterator<Item = impl std::fmt::Debug>) -> Option<String> {
+pub fn describe_failures(
+    description: &str,
+    mut failures: impl Iterator<Item = impl std::fmt::Debug>,
+) -> Option<String> {
     let first = failures.next()?;
     Some(format!("{} {description}; the first is {first:?}", 1 + failures.count()))
 }

@@ -14,6 +14,7 @@ mod random;
 mod run;
 mod scenario;
 mod schedule;
+mod search_load;
 mod timed_fault;
 
 use std::process::ExitCode;

@@ -23,7 +23,9 @@ pub async fn impersonate_operator(cluster: &Cluster, operator: OperatorId, liste
         cluster.processes.iter().find(|process| process.role == Role::Mirror && process.operator == Some(operator));
     let identity = mirror.context("the cluster lacks a mirror")?.load_config()?.get_node_config().identity.clone();
     let config = NodeConfig::new(listen, cluster.directory.join(DEPLOYMENT), identity);
-    Node::start("proxy", &NodeConfig { log_filter: Some("error".into()), ..config }).await
+    let node = Node::start("proxy", &NodeConfig { log_filter: Some("error".into()), ..config }).await?;
+    node.deployment().publishers.iter().for_each(|address| node.follow_root(node.create_owner_client(address)));
+    Ok(node)
 }
 
 /// Returns the reply of the first of `upstreams` that gives one.

@@ -11,10 +11,11 @@ use tpir_bench::load::{Clock, Generator, LoadOptions, ScheduledLookup};
 use tpir_client::ClientOptions;
 
 use crate::cluster::TestCluster;
-use crate::evaluation::{LATENCY_LIMIT, RunResult, evaluate_history, list_available_intervals};
+use crate::evaluation::{LATENCY_LIMIT, RunResult, describe_failures, evaluate_history, list_available_intervals};
 use crate::fault::{Fault, Injector, clock, power_loss};
 use crate::scenario::Episode;
 use crate::schedule::Schedule;
+use crate::search_load::run_searches;
 use crate::timed_fault::TimedFault;
 
 /// Longer than any episode, so that every edit must be acknowledged.
@@ -52,15 +53,24 @@ pub async fn run_schedule(
         let _stop_load = generator.stop_token().drop_guard_ref();
         run_episodes(&cluster, &schedule.episodes, generator.clock(), &mut timeline).await
     };
-    let (history, restarted_lookups, episodes_result) =
-        tokio::join!(generator.run_stages(), run_restarting_client(&generator, directory), episodes);
+    let (history, restarted_lookups, searches, episodes_result) = tokio::join!(
+        generator.run_stages(),
+        run_restarting_client(&generator, directory),
+        run_searches(&generator, schedule),
+        episodes
+    );
     cluster.stop().await?;
 
     let mut history = history?;
     history.lookups.extend(restarted_lookups?);
+    let searches = searches?;
+    let search_count = searches.lookups.iter().filter_map(Lookup::get_version).count();
+    history.lookups.extend(searches.lookups);
     history.available_intervals = list_available_intervals(&timeline);
     let mut result = evaluate_history(&history, &timeline, &cluster.quorum_log.list_changes())?;
     result.errors.extend(episodes_result.err().map(|error| format!("{error:#}")));
+    result.search_count = search_count;
+    result.errors.extend(describe_failures("searches had wrong hits", searches.errors.iter()));
     result.query_counts = cluster.client_routes.get_query_counts();
     if let count @ 1.. = result.query_counts.repeated {
         result.errors.push(format!("{count} shares were repeated"));

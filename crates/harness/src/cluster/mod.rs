@@ -7,7 +7,7 @@ mod process;
 pub mod quorum_log;
 mod recovery;
 mod share_log;
-mod text_table;
+pub mod text_table;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -152,8 +152,14 @@ impl TestCluster {
 
     /// Runs `tpir` with `arguments` and `config_file`, and returns its standard output.
     pub async fn run_command(&self, arguments: &[&str], config_file: &Path) -> Result<String> {
+        let config_file = std::path::absolute(config_file)?;
+        self.run_in_directory(&[arguments, &["--config", &config_file.to_string_lossy()]].concat()).await
+    }
+
+    /// Runs `tpir` with `arguments` in the cluster's directory, and returns its standard output.
+    pub async fn run_in_directory(&self, arguments: &[&str]) -> Result<String> {
         let mut command = tokio::process::Command::new(&self.executable);
-        let output = command.args(arguments).arg("--config").arg(config_file).kill_on_drop(true).output().await?;
+        let output = command.args(arguments).current_dir(&self.layout.directory).kill_on_drop(true).output().await?;
         ensure!(output.status.success(), "tpir {arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)
     }

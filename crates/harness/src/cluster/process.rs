@@ -21,6 +21,8 @@ pub struct NodeProcess {
     pub config: RoleConfig,
     pub environment: Vec<(&'static str, PathBuf)>,
     pub preloaded_libraries: Vec<PathBuf>,
+    /// Held by a fault or a procedure that stops or signals the process.
+    pub lifecycle_lock: tokio::sync::Mutex<()>,
     executable: PathBuf,
     log: Arc<EventLog>,
     child: Mutex<Option<Child>>,
@@ -34,6 +36,7 @@ impl NodeProcess {
             layout,
             environment: vec![("TOKIO_WORKER_THREADS", "1".into()), ("RAYON_NUM_THREADS", "2".into())],
             preloaded_libraries: Vec::new(),
+            lifecycle_lock: tokio::sync::Mutex::default(),
             executable: executable.into(),
             log,
             child: Mutex::default(),
@@ -55,6 +58,10 @@ impl NodeProcess {
 
     pub fn get_high_water_mark_file(&self) -> Result<PathBuf> {
         Ok(tpir_store::locate_high_water_mark(None, self.get_data_directory()?)?)
+    }
+
+    pub fn get_root_document_file(&self) -> Result<PathBuf> {
+        Ok(self.get_high_water_mark_file()?.with_added_extension("root"))
     }
 
     pub fn get_pid(&self) -> Result<Pid> {
@@ -116,6 +123,12 @@ impl NodeProcess {
         {
             child.kill().await?;
         }
+        Ok(())
+    }
+
+    pub async fn check_readiness(&self) -> Result<()> {
+        let layout = self.layout.clone();
+        ensure!(tokio::task::spawn_blocking(move || layout.check_readiness()).await??, "{} is not ready", self.name());
         Ok(())
     }
 

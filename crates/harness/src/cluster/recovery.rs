@@ -47,8 +47,7 @@ impl TestCluster {
     }
 
     async fn probe_node(&self, node: &NodeProcess, min_version: Option<u64>) -> Result<()> {
-        let layout = node.layout.clone();
-        ensure!(tokio::task::spawn_blocking(move || layout.check_readiness()).await??, "the node is not ready");
+        node.check_readiness().await?;
         let version = match node.layout.role {
             Role::Scan => fetch_served_manifest(&self.create_lookup_client(node)?)
                 .await?

@@ -12,21 +12,35 @@ use crate::random::SeededRng;
 const VOCABULARY_SIZE: usize = 3000;
 const TITLE_BYTES: usize = 24;
 
-/// Returns a JSON Lines file whose values have from half to one and a half times `shape.value_bytes`.
+pub struct TextRecord {
+    pub key: String,
+    pub title: String,
+    value: String,
+}
+
+/// Returns the records of `shape` as a JSON Lines file.
 pub fn write_table_file(shape: Shape) -> Result<NamedTempFile> {
-    let mut rng = SeededRng::seed_from_u64(shape.record_count as u64);
-    let mut create_word = |_| (0..rng.random_range(2..12)).map(|_| rng.random_range('a'..='z')).collect();
-    let words: Vec<String> = (0..VOCABULARY_SIZE).map(&mut create_word).collect();
     let file = NamedTempFile::with_suffix(".jsonl")?;
     let mut writer = BufWriter::new(file.as_file());
-    for index in 0..shape.record_count {
-        let value_bytes = shape.value_bytes / 2 + rng.random_range(..=shape.value_bytes);
-        let [title, value] = [TITLE_BYTES, value_bytes].map(|min_bytes| generate_text(&words, min_bytes, &mut rng));
-        writeln!(writer, "{}", serde_json::json!({ "key": format!("guide/{index}"), "title": title, "value": value }))?;
+    for TextRecord { key, title, value } in generate_records(shape) {
+        writeln!(writer, "{}", serde_json::json!({ "key": key, "title": title, "value": value }))?;
     }
     writer.flush()?;
     drop(writer);
     Ok(file)
+}
+
+/// The values have from half to one and a half times `shape.value_bytes`.
+pub fn generate_records(shape: Shape) -> Vec<TextRecord> {
+    let mut rng = SeededRng::seed_from_u64(shape.record_count as u64);
+    let mut create_word = |_| (0..rng.random_range(2..12)).map(|_| rng.random_range('a'..='z')).collect();
+    let words: Vec<String> = (0..VOCABULARY_SIZE).map(&mut create_word).collect();
+    let create_record = |index| {
+        let value_bytes = shape.value_bytes / 2 + rng.random_range(..=shape.value_bytes);
+        let [title, value] = [TITLE_BYTES, value_bytes].map(|min_bytes| generate_text(&words, min_bytes, &mut rng));
+        TextRecord { key: format!("guide/{index}"), title, value }
+    };
+    (0..shape.record_count).map(create_record).collect()
 }
 
 /// The frequency of a word is inversely proportional to its index.

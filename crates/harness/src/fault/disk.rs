@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
+use tpir_deploy::Role;
 
 use super::power_loss::mark_files_durable;
 use crate::cluster::network::{Effect, Rule};
@@ -54,10 +55,17 @@ pub async fn inject_fault(
         DiskFault::Old | DiskFault::OldMachine => {
             node.stop(Signal::KILL).await?;
             let mut files = block_in_place(|| read_state_files(node))?;
-            files.retain(|(path, _)| fault == DiskFault::OldMachine || path.starts_with(directory));
+            let root_file = node.get_root_document_file()?;
+            files.retain(|(path, _)| match fault {
+                DiskFault::OldMachine => node.layout.role == Role::Mirror || *path != root_file,
+                _ => path.starts_with(directory),
+            });
             node.start()?;
             sleep(duration).await;
             node.stop(Signal::KILL).await?;
+            if fault == DiskFault::OldMachine {
+                erase_root_document(node)?;
+            }
             block_in_place(|| replace_files(directory, files).and_then(|()| mark_files_durable(node)))?;
         }
         DiskFault::Empty | DiskFault::EmptyMachine => {
@@ -99,11 +107,21 @@ async fn erase_disk(node: &NodeProcess, erases_high_water_mark: bool) -> Result<
     block_in_place(|| {
         if erases_high_water_mark {
             fs::remove_file(node.get_high_water_mark_file()?)?;
+            erase_root_document(node)?;
         }
         fs::remove_dir_all(node.get_data_directory()?)?;
         node.config.initialize_data_directory()?;
         mark_files_durable(node)
     })
+}
+
+/// A mirror must learn the document again. A publisher keeps it, because it cannot start with a newer signing key.
+fn erase_root_document(node: &NodeProcess) -> Result<()> {
+    let path = node.get_root_document_file()?;
+    if node.layout.role == Role::Mirror && path.exists() {
+        fs::remove_file(path)?;
+    }
+    Ok(())
 }
 
 /// Flips one bit in up to eight non-zero bytes of each file. Zero bytes are mostly unused space.
@@ -134,10 +152,12 @@ fn list_paths(directory: &Path) -> Vec<PathBuf> {
     paths.into_iter().flat_map(|path| [vec![path.clone()], list_paths(&path)].concat()).collect()
 }
 
-/// Returns the files of the node's data directory, and its high-water mark.
+/// Returns the files of the node's data directory, its high-water mark and its root document.
 pub fn read_state_files(node: &NodeProcess) -> Result<Vec<(PathBuf, Vec<u8>)>> {
-    let (mut files, path) = (read_files(node.get_data_directory()?), node.get_high_water_mark_file()?);
-    files.extend(fs::read(&path).ok().map(|bytes| (path, bytes)));
+    let mut files = read_files(node.get_data_directory()?);
+    for path in [node.get_high_water_mark_file()?, node.get_root_document_file()?] {
+        files.extend(fs::read(&path).ok().map(|bytes| (path, bytes)));
+    }
     Ok(files)
 }
 

@@ -6,6 +6,7 @@ mod feed_lag;
 mod memory;
 mod owner;
 pub mod power_loss;
+mod rotation;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,6 +72,10 @@ pub enum Fault {
         row_bytes: Option<u32>,
         allows_missing_operators: bool,
     },
+    /// The owner rotates the root key and the signing key, revokes certificates and retires the old signing key.
+    RotateKeys {
+        revoked_nodes: [NodeId; 3],
+    },
     /// The operator's scan servers are not told of any draft.
     WithholdDrafts(OperatorId),
     /// No client reaches the operator.
@@ -93,6 +98,14 @@ pub struct Injector<'a> {
 impl Injector<'_> {
     pub async fn inject_fault(&self, fault: &Fault, duration: Duration) -> Result<()> {
         let cluster = self.cluster;
+        let _guard = match *fault {
+            Fault::Kill(id)
+            | Fault::Terminate(id)
+            | Fault::PowerLoss(id)
+            | Fault::Pause(id)
+            | Fault::Disk { node: id, .. } => Some(self.get_node(id).lifecycle_lock.lock().await),
+            _ => None,
+        };
         match *fault {
             Fault::Kill(id) | Fault::Terminate(id) => {
                 self.get_node(id)
@@ -137,6 +150,9 @@ impl Injector<'_> {
             Fault::OverrideRecovery => owner::override_recovery(cluster, self.get_node(LEADER)).await,
             Fault::Relayout { row_bytes, allows_missing_operators } => {
                 owner::run_relayout(cluster, row_bytes, allows_missing_operators, duration).await
+            }
+            Fault::RotateKeys { revoked_nodes } => {
+                rotation::rotate_keys(cluster, &revoked_nodes.map(|id| self.get_node(id)), duration).await
             }
             Fault::BlockClients(operator) => {
                 self.route_clients(operator, Route::Blocked, duration).await;
@@ -240,6 +256,7 @@ impl Fault {
             Self::Link { .. } => "link slowed".into(),
             Self::OverrideRecovery => "recovery override".into(),
             Self::Relayout { .. } => "relayout".into(),
+            Self::RotateKeys { .. } => "key rotation".into(),
             Self::WithholdDrafts(_) => "drafts withheld".into(),
             Self::BlockClients(_) => "clients blocked".into(),
             Self::Lag(..) => "lag".into(),

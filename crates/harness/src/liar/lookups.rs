@@ -123,8 +123,11 @@ impl Liar {
         };
         if let Some(ServedRange { newest: Some(newest), .. }) = &status.range {
             let mut manifests = self.manifests.lock();
-            if let Entry::Vacant(entry) = manifests.entry(newest.get_claimed_version()) {
-                entry.insert(self.node.deployment().create_verifier().verify(newest)?);
+            if let Entry::Vacant(entry) = manifests.entry(newest.get_claimed_version())
+                // The scan server may have learned a new signing key before the proxy.
+                && let Ok(manifest) = self.node.verifier().verify(newest)
+            {
+                entry.insert(manifest);
             }
             if manifests.len() > MAX_MANIFEST_COUNT {
                 manifests.pop_first();

@@ -97,7 +97,7 @@ async fn serve_poisoned_versions(State(liar): State<Arc<Liar>>, request: Bytes) 
             (0, _) => return Ok(liar.create_endless_body(&[1], 200)),
             (1..4, Some(version)) => flip_random_bit(&mut version.changes),
             (4, Some(version)) => {
-                let manifest = liar.node.deployment().create_verifier().verify(&version.manifest)?;
+                let manifest = liar.node.verifier().verify(&version.manifest)?;
                 version.manifest = forge_manifest(Manifest::clone(&manifest));
             }
             (5, Some(_)) => drop(versions.remove(0)),

@@ -3,6 +3,7 @@
 mod builder;
 mod recovery;
 mod relayout;
+mod rotation;
 
 use std::time::Duration;
 
@@ -98,6 +99,12 @@ pub enum Scenario {
     RelayoutLiars,
     /// A relayout during any faults of the publishers and of two operators
     RelayoutCombined,
+    /// The owner rotates the root key and the signing key and revokes three certificates, while two operators have faults
+    Rotation,
+    /// The same during any faults of the publishers too
+    RotationCombined,
+    /// During a rotation, every process loses power
+    RotationAllKilled,
 }
 
 impl Scenario {
@@ -106,7 +113,7 @@ impl Scenario {
         use Scenario::*;
         match self {
             AllKilled | AllKilledDisksLost | ManyLiars | ManyFaults | PoisonedSnapshot | ExpiredLeases
-            | StaleQuorum | RestoredQuorum | OldDisks | RelayoutAllKilled => Duration::MAX,
+            | StaleQuorum | RestoredQuorum | OldDisks | RelayoutAllKilled | RotationAllKilled => Duration::MAX,
             RecoveryLiveness | WithheldVersion => recovery::RECOVERY_DEADLINE,
             _ => Duration::ZERO,
         }
@@ -117,7 +124,7 @@ impl Scenario {
         use Scenario::*;
         match self {
             LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause
-            | Relayout | RelayoutKills | RelayoutLag | RelayoutLiars => Duration::ZERO,
+            | Relayout | RelayoutKills | RelayoutLag | RelayoutLiars | Rotation => Duration::ZERO,
             RecoveryLiveness | ForcedRecovery => recovery::RECOVERY_DEADLINE,
             _ => Duration::MAX,
         }
@@ -171,6 +178,9 @@ pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -
         Scenario::RelayoutLag => relayout::add_lagging_operators(&mut builder, &operators),
         Scenario::RelayoutLiars => relayout::add_false_readiness(&mut builder, &operators),
         Scenario::RelayoutCombined => relayout::add_any_faults(&mut builder, &operators),
+        Scenario::Rotation => rotation::add_operator_faults(&mut builder, &operators),
+        Scenario::RotationCombined => rotation::add_any_faults(&mut builder, &operators),
+        Scenario::RotationAllKilled => rotation::add_total_outage(&mut builder, &operators),
         _ if scenario.get_lookup_outage().is_zero() => add_tolerated_faults(&mut builder, scenario, &operators, span),
         _ => add_excessive_faults(&mut builder, scenario, &operators, span),
     }
