@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use tpir_deploy::Role;
 
 use super::power_loss::mark_files_durable;
+use super::state_files::{list_paths, read_files, read_state_files};
 use crate::cluster::network::{Effect, Rule};
 use crate::cluster::{NodeProcess, TestCluster};
 use crate::random::SeededRng;
@@ -143,26 +144,6 @@ async fn wait_for_staging(directory: &Path) {
     while !list_paths(directory).iter().any(is_staging) {
         sleep(Duration::from_millis(10)).await;
     }
-}
-
-/// Lists `directory` recursively, in sorted order. Omits entries that a running node removes meanwhile.
-fn list_paths(directory: &Path) -> Vec<PathBuf> {
-    let mut paths: Vec<_> = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path()).collect();
-    paths.sort();
-    paths.into_iter().flat_map(|path| [vec![path.clone()], list_paths(&path)].concat()).collect()
-}
-
-/// Returns the files of the node's data directory, its high-water mark and its root document.
-pub fn read_state_files(node: &NodeProcess) -> Result<Vec<(PathBuf, Vec<u8>)>> {
-    let mut files = read_files(node.get_data_directory()?);
-    for path in [node.get_high_water_mark_file()?, node.get_root_document_file()?] {
-        files.extend(fs::read(&path).ok().map(|bytes| (path, bytes)));
-    }
-    Ok(files)
-}
-
-fn read_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
-    list_paths(directory).into_iter().filter_map(|path| fs::read(&path).ok().map(|bytes| (path, bytes))).collect()
 }
 
 /// Replaces the contents of `directory` with `files`.

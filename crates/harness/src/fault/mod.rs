@@ -7,6 +7,7 @@ mod memory;
 mod owner;
 pub mod power_loss;
 mod rotation;
+mod state_files;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -11,7 +11,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
-use super::disk::read_state_files;
+use super::state_files::read_state_files;
 use crate::cluster::NodeProcess;
 
 /// Makes the nodes that have a disk record their fsyncs from their next start. Builds the library in `directory`.

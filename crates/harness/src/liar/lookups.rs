@@ -187,7 +187,8 @@ fn encode_refusal(status: ServerStatus, refusal: Refusal) -> Body {
 
 fn malform_message(message: &[u8]) -> Vec<u8> {
     match (rand::random_range(0..4), decode(message)) {
-        (0, Ok(QueryReply { status, outcome: QueryOutcome::Answer(answer) })) => {
+        // A head reply can decode as an empty answer.
+        (0, Ok(QueryReply { status, outcome: QueryOutcome::Answer(answer) })) if answer.len() >= BLOCK_BYTES => {
             let removed_bytes = choose_one([1, BLOCK_BYTES, answer.len()]);
             encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer[removed_bytes..]) })
         }
