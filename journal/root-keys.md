@@ -58,3 +58,10 @@ faults. This follows from the threshold of five and is accepted.
 - Forged versions stay in mirrors and floors. Lowering a floor automatically would weaken the promise that versions never
   decrease, so the way back is manual.
 - The owner's CA and the publishers' addresses are not in the document.
+
+## Cost
+
+Following documents took the npm package from 207 KB to 228 KB, past its limit of 220 KB. Compiling the client's control
+code with `opt-level = "z"` and replacing one sort brought it to 218 KB. CPU time for a warm lookup in Node.js 20, on
+20,000 x 4 KB, alternating on an overloaded host: 5.8, 9.6 and 9.8 ms before, and 7.0, 9.6 and 8.7 ms after. That
+shows no difference beyond the noise.

@@ -8,7 +8,8 @@ use tpir_net::{HttpClient, Identity, TlsClientConfig};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::encode;
 use tpir_protocol::replication::{HEAD_PATH, HeadRequest};
-use tpir_table::{ManifestSigner, TableError};
+use tpir_protocol::root::{ROOT_PATH, RootRequest, RootUpdate};
+use tpir_table::{ManifestSigner, RootChain, RootDocument, TableError};
 use tpir_testing::files::copy_directory;
 use tpir_testing::{fetch_metric, wait_until};
 
@@ -110,6 +111,28 @@ fn mirrors_that_hold_forged_versions_return_to_the_publishers_table() {
     fixture.assert_exit_code("get dosage --config client.toml --timeout 1", 3);
     fs::remove_file(fixture.get_path("client.floor")).unwrap();
     assert_eq!(fixture.get_value("dosage", version), b"genuine");
+}
+
+#[test]
+fn a_node_refuses_a_chain_without_its_earlier_change_of_root_key() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.run_command("owner rotate-root-key --keys keys/owner --new-root-key new.key");
+    fixture.run_command("owner publish --keys keys/owner");
+    let (deployment, root_key) = (load_deployment(&fixture), fixture.get_path("new.key"));
+    let root_key = tpir_publisher::load_signing_key(&root_key).unwrap();
+    let document = RootDocument { serial: 3, ..deployment.verify_root().unwrap() };
+    let operator = &deployment.operators[0];
+    let send_chain = |earlier: &RootChain| {
+        let chain = earlier.append(&document, &root_key, &root_key);
+        let update = Some(RootUpdate { chain, operators: deployment.operators.clone() });
+        let tls = TlsClientConfig::new(&operator.ca_certificate_pem, None).unwrap();
+        let body = encode(&RootRequest { serial: 3, update }).into();
+        let request = async { HttpClient::new(&operator.mirror_address, &tls).post(ROOT_PATH, body, 4096).await };
+        tokio::runtime::Runtime::new().unwrap().block_on(request)
+    };
+    let error = send_chain(&RootChain::default()).unwrap_err().to_string();
+    assert!(error.contains("does not start at publisher_key"), "{error}");
+    send_chain(&deployment.root_chain).unwrap();
 }
 
 #[test]
