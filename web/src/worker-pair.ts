@@ -4,17 +4,9 @@
 // Neither it nor the application can therefore delay a request, a reply to a ping, or the closing of a connection.
 
 import { RpcChannel } from "./rpc.js";
-import type { FloorStore, Progress, RootRecord } from "./types.js";
-import type { NetworkService } from "./workers/network-service.js";
+import type { FloorStore, Progress } from "./types.js";
+import type { ApplicationService, NetworkService } from "./workers/network-service.js";
 import type { WorkerSetup } from "./workers/start.js";
-
-/** The methods that the network worker calls on the application's thread. */
-export interface ApplicationService {
-  raiseFloor(clientId: number, version: bigint): Promise<bigint>;
-  addRootRecord(clientId: number, record: RootRecord): Promise<void>;
-  readRootRecords(clientId: number): Promise<RootRecord[]>;
-  reportProgress(operationId: number, progress: Progress): void;
-}
 
 export interface WorkerHandle {
   postMessage(setup: WorkerSetup, transfer: MessagePort[]): void;

@@ -10,10 +10,11 @@ import {
   type FloorStore,
   type LookupResult,
   type Operation,
+  type Progress,
   RefusalError,
+  type RootRecord,
   type SearchResults,
 } from "../types.js";
-import type { ApplicationService } from "../worker-pair.js";
 import type { DecoderService } from "./decoder-service.js";
 import { LookupDriver, type ReportBytes } from "./lookup-driver.js";
 import type { Transport } from "./transport.js";
@@ -21,6 +22,14 @@ import type { Transport } from "./transport.js";
 /** Hides the decoding of one small record, which takes microseconds after `prepareDecoder`. */
 const RECORD_DELAY_MS = 5;
 const PROGRESS_INTERVAL_MS = 100;
+
+/** The methods that the network worker calls on the application's thread. */
+export interface ApplicationService {
+  raiseFloor(clientId: number, version: bigint): Promise<bigint>;
+  addRootRecord(clientId: number, record: RootRecord): Promise<void>;
+  readRootRecords(clientId: number): Promise<RootRecord[]>;
+  reportProgress(operationId: number, progress: Progress): void;
+}
 
 export interface Platform {
   createTransport(): Transport;
