@@ -5,7 +5,7 @@ pub mod files;
 pub mod table;
 
 use std::fs::File;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 /// Ports in one [`PortRange`].
@@ -27,7 +27,8 @@ impl PortRange {
         let try_reserve = |base_port: u16| {
             let lock = File::create(std::env::temp_dir().join(format!("tpir-test-ports-{base_port}.lock"))).ok()?;
             lock.try_lock().ok()?;
-            let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+            // A trial listener would stay open in a child that another test's thread is starting.
+            let is_free = |port| TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err();
             (base_port..base_port + PORT_COUNT).all(is_free).then_some(Self { base_port, _lock: lock })
         };
         CANDIDATE_PORTS.step_by(PORT_COUNT.into()).find_map(try_reserve).expect("no free range of ports")
