@@ -6,6 +6,7 @@ mod campaign;
 mod cluster;
 mod evaluation;
 mod fault;
+mod history_audit;
 mod liar;
 mod overload;
 mod pauses;

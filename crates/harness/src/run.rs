@@ -9,10 +9,12 @@ use tokio::time::{sleep, timeout};
 use tpir_bench::history::{Interval, Lookup};
 use tpir_bench::load::{Clock, Generator, LoadOptions, ScheduledLookup};
 use tpir_client::ClientOptions;
+use tpir_editor::ApiClient;
 
 use crate::cluster::TestCluster;
 use crate::evaluation::{LATENCY_LIMIT, RunResult, describe_failures, evaluate_history, list_available_intervals};
 use crate::fault::{Fault, Injector, clock, power_loss};
+use crate::history_audit::audit_edit_history;
 use crate::scenario::Episode;
 use crate::schedule::Schedule;
 use crate::search_load::run_searches;
@@ -59,9 +61,11 @@ pub async fn run_schedule(
         run_searches(&generator, schedule),
         episodes
     );
+    let mut history = history?;
+    let allows_gaps = schedule.episodes.iter().any(Episode::damages_publisher_majority);
+    let differences = audit_edit_history(&ApiClient::new(&cluster.editor_config)?, &history, allows_gaps).await;
     cluster.stop().await?;
 
-    let mut history = history?;
     history.lookups.extend(restarted_lookups?);
     let searches = searches?;
     let search_count = searches.lookups.iter().filter_map(Lookup::get_version).count();
@@ -69,6 +73,10 @@ pub async fn run_schedule(
     history.available_intervals = list_available_intervals(&timeline);
     let mut result = evaluate_history(&history, &timeline, &cluster.quorum_log.list_changes())?;
     result.errors.extend(episodes_result.err().map(|error| format!("{error:#}")));
+    result.errors.extend(match differences {
+        Ok(differences) => describe_failures("keys have a wrong edit history", differences.iter()),
+        Err(error) => Some(format!("cannot read the edit history: {error:#}")),
+    });
     result.search_count = search_count;
     result.errors.extend(describe_failures("searches had wrong hits", searches.errors.iter()));
     result.query_counts = cluster.client_routes.get_query_counts();

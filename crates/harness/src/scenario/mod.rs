@@ -11,8 +11,8 @@ use rand::RngExt;
 use tpir_pir::OperatorId;
 
 use self::builder::{Builder, LOST_DISK_FAULTS, Span, list_mirrors, list_publishers, list_stateful_nodes};
-use crate::cluster::Shape;
 use crate::cluster::network::Effect;
+use crate::cluster::{PUBLISHER_COUNT, Shape};
 use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
 use crate::random::{SeededRng, choose_one};
@@ -155,6 +155,12 @@ impl Episode {
     pub fn get_max_lag(&self) -> Duration {
         let get_lag = |timed: &TimedFault| if let Fault::Lag(_, lag) = timed.fault { lag } else { Duration::ZERO };
         self.faults.iter().map(get_lag).max().unwrap_or_default()
+    }
+
+    /// Returns whether the publishers that fsynced an edit's history may all lose it.
+    pub fn damages_publisher_majority(&self) -> bool {
+        let is_damage = |timed: &&TimedFault| matches!(timed.fault, Fault::Disk { node: NodeId::Publisher(_), fault, .. } if fault != DiskFault::Full);
+        self.faults.iter().filter(is_damage).count() > PUBLISHER_COUNT / 2
     }
 
     pub fn get_duration(&self) -> Duration {
