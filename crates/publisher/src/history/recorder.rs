@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
-use rayon::prelude::*;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
 use tpir_table::Record;
 
@@ -16,7 +15,7 @@ use super::reader::HistoryReader;
 const CHUNK_BYTES: usize = 32 << 10;
 /// The limit on the records that one request replaces or deletes, before compression.
 const MAX_REPLACED_BYTES: usize = 96 << 20;
-/// A version takes no more requests once its batch has this size.
+/// A version takes no more requests once its entries have this size before compression.
 const FULL_BATCH_BYTES: usize = 16 << 20;
 /// Leaves room for the keys and hashes of the last request.
 pub const MAX_HISTORY_BATCH_BYTES: usize = FULL_BATCH_BYTES + MAX_REPLACED_BYTES + (16 << 20);
@@ -24,8 +23,7 @@ pub const MAX_HISTORY_BATCH_BYTES: usize = FULL_BATCH_BYTES + MAX_REPLACED_BYTES
 /// Collects the batch of a version.
 #[derive(Default)]
 pub struct Recorder {
-    chunks: Vec<Chunk>,
-    import_parts: Vec<ImportPart>,
+    requests: Vec<(Attribution, Vec<Entry>)>,
     byte_count: usize,
 }
 
@@ -38,43 +36,39 @@ impl Recorder {
         self.byte_count >= FULL_BATCH_BYTES
     }
 
-    pub fn add_request(&mut self, attribution: Attribution, entries: &[Entry]) {
-        let mut chunk_bytes = 0;
-        let groups = entries.split_inclusive(|entry| {
-            chunk_bytes = if chunk_bytes < CHUNK_BYTES { chunk_bytes } else { 0 } + entry.estimate_bytes();
-            chunk_bytes >= CHUNK_BYTES
-        });
-        let first_index = self.chunks.len();
-        self.chunks.par_extend(Vec::from_iter(groups).into_par_iter().map(|group| Chunk::encode(&attribution, group)));
-        self.byte_count += self.chunks[first_index..].iter().map(Chunk::count_bytes).sum::<usize>();
-        if let Attribution { editor, import_id: Some(import_id) } = attribution {
+    pub fn add_request(&mut self, attribution: Attribution, entries: Vec<Entry>) {
+        self.byte_count += entries.iter().map(Entry::estimate_bytes).sum::<usize>();
+        self.requests.push((attribution, entries));
+    }
+
+    /// Compresses the entries. It uses no thread pool, where it would wait behind the compression of queued requests.
+    ///
+    /// `history` is that of the previous version. Returns `None` if `request_count`, the version's own, is zero.
+    pub fn finish(self, history: &HistoryReader, version: u64, request_count: u64) -> Result<Option<HistoryBatch>> {
+        let (mut chunks, mut import_parts) = (Vec::new(), Vec::<ImportPart>::new());
+        for (attribution, entries) in self.requests {
+            let first_index = chunks.len() as u32;
+            chunks.extend(split_into_chunks(&entries).map(|group| Chunk::encode(&attribution, group)));
+            let Attribution { editor, import_id: Some(import_id) } = attribution else { continue };
+            let preceding_count = match import_parts.iter().rfind(|other| other.import_id == import_id) {
+                Some(other) => other.preceding_count + other.count_edits(),
+                None => history.count_import_edits(&import_id)?,
+            };
             let puts = entries.iter().filter(|entry| entry.content_hash.is_some());
             let (put_count, added) = (puts.clone().count(), puts.filter(|entry| entry.previous.is_none()).count());
-            self.import_parts.push(ImportPart {
+            import_parts.push(ImportPart {
                 import_id,
                 editor,
-                chunk_indices: first_index as u32..self.chunks.len() as u32,
-                preceding_count: 0,
+                chunk_indices: first_index..chunks.len() as u32,
+                preceding_count,
                 added: added as u64,
                 changed: (put_count - added) as u64,
                 deleted: (entries.len() - put_count) as u64,
             });
         }
-    }
-
-    /// `history` is that of the previous version. Returns `None` for a version without requests.
-    pub fn finish(self, history: &HistoryReader, version: u64, request_count: u64) -> Result<Option<HistoryBatch>> {
-        let mut import_parts: Vec<ImportPart> = Vec::new();
-        for part in self.import_parts {
-            let preceding_count = match import_parts.iter().rfind(|other| other.import_id == part.import_id) {
-                Some(other) => other.preceding_count + other.count_edits(),
-                None => history.count_import_edits(&part.import_id)?,
-            };
-            import_parts.push(ImportPart { preceding_count, ..part });
-        }
-        let requests = history.request_count..request_count;
+        let requests = history.request_count..history.request_count + request_count;
         let header = BatchHeader { requests, version, unix_time_ms: get_unix_time_ms(), import_parts };
-        Ok((!header.requests.is_empty()).then_some(HistoryBatch { header, chunks: self.chunks }))
+        Ok((!header.requests.is_empty()).then_some(HistoryBatch { header, chunks }))
     }
 }
 
@@ -87,4 +81,12 @@ impl ReplacedBytes {
         let message = format!("the request replaces or deletes more than {MAX_REPLACED_BYTES} bytes of records");
         Err(ErrorReply::new(ErrorCode::TooLarge, message))
     }
+}
+
+fn split_into_chunks(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    let mut chunk_bytes = 0;
+    entries.split_inclusive(move |entry| {
+        chunk_bytes = if chunk_bytes < CHUNK_BYTES { chunk_bytes } else { 0 } + entry.estimate_bytes();
+        chunk_bytes >= CHUNK_BYTES
+    })
 }

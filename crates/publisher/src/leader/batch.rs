@@ -134,7 +134,8 @@ pub fn build_batch(
         builder.plan.flush_index_changes()?;
         cumulative_bytes[class as usize] = builder.plan.count_changed_bytes();
     }
-    let built = is_version_required.then(|| builder.build_proposal(table, &planners, &rows)).transpose()?;
+    let built =
+        is_version_required.then(|| builder.build_proposal_with_history(table, &planners, &rows)).transpose()?;
     let (proposal, total_bytes) = built.map_or((None, 0), |(proposal, total_bytes)| (Some(proposal), total_bytes));
     // The plan's figures are upper bounds, so they only apportion the total.
     let [interactive_bound, total_bound] = cumulative_bytes;
@@ -144,6 +145,22 @@ pub fn build_batch(
 }
 
 impl BatchBuilder<'_> {
+    /// Like [`Self::build_proposal`], while another thread compresses the history.
+    fn build_proposal_with_history(
+        mut self,
+        table: &LocalTable,
+        planners: &Planners,
+        rows: &RowCache,
+    ) -> Result<(Proposal, usize)> {
+        let (recorder, earlier_history) =
+            (std::mem::take(&mut self.history), table.history.begin_read(self.view.get_manifest())?);
+        let (version, request_count) = (self.version, self.body_hashes.len() as u64);
+        let recording = std::thread::spawn(move || recorder.finish(&earlier_history, version, request_count));
+        let (proposal, changed_bytes) = self.build_proposal(table, planners, rows)?;
+        let history = recording.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        Ok((Proposal { history: history.map(Box::new), ..proposal }, changed_bytes))
+    }
+
     /// Also returns the size of the changed rows without their padding.
     fn build_proposal(self, table: &LocalTable, planners: &Planners, rows: &RowCache) -> Result<(Proposal, usize)> {
         let requests = self.body_hashes.into_iter().map(|(id, body_hash)| RequestRecord { id, body_hash }).collect();
@@ -151,10 +168,7 @@ impl BatchBuilder<'_> {
         let read_row = |matrix, row_index| rows.read_row(matrix, row_index);
         let transition =
             table.store.with_state(|_, state| state.prepare_version(self.version, &change, read_row))??;
-        let earlier_history = table.history.begin_read(self.view.get_manifest())?;
-        let history = self.history.finish(&earlier_history, self.version, transition.manifest.request_count)?;
-        let proposal =
-            Proposal { history: history.map(Box::new), ..Proposal::new(transition.manifest.clone(), &change)? };
+        let proposal = Proposal::new(transition.manifest.clone(), &change)?;
         let changed_rows = transition.matrices.values().flat_map(|matrix| &matrix.rows);
         let changed_bytes = changed_rows.map(|row| row.old_row.len().max(row.new_row.len())).sum();
         table.prepare_commit(planners, transition).context("the planned version is inconsistent")?;
@@ -180,7 +194,7 @@ impl BatchBuilder<'_> {
             Change::Edits(edits) => {
                 let entries = self.add_edits(std::mem::take(edits), class)?;
                 let editor = request.credential.as_ref().map(|credential| credential.name.clone());
-                self.history.add_request(Attribution { editor, import_id: request.import_id.take() }, &entries);
+                self.history.add_request(Attribution { editor, import_id: request.import_id.take() }, entries);
                 Decision::Applied
             }
             Change::Reserve(reservation) => {
