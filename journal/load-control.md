@@ -28,7 +28,6 @@ client connects to them at the same moment, so each admits the start of every 25
 
 **Why a minimum.** Phones are slow for their own reasons, and a median could be raised by a client that stalls on purpose.
 The price: a network that drops packets instead of queueing them leaves some handshakes fast, and is seen late or never.
-The kernel's `TCP_INFO` would show that, but no safe interface exposes it.
 
 ## The first version against its predecessor
 
@@ -68,8 +67,40 @@ So the sleep came back, as a constant 8 ms that no estimate drives. A server wit
 160 ms before its scan takes more than half of that share. A dedicated host keeps 80 ms, because a resent mask costs a
 second pass. The idle credit is now four passes.
 
+## On separate hosts
+
+[docs/performance.md](../docs/performance.md#separate-hosts) has the results. The runs took 378 core-hours. The generators
+read the table's listing from a cached file, since each listing took 20 s. The poll interval was 8 ms; at 2 ms in servers and
+generators, 32 cores gave a p99 of 226 ms at 5,000/s and 692 at 8,000/s, against 272 and 637. One of those hosts lost 40% of its
+CPU time to other tenants and was replaced between the two runs.
+
+`tpir plan --network-per-core 60`, on three hosts before the runs, in cores per operator at 15,000/s:
+
+| Table | No fault | Two down | Two liars |
+|---|---|---|---|
+| Text | 25 to 26 | 31 to 34 | 53 to 56 |
+| Random | 51 to 56 | 68 to 76 | 125 to 139 |
+
+At 32 cores and 15,000/s, the goodput was 8,100/s and the bytes per lookup doubled. A run with two liars at 96 cores and
+15,000/s has no result, because a generator ran out of file descriptors.
+
+**The redesign fixed only overload of the scan.** The other two kinds still collapse:
+
+- *A full link.* The write delay apparently stayed low: most lookups timed out instead of being refused. `TCP_NOTSENT_LOWAT`
+  bounds only unsent bytes, and a deep queue in front of the link holds sent ones. The next thing to try is the time to an
+  acknowledgment, as `TCP_INFO` reports it. It needs an unsafe call in `node`, or a crate that wraps one.
+- *New connections.* The simulation of the gate had no retries. A real client whose connection is closed tries all seven
+  operators for six rounds, so shedding multiplies the arrivals. With the tunnel saturated, the gate also rejected at most
+  12,400 connections of a server while about 35,000 handshakes failed. It samples only completed handshakes, and opens when too
+  few complete. A fix needs a signal from unfinished handshakes that a slow client cannot raise, and a client that backs off.
+  Whether the gate is better than none was not measured.
+
+With two operators down and stalled replies, over 1% of the lookups waited for the whole 2 s stall. The cause was not found.
+Candidates are the refusal of resends by busy servers, and a stalled head reply when only five operators can answer.
+
 ## Wrong guesses
 
+- That bounding the unsent bytes would make a full network visible to the server.
 - That paced passes would batch the I/O by themselves. They batch the answers, but every request still wakes a thread.
 - That niceness is enough to protect the other processes of a shared host. The generator's own CPU time per lookup rose from
   0.4 to 0.7 ms when the scans ran at 80 ms, probably because they compete for memory bandwidth and sibling threads.
