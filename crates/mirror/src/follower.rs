@@ -148,6 +148,15 @@ impl Follower {
             }
             return Ok(());
         };
+        // On a slow link, the pull can make every later request time out. So the evidence must precede it.
+        if context.is_some_and(|context| !context.is_counted) {
+            if replica.create_claim_context(self.source).is_some_and(|context| context.is_counted) {
+                return Ok(());
+            }
+            if let Ok(evidence) = self.client.fetch_evidence(&replica.store).await {
+                replica.record_signed_version(evidence.get_newest_version());
+            }
+        }
         let (source, client) = (self.source, self.client.clone());
         let result = tokio::select! {
             result = self.advance_towards(position.version) => result,

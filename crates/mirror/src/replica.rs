@@ -51,7 +51,7 @@ pub(crate) struct ClaimContext {
     damage_count: u64,
     /// False for another mirror while a receipt from before the start could still complete an acknowledgment. Even a
     /// disk that looks intact may have lost that version. Meanwhile the scan servers report their versions.
-    is_counted: bool,
+    pub is_counted: bool,
     pub needs_evidence: bool,
 }
 
@@ -217,6 +217,11 @@ impl Replica {
         {
             catch_up.withdrawn_version = Some(view.get_position().version);
         }
+    }
+
+    /// `signed_version` is a version that any source has proved to exist.
+    pub fn record_signed_version(&self, signed_version: u64) {
+        self.lock_catch_up().0.claims.record_signed_version(signed_version);
     }
 
     /// Stops waiting for the source, unless the wait began less than [`SOURCE_TIMEOUT`] ago.

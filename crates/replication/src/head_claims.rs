@@ -72,8 +72,13 @@ impl HeadClaims {
     pub fn record_offer(&mut self, source_index: usize, signed_version: u64, head_version: u64) {
         if self.needs_evidence(source_index) {
             self.offers[source_index] = Offer::Version(signed_version.min(head_version));
-            self.acknowledged_version = self.acknowledged_version.max(compute_min_acknowledged_version(signed_version));
+            self.record_signed_version(signed_version);
         }
+    }
+
+    /// Records that `signed_version` exists. Unlike a claim, that proof holds whenever it was obtained.
+    pub fn record_signed_version(&mut self, signed_version: u64) {
+        self.acknowledged_version = self.acknowledged_version.max(compute_min_acknowledged_version(signed_version));
     }
 
     /// Limits the source's offer to `head_version`, which it claims now. The mirror requests nothing above that.

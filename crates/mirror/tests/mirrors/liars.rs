@@ -1,7 +1,11 @@
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::Router;
 use axum::body::Body;
+use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
 use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -110,6 +114,27 @@ fn liars_that_withhold_a_signed_version_do_not_block_restarted_mirrors() {
     }
     (1..=5).for_each(|index| cluster.start_mirror(index));
     assert!((1..=5).all(|index| cluster.wait_for_first_head(index) == 1));
+}
+
+#[test]
+fn source_whose_link_a_pull_saturates_still_proves_that_restored_mirrors_are_stale() {
+    let mut cluster = Cluster::start(1..=5);
+    (OWNER..=5).for_each(|index| cluster.stop_node(index));
+    cluster.table.start_epoch();
+    let version = cluster.publish_versions(3);
+    let is_saturated = Arc::new(AtomicBool::new(false));
+    let stall_after_pull = move |request: Request, next: Next| {
+        let is_saturated = is_saturated.fetch_or(request.uri().path() == VERSIONS_PATH, Ordering::Relaxed);
+        async move { if is_saturated { std::future::pending().await } else { next.run(request).await } }
+    };
+    cluster.start_server(6, create_liar(&cluster, Behaviour::Stall).layer(from_fn(stall_after_pull)));
+    cluster.start_mirror(1);
+    cluster.wait_for_pull_failures(1, 6, 1);
+    (2..=5).for_each(|index| cluster.start_mirror(index));
+    cluster.wait_for_pull_failures(1, 6, 3);
+    assert_eq!(cluster.fetch_head(1), None);
+    cluster.start_publisher(true);
+    assert_eq!(cluster.wait_for_first_head(1), version);
 }
 
 #[test]
