@@ -163,3 +163,53 @@ five operators.
 
 libFuzzer ran each of the 14 targets for 60 s with AddressSanitizer and coverage of zstd: 3.2 million inputs, no failure.
 That run preceded the quorum query and the ranked search index.
+
+## The promise check after root keys, history and search
+
+A model that wrote none of the product listed the promises in the design and the manual, and compared them with the
+harness.
+
+| Promise | Before | Now |
+|---|---|---|
+| P1 to P5, idempotent retries, relayout, recovery from old and empty disks, overload | Checked | Unchanged |
+| Keys rotate and certificates are revoked under load, without a refusal | Only without other faults | `rotation`, `rotation-combined`, `rotation-all-killed`. Clients keep their first configuration, and liars withhold the root chain |
+| A node keeps its root document, and a mirror that loses it learns it again | Unchecked | Power losses and lost or restored machines cover that file |
+| A search finds a whole title, at a fresh version, under P5's limits | No search ran under faults | A warm client and new clients search throughout every text schedule |
+| The history has every acknowledged edit with its previous value, or reports a gap | Unchecked under random faults | Every edited key's history is compared after each schedule |
+| Replacing an operator; forgeries with a retired key; import, revert and scopes; the probe; migration; the browser client | Unit, simulation or cluster tests | Still in no fault schedule |
+
+No planted bug covers the three new checks. The lying proxy had two bugs of its own: it verified manifests with the first
+root document, so it would have gone silent after a rotation, and it panicked on a head reply that decodes as an empty
+answer.
+
+Both campaigns ran seeds 1 to 100 in the release profile, two seeds on each of fifty 8-core hosts.
+
+| Code | Passed | Answers | Edits | Failure |
+|---|---|---|---|---|
+| `8ad6bb1` | 99 | 9,346,255 | 161,277 | Seed 65: 110 stale answers |
+| The same with the fix below | 99 | 9,334,112 | 161,536 | Seed 31: one answer after 5.6 s |
+
+The overload test and the power losses on separate hosts ran on `8ad6bb1`; [docs/testing.md](../docs/testing.md#results)
+has their figures.
+
+**Five restored mirrors served a stale version** (seed 65, `restored-quorum`; fixed). They came back at version 14, and
+reached the two mirrors at version 712 only over links of 20 KB/s. Those replied at once, but a mirror asked for evidence
+only after the 4.4 s in which its old receipts expire. By then its own pull had filled the link, the next request timed
+out, and the peer counted as unreachable. The publishers had lost their disks, and made their one offer before they had
+recovered. The five reported version 69 for 3.5 s. A signed manifest proves the same whenever it is fetched, so the mirror now
+asks for it before the first pull. Seed 65 then passed 12 of 12 runs; the old binary failed 12 of 12 at the same time.
+Six more schedules of `restored-quorum`, `withheld-version` and `old-disks` passed, and a mirror test fails without the fix.
+
+The early proof only bounds the version to 100 below the peer's. A mirror that is fewer versions behind, and whose pull of
+those saturates the link, can still take its peers for unreachable. A stale answer then needs five such mirrors, three of
+them restored with their high-water marks. No scenario covers that.
+
+**One lookup exceeded the latency limit** (seed 31, `liars-and-lag`; not fixed, and counted as a failure). It made 12
+attempts in 5.6 s while two operators reported false ranges and an honest one lagged by 7.4 s. The next slowest of 103,163
+took 1.6 s, and the host had idle CPU time. The same seed passed in the first campaign. The likely cause, from the code and
+not from a trace: the backoff after a failed attempt triples up to 1 s and is never reset, while the client's other
+lookups raised its floor about every 0.35 s, so each retry had to find a common version again. A lower cap after version
+refusals is the obvious change. It was left, because it alters the retry rules and no campaign could follow it.
+
+The slow answers of the earlier seed 4 did not recur in either campaign. That seed now names another schedule, so this
+does not explain them.
