@@ -6,6 +6,8 @@ Commit `a7d177be34e348cfa8481fb21c8b4d7d0bd23373`, tagged `baseline`, is the fir
 For 60 s it held 1,000 lookups/s at a p99 of 211 ms, with 64,108 answers checked and none wrong. A lookup moved 66 KB
 up and 160 KB down. Peak memory was 625-663 MiB for a scan server, 304-361 for a mirror and 241-1,042 for a publisher.
 
+The manual of release 0.1.0 (commit f65740c) has all of format 1's final figures, its latency plot and its roofline.
+
 ## Against later commits
 
 p99 in ms on that host, in stages of 5 or 6 s. The two sweeps ran ten minutes apart while the host was slow, and were

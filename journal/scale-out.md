@@ -1,6 +1,6 @@
 # Runs on separate hosts
 
-[docs/performance.md](../docs/performance.md#separate-hosts) has the method and the results. This entry has the rest.
+The performance page of release 0.1.0 (commit f65740c) has the method and the results. This entry has the rest.
 The large runs used commit `5734f72`. With the rehearsals and the power-loss and row-width runs, they took 547 core-hours.
 
 ## Choice of layout
