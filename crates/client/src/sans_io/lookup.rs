@@ -219,11 +219,8 @@ impl Lookup {
             self.check_deadline(now)?;
             self.outbox.extend(self.session.lock().create_root_requests(&mut self.rng, now));
         }
-        let has_floor_risen = self.retry_policy.observe_floor(self.floor.get());
         Ok(match phase {
-            Phase::BackingOff { until, .. } if now < until && !has_floor_risen => {
-                (phase, Some(Step::WaitUntil(until.min(self.compute_recheck_time(now)))))
-            }
+            Phase::BackingOff { until, .. } if now < until => (phase, Some(Step::WaitUntil(until))),
             Phase::BackingOff { needs_heads, .. }
                 if needs_heads || self.retry_policy.take_probe(&self.session.lock(), now) =>
             {

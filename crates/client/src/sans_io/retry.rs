@@ -25,8 +25,6 @@ const QUORUM_SAMPLE_INTERVAL: u32 = 16;
 
 pub(super) struct RetryPolicy {
     backoff: Duration,
-    /// The client's floor when `backoff` was last reset.
-    floor_version: u64,
     unavailable_round_count: u32,
     quorum_failure_count: usize,
     /// Operators that have failed, been late or claimed overload in this lookup.
@@ -45,7 +43,6 @@ impl RetryPolicy {
     pub(super) fn new(rng: &mut StdRng) -> Self {
         Self {
             backoff: INITIAL_BACKOFF,
-            floor_version: 0,
             unavailable_round_count: 0,
             quorum_failure_count: 0,
             excluded: OperatorSet::default(),
@@ -169,16 +166,6 @@ impl RetryPolicy {
 
     fn is_overloaded_without(&self, down: OperatorSet) -> bool {
         !self.overloaded.is_empty() && (self.overloaded | down).len() > MAX_FAULT_COUNT
-    }
-
-    /// Returns whether the floor has risen, and resets the backoff if so. Another lookup has then succeeded, so the
-    /// operators are available, and a long delay would let the floor overtake every version that this lookup chooses.
-    pub(super) fn observe_floor(&mut self, floor_version: u64) -> bool {
-        let has_risen = floor_version > self.floor_version;
-        if has_risen {
-            (self.floor_version, self.backoff, self.unavailable_round_count) = (floor_version, INITIAL_BACKOFF, 0);
-        }
-        has_risen
     }
 
     /// Returns the delay between the failure of `attempt` and the next round.

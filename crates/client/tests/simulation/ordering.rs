@@ -5,8 +5,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
-use tpir_client::sans_io::Floor;
-use tpir_protocol::lookup::{QUERY_PATH, Refusal};
+use tpir_protocol::lookup::QUERY_PATH;
 
 use crate::driver::{START_TIME, Simulation};
 use crate::operator::{QUERY_LATENCY, Server, respond_honestly};
@@ -52,22 +51,6 @@ fn lookup_waits_for_operators_to_reach_the_floor_or_min_version() {
         assert!(completion.latency < lag + Duration::from_millis(1200));
         assert_eq!(simulation.count_requests(QUERY_PATH), 5);
     }
-}
-
-#[test]
-fn backoff_stays_short_while_other_lookups_raise_the_floor() {
-    let (floor, refusal_duration) = (Floor::default(), Duration::from_secs(3));
-    let mut simulation = Simulation::new(1, |request| {
-        floor.raise(get_version_at(request.time));
-        match request.time < START_TIME + refusal_duration {
-            true => Server::with_refusal(Refusal::VersionUnknown).handle_request(request),
-            false => respond_honestly(request),
-        }
-    });
-    simulation.floor = floor.clone();
-    assert!(simulation.run_lookup("key-1").result.is_ok());
-    let longest_pause = simulation.requests.windows(2).map(|pair| pair[1].time - pair[0].time).max().unwrap();
-    assert!(longest_pause < Duration::from_millis(400), "{longest_pause:?}");
 }
 
 #[test]
