@@ -146,7 +146,8 @@ impl RetryPolicy {
         if failed.len() > MAX_FAULT_COUNT {
             self.unavailable_round_count += 1;
             if self.unavailable_round_count == MAX_UNAVAILABLE_ROUND_COUNT {
-                return Err(RefusalReason::Unavailable(failed.iter().collect()));
+                // The round has ended at its third failure, so it may not include every unreachable operator.
+                return Err(RefusalReason::Unavailable((failed | session.operators.list_down()).iter().collect()));
             }
         }
         self.check_overload(round, session)?;
