@@ -211,5 +211,32 @@ not from a trace: the backoff after a failed attempt triples up to 1 s and is ne
 lookups raised its floor about every 0.35 s, so each retry had to find a common version again. A lower cap after version
 refusals is the obvious change. It was left, because it alters the retry rules and no campaign could follow it.
 
+### An attempt to shorten the backoff, reverted
+
+The 5.6 s match the backoff's arithmetic: nine full queries wait 10 + 30 + 90 + 270 + 810 + 4 x 1,000 ms. Two changes
+were tried. *Reset* restarts the backoff when another lookup raises the floor, and *wake* also ends the current delay.
+The simulation is that of `two_liars_with_mixed_strategies_fail_no_lookup`, with 1,500 seeds and lags of up to 20 s.
+
+| Client | Simulated lookups over 5 s, of 18,000 | Timeouts | On clusters |
+|---|---|---|---|
+| Unchanged | 176 | 1 | The campaigns above; seed 24 passed in both |
+| Reset | 94 | 1 | 98 of 100 schedules; 9,355,266 answers and 162,352 edits, none wrong, stale or lost. Seeds 24 and 73 failed |
+| Wake | 83 | 0 | Seed 24 failed in one of four runs. Eight runs of seeds 22, 31, 65, 72 and 73 passed |
+
+Seed 24 (`stale-quorum`) had 2 refusals for overload with *reset* and 26 with *wake*, just after an outage. The likely
+cause is that the waiting lookups all retry together. The samples are small, but a refusal is worse than a slow answer,
+so both changes were reverted. The next thing to try is *reset* with jitter, and without resetting the count of
+unavailable rounds. A first start of this campaign was lost to the ephemeral port range again.
+
+The simulation's timeouts show a limit of P5 in the unchanged client too. Liars who sometimes answer correctly let other
+lookups raise the floor again and again, above an honest operator that lags by up to 20 s, and one lookup can then wait
+past its 30 s.
+
+**Seed 73 counted two repeated shares among 813,410** (not explained; it passed three reruns and both earlier campaigns).
+Reusing a query's randomness would repeat at least five. The log also counts a resend that it sees before the original.
+Each request is its own task, and the generator was up to 156 ms late, so one delayed original with its two resends would
+give exactly two. Those are identical bytes to one operator, and reveal nothing. This is an inference from the code: the
+log does not keep the requests. It should record them, and say which rule each one broke.
+
 The slow answers of the earlier seed 4 did not recur in either campaign. That seed now names another schedule, so this
 does not explain them.

@@ -60,6 +60,22 @@ first run had contention for the host's CPUs and the second did not; they agree.
 Only the pause of every server caused refusals. The median without faults is already 193 ms here, so a lookup that needs
 a second scan cannot finish within 250 ms. We did not run the faults with shards, or against f65740c.
 
+On 32 Zen 4 vCPUs with GFNI, whose peak is 12,700/s, `scripts/measure-faults DIR 10000 1620` gave the following in one run.
+The client had the *reset* change of [fault-campaign.md](fault-campaign.md#an-attempt-to-shorten-the-backoff-reverted).
+
+| Fault | p50 / p99 / p99.9 in ms | Gate |
+|---|---|---|
+| None | 161 / 199 / 208 | |
+| 1 reply in 50 stalled for 2 s | 164 / 361 / 507 | Missed at p99 |
+| One operator paused for 2 s in 14 s | 110 / 223 / 443 | Met |
+| Two operators down | 187 / 209 / 215 | Met |
+| Every scan server paused for 2 s | 42,882 of 140,390 refused; no recovery in 10 s | Missed. A compilation and six busy threads shared the host |
+| Two operators flip a bit; are silent; claim overload, at 1,620/s | p99 345; 135; 183 | Met: no refusal |
+
+So the quorum query fails the stall gate and the recovery gate on running clusters, although its simulation passed both.
+A stalled reply costs a second pass, so the stall gate needs a median under about 110 ms. The quorum query is still the
+default, which the gates do not permit. The full query was not measured against the same gates.
+
 ## Other figures
 
 Commit 0bfbd79, one run each unless stated.
