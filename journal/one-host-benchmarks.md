@@ -90,5 +90,15 @@ Commit 0bfbd79, one run each unless stated.
 | Bytes per lookup at that size, up + down | Warm 33,710 + 130,336; cold 42,553 + 221,643 |
 | Live import of 75,000 titled 4 KB records, with the index's relayout | 18 s |
 
-These runs did not cover the peak at 250,000 x 4 KB with the full query alone, so they do not separate the gain of
-compression from that of the quorum query.
+The refusals during a relayout probably come from the shared host: the leader builds on half of the cores, at a higher
+priority than the scan threads. Giving its pool the same niceness did not prevent them on Zen 4: 34,971 of 394,329 lookups
+were refused at 6,350/s, in a relayout of 58 s. A compilation ran beside it, so this settles nothing. The change was dropped.
+
+## Format 2 without the quorum query
+
+Commit 53a8665, which still sends the full query, against f65740c, alternated three times on 32 EPYC vCPUs. The tables have
+250,000 untitled records of 4 KB, with `--shards 4`, warm clients and stages of 4 s. Entries are peaks at p99 <= 250 ms.
+
+| Table | f65740c | Format 2 | Ratio of the medians |
+|---|---|---|---|
+| Text | 701; 802; 777 | 2,778; 2,868; 2,868 | 3.7x |
