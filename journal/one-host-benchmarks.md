@@ -102,3 +102,6 @@ Commit 53a8665, which still sends the full query, against f65740c, alternated th
 | Table | f65740c | Format 2 | Ratio of the medians |
 |---|---|---|---|
 | Text | 701; 802; 777 | 2,778; 2,868; 2,868 | 3.7x |
+| Random | 838; 819; 982 | 650; 682; 633 | 0.78x |
+
+The random table misses its target of 0.97x. Its p99 is about 50 ms higher at the same 650/s. We did not profile that.
