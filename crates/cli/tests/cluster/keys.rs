@@ -29,6 +29,23 @@ fn load_deployment(fixture: &Fixture) -> Deployment {
     tpir_net::load_toml(&fixture.get_path("keys/owner/deployment.toml")).unwrap()
 }
 
+/// Publishes a rotated signing key, installs it on each publisher, writes `rotated` and retires the older keys.
+pub fn replace_signing_key(fixture: &Fixture, root_key_file: &str) {
+    fixture.run_command("owner publish --keys keys/owner");
+    for publisher in fixture.list_processes().iter().filter(|process| process.role == Role::Publisher) {
+        fs::copy(fixture.get_path("keys/owner/signing.key"), publisher.directory.join("signing.key")).unwrap();
+        fixture.stop_processes(Signal::TERM, |process| process.name == publisher.name);
+        fixture.start_cluster("");
+    }
+    let version = fixture.put_value("rotated", b"value");
+    fixture.run_command(&format!(
+        "owner retire-signing-keys --keys keys/owner --root-key {root_key_file} --last-version {version}"
+    ));
+    wait_until("every operator serves a version of the new key", || {
+        fixture.create_command("owner publish --keys keys/owner").output().unwrap().status.success()
+    });
+}
+
 #[test]
 fn signing_and_root_keys_rotate_under_load_without_a_refusal() {
     let fixture = Fixture::with_synthetic_cluster("");
@@ -42,19 +59,7 @@ fn signing_and_root_keys_rotate_under_load_without_a_refusal() {
         fixture.run_command("owner rotate-signing-key --keys keys/owner --root-key new.key");
         // This operator learns the document from the other nodes.
         fixture.kill_operators(&[7]);
-        fixture.run_command("owner publish --keys keys/owner");
-        for publisher in fixture.list_processes().iter().filter(|process| process.role == Role::Publisher) {
-            fs::copy(fixture.get_path("keys/owner/signing.key"), publisher.directory.join("signing.key")).unwrap();
-            fixture.stop_processes(Signal::TERM, |process| process.name == publisher.name);
-            fixture.start_cluster("");
-        }
-        let version = fixture.put_value("rotated", b"value");
-        fixture.run_command(&format!(
-            "owner retire-signing-keys --keys keys/owner --root-key new.key --last-version {version}"
-        ));
-        wait_until("every operator serves a version of the new key", || {
-            fixture.create_command("owner publish --keys keys/owner").output().unwrap().status.success()
-        });
+        replace_signing_key(&fixture, "new.key");
         wait_for_root_serial(&fixture, 4);
     });
 

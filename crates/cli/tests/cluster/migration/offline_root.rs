@@ -1,9 +1,9 @@
 //! Moving a migrated deployment from its one key to an offline root.
 
 use rustix::process::Signal;
-use tpir_deploy::Role;
 
 use super::*;
+use crate::keys::replace_signing_key;
 
 #[test]
 fn readers_editors_and_nodes_keep_their_files_when_the_only_key_is_retired() {
@@ -13,19 +13,7 @@ fn readers_editors_and_nodes_keep_their_files_when_the_only_key_is_retired() {
     fixture.assert_usage_error("owner rotate-signing-key --keys keys/owner", "rotate-root-key");
     fixture.run_command("owner rotate-root-key --keys keys/owner --new-root-key offline.key");
     fixture.run_command("owner rotate-signing-key --keys keys/owner --root-key offline.key");
-    fixture.run_command("owner publish --keys keys/owner");
-    for publisher in fixture.list_processes().iter().filter(|process| process.role == Role::Publisher) {
-        fs::copy(fixture.get_path("keys/owner/signing.key"), publisher.directory.join("signing.key")).unwrap();
-        fixture.stop_processes(Signal::TERM, |process| process.name == publisher.name);
-        fixture.start_cluster("");
-    }
-    let version = fixture.put_value("rotated", b"value");
-    fixture.run_command(&format!(
-        "owner retire-signing-keys --keys keys/owner --root-key offline.key --last-version {version}"
-    ));
-    wait_until("every operator serves a version of the new key", || {
-        fixture.create_command("owner publish --keys keys/owner").output().unwrap().status.success()
-    });
+    replace_signing_key(&fixture, "offline.key");
 
     fixture.stop_processes(Signal::KILL, |_| true);
     fixture.start_cluster("");
