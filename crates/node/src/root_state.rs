@@ -18,11 +18,13 @@ use tokio::time::{sleep, timeout};
 use tpir_net::{HttpClient, Revocations};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
-use tpir_protocol::{decode, encode};
+use tpir_protocol::{StorageFormat, decode, encode};
 use tpir_table::{ManifestVerifier, RootChain, RootDocument};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Of the [`RootUpdate`] in the root file.
+const FILE_FORMAT: StorageFormat = StorageFormat(2);
 
 pub(crate) struct RootState {
     pub verifier: ManifestVerifier,
@@ -54,7 +56,7 @@ impl RootState {
     pub fn attach_file(&self, path: PathBuf) -> Result<()> {
         let load = || match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            bytes => self.adopt_update(decode(&bytes?)?),
+            bytes => self.adopt_update(FILE_FORMAT.decode(&bytes?)?),
         };
         load().with_context(|| {
             format!("cannot load {}; install the owner's newest deployment file, then delete it", path.display())
@@ -104,7 +106,8 @@ impl RootState {
             "the root chain does not start at publisher_key"
         );
         if let Some(path) = &*file {
-            replace_file(path, &encode(&update)).with_context(|| format!("cannot write {}", path.display()))?;
+            replace_file(path, &FILE_FORMAT.encode(&update))
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         tracing::info!(serial = document.serial, "adopted a root document");
         self.apply_update(update, true)

@@ -14,4 +14,4 @@ pub mod root;
 pub mod scope;
 pub mod strict_json;
 
-pub use codec::{DecodeError, WIRE_FORMAT_VERSION, decode, encode};
+pub use codec::{DecodeError, StorageFormat, WIRE_FORMAT_VERSION, decode, encode};

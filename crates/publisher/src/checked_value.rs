@@ -5,7 +5,9 @@ use std::io::ErrorKind;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tpir_protocol::{decode, encode};
+use tpir_protocol::StorageFormat;
+
+const VALUE_FORMAT: StorageFormat = StorageFormat(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the file is corrupt: {0}")]
@@ -20,7 +22,7 @@ pub fn is_corruption(error: &anyhow::Error) -> bool {
 }
 
 pub fn encode_value(item: &impl Serialize) -> Vec<u8> {
-    let mut value = encode(item);
+    let mut value = VALUE_FORMAT.encode(item);
     let checksum = blake3::hash(&value);
     value.extend_from_slice(checksum.as_bytes());
     value
@@ -29,5 +31,5 @@ pub fn encode_value(item: &impl Serialize) -> Vec<u8> {
 pub fn decode_value<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
     let (bytes, checksum) = value.split_last_chunk::<32>().ok_or(Corruption("a value is truncated"))?;
     ensure!(blake3::hash(bytes) == *checksum, Corruption("a checksum does not match"));
-    Ok(decode(bytes)?)
+    Ok(VALUE_FORMAT.decode(bytes)?)
 }

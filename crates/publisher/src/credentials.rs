@@ -4,12 +4,14 @@
 //! an acknowledged edit like any other, and survives recovery from the mirrors.
 
 use anyhow::{Context, Result, ensure};
+use tpir_protocol::StorageFormat;
 use tpir_protocol::edit::{ErrorCode, ErrorReply, HexHash, compute_value_hash};
 use tpir_protocol::scope::KeyScope;
-use tpir_protocol::{decode, encode};
 use tpir_table::{CREDENTIAL_KEY_PREFIX, MAX_KEY_BYTES, Record};
 
 const MAX_NAME_BYTES: usize = 64;
+/// Of the key prefixes in a credential's record.
+const SCOPE_FORMAT: StorageFormat = StorageFormat(2);
 
 /// The public part of a token.
 #[derive(Clone)]
@@ -33,7 +35,7 @@ impl Credential {
 
     /// The value is the token's hash, followed by the key prefixes if there are any.
     pub fn to_record(&self, scope: &KeyScope) -> Record {
-        let prefixes = if scope.is_unrestricted() { Vec::new() } else { encode(scope) };
+        let prefixes = if scope.is_unrestricted() { Vec::new() } else { SCOPE_FORMAT.encode(scope) };
         Record::new(create_credential_key(&self.name), [&self.token_hash.0[..], &prefixes].concat())
     }
 
@@ -52,7 +54,7 @@ impl Credential {
 pub(crate) fn parse_scope(record: &Record) -> Option<KeyScope> {
     match record.value.get(size_of::<HexHash>()..)? {
         [] => Some(KeyScope::default()),
-        prefixes => decode(prefixes).ok(),
+        prefixes => SCOPE_FORMAT.decode(prefixes).ok(),
     }
 }
 

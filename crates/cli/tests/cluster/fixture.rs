@@ -10,6 +10,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tpir_client::{Client, ClientConfig};
 use tpir_deploy::local::{Cluster, Process};
+use tpir_testing::files::read_files;
 use tpir_testing::{PortRange, wait_until};
 
 pub const SYNTHETIC_RECORD_COUNT: u64 = 500;
@@ -33,6 +34,28 @@ impl Fixture {
         let fixture = Self::new();
         fixture.start_cluster(&format!("--synthetic {SYNTHETIC_RECORD_COUNT}x{SYNTHETIC_VALUE_BYTES} {options}"));
         fixture
+    }
+
+    /// Extracts a stopped cluster with the base port 7700, and moves it to this fixture's ports.
+    pub fn with_archived_cluster(archive: &str) -> Self {
+        let fixture = Self::new();
+        fixture.extract_paths(archive, &["."]);
+        for (path, bytes) in read_files(&fixture.get_path(".")) {
+            if path.extension().is_some_and(|extension| extension == "toml") {
+                let replace_port = |text: String, index| {
+                    text.replace(&format!(":{}\"", 7700 + index), &format!(":{}\"", fixture.ports.base_port + index))
+                };
+                fs::write(path, (0..100).fold(String::from_utf8(bytes).unwrap(), replace_port)).unwrap();
+            }
+        }
+        fixture
+    }
+
+    /// `archive` is relative to the repository.
+    pub fn extract_paths(&self, archive: &str, paths: &[&str]) {
+        let mut command = Command::new("tar");
+        command.arg("-xf").arg(get_repository_path(archive)).args(paths);
+        assert!(command.current_dir(&self.directory).status().unwrap().success());
     }
 
     pub fn get_path(&self, relative_path: &str) -> PathBuf {

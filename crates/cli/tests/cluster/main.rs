@@ -20,3 +20,4 @@ mod root_readers;
 mod runbook;
 mod scan;
 mod scan_client;
+mod upgrade;

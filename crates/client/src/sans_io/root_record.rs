@@ -4,14 +4,15 @@
 //! document and each list of operators that the client learns.
 
 use tpir_pir::OperatorId;
+use tpir_protocol::StorageFormat;
 use tpir_protocol::deployment::OperatorDescriptor;
-use tpir_protocol::{decode, encode};
 use tpir_table::{Hash, RootChain};
 
 use super::operator_list::Adoption;
 use super::session::{Session, SessionState};
 
 const MAGIC: &[u8] = b"tpir root record 1";
+const CONTENT_FORMAT: StorageFormat = StorageFormat(2);
 
 /// The configuration's hash, the chain, and the fields of an [`Adoption`]. Follows [`MAGIC`], and precedes a checksum.
 type Content = (Hash, RootChain, Option<(u64, Option<OperatorId>, Vec<OperatorDescriptor>)>);
@@ -33,7 +34,7 @@ impl RootRecord {
     fn parse_content(&self) -> Result<Content, DamagedRootRecord> {
         let content = (self.bytes.split_last_chunk())
             .filter(|(message, checksum)| blake3::hash(message).as_bytes() == *checksum)
-            .and_then(|(message, _)| decode(message.strip_prefix(MAGIC)?).ok());
+            .and_then(|(message, _)| CONTENT_FORMAT.decode(message.strip_prefix(MAGIC)?).ok());
         content.ok_or_else(|| DamagedRootRecord(self.name.clone()))
     }
 }
@@ -46,7 +47,7 @@ impl Session {
         let adoption =
             adoption.map(|Adoption { serial, replaced, signed_operators }| (serial, replaced, signed_operators));
         let content: Content = (operator_list.compute_config_hash(), verifier.get_chain().clone(), adoption);
-        let message = [MAGIC, &encode(&content)].concat();
+        let message = [MAGIC, &CONTENT_FORMAT.encode(&content)].concat();
         let checksum = blake3::hash(&message);
         RootRecord {
             name: format!("{}-{}{}", verifier.get_root().serial, &checksum.to_hex()[..16], RootRecord::NAME_SUFFIX),

@@ -6,11 +6,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tpir_protocol::StorageFormat;
 use tpir_protocol::edit::HexHash;
-use tpir_protocol::{decode, encode};
 use tpir_table::Record;
 
 const COMPRESSION_LEVEL: i32 = 1;
+/// Of the decompressed entries of a [`Chunk`].
+const ENTRIES_FORMAT: StorageFormat = StorageFormat(2);
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryBatch {
@@ -80,7 +82,7 @@ impl ImportPart {
 
 impl Chunk {
     pub fn encode(attribution: &Attribution, entries: &[Entry]) -> Self {
-        let content = encode(entries);
+        let content = ENTRIES_FORMAT.encode(entries);
         let mut frame = Vec::with_capacity(zstd_safe::compress_bound(content.len()));
         zstd_safe::compress(&mut frame, &content, COMPRESSION_LEVEL).expect("the buffer has the worst-case size");
         Self {
@@ -95,7 +97,7 @@ impl Chunk {
         let mut content = Vec::with_capacity(self.content_bytes as usize);
         zstd_safe::decompress(&mut content, &self.frame)
             .map_err(|code| anyhow!("cannot decompress a history chunk: {}", zstd_safe::get_error_name(code)))?;
-        Ok(decode(&content)?)
+        Ok(ENTRIES_FORMAT.decode(&content)?)
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -9,45 +9,25 @@ mod power_loss;
 mod real_deployment;
 
 use std::fs;
-use std::process::Command;
 
 use serde_json::Value;
-use tpir_testing::files::read_files;
 use tpir_testing::wait_until;
 
-use crate::fixture::{Fixture, get_repository_path};
+use crate::fixture::Fixture;
 
 const NEWEST_VERSION: u64 = 122;
 const MIGRATED_VERSION: u64 = NEWEST_VERSION + 1000;
-const ARCHIVED_BASE_PORT: u16 = 7700;
+const ARCHIVE: &str = "crates/migration/tests/fixtures/cluster.tar.xz";
 
 fn extract_old_cluster() -> Fixture {
-    let fixture = Fixture::new();
-    extract_paths(&fixture, &["."]);
-    for (path, bytes) in read_files(&fixture.get_path(".")) {
-        if path.extension().is_some_and(|extension| extension == "toml") {
-            let replace_port = |text: String, index| {
-                text.replace(
-                    &format!(":{}\"", ARCHIVED_BASE_PORT + index),
-                    &format!(":{}\"", fixture.ports.base_port + index),
-                )
-            };
-            fs::write(path, (0..100).fold(String::from_utf8(bytes).unwrap(), replace_port)).unwrap();
-        }
-    }
-    fixture
-}
-
-fn extract_paths(fixture: &Fixture, paths: &[&str]) {
-    let mut command = Command::new("tar");
-    command.arg("-xf").arg(get_repository_path("crates/migration/tests/fixtures/cluster.tar.xz")).args(paths);
-    assert!(command.current_dir(fixture.get_path(".")).status().unwrap().success());
+    Fixture::with_archived_cluster(ARCHIVE)
 }
 
 /// Replaces the data directory of the stopped `node` with the format 1 directory of `source_node`.
 fn restore_old_data(fixture: &Fixture, node: &str, source_node: &str) {
     fs::remove_dir_all(fixture.get_path(&format!("{node}/data"))).unwrap();
-    extract_paths(fixture, &[&format!("--transform=s/{source_node}/{node}/"), &format!("./{source_node}/data")]);
+    fixture
+        .extract_paths(ARCHIVE, &[&format!("--transform=s/{source_node}/{node}/"), &format!("./{source_node}/data")]);
 }
 
 fn list_durable_nodes() -> impl Iterator<Item = String> {
@@ -56,7 +36,7 @@ fn list_durable_nodes() -> impl Iterator<Item = String> {
 
 /// Compares an export with the one that the old release wrote.
 #[track_caller]
-fn assert_all_records_exported(fixture: &Fixture) {
+pub fn assert_all_records_exported(fixture: &Fixture) {
     let parse_records = |text: &str| {
         let mut records: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
         records.sort_by_key(|record| record["key"].to_string());

@@ -15,6 +15,7 @@ use tpir_testing::files::read_files;
 
 use super::*;
 use crate::fixture::ChildGuard;
+use crate::fixture::get_repository_path;
 
 /// Fewer would show that the library is not loaded.
 const MIN_STEP_COUNT: usize = 20;

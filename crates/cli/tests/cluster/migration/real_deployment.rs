@@ -88,7 +88,7 @@ fn migration_of_an_old_disk_is_never_served_and_can_be_replaced() {
     assert!(list_durable_nodes().all(|node| !wait_for_retirement(&fixture, &node)));
 
     drop(migrating_replica);
-    extract_paths(&fixture, &["--transform=s/mirror-4/backup/", "./mirror-4/data"]);
+    fixture.extract_paths(ARCHIVE, &["--transform=s/mirror-4/backup/", "./mirror-4/data"]);
     fixture.assert_usage_error(&migrate.replace("mirror-4", "backup"), "has reached version");
 }
 
@@ -120,7 +120,7 @@ fn mirror_that_received_edits_after_preparing_refuses_the_prepared_table() {
     wait_for_output(&fixture, "migrate publisher --config publisher-1/config.toml", "Migrated version 120");
     nodes.extend(spawn_nodes(&fixture, "publisher", [1]));
     wait_for_output(&fixture, "migrate mirror --config mirror-6/config.toml", "Downloaded version 1120");
-    extract_paths(&fixture, &["--transform=s/mirror-5/mirror-6/", "./mirror-5/data"]);
+    fixture.extract_paths(ARCHIVE, &["--transform=s/mirror-5/mirror-6/", "./mirror-5/data"]);
     nodes.extend(spawn_nodes(&fixture, "mirror", [6]));
     wait_until("the mirror refuses", || {
         fixture.read_file("mirror-6/node.log").contains("this mirror holds version 122")
