@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
-use tpir_client::{ClientError, ClientOptions, NetError, Transport};
+use tpir_client::{ClientError, ClientOptions, NetError, Transport, Trust};
 use tpir_pir::{OperatorId, OperatorSet};
 use tpir_protocol::decode;
 use tpir_protocol::lookup::{
@@ -75,6 +75,10 @@ impl Transport for RecordingTransport {
             });
             result
         })
+    }
+
+    fn update_trust(&self, trust: &Trust) {
+        self.inner.update_trust(trust);
     }
 }
 

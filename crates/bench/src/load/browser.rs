@@ -19,7 +19,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_rustls::TlsConnector;
-use tpir_client::Transport;
+use tpir_client::{Transport, Trust};
 use tpir_net::tls::{get_crypto_provider, parse_authority};
 use tpir_net::{HttpClient, NetError, TlsClientConfig, Traffic, read_body};
 use tpir_pir::OperatorId;
@@ -171,6 +171,9 @@ impl Transport for BrowserTransport {
             read_body(self.get_http_client(operator, server).send_checked(request).await?, max_reply_bytes).await
         })
     }
+
+    /// A browser authenticates servers by their URLs alone.
+    fn update_trust(&self, _trust: &Trust) {}
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
         let server = self.profile.servers_by_url.get(endpoint);

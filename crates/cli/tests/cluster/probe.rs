@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tpir_client::{NetError, Transport};
+use tpir_client::{NetError, Transport, Trust};
 use tpir_pir::{BLOCK_BYTES, OperatorId, SPAN_BYTES, add_row, compute_reference_answer, compute_reference_mask_answer};
 use tpir_probe::{Fault, Probe, Report};
 use tpir_protocol::lookup::{
@@ -36,6 +36,10 @@ impl Transport for FaultyTransport {
             let reply = self.0.post(operator, endpoint, path, body.clone(), max_reply_bytes).await?;
             self.1(operator, endpoint, path, &body, reply)
         })
+    }
+
+    fn update_trust(&self, trust: &Trust) {
+        self.0.update_trust(trust);
     }
 }
 

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
@@ -37,7 +36,7 @@ struct Shared {
     session: Session,
     transport: Arc<dyn Transport>,
     /// The session's trust revision that `transport` has received.
-    transport_revision: Mutex<u32>,
+    transport_revision: watch::Sender<u32>,
     root_directory: Option<RootDirectory>,
     lookup_timeout: Duration,
     lookup_permits: Semaphore,
@@ -74,7 +73,7 @@ impl Client {
         let shared = Shared {
             session,
             transport,
-            transport_revision: Mutex::new(0),
+            transport_revision: watch::Sender::new(0),
             root_directory,
             lookup_timeout,
             lookup_permits,
@@ -178,8 +177,12 @@ impl Shared {
     async fn run_request(self: Arc<Self>, request: Request, event_sender: mpsc::UnboundedSender<Event>) {
         let Request { operator, endpoint, path, .. } = &request;
         self.update_transport();
-        let result = (self.await_reply(&request).await)
-            .inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
+        let result = tokio::select! {
+            biased;
+            () = self.wait_until_forbidden(&request) => Err(NetError::Transport("a root document removed the operator".into())),
+            result = self.await_reply(&request) => result,
+        };
+        let result = result.inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
         // The receiver is gone once the lookup has ended; the session still uses the reply's status.
         _ = event_sender.send(self.session.handle_reply(request.context, result.ok(), self.clock_origin.elapsed()));
         self.update_transport();
@@ -188,10 +191,20 @@ impl Shared {
     }
 
     fn update_transport(&self) {
-        let mut transport_revision = self.transport_revision.lock();
-        let revision = self.session.get_trust_revision();
-        if std::mem::replace(&mut *transport_revision, revision) != revision {
-            self.transport.update_trust(&self.session.get_trust());
+        self.transport_revision.send_if_modified(|transport_revision| {
+            let revision = self.session.get_trust_revision();
+            let has_changed = std::mem::replace(transport_revision, revision) != revision;
+            if has_changed {
+                self.transport.update_trust(&self.session.get_trust());
+            }
+            has_changed
+        });
+    }
+
+    async fn wait_until_forbidden(&self, request: &Request) {
+        let mut revisions = self.transport_revision.subscribe();
+        while self.session.is_request_permitted(&request.context) {
+            revisions.changed().await.expect("`self` holds the sender");
         }
     }
 

@@ -35,8 +35,8 @@ pub trait Transport: Send + Sync {
     }
 
     /// Receives the operators' CAs and the revoked keys whenever the client has learned newer ones than its
-    /// configuration has. A wrapper must forward it, since the default keeps authenticating servers as before.
-    fn update_trust(&self, _trust: &Trust) {}
+    /// configuration has. A wrapper forwards it; otherwise it keeps accepting revoked servers.
+    fn update_trust(&self, trust: &Trust);
 }
 
 /// HTTP/2 over TLS, with one lazily opened connection per endpoint in use.

@@ -195,6 +195,11 @@ impl Lookup {
         }
         loop {
             if let Some(mut request) = self.outbox.pop_front() {
+                if !self.session.is_request_permitted(&request.context) {
+                    let event = self.session.handle_reply(request.context, None, now);
+                    self.handle_event(event);
+                    continue;
+                }
                 request.timeout = request.timeout.max(self.deadline.saturating_sub(now));
                 return Step::Send(request);
             }

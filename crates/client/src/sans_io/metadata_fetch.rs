@@ -58,6 +58,7 @@ impl MetadataFetch {
                 let is_idle = pending.is_none_or(|pending| pending.source != operator);
                 let is_timely = !session.slow_sources.contains(&Some(operator));
                 (
+                    !session.operators.excluded.contains(operator),
                     is_idle,
                     is_served_by(operator, target),
                     is_timely,

@@ -1,7 +1,8 @@
 //! Which root-signed changes of operators a client follows by itself.
 //!
 //! A root key that could swap four operators could read lookups. So a client replaces at most one of its configured
-//! operators, ever, and changes nothing until five of the others have confirmed that they hold the same document.
+//! operators, ever, and adds nobody until five of the others have confirmed that they hold the same document.
+//! A removal cannot leak, so it applies at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +42,10 @@ pub(super) struct Adoption {
 
 #[derive(Default)]
 struct Proposal {
+    /// The operators that the document has removed. Without `has_descriptors`, all whose hashes differ.
+    excluded: OperatorSet,
+    /// Whether any operator has sent the descriptors that the document's hashes stand for.
+    has_descriptors: bool,
     confirmers: OperatorSet,
     is_rejected: bool,
     next_request_at: Duration,
@@ -87,8 +92,21 @@ impl OperatorList {
     /// Compares the current operators with those of `root`, the newest document, which nobody has confirmed yet.
     pub(super) fn reset_proposal(&mut self, root: &RootDocument) {
         let adopted_hashes = self.adoption.as_ref().map(|adoption| hash_operators(&adoption.signed_operators));
-        let is_current = root.operator_hashes == *adopted_hashes.as_ref().unwrap_or(&self.configured_hashes);
-        self.proposal = (root.serial > self.get_serial() && !is_current).then(Proposal::default);
+        let current_hashes = adopted_hashes.as_ref().unwrap_or(&self.configured_hashes);
+        let excluded =
+            OperatorSet::ALL.filter(|id| root.operator_hashes.get(id.index()) != current_hashes.get(id.index()));
+        self.proposal = (root.serial > self.get_serial() && !excluded.is_empty())
+            .then(|| Proposal { excluded, ..Proposal::default() });
+    }
+
+    /// Returns the current operators that the newest root document has removed or may have removed.
+    pub(super) fn list_excluded(&self) -> OperatorSet {
+        self.proposal.as_ref().map(|proposal| proposal.excluded).unwrap_or_default()
+    }
+
+    /// Returns whether the excluded operators may include some of which only a name or an address has changed.
+    pub(super) fn lacks_descriptors(&self) -> bool {
+        self.proposal.as_ref().is_some_and(|proposal| !proposal.has_descriptors)
     }
 
     /// Returns the operators to ask for their root document now.
@@ -110,9 +128,15 @@ impl OperatorList {
         if self.proposal.is_none() || hash_operators(&signed_operators) != root.operator_hashes {
             return None;
         }
+        let is_removed = |id: OperatorId| {
+            let signed = signed_operators.get(id.index());
+            signed.is_none_or(|signed| is_removal(&self.current[id.index()], signed, self.policy))
+        };
+        let removed = self.list_excluded().filter(is_removed);
         let mut adoption = Adoption { serial: root.serial, replaced: None, signed_operators };
         let replaced = self.resolve_operators(&adoption).map(|(_, replaced)| replaced);
         let proposal = self.proposal.as_mut()?;
+        (proposal.excluded, proposal.has_descriptors) = (removed, true);
         proposal.is_rejected = replaced.is_none();
         proposal.confirmers |= OperatorSet::from_iter([confirmer]);
         adoption.replaced = replaced?;
@@ -153,6 +177,12 @@ impl OperatorList {
 fn is_replacement(old: &OperatorDescriptor, new: &OperatorDescriptor) -> bool {
     let OperatorDescriptor { ca_certificate_pem, browser_urls, id: _, name: _, mirror_address: _, endpoints: _ } = new;
     *ca_certificate_pem != old.ca_certificate_pem || *browser_urls != old.browser_urls
+}
+
+/// Returns whether a server that a client with `policy` accepts under `old` may be a stranger under `new`.
+fn is_removal(old: &OperatorDescriptor, new: &OperatorDescriptor, policy: EndpointPolicy) -> bool {
+    let keeps_urls = old.browser_urls.iter().all(|url| new.browser_urls.contains(url));
+    old.ca_certificate_pem != new.ca_certificate_pem || policy == EndpointPolicy::Browser && !keeps_urls
 }
 
 fn hash_operators(operators: &[OperatorDescriptor]) -> Vec<Hash> {

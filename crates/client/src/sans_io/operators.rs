@@ -20,6 +20,8 @@ pub(super) struct Operators {
     operators: Vec<Operator>,
     /// Those that have been sent a request.
     pub(super) contacted: OperatorSet,
+    /// Those that the newest root document has removed or may have removed. They count as down.
+    pub(super) excluded: OperatorSet,
 }
 
 struct Operator {
@@ -36,7 +38,11 @@ impl Operator {
 
 impl Operators {
     pub(super) fn new(pools: Vec<EndpointPool>) -> Self {
-        Self { operators: pools.into_iter().map(Operator::new).collect(), contacted: OperatorSet::default() }
+        Self {
+            operators: pools.into_iter().map(Operator::new).collect(),
+            contacted: OperatorSet::default(),
+            excluded: OperatorSet::default(),
+        }
     }
 
     /// Gives `operator` new endpoints, and forgets the failures of the old ones.
@@ -51,6 +57,7 @@ impl Operators {
     /// Returns the operators whose every endpoint has failed.
     pub(super) fn list_down(&self) -> OperatorSet {
         OperatorSet::ALL.filter(|operator| !self.operators[operator.index()].endpoints.has_live_endpoint())
+            | self.excluded
     }
 
     /// Records that `operator` refused, failed or was late in a quorum query sent at `sent_at`.
@@ -78,7 +85,7 @@ impl Operators {
     /// Returns the operators that are not known to be down or silent.
     pub(super) fn list_usable(&self, statuses: &Statuses, now: Duration) -> OperatorSet {
         let progress_time = statuses.get_progress_time();
-        OperatorSet::ALL.filter(|operator| {
+        (OperatorSet::ALL - self.excluded).filter(|operator| {
             let margin = if statuses.has_replied(operator) { STALL_MARGIN } else { Duration::ZERO };
             self.operators[operator.index()].endpoints.is_available(now, progress_time.saturating_sub(margin))
         })

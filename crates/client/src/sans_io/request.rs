@@ -42,6 +42,8 @@ pub struct RequestContext {
     pub(super) sent_at: Duration,
     pub(super) round_id: u64,
     pub(super) kind: RequestKind,
+    /// The session's trust revision when `endpoint` was chosen.
+    pub(super) trust_revision: u32,
 }
 
 /// A reply that the session has processed, for [`super::Lookup::handle_event`].

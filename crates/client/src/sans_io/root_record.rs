@@ -76,7 +76,7 @@ impl Session {
                     state.operator_list.apply_adoption(Adoption { serial, replaced, signed_operators })
             {
                 state.apply_operator_changes(changes);
-                state.operator_list.reset_proposal(&state.verifier.get_root());
+                state.reset_proposal();
             }
         }
         Ok(())

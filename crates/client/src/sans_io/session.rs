@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
-use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, Quorum};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, Quorum};
 use tpir_protocol::deployment::ClientConfig;
 use tpir_protocol::lookup::{DirectoryContent, HeadRequest, MetadataUpdate};
 use tpir_protocol::{decode, encode};
@@ -40,6 +40,8 @@ pub(super) struct SessionState {
     pub(super) operator_list: OperatorList,
     /// See [`Session::get_trust_revision`].
     pub(super) trust_revision: u32,
+    /// The trust revision at which each operator's descriptor last changed.
+    pub(super) operator_revisions: [u32; OPERATOR_COUNT],
     pub(super) matrices: PerMatrix<MatrixKnowledge>,
     /// The latest metadata sources that were too slow, newest first. Others are preferred.
     pub(super) slow_sources: [Option<OperatorId>; MAX_FAULT_COUNT],
@@ -68,6 +70,7 @@ impl Session {
             operator_list: OperatorList::new(&config.operators, &verifier.get_root(), policy),
             verifier,
             trust_revision: 0,
+            operator_revisions: Default::default(),
             matrices: PerMatrix::default(),
             slow_sources: Default::default(),
             operators,
@@ -126,7 +129,7 @@ impl SessionState {
         let progress_time = self.statuses.get_progress_time();
         let endpoint =
             self.operators.get_endpoints(operator).choose_endpoint(avoided_endpoint, now, progress_time, rng);
-        RequestContext { operator, endpoint, sent_at: now, round_id, kind }
+        RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision: self.trust_revision }
     }
 
     pub(super) fn create_head_requests(
@@ -158,7 +161,8 @@ impl SessionState {
             for endpoint in
                 self.operators.get_endpoints(operator).choose_probe_targets(self.statuses.get_progress_time())
             {
-                let context = RequestContext { operator, endpoint, sent_at: now, round_id, kind: RequestKind::Head };
+                let (kind, trust_revision) = (RequestKind::Head, self.trust_revision);
+                let context = RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision };
                 requests.push(Request::new(context, self.encode_head_request()));
             }
         }

@@ -1,4 +1,4 @@
-//! How a session follows root documents. No lookup waits for any of it, and none of it depends on a key.
+//! How a session follows root documents. None of it depends on a key.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use tpir_table::{MatrixId, RootChain, RootDocument};
 use super::config::InvalidConfig;
 use super::manifests::ManifestCache;
 use super::operator_list::Changes;
-use super::request::{Request, RequestKind};
+use super::request::{Request, RequestContext, RequestKind};
 use super::session::{Session, SessionState};
 use crate::RefusalReason;
 
@@ -56,6 +56,17 @@ impl Session {
     pub fn is_config_outdated(&self) -> bool {
         self.lock().operator_list.has_rejected_proposal()
     }
+
+    /// Returns `false` for a request to an operator that a root document has removed, and for a share to one that it may
+    /// have removed. A driver cancels such a request, even a queued one, and reports it as failed. For a share, the
+    /// result turns `false` only when [`Self::get_trust_revision`] rises.
+    pub fn is_request_permitted(&self, context: &RequestContext) -> bool {
+        let state = self.lock();
+        let is_share = matches!(context.kind, RequestKind::Query { .. });
+        context.trust_revision >= state.operator_revisions[context.operator.index()]
+            && !(state.operators.excluded.contains(context.operator)
+                && (is_share || !state.operator_list.lacks_descriptors()))
+    }
 }
 
 impl SessionState {
@@ -65,11 +76,21 @@ impl SessionState {
             return;
         }
         self.trust_revision += 1;
-        self.operator_list.reset_proposal(&self.verifier.get_root());
+        self.reset_proposal();
         for matrix in [MatrixId::Records, MatrixId::Index] {
             self.matrices[matrix].previous_choice = None;
             self.matrices[matrix].cache.retain(|snapshot| self.verifier.is_trusted(&snapshot.manifest));
         }
+    }
+
+    pub(super) fn reset_proposal(&mut self) {
+        self.operator_list.reset_proposal(&self.verifier.get_root());
+        self.operators.excluded = self.operator_list.list_excluded();
+    }
+
+    /// Returns whether no quorum can be queried until some operator has sent the newest document's descriptors.
+    pub(super) fn awaits_descriptors(&self) -> bool {
+        self.operator_list.lacks_descriptors() && self.operators.excluded.len() > MAX_FAULT_COUNT
     }
 
     /// Returns the requests for confirmation of a new list of operators, if any are due.
@@ -93,11 +114,13 @@ impl SessionState {
         {
             self.apply_operator_changes(changes);
         }
+        self.operators.excluded = self.operator_list.list_excluded();
     }
 
     pub(super) fn apply_operator_changes(&mut self, changes: Changes) {
         self.trust_revision += 1;
         for (operator, endpoints) in changes {
+            self.operator_revisions[operator.index()] = self.trust_revision;
             self.operators.reset_operator(operator, endpoints);
         }
     }

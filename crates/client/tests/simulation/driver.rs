@@ -225,7 +225,10 @@ impl<'a> Simulation<'a> {
             }
             let first_request_index = self.requests.len();
             completions.extend(self.poll_lookup(lookup_id));
-            assert_attempts_are_complete(&self.requests[first_request_index..]);
+            // An attempt omits the operators that a root document has removed.
+            if self.session.get_trust_revision() == 0 {
+                assert_attempts_are_complete(&self.requests[first_request_index..]);
+            }
         }
         completions
     }

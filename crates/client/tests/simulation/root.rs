@@ -66,7 +66,7 @@ impl Owner {
     }
 
     /// The new operators serve at replica index 1.
-    fn replace_operators(self, ids: &[u8]) -> Self {
+    pub fn replace_operators(self, ids: &[u8]) -> Self {
         self.change_operators(ids, |operator| {
             operator.ca_certificate_pem.push('x');
             operator.endpoints = vec![format_address(operator.id, 1)];
@@ -231,6 +231,78 @@ fn one_operator_is_replaced_once_five_others_confirm() {
     }
 }
 
+/// Returns the ids of the operators that have received a share at their configured address since `time`.
+fn list_share_recipients(simulation: &Simulation, time: Duration) -> Vec<u8> {
+    let has_received_share = |&id: &OperatorId| {
+        (simulation.requests.iter())
+            .any(|request| request.is_query() && request.time >= time && request.endpoint == format_address(id, 0))
+    };
+    OperatorId::all().filter(has_received_share).map(OperatorId::get).collect()
+}
+
+#[test]
+fn removed_operators_receive_no_share_even_after_a_restart() {
+    let (old_owner, owner) = (Owner::new(), Owner::new().replace_operators(&[6, 7]));
+    for (seed, has_liar) in (0..10).zip([false, true].into_iter().cycle()) {
+        let knows_document = Cell::new(true);
+        let mut simulation = Simulation::new(seed, |request| {
+            let mut response = if knows_document.get() { &owner } else { &old_owner }.handle_request(request);
+            if has_liar && request.is_query() && request.operator.get() == 1 {
+                *response.body.as_mut().unwrap().last_mut().unwrap() ^= 1;
+            }
+            response
+        });
+        for restarts in [false, true] {
+            if restarts {
+                knows_document.set(false);
+                simulation.session = restart_session(&create_config(), &[simulation.session.export_root_record()]);
+            }
+            assert!(simulation.run_lookups(4, INTERVAL).iter().all(|lookup| lookup.result.is_ok() != has_liar));
+            assert!(restarts || simulation.session.is_config_outdated());
+        }
+        assert_eq!(simulation.requests.iter().any(SentRequest::is_full_query), has_liar);
+        assert_eq!(list_share_recipients(&simulation, START_TIME), [1, 2, 3, 4, 5]);
+    }
+}
+
+#[test]
+fn attempt_in_progress_resends_nothing_to_a_removed_operator() {
+    let (old_owner, new_owner) = (Owner::new(), Owner::new().replace_operators(&[6, 7]));
+    let mut interrupted_count = 0;
+    for seed in 0..10 {
+        // Only a head that arrives after the first queries have been sent carries the chain.
+        let has_sent_head = Cell::new(false);
+        let mut simulation = Simulation::new(seed, |request| {
+            if !has_sent_head.replace(true) {
+                return new_owner.handle_request(request).with_delay(QUERY_LATENCY);
+            }
+            match request.is_query() && request.operator.get() >= 6 {
+                true => Response::CONNECTION_REFUSED.with_delay(QUERY_LATENCY),
+                false => old_owner.handle_request(request),
+            }
+        });
+        simulation.run_lookup("key-1").get_outcome();
+        interrupted_count += usize::from(list_share_recipients(&simulation, START_TIME).iter().any(|&id| id >= 6));
+        assert!(list_share_recipients(&simulation, START_TIME + QUERY_LATENCY).iter().all(|&id| id < 6));
+    }
+    assert!(interrupted_count > 0);
+}
+
+#[test]
+fn new_addresses_of_all_operators_delay_a_lookup_only_until_their_descriptors_arrive() {
+    let owner = Owner::new().change_operators(&[1, 2, 3, 4, 5, 6, 7], |operator| {
+        operator.endpoints.push(format_address(operator.id, 1));
+    });
+    let delay = Duration::from_secs(5);
+    let mut simulation = Simulation::new(0, |request| match request.path.as_str() {
+        ROOT_PATH => owner.handle_request(request).with_delay(delay),
+        _ => owner.handle_request(request),
+    });
+    let completion = simulation.run_lookup("key-1");
+    assert_eq!(completion.get_outcome().attempt_count(), 1);
+    assert!((delay..delay + INTERVAL).contains(&completion.latency), "{:?}", completion.latency);
+}
+
 #[test]
 fn second_operator_is_never_replaced_across_updates_and_restarts() {
     let first = Owner::new().replace_operators(&[7]);
@@ -282,8 +354,7 @@ fn two_liars_with_signed_documents_delay_no_lookup_and_replace_nobody() {
     let mut foreign = Owner { root_key: SECOND_KEY, ..honest.clone() }.replace_operators(&[7]);
     foreign.update.chain =
         RootChain::default().append(&foreign.document, &create_key(SECOND_KEY), &create_key(SECOND_KEY));
-    let lies =
-        [honest.clone().replace_operators(&[7]), honest.clone().replace_operators(&[3, 4, 5]), mismatched, foreign];
+    let lies = [honest.clone().replace_operators(&[7]), honest.clone().replace_operators(&[3, 4]), mismatched, foreign];
     for (seed, (lie, withholds_confirmation)) in lies.iter().flat_map(|lie| [(lie, false), (lie, true)]).enumerate() {
         let mut simulation = Simulation::new(seed as u64, |request| match request.operator.get() {
             1 | 2 if withholds_confirmation && request.path == ROOT_PATH => Response::SILENCE,
@@ -296,6 +367,19 @@ fn two_liars_with_signed_documents_delay_no_lookup_and_replace_nobody() {
         }
         assert_eq!(list_changed_operators(&simulation.session), [0; 0]);
     }
+}
+
+#[test]
+fn signed_removal_of_three_operators_applies_even_if_only_one_operator_reports_it() {
+    let (old_owner, new_owner) = (Owner::new(), Owner::new().replace_operators(&[3, 4, 5]));
+    let mut simulation = Simulation::new(0, |request| match request.operator.get() {
+        1 => new_owner.handle_request(request),
+        6 | 7 => Response::CONNECTION_REFUSED,
+        _ => old_owner.handle_request(request),
+    });
+    assert_eq!(simulation.run_lookup("key-1").result.unwrap_err().reason.get_code(), "outdated_config");
+    assert_eq!(list_changed_operators(&simulation.session), [0; 0]);
+    assert!(list_share_recipients(&simulation, START_TIME).iter().all(|id| !(3..=5).contains(id)));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tpir_client::{ClientOptions, RefusalReason};
 
+use crate::driver::SentRequest;
 use crate::root::Owner;
 use crate::transport::SimulatedTransport;
 
@@ -72,4 +73,24 @@ async fn group_restarts_when_the_key_of_its_pinned_version_is_retired() {
     });
     group.await.unwrap();
     assert_eq!(run_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_shares_are_cancelled_when_their_operators_are_removed() {
+    let (old_owner, new_owner) = (Owner::new(), Owner::new().replace_operators(&[5, 6, 7]));
+    let (removal_delay, mut has_sent_head) = (Duration::from_millis(500), false);
+    let transport = SimulatedTransport::new(move |request| {
+        if !std::mem::replace(&mut has_sent_head, true) {
+            return new_owner.handle_request(request).with_delay(removal_delay);
+        }
+        let response = old_owner.handle_request(request);
+        if request.is_query() { response.with_delay(removal_delay) } else { response }
+    });
+    let client = transport.create_client(ClientOptions::default());
+    let result = client.get("key-1").await;
+    client.wait_until_idle().await;
+    let is_removed_share = |request: &SentRequest| request.is_query() && request.operator.get() >= 5;
+    assert!(transport.sent_requests.lock().iter().any(is_removed_share));
+    assert!(!transport.completed_requests.lock().iter().any(is_removed_share));
+    assert_eq!(result.unwrap_err().reason.get_code(), "outdated_config");
 }

@@ -114,13 +114,15 @@ pub fn format_address(operator: OperatorId, replica_index: usize) -> String {
 
 /// Configures replica 0 of each operator.
 pub fn create_config() -> ClientConfig {
+    static CERTIFICATE_PEM: LazyLock<String> =
+        LazyLock::new(|| rcgen::generate_simple_self_signed([]).unwrap().cert.pem());
     let describe_operator = |id| OperatorDescriptor {
         id,
         name: String::new(),
         mirror_address: String::new(),
         endpoints: vec![format_address(id, 0)],
         browser_urls: vec![format!("https://{}", format_address(id, 0))],
-        ca_certificate_pem: String::new(),
+        ca_certificate_pem: CERTIFICATE_PEM.clone(),
     };
     let operators = OperatorId::all().map(describe_operator).collect();
     ClientConfig {

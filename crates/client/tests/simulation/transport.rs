@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use tpir_client::{Client, ClientError, ClientFactory, ClientOptions, NetError, Transport};
+use tpir_client::{Client, ClientError, ClientFactory, ClientOptions, NetError, Transport, Trust};
 use tpir_pir::{OperatorId, QUORUM_SIZE};
 
 use crate::driver::{Response, START_TIME, SentRequest};
@@ -49,10 +49,7 @@ impl SimulatedTransport {
     }
 
     pub fn try_create_client(self: &Arc<Self>, options: ClientOptions) -> Result<Client, ClientError> {
-        let mut config = create_config();
-        let certificate_pem = rcgen::generate_simple_self_signed([]).unwrap().cert.pem();
-        config.operators.iter_mut().for_each(|operator| operator.ca_certificate_pem = certificate_pem.clone());
-        ClientFactory::new(&config).unwrap().create_client(self.clone(), options)
+        ClientFactory::new(&create_config()).unwrap().create_client(self.clone(), options)
     }
 
     pub fn get_age(&self) -> Duration {
@@ -96,6 +93,8 @@ impl Transport for SimulatedTransport {
             response.body.map(Bytes::from).ok_or(NetError::Transport("connection refused".into()))
         })
     }
+
+    fn update_trust(&self, _trust: &Trust) {}
 
     fn count_received_bytes(&self, operator: OperatorId, _endpoint: &str) -> u64 {
         (self.get_byte_rate)(operator) * self.get_age().as_millis() as u64 / 1000

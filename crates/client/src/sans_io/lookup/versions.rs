@@ -130,6 +130,7 @@ impl Lookup {
                 snapshot = session.find_fallback(self.matrix, manifest.version, min_version, now);
             }
         }
+        let snapshot = snapshot.filter(|_| !session.awaits_descriptors());
         drop(session);
         Ok(match snapshot {
             Some(snapshot) if self.matrix == MatrixId::Index && self.key == PUBLIC_PAGE_KEY => {
