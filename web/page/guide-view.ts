@@ -1,6 +1,8 @@
 // The open guide. Closing it removes its content from the document, so neither Forward nor Back can show it again.
 
 import type { LookupResult } from "../src/browser.js";
+import { isolateValues } from "./content/direction.js";
+import { selectTableLayouts } from "./content/table.js";
 import { renderText } from "./content/text.js";
 import { getElement } from "./dom.js";
 import { closeLinkDialog } from "./link-dialog.js";
@@ -12,11 +14,13 @@ const POINTER_BLOCK_MS = 600;
 const guide = getElement("guide");
 const downloadLink = getElement<HTMLAnchorElement>("guide-download");
 let focusBeforeGuide: Element | null = null;
+let viewportWidth = innerWidth;
 let pointerBlockTimer: ReturnType<typeof setTimeout> | undefined;
 
 export function showGuide(key: string, record: LookupResult & { status: "found" }): void {
   const text = decodeText(record.value);
   getElement("guide-title").textContent = record.title || key;
+  isolateValues(getElement("guide-title"));
   getElement("guide-verification").textContent = formatMessage("verified", { version: record.version });
   getElement("guide-key").textContent = key;
   getElement("guide-text").replaceChildren(text === undefined ? "" : renderText(text));
@@ -26,6 +30,7 @@ export function showGuide(key: string, record: LookupResult & { status: "found" 
   }
   focusBeforeGuide = document.activeElement;
   switchView(true);
+  selectTableLayouts(guide);
   getElement("guide-title").focus();
   scrollTo(0, 0);
   if (history.state === null) history.pushState("guide", "");
@@ -67,3 +72,8 @@ for (const button of guide.querySelectorAll(".back")) {
   });
 }
 addEventListener("popstate", clearGuide);
+addEventListener("resize", () => {
+  // A phone's toolbar changes the height during scrolling.
+  if (innerWidth !== viewportWidth) selectTableLayouts(guide);
+  viewportWidth = innerWidth;
+});

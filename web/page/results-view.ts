@@ -1,6 +1,7 @@
 // The list of search results.
 
 import type { SearchHit, SearchResults } from "../src/browser.js";
+import { isolateValues } from "./content/direction.js";
 import { createElement, getElement } from "./dom.js";
 import { formatMessage } from "./localization.js";
 
@@ -21,6 +22,7 @@ export function showHits(hits: SearchHit[], openGuide: (key: string) => void): v
       button.append(createElement("span", { className: "ordinal" }, [formatMessage("equalTitle", parameters)]));
     }
     button.append(createElement("span", { className: "key" }, [hit.key]));
+    for (const line of button.children) isolateValues(line);
     return createElement("li", {}, [button]);
   });
   getElement("hits").replaceChildren(...items);

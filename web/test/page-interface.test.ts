@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { servePage, TestCluster } from "./support/cluster.js";
 import { describeInBrowsers } from "./support/deployment.js";
+import { findOccurrences, listGlyphs } from "./support/glyphs.js";
 import type { Reader } from "./support/reader.js";
 import {
   ARABIC_DOSE,
@@ -22,22 +23,10 @@ let cluster: TestCluster;
 let server: Awaited<ReturnType<typeof servePage>>;
 
 /** For each occurrence of `sentence` in the guide, returns whether its first character is drawn left of its last. */
-function listLeftToRight(reader: Reader, sentence: string): Promise<unknown> {
-  return reader.page.evaluate(`(() => {
-    const sentence = ${JSON.stringify(sentence)}, results = [], range = new Range();
-    const walker = document.createTreeWalker(document.querySelector("#guide-text"), NodeFilter.SHOW_TEXT);
-    while (walker.nextNode()) {
-      const start = walker.currentNode.data.indexOf(sentence);
-      if (start < 0) continue;
-      const [first, last] = [start, start + sentence.length - 1].map((offset) => {
-        range.setStart(walker.currentNode, offset);
-        range.setEnd(walker.currentNode, offset + 1);
-        return range.getBoundingClientRect().x;
-      });
-      results.push(first < last);
-    }
-    return results;
-  })()`);
+async function listLeftToRight(reader: Reader, sentence: string): Promise<boolean[]> {
+  return findOccurrences(await listGlyphs(reader), sentence).map(
+    (glyphs) => (glyphs[0]?.x ?? 0) < (glyphs.at(-1)?.x ?? 0),
+  );
 }
 
 describe("the page's interface", () => {

@@ -1,13 +1,14 @@
 // Builds elements from a Markdown syntax tree. Guides are often plain text, so syntax that could change the meaning
 // of a dose stays as it was written: `> 38 °C`, `2*3*4`, `# of doses`. So do raw HTML and all other unlisted syntax.
 
-import type { ListItem, Nodes, Parents, Root, Table, TableRow } from "mdast";
+import type { Emphasis, Heading, Image, Link, List, ListItem, Nodes, Parents, Root, Strong, Table } from "mdast";
 import { fromMarkdown } from "mdast-util-from-markdown";
 import { gfmTableFromMarkdown } from "mdast-util-gfm-table";
 import { gfmTable } from "micromark-extension-gfm-table";
 import { createElement } from "../dom.js";
 import { createLink } from "../link-dialog.js";
-import { formatMessage } from "../localization.js";
+import { isIntendedEmphasis } from "./emphasis.js";
+import { renderTable } from "./table.js";
 
 /** Deeper content is shown as source text. */
 export const MAX_NESTING_DEPTH = 16;
@@ -16,6 +17,12 @@ const HEADING_TAGS = ["h3", "h4", "h5", "h6"] as const;
 const DISABLED_CONSTRUCTS = ["blockQuote", "codeFenced", "codeIndented", "definition", "htmlFlow", "htmlText"];
 /** The parser's time grows quadratically with the lists that one line opens: 8,000 of them take 45 s. */
 const EXCESSIVE_NESTING_PATTERN = /^(?![-* \t]*$)(?:[ \t]*(?:[-+*]|\d{1,9}[.)])[ \t]){17}/m;
+/** The marker of such an item may be a sign or part of a value, or may not fit in the list's margin. */
+const AMBIGUOUS_ITEM_PATTERN = /^(?:[-+*]\s+[.,]?\p{N}|\S+\s*$|\d{3}|0|\d+\))/u;
+/** The margins of deeper lists would leave no width for their text. */
+const MAX_MARGIN_DEPTH = 4;
+/** Limits the header text that a table repeats when it is shown as labelled fields. */
+const MAX_REPEATED_HEADER_LENGTH = 100_000;
 
 export function renderMarkdown(text: string): HTMLElement {
   const source = restoreParagraphs(text);
@@ -63,29 +70,19 @@ class Renderer {
         return createElement("code", {}, [node.value]);
       case "strong":
       case "emphasis":
-        if (this.#isInsideWord(node)) return undefined;
-        // Two footnote marks in different sentences also parse as emphasis.
-        if (node.type === "emphasis" && /[.!?]\s|\n| {3}/.test(this.#getSource(node))) return undefined;
-        return createElement(node.type === "strong" ? "strong" : "em", {}, this.renderChildren(node, depth));
+        return this.#renderEmphasis(node, depth);
       case "link":
-        return createLink(node.url, node.children.length > 0 ? this.renderChildren(node, depth) : [node.url]);
+        return this.#renderLink(node, node.children.length > 0 ? this.renderChildren(node, depth) : [node.url]);
       case "image":
-        return createLink(node.url, [node.alt || node.url]);
+        return this.#renderLink(node, [node.alt || node.url]);
       case "paragraph":
         return createElement("p", {}, this.renderChildren(node, depth));
-      case "heading": {
-        if (node.children.length === 0 || /^#\s+of\s/.test(this.#getSource(node))) return undefined;
-        const tag = HEADING_TAGS[this.#headingDepths.indexOf(node.depth)] ?? "h6";
-        return createElement(tag, {}, this.renderChildren(node, depth));
-      }
+      case "heading":
+        return this.#renderHeading(node, depth);
       case "thematicBreak":
         return createElement("hr");
       case "list":
-        return createElement(
-          node.ordered ? "ol" : "ul",
-          {},
-          node.children.map((item) => this.#renderListItem(item, depth)),
-        );
+        return this.#renderList(node, depth);
       case "table":
         return this.#renderTable(node, depth);
       default:
@@ -93,44 +90,69 @@ class Renderer {
     }
   }
 
-  #renderListItem(item: ListItem, depth: number): HTMLElement {
+  #renderEmphasis(node: Emphasis | Strong, depth: number): HTMLElement | undefined {
+    const [start, end] = [node.position?.start.offset ?? 0, node.position?.end.offset ?? 0];
+    const delimiterLength = node.type === "strong" ? 2 : 1;
+    const context = {
+      before: this.#source.slice(Math.max(0, start - 2), start),
+      content: this.#source.slice(start + delimiterLength, end - delimiterLength),
+      after: this.#source.slice(end, end + 2),
+    };
+    if (!isIntendedEmphasis(node.type, context)) return undefined;
+    return createElement(node.type === "strong" ? "strong" : "em", {}, this.renderChildren(node, depth));
+  }
+
+  #renderLink({ url, title }: Link | Image, content: (Node | string)[]): HTMLElement | undefined {
+    return createLink(url, title ? [...content, ` (${title})`] : content);
+  }
+
+  #renderHeading(heading: Heading, depth: number): HTMLElement | undefined {
+    const source = this.#getSource(heading);
+    if (heading.children.length === 0 || /^#\s+of\s/.test(source)) return undefined;
+    const content = this.renderChildren(heading, depth);
+    // An underline of one or two characters is a sign, such as a negative result.
+    const sign = /[\r\n][ \t]*([-=]{1,2})[ \t]*$/.exec(source)?.[1];
+    if (sign) return createElement("p", {}, [...content, `\n${sign}`]);
+    return createElement(HEADING_TAGS[this.#headingDepths.indexOf(heading.depth)] ?? "h6", {}, content);
+  }
+
+  /** All items have the same kind of marker: beside bullets, a hyphen would read as a minus sign. */
+  #renderList(list: List, depth: number): HTMLElement {
+    const hasTextMarkers =
+      depth > MAX_MARGIN_DEPTH || list.children.some((item) => AMBIGUOUS_ITEM_PATTERN.test(this.#getSource(item)));
+    const items = list.children.map((item) => this.#renderListItem(item, hasTextMarkers, depth));
+    return createElement(list.ordered ? "ol" : "ul", { className: hasTextMarkers ? "text-markers" : "" }, items);
+  }
+
+  #renderListItem(item: ListItem, hasTextMarker: boolean, depth: number): HTMLElement {
     const element = createElement("li", { dir: "auto" }, this.renderChildren(item, depth));
-    // Markdown would renumber the items.
-    const writtenNumber = /^\d+/.exec(this.#getSource(item))?.[0];
-    if (writtenNumber) element.value = Number(writtenNumber);
+    const marker = /^\S+/.exec(this.#getSource(item))?.[0] ?? "";
+    if (hasTextMarker) {
+      if (element.firstElementChild?.tagName !== "P") element.prepend(createElement("p"));
+      element.firstElementChild?.prepend(`${marker} `);
+    } else if (/^\d/.test(marker)) {
+      // Markdown would renumber the items.
+      element.value = Number.parseInt(marker, 10);
+    } else if (marker !== "*") {
+      element.className = marker === "+" ? "plus" : "minus";
+    }
     return element;
   }
 
   /** Unlike other renderers, this keeps the cells of a row that has more of them than the header. */
-  #renderTable(table: Table, depth: number): HTMLElement {
-    const renderRow = (row: TableRow, rowIndex: number): HTMLElement => {
-      const cells = row.children.map((cell, index) =>
-        createElement(
-          rowIndex === 0 ? "th" : "td",
-          { className: table.align?.[index] ?? "" },
-          this.renderChildren(cell, depth),
-        ),
-      );
-      return createElement("tr", {}, cells);
-    };
-    const rows = table.children.map(renderRow);
-    const sections = [createElement("thead", {}, rows.slice(0, 1)), createElement("tbody", {}, rows.slice(1))];
-    // A wide table scrolls by itself, also with the keyboard.
-    const region = createElement("section", { className: "table", dir: "auto", tabIndex: 0 }, [
-      createElement("table", {}, sections),
-    ]);
-    region.setAttribute("aria-label", formatMessage("tableLabel", { position: ++this.#tableCount }));
-    return region;
+  #renderTable(table: Table, depth: number): HTMLElement | undefined {
+    const headerLength = this.#getSource(table.children[0] ?? table).length;
+    if (headerLength * table.children.length > MAX_REPEATED_HEADER_LENGTH) return undefined;
+    const rows = table.children.map((row) =>
+      row.children.map((cell, index) => ({
+        alignment: table.align?.[index] ?? "",
+        renderContent: () => this.renderChildren(cell, depth),
+      })),
+    );
+    return renderTable(rows, ++this.#tableCount);
   }
 
   #getSource(node: Nodes): string {
     return this.#source.slice(node.position?.start.offset, node.position?.end.offset);
-  }
-
-  /** Letters without case are excluded, because Chinese and Japanese have no spaces between words. */
-  #isInsideWord({ position }: Nodes): boolean {
-    const before = this.#source.charAt((position?.start.offset ?? 0) - 1);
-    const after = this.#source.charAt(position?.end.offset ?? -1);
-    return /[\p{N}\p{Ll}\p{Lu}]/u.test(before) || /\p{N}/u.test(after);
   }
 }

@@ -35,12 +35,12 @@ export class TestCluster {
     this.configFile = join(this.#clusterDirectory, "client.toml");
   }
 
-  static async create(): Promise<TestCluster> {
+  static async create(records: object[] = RECORDS): Promise<TestCluster> {
     const cluster = new TestCluster(await mkdtemp(join(tmpdir(), "tpir-web-")));
     const tableFile = join(cluster.temporaryDirectory, "table.jsonl");
     await writeFile(
       tableFile,
-      RECORDS.map((record) => `${JSON.stringify(record)}\n`),
+      records.map((record) => `${JSON.stringify(record)}\n`),
     );
     await runTpir("cluster", "up", "--dir", cluster.#clusterDirectory, "--import", tableFile, "--detach");
     return cluster;
