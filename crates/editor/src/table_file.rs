@@ -8,6 +8,7 @@ mod header;
 mod hints;
 mod json;
 mod json_array;
+mod json_wrapper;
 mod key_index;
 mod line_reader;
 mod mapping;
@@ -79,6 +80,11 @@ trait RowDecoder: Send + Sync {
     fn get_stated_hints(&self) -> StatedHints;
 
     fn describe_mapping(&self) -> String;
+
+    /// Returns a warning about the whole file.
+    fn get_warning(&self) -> Option<String> {
+        None
+    }
 }
 
 impl TableFile {
@@ -93,6 +99,7 @@ impl TableFile {
     }
 
     /// Returns what importing a record of this file with `hints` sets. The other hints of the record stay.
+    /// The result is final only after [`Self::scan`].
     pub(crate) fn get_hint_changes(&self, SearchHints { keywords, rank }: SearchHints) -> HintChanges {
         let StatedHints { has_keywords, has_rank } = self.decoder.get_stated_hints();
         HintChanges {
@@ -151,7 +158,7 @@ impl TableFile {
             errors.push(format!("pass --max-value-bytes {largest_value_bytes} to admit the largest value"));
         }
         ensure!(errors.is_empty(), "{} has invalid rows:\n  {}", self.path.display(), errors.join("\n  "));
-        keys.describe_equivalent_keys().for_each(|warning| warnings.push(warning));
+        keys.describe_equivalent_keys().chain(self.decoder.get_warning()).for_each(|warning| warnings.push(warning));
         let mut warnings = warnings.into_messages();
         warnings.extend(
             totals_line_number.map(|line| format!("line {line} looks like a totals row, but is read as a record")),
@@ -175,6 +182,7 @@ impl TableFile {
         let mut reader = LineReader::from_start(&file);
         let decoder: Box<dyn RowDecoder> = match format.or_else(|| detect_json(&file)) {
             Some(FileFormat::Jsonl) => Box::new(JsonDecoder::new(&mut reader, arguments)?),
+            Some(_) if !arguments.array_fields.is_empty() => bail!("--array-field needs a JSON file"),
             Some(format) => Box::new(DelimitedDecoder::new(&mut reader, format, arguments)?),
             None => bail!("the file extension is not .csv, .tsv or .jsonl; pass --format csv, tsv or jsonl"),
         };

@@ -51,6 +51,9 @@ pub struct TableFileArgs {
     /// Comma-separated field names for a CSV or TSV file without a header
     #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with = "header_line")]
     pub field_names: Vec<String>,
+    /// Field of a JSON object that holds the array of records; repeat it to descend into nested objects
+    #[arg(long = "array-field", value_name = "NAME", conflicts_with_all = ["header_line", "field_names"])]
+    pub array_fields: Vec<String>,
     /// Field that holds the key [default: key, id, or the only name that ends in "id"]
     #[arg(long, value_name = "NAME")]
     pub key_field: Option<String>,

@@ -15,6 +15,8 @@ pub(super) struct Dialect {
     pub has_padding: bool,
     /// `None` if unknown: spreadsheets quote the cells of a TSV file, but database dumps do not.
     pub quoting: Option<Quoting>,
+    /// Whether `quoting` follows from an option or the header, and not merely from the delimiter.
+    pub is_quoting_stated: bool,
 }
 
 pub(super) struct Cell {
@@ -95,6 +97,24 @@ impl CellParser {
             }
             input = &input[input_length..];
         }
+    }
+
+    /// Fails if each line of a multi-line `row` could be a row of `field_count` cells, joined by stray quotes.
+    pub fn reject_merged_rows(&self, row: &str, field_count: usize) -> Result<()> {
+        if self.dialect.is_quoting_stated || !row.contains('"') {
+            return Ok(());
+        }
+        let delimiter = char::from(self.dialect.delimiter);
+        // In prose, a space follows a comma or a semicolon.
+        let is_prose = |line: &str| line.split_once(delimiter).is_some_and(|(_, rest)| rest.starts_with(' '));
+        let is_row =
+            |line: &str| line.split(delimiter).count() >= field_count && (self.dialect.has_padding || !is_prose(line));
+        let mut lines = row.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
+        ensure!(
+            lines.clone().nth(1).is_none() || !lines.all(is_row),
+            "quotes enclose lines that could be separate rows; {QUOTING_HINT}"
+        );
+        Ok(())
     }
 
     /// `source` starts with a quote, and `text` is its content under standard quoting.

@@ -53,6 +53,7 @@ impl RowDecoder for DelimitedDecoder {
             return Ok(DecodedRow::Blank);
         };
         let names = &self.header.names;
+        self.parser.lock().reject_merged_rows(row, names.len())?;
         ensure!(
             cells.len() >= names.len() && last_used_index < names.len(),
             "the row has {} fields, but the header ({}) has {}",

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::cell_parser::{CellParser, Dialect};
 use super::fields::{is_same_name, list_names};
 use super::line_reader::LineReader;
-use super::mapping::{KeyMatch, match_key_field, names_value_field};
+use super::mapping::{KeyMatch, is_default_field, match_key_field, names_value_field};
 use super::writer::ESCAPED_FIELDS_FIELD;
 use super::{ENCODING_HINT, FileFormat, Quoting, TableFileArgs, decode_text};
 
@@ -13,6 +13,8 @@ use super::{ENCODING_HINT, FileFormat, Quoting, TableFileArgs, decode_text};
 const DELIMITERS: [u8; 4] = *b"|\t;,";
 /// Spreadsheets put titles and export details above the header.
 const MAX_HEADER_LINE_NUMBER: u64 = 20;
+/// The number of rows with which a doubtful header is compared.
+const SAMPLED_ROW_COUNT: usize = 20;
 
 pub(super) struct Header {
     pub line_number: u64,
@@ -45,6 +47,8 @@ impl Header {
         let header = reader.find_first_candidate()?;
         let data_start = reader.lines.position();
         reader.reject_second_candidate(&header)?;
+        reader.lines.seek(data_start);
+        reader.reject_data_row(&header)?;
         reader.lines.seek(data_start);
         Ok(header)
     }
@@ -170,6 +174,41 @@ impl HeaderReader<'_, '_> {
         Ok(())
     }
 
+    /// Fails if `header` could be the first record of a file without a header, such as `m1,Medical ID,Wear one.`.
+    fn reject_data_row(&mut self, header: &Header) -> Result<()> {
+        let names = header.list_nonempty_names();
+        if self.arguments.key_field.is_some()
+            || match_key_field(&names[..1], self.arguments) == Some(KeyMatch::WholeName)
+        {
+            return Ok(());
+        }
+        let mut rows = Vec::new();
+        while rows.len() < SAMPLED_ROW_COUNT
+            && let Ok(Some(row)) = self.read_nonblank_row()
+        {
+            rows.extend((!row.has_same_names(header)).then_some(row.names));
+        }
+        let has_digit = |text: &str| text.contains(char::is_numeric);
+        let has_digits_below = |index: usize| {
+            let mut cells = rows.iter().filter_map(|row| row.get(index)).filter(|cell| !cell.is_empty()).peekable();
+            cells.peek().is_some() && cells.all(|cell| has_digit(cell))
+        };
+        let names_other_field = names_value_field(&names, self.arguments)
+            || self.arguments.title_field.is_some()
+            || names.iter().any(|name| is_default_field(name));
+        let differs_from_rows =
+            header.names.iter().enumerate().any(|(index, name)| !has_digit(name) && has_digits_below(index));
+        let starts_with_row_id = has_digit(&header.names[0]) && has_digits_below(0);
+        ensure!(
+            (names_other_field || differs_from_rows) && !starts_with_row_id,
+            "line {0}, {1}, could be the header or the first record; pass --header-line {0} if it is the header, or \
+             else --field-names NAME,NAME",
+            header.line_number,
+            list_names(&names)
+        );
+        Ok(())
+    }
+
     /// Returns `None` at the end of the file.
     fn read_nonblank_row(&mut self) -> Result<Option<Header>> {
         let mut follows_blank_row = false;
@@ -198,6 +237,7 @@ impl HeaderReader<'_, '_> {
         // An export uses standard quoting, also after a spreadsheet has saved it again.
         if names.iter().any(|name| name == ESCAPED_FIELDS_FIELD) {
             dialect.quoting.get_or_insert(Quoting::Standard);
+            dialect.is_quoting_stated = true;
         }
         Ok(Some((dialect, names)))
     }
@@ -211,6 +251,7 @@ impl HeaderReader<'_, '_> {
             delimiter,
             has_padding: 2 * count_matches(&[delimiter, b' ']) > count_matches(&[delimiter]),
             quoting: self.arguments.quoting.or(is_quoting_certain.then_some(Quoting::Standard)),
+            is_quoting_stated: self.arguments.quoting.is_some() || line.starts_with(b"\""),
         }
     }
 }

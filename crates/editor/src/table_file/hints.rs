@@ -1,6 +1,7 @@
 //! Which fields of a row become the keywords and the rank, and how a cell holds several keywords.
 
 use std::fmt;
+use std::ops::BitOrAssign;
 
 use anyhow::{Context, Result};
 use serde_json::Value;
@@ -18,6 +19,13 @@ pub(super) const RANK_FIELD: &str = "search_rank";
 pub(super) struct StatedHints {
     pub has_keywords: bool,
     pub has_rank: bool,
+}
+
+impl BitOrAssign for StatedHints {
+    fn bitor_assign(&mut self, other: Self) {
+        self.has_keywords |= other.has_keywords;
+        self.has_rank |= other.has_rank;
+    }
 }
 
 pub(super) struct HintMapping {

@@ -3,26 +3,32 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tpir_table::Record;
 
 use super::fields::{Fields, find_field_index, is_same_name, list_names, normalize_name};
 use super::json_array::{enter_array, read_element, remove_whitespace};
+use super::json_wrapper::Wrapper;
 use super::line_reader::LineReader;
-use super::mapping::{FieldMapping, is_default_field};
+use super::mapping::{FieldMapping, is_default_field, names_value_field};
 use super::{DecodedRow, RowDecoder, StatedHints, TableFileArgs, decode_text};
 
 /// The number of objects whose field names select the defaults. Reading all would parse every file twice.
 const SAMPLED_OBJECT_COUNT: usize = 100;
 
+#[derive(Default)]
 pub(super) struct JsonDecoder {
     is_array: bool,
     arguments: TableFileArgs,
     names: FieldNames,
     /// `None` for a file without objects, such as the export of an empty table.
     mapping: Option<FieldMapping>,
+    /// The hints that objects after the sample have stated so far.
+    late_hints: Mutex<StatedHints>,
+    warning: Option<String>,
 }
 
 /// The union of the field names of several objects.
@@ -41,9 +47,29 @@ struct Object<'a>(#[serde(borrow, with = "tuple_vec_map")] Vec<(String, &'a RawV
 impl JsonDecoder {
     /// Leaves `reader` at the first object.
     pub fn new(reader: &mut LineReader, arguments: &TableFileArgs) -> Result<Self> {
-        let is_array = enter_array(reader)?;
+        let wrapper = arguments.array_fields.is_empty().then(|| Wrapper::detect(reader)).flatten();
+        let result = Self::select_fields(reader, arguments);
+        let Some(wrapper) = wrapper else { return result };
+        let options = wrapper.describe_options();
+        let mut decoder = match result {
+            Err(_) if wrapper.is_whole_file => bail!("the file is one JSON object; {options}"),
+            result => result?,
+        };
+        if wrapper.is_whole_file {
+            let names = Vec::from_iter(decoder.names.distinct_names.iter().map(String::as_str));
+            ensure!(
+                arguments.whole_row || names_value_field(&names, arguments),
+                "the file is one JSON object; {options}. To read it as one record, pass --whole-row"
+            );
+            decoder.warning = Some(format!("the file is one JSON object, and is read as one record; {options}"));
+        }
+        Ok(decoder)
+    }
+
+    fn select_fields(reader: &mut LineReader, arguments: &TableFileArgs) -> Result<Self> {
+        let is_array = enter_array(reader, &arguments.array_fields)?;
         let data_start = reader.position();
-        let mut decoder = Self { is_array, arguments: arguments.clone(), names: FieldNames::default(), mapping: None };
+        let mut decoder = Self { is_array, arguments: arguments.clone(), ..Self::default() };
         if decoder.sample_names(reader)? > 0 {
             decoder.mapping = Some(decoder.resolve_mapping(&[])?);
         }
@@ -101,13 +127,18 @@ impl JsonDecoder {
              --title-field or --no-title, and --value-field or --whole-row",
             list_names(&new_names)
         );
+        *self.late_hints.lock() |= extended_mapping.hints.stated_hints;
         extended_mapping.build_record(object)
     }
 }
 
 impl RowDecoder for JsonDecoder {
     fn read_row(&self, reader: &mut LineReader, row: &mut Vec<u8>) -> Result<()> {
-        if self.is_array { read_element(reader, row) } else { reader.append_line(row).map(drop) }
+        if self.is_array {
+            read_element(reader, &self.arguments.array_fields, row)
+        } else {
+            reader.append_line(row).map(drop)
+        }
     }
 
     fn decode_row(&self, row: &str) -> Result<DecodedRow> {
@@ -117,7 +148,13 @@ impl RowDecoder for JsonDecoder {
     }
 
     fn get_stated_hints(&self) -> StatedHints {
-        self.mapping.as_ref().map(|mapping| mapping.hints.stated_hints).unwrap_or_default()
+        let mut hints = self.mapping.as_ref().map(|mapping| mapping.hints.stated_hints).unwrap_or_default();
+        hints |= *self.late_hints.lock();
+        hints
+    }
+
+    fn get_warning(&self) -> Option<String> {
+        self.warning.clone()
     }
 
     fn describe_mapping(&self) -> String {

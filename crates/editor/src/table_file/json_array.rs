@@ -4,28 +4,31 @@ use std::io::{self, Read};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
+use super::json_wrapper::{enter_wrapper, leave_wrapper};
 use super::line_reader::{LineReader, MAX_ROW_BYTES};
 
 const TRUNCATION_MESSAGE: &str = "the file ends before the array's closing `]`";
 
-/// Appends every byte that the JSON parser consumes to `row`.
+/// Appends every byte that the JSON parser consumes to `row`, if there is one.
 struct RecordingReader<'a, 'file> {
     reader: &'a mut LineReader<'file>,
-    row: &'a mut Vec<u8>,
+    row: Option<&'a mut Vec<u8>>,
 }
 
-/// If an array starts at `reader`, advances to its first element and returns true.
-pub(super) fn enter_array(reader: &mut LineReader) -> Result<bool> {
+/// If an array starts at `reader`, or within the objects that `array_fields` name, advances to its first element and returns true.
+pub(super) fn enter_array(reader: &mut LineReader, array_fields: &[String]) -> Result<bool> {
     let start = reader.position();
+    enter_wrapper(reader, array_fields)?;
     if reader.skip_whitespace()? != Some(b'[') {
+        ensure!(array_fields.is_empty(), "--array-field selects a value that is not an array");
         reader.seek(start);
         return Ok(false);
     }
     reader.read_byte()?;
     match reader.skip_whitespace()? {
-        Some(b']') => read_separator(reader)?,
+        Some(b']') => read_separator(reader, array_fields)?,
         Some(_) => {}
         None => bail!(TRUNCATION_MESSAGE),
     }
@@ -33,16 +36,21 @@ pub(super) fn enter_array(reader: &mut LineReader) -> Result<bool> {
 }
 
 /// Reads one element into `row` and advances to the next. `row` stays empty after the last element.
-pub(super) fn read_element(reader: &mut LineReader, row: &mut Vec<u8>) -> Result<()> {
+pub(super) fn read_element(reader: &mut LineReader, array_fields: &[String], row: &mut Vec<u8>) -> Result<()> {
     let Some(first_byte) = reader.skip_whitespace()? else { return Ok(()) };
     ensure!(first_byte == b'{', "expected a JSON object as the array's element");
     // The parser reads no byte past an object's closing brace.
-    let input = RecordingReader { reader, row }.take(MAX_ROW_BYTES as u64);
+    let input = RecordingReader { reader, row: Some(row) }.take(MAX_ROW_BYTES as u64);
     if let Err(error) = IgnoredAny::deserialize(&mut serde_json::Deserializer::from_reader(input)) {
         ensure!(row.len() < MAX_ROW_BYTES, "the object exceeds {MAX_ROW_BYTES} bytes");
         return Err(anyhow!("invalid JSON: {error} of this object"));
     }
-    read_separator(reader)
+    read_separator(reader, array_fields)
+}
+
+/// Parses a string, an array or an object, and reads no byte past it.
+pub(super) fn read_value<T: DeserializeOwned>(reader: &mut LineReader) -> Result<T> {
+    Ok(T::deserialize(&mut serde_json::Deserializer::from_reader(RecordingReader { reader, row: None }))?)
 }
 
 /// Removes the whitespace between the tokens of valid `json`, so that indentation changes no stored value.
@@ -57,12 +65,12 @@ pub(super) fn remove_whitespace(json: &str) -> String {
     compact_json
 }
 
-fn read_separator(reader: &mut LineReader) -> Result<()> {
+fn read_separator(reader: &mut LineReader, array_fields: &[String]) -> Result<()> {
     reader.skip_whitespace()?;
     match (reader.read_byte()?, reader.skip_whitespace()?) {
         (Some(b','), Some(b']')) => bail!("the array has a trailing comma"),
-        (Some(b','), Some(_)) | (Some(b']'), None) => Ok(()),
-        (Some(b']'), Some(_)) => bail!("the file has text after the array's closing `]`"),
+        (Some(b','), Some(_)) => Ok(()),
+        (Some(b']'), _) => leave_wrapper(reader, array_fields),
         (None | Some(b','), None) => bail!(TRUNCATION_MESSAGE),
         _ => bail!("expected `,` or `]` after this object"),
     }
@@ -72,7 +80,9 @@ impl Read for RecordingReader<'_, '_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Some(destination) = buffer.first_mut() else { return Ok(0) };
         let Some(byte) = self.reader.read_byte()? else { return Ok(0) };
-        self.row.push(byte);
+        if let Some(row) = &mut self.row {
+            row.push(byte);
+        }
         *destination = byte;
         Ok(1)
     }

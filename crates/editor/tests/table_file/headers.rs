@@ -65,3 +65,20 @@ fn a_repeated_header_is_not_a_record() {
     }
     assert_error(".csv", "key,value\na,1\nvalue,key\n2,b\n", &["line 3", "another order"]);
 }
+
+#[test]
+fn the_first_record_of_a_headerless_file_is_not_the_header() {
+    for content in [
+        "m1,Medical ID,Wear a bracelet.\nm2,Asthma,Keep your inhaler.\nm3,Gout,Drink water.\n",
+        "m1,Medical ID,Write your name\nm2,Asthma,2 puffs\nm3,Gout,2 litres\n",
+        "card,ID,Carry one\nasthma,Asthma,Rest\ngout,Gout,Drink\n",
+        "photo-id,Cards,Carry one\nasthma,Asthma,Rest\ngout,Gout,Drink\n",
+    ] {
+        assert_error(".csv", content, &["line 1", "--header-line 1", "--field-names"]);
+        assert_eq!(read_content(".csv", content, &["--field-names=id,name,text"]).unwrap().len(), 3);
+        assert_eq!(read_content(".csv", content, &["--header-line=1"]).unwrap().len(), 2);
+    }
+    for content in ["Drug ID,Dose\naspirin,5 mg\n", "Topic,ID\nGout,17\n", "Topic ID,Text\ngout,Drink\n"] {
+        assert_eq!(read_content(".csv", content, &[]).unwrap().len(), 1, "{content}");
+    }
+}

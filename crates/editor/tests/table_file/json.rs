@@ -1,4 +1,4 @@
-use crate::{assert_error, create_record, read_content};
+use crate::{assert_error, collect_warnings, create_record, read_content};
 
 fn generate_lines(line_count: usize) -> String {
     String::from_iter((0..line_count).map(|index| format!("{{\"id\":{index},\"body\":\"x\"}}\n")))
@@ -62,4 +62,36 @@ fn a_truncated_or_malformed_array_is_refused() {
     assert_error(".json", content.repeat(2), &["after the array"]);
     assert_error(".json", "[1]", &["expected a JSON object"]);
     assert_error(".json", format!("[{{\"id\":{}", "[".repeat(9 << 20)), &["exceeds"]);
+}
+
+#[test]
+fn an_object_that_wraps_the_records_names_its_array() {
+    let array = r#"[{"id":"1","body":"x"}, {"id":"2","body":"y"}]"#;
+    let expected = [create_record("1", None, "x"), create_record("2", None, "y")];
+    for (wrapper, names) in [
+        (r#"{"resourceType":"Bundle","id":"b1","entry":ARRAY}"#, &["entry"][..]),
+        (r#"{"meta":{"total":2},"results":ARRAY,"next":null,"time":-1.5e3}"#, &["results"]),
+        (
+            "{\n \"n\": 2,\n \"hits\": {\n  \"tags\": [\"]\"], \"none\": {},\n  \"rows\": ARRAY\n }\n}\n",
+            &["hits", "rows"],
+        ),
+    ] {
+        let content = wrapper.replace("ARRAY", array);
+        let hint = Vec::from_iter(names.iter().map(|name| format!("--array-field {name:?}"))).join(" ");
+        assert_error(".json", &content, &[&hint]);
+        let options = Vec::from_iter(names.iter().flat_map(|&name| ["--array-field", name]));
+        assert_eq!(read_content(".json", &content, &options).unwrap(), expected);
+        for length in 0..content.trim_end().len() {
+            assert!(read_content(".json", &content[..length], &options).is_err(), "{length}");
+        }
+        assert!(read_content(".json", content.repeat(2), &options).is_err());
+        assert!(read_content(".json", &content, &["--array-field=other"]).is_err());
+    }
+}
+
+#[test]
+fn a_single_record_with_an_array_of_objects_gets_a_warning() {
+    let line = r#"{"id":"a","text":"x","entry":[{"id":"1"}]}"#;
+    assert!(collect_warnings(".json", line)[0].contains(r#"--array-field "entry""#));
+    assert_eq!(collect_warnings(".jsonl", &format!("{line}\n{}", line.replace("\"a\"", "\"b\""))), [""; 0]);
 }

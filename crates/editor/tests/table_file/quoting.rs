@@ -34,3 +34,25 @@ fn a_tsv_file_from_a_spreadsheet_has_standard_quoting() {
     assert_eq!(read_content(".tsv", content, &[]).unwrap(), expected);
     assert_error(".tsv", content.trim_end_matches('"'), &["line 4", "unclosed quote"]);
 }
+
+#[test]
+fn stray_quotes_do_not_merge_csv_rows() {
+    let content =
+        "id,name,text\n1,Gauze,\"Cut to size\n2,Tape,Use sparingly, then stop\n\n3,Pad,Size 4\"\n4,Gel,Rub in\n";
+    for content in
+        [content.to_owned(), content.replace(',', ";"), content.replace(',', ", "), content.replace('\n', "\r\n")]
+    {
+        assert_error(".csv", &content, &["line 2", "could be separate rows", "--quoting none"]);
+        assert_eq!(read_content(".csv", &content, &["--quoting=standard"]).unwrap().len(), 2);
+    }
+    assert_eq!(read_content(".csv", content.replace(", then", " and"), &["--quoting=none"]).unwrap().len(), 4);
+    assert_error(".csv", "id,name,text\n1,\"Gauze,Cut\n2,Pad 4\",Apply\n", &["line 2", "could be separate rows"]);
+}
+
+#[test]
+fn a_csv_cell_may_hold_lines_of_prose() {
+    for value in ["Wash, dry, cover.\nThen rest, and drink, often.", "Doses:\n1,000 mg\nat most"] {
+        let content = format!("key,value\na,\"{value}\"\n");
+        assert_eq!(read_content(".csv", content, &[]).unwrap(), [create_record("a", None, value)]);
+    }
+}
