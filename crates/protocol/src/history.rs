@@ -150,11 +150,17 @@ pub struct LaterEdit {
 }
 
 /// Asks which of `keys` were edited after `after_version`, other than by an import.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LaterEditsRequest {
     pub keys: Vec<String>,
     pub after_version: u64,
+    /// Also counts the imports of editors other than the caller.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_other_imports: bool,
+    /// Adds to `keys` those in the caller's scope that an import deleted after `after_version`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_deleted_keys: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -180,7 +180,8 @@ impl ImportPlan {
         let mut later_edits = Vec::new();
         for edits in [&self.puts, &self.deletions].into_iter().flat_map(|edits| edits.chunks(MAX_OPERATION_COUNT)) {
             let keys = edits.iter().map(|edit| edit.key.to_string()).collect();
-            let reply = client.find_later_edits(&LaterEditsRequest { keys, after_version }).await?;
+            let reply =
+                client.find_later_edits(&LaterEditsRequest { keys, after_version, ..Default::default() }).await?;
             if let Some(gap) = reply.gaps.last() {
                 bail!(
                     "the history lacks edits between versions {} and {}, so corrections after version {after_version} cannot all be found",

@@ -39,7 +39,7 @@ pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) 
 
 pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<LaterEditsReply>> {
     let (body, _permit) = caller.state.read_body(body).await?;
-    let LaterEditsRequest { keys, after_version } = parse_json(&body)?;
+    let LaterEditsRequest { mut keys, after_version, include_other_imports, include_deleted_keys } = parse_json(&body)?;
     if keys.len() > MAX_OPERATION_COUNT {
         let message = format!("the request has {} keys; the limit is {MAX_OPERATION_COUNT}", keys.len());
         return Err(ErrorReply::new(ErrorCode::TooLarge, message).into());
@@ -50,7 +50,16 @@ pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) 
         return Err(create_invalid_error(message).into());
     }
     keys.iter().try_for_each(|key| check_key_scope(&scope, key.as_bytes()))?;
-    let find_edits = move || history.find_later_edits(&Vec::from_iter(keys.iter().map(String::as_str)), after_version);
+    let editor = caller.credential.map(|credential| credential.name);
+    let find_edits = move || {
+        if include_deleted_keys {
+            let deleted_keys = history.list_deleted_keys(after_version)?;
+            keys.extend(deleted_keys.into_iter().filter(|key| scope.contains_key(key.as_bytes())));
+        }
+        history.find_later_edits(&Vec::from_iter(keys.iter().map(String::as_str)), after_version, |origin| {
+            origin.import_id.is_none() || (include_other_imports && origin.editor != editor)
+        })
+    };
     Ok(Json(run_blocking(find_edits).await?))
 }
 

@@ -58,17 +58,43 @@ impl HistoryReader {
         Ok(HistoryReply { version: self.version, edits, next_before_version, gaps: self.list_gaps_after(0)? })
     }
 
-    /// Returns the newest edit of each of `keys` that follows `after_version` and belongs to no import.
-    pub fn find_later_edits(&self, keys: &[&str], after_version: u64) -> Result<LaterEditsReply> {
+    /// Returns the newest edit of each of `keys` that follows `after_version` and passes `is_selected`.
+    pub fn find_later_edits(
+        &self,
+        keys: &[&str],
+        after_version: u64,
+        is_selected: impl Fn(&EditOrigin) -> bool,
+    ) -> Result<LaterEditsReply> {
         let mut origins = BTreeMap::new();
-        self.visit_entries(keys, after_version.saturating_add(1)..u64::MAX, |_, origin, entry| {
-            if origin.import_id.is_none() {
+        self.visit_selected_entries(
+            keys,
+            after_version.saturating_add(1)..u64::MAX,
+            is_selected,
+            |_, origin, entry| {
                 origins.entry(entry.key).or_insert_with(|| origin.clone());
-            }
-            ControlFlow::Continue(())
-        })?;
+                ControlFlow::Continue(())
+            },
+        )?;
         let later_edits = origins.into_iter().map(|(key, origin)| LaterEdit { key, origin: Some(origin) }).collect();
         Ok(LaterEditsReply { later_edits, gaps: self.list_gaps_after(after_version)? })
+    }
+
+    /// Returns the keys that imports deleted after `after_version`.
+    pub fn list_deleted_keys(&self, after_version: u64) -> Result<BTreeSet<String>> {
+        let mut keys = BTreeSet::new();
+        for header in self.list_headers(0..u64::MAX)?.rev() {
+            let header = header?;
+            if header.version <= after_version {
+                break;
+            }
+            let parts = header.import_parts.into_iter().filter(|part| part.deleted > 0);
+            for chunk_index in parts.flat_map(|part| part.chunk_indices) {
+                let Some(chunk) = self.find_chunk((header.requests.start, chunk_index))? else { continue };
+                let deletions = chunk.decode_entries()?.into_iter().filter(|entry| entry.content_hash.is_none());
+                keys.extend(deletions.map(|entry| entry.key));
+            }
+        }
+        Ok(keys)
     }
 
     /// Lists all imports, or only what `editor` wrote of each.
@@ -154,6 +180,17 @@ impl HistoryReader {
         &self,
         keys: &[&str],
         versions: Range<u64>,
+        visit: impl FnMut(ChunkId, &EditOrigin, Entry) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.visit_selected_entries(keys, versions, |_| true, visit)
+    }
+
+    /// Like [`Self::visit_entries`], but decompresses only the chunks that pass `is_selected`.
+    fn visit_selected_entries(
+        &self,
+        keys: &[&str],
+        versions: Range<u64>,
+        is_selected: impl Fn(&EditOrigin) -> bool,
         mut visit: impl FnMut(ChunkId, &EditOrigin, Entry) -> ControlFlow<()>,
     ) -> Result<()> {
         let (chunk_ids, keys) = (self.find_chunk_ids(keys, versions.start)?, HashSet::<&&str>::from_iter(keys));
@@ -163,6 +200,9 @@ impl HistoryReader {
             let Some(chunk) = self.find_chunk(chunk_id)? else { continue };
             let Attribution { editor, import_id } = chunk.attribution.clone();
             let origin = EditOrigin { version, unix_time_ms, editor, import_id };
+            if !is_selected(&origin) {
+                continue;
+            }
             for entry in chunk.decode_entries()? {
                 if keys.contains(&&*entry.key) && visit(chunk_id, &origin, entry).is_break() {
                     return Ok(());
