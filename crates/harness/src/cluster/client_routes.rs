@@ -53,7 +53,7 @@ impl ClientRoutes {
     }
 
     pub fn get_query_counts(&self) -> QueryCounts {
-        self.share_log.lock().counts
+        self.share_log.lock().count_queries()
     }
 }
 

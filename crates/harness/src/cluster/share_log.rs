@@ -1,18 +1,18 @@
 //! The P1 check on real traffic: the clients use no randomness twice, except to resend a mask to the same operator.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 
 use tpir_pir::OperatorId;
 use tpir_protocol::lookup::{QueryKind, QueryRequest};
 
-const MAX_RESEND_COUNT: u8 = 2;
+const MAX_RESEND_COUNT: u64 = 2;
 
+/// The counts do not depend on the order of the requests, since concurrent tasks log them.
 #[derive(Default)]
 pub struct ShareLog {
     /// By the result of [`compute_fingerprint`].
     shares: HashMap<u64, SentShare>,
-    pub counts: QueryCounts,
+    counts: QueryCounts,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,14 +20,16 @@ pub struct QueryCounts {
     pub quorum: u64,
     pub resent: u64,
     pub full: u64,
-    /// Requests that repeat an earlier share's randomness and are no permitted resend.
+    /// Shares whose requests are anything but one full query, or one mask and its permitted resends.
     pub repeated: u64,
 }
 
+/// The requests with one fingerprint.
 struct SentShare {
-    /// Covers the operator, the version, the matrix and the whole share.
+    /// Covers the operator, the version, the matrix and the whole share of the first request logged.
     request_hash: blake3::Hash,
-    remaining_resend_count: u8,
+    has_different_requests: bool,
+    counts: QueryCounts,
 }
 
 impl ShareLog {
@@ -35,22 +37,30 @@ impl ShareLog {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&[operator.get(), request.matrix as u8]).update(&request.manifest_hash).update(request.share);
         let request_hash = hasher.finalize();
-        let (count, is_resend, remaining_resend_count) = match request.kind {
-            QueryKind::Quorum { is_resend: false } => (&mut self.counts.quorum, false, MAX_RESEND_COUNT),
-            QueryKind::Quorum { is_resend: true } => (&mut self.counts.resent, true, 0),
-            QueryKind::Full { .. } => (&mut self.counts.full, false, 0),
+        let share = self.shares.entry(compute_fingerprint(request.share)).or_insert(SentShare {
+            request_hash,
+            has_different_requests: false,
+            counts: QueryCounts::default(),
+        });
+        share.has_different_requests |= share.request_hash != request_hash;
+        for counts in [&mut share.counts, &mut self.counts] {
+            *match request.kind {
+                QueryKind::Quorum { is_resend: false } => &mut counts.quorum,
+                QueryKind::Quorum { is_resend: true } => &mut counts.resent,
+                QueryKind::Full { .. } => &mut counts.full,
+            } += 1;
+        }
+    }
+
+    /// Call it after the clients have stopped: a resend whose original is not logged counts as repeated.
+    pub fn count_queries(&self) -> QueryCounts {
+        let is_permitted = |share: &&SentShare| {
+            let QueryCounts { quorum, resent, full, .. } = share.counts;
+            !share.has_different_requests && matches!((quorum, resent, full), (1, 0..=MAX_RESEND_COUNT, 0) | (0, 0, 1))
         };
-        *count += 1;
-        match self.shares.entry(compute_fingerprint(request.share)) {
-            Entry::Vacant(entry) if !is_resend => {
-                entry.insert(SentShare { request_hash, remaining_resend_count });
-            }
-            Entry::Occupied(mut entry)
-                if is_resend && entry.get().request_hash == request_hash && entry.get().remaining_resend_count > 0 =>
-            {
-                entry.get_mut().remaining_resend_count -= 1;
-            }
-            _ => self.counts.repeated += 1,
+        QueryCounts {
+            repeated: self.shares.values().filter(|share| !is_permitted(share)).count() as u64,
+            ..self.counts
         }
     }
 }
@@ -94,7 +104,7 @@ mod tests {
             let request = QueryRequest { priority: 0, version: version.into(), manifest_hash, matrix, kind, share };
             log.record_query(OperatorId::new(operator).unwrap(), &request);
         }
-        log.counts.repeated
+        log.count_queries().repeated
     }
 
     #[test]
@@ -103,6 +113,9 @@ mod tests {
         let (first, resend) = ((1, FIRST, 1, share), (1, RESEND, 1, share));
         assert_eq!(count_repeats(&[first, resend, resend, (1, FULL, 1, other)]), 0);
         assert_eq!(count_repeats(&[first, resend, resend, resend]), 1);
+        assert_eq!(count_repeats(&[resend, resend, first]), 0);
+        assert_eq!(count_repeats(&[resend, first, resend, resend]), 1);
+        assert_eq!(count_repeats(&[resend]), 1);
         for second in [
             first,
             (2, RESEND, 1, share),
@@ -111,8 +124,10 @@ mod tests {
             (1, RESEND, 1, other),
             (1, FIRST, 1, multiple),
             (1, FULL, 1, multiple),
+            (1, FULL, 1, share),
         ] {
             assert_eq!(count_repeats(&[first, second]), 1, "{second:?}");
+            assert_eq!(count_repeats(&[second, first]), 1, "{second:?}");
         }
     }
 }
