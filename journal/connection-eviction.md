@@ -68,3 +68,19 @@ Edits on an imported table used to write random bytes, which would spoil a compr
 from sampled records. Updating imported records in place was rejected: an interrupted run would leave wrong text in a
 real guide, and an update of the generator's own record changes a row in the same way. The edits have no titles, so they
 do not exercise the search index.
+
+## Slow uploads
+
+4,260 connections that trickled request bodies into each of three servers filled `max_buffer_mib`, and every reader was
+refused. The read timeout bounds each pause, not the upload. Unread replies and busy connection slots had the same fault.
+
+| Option | Verdict |
+|---|---|
+| A minimum upload rate | Rejected: it drops a phone in a tunnel when the server has memory to spare |
+| Evict the oldest request | Rejected: a slow phone's request is older than one that an attacker renews |
+| **When memory or slots are short, evict by bytes held over bytes moved per second** | Chosen |
+
+The ratio is the time that a connection needs to turn over its memory. One of a phone's five connections at 20 KB/s scores
+3 to 10 s, and a trickling one thousands. Only scores above 5 s are evicted, highest first, a quarter of the memory at a time.
+The evicted bytes return to the budget at once, so the request that found it full succeeds. Both tests in
+`slow_clients.rs` fail on df4192e.

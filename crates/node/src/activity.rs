@@ -11,6 +11,7 @@ use hyper::body::{Buf, Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::buffer_budget::ConnectionUsage;
 use crate::connection_table::ConnectionSlot;
 
 /// A reply that is written more slowly than this in a whole write timeout counts as stalled.
@@ -19,6 +20,7 @@ const MIN_PROGRESS_BYTES: usize = 4 << 10;
 pub(crate) struct ConnectionActivity {
     /// `None` for another operator's node, which is never evicted.
     slot: Option<ConnectionSlot>,
+    usage: Option<Arc<ConnectionUsage>>,
     /// How long an idle connection is protected from eviction if its lookup is unfinished.
     follow_up_timeout: Duration,
     state: Mutex<ActivityState>,
@@ -48,8 +50,12 @@ pub(crate) struct OpenRequest {
 }
 
 impl ConnectionActivity {
-    pub fn new(slot: Option<ConnectionSlot>, follow_up_timeout: Duration) -> Arc<Self> {
-        let activity = Self { slot, follow_up_timeout, state: Mutex::default() };
+    pub fn new(
+        slot: Option<ConnectionSlot>,
+        usage: Option<Arc<ConnectionUsage>>,
+        follow_up_timeout: Duration,
+    ) -> Arc<Self> {
+        let activity = Self { slot, usage, follow_up_timeout, state: Mutex::default() };
         activity.mark_idle(false);
         Arc::new(activity)
     }
@@ -188,6 +194,7 @@ impl Buf for TrackedChunk {
     fn advance(&mut self, byte_count: usize) {
         self.data.advance(byte_count);
         if let Some(request) = &self.request {
+            request.activity.usage.iter().for_each(|usage| usage.record_transfer(byte_count));
             request.update_progress(|reply| {
                 reply.unwritten_bytes -= byte_count;
                 reply.progress_bytes = reply.progress_bytes.map(|previous| previous + byte_count);

@@ -1,19 +1,34 @@
 //! Bounds the memory that untrusted clients occupy with open requests, unfinished uploads and unread replies.
 //!
 //! HTTP/2 flow control does not: hyper keeps a whole reply in memory for as long as the client withholds its window.
+//! When memory is short, the connections that hold it longest for the bytes that they transfer are evicted.
 
+use std::collections::HashMap;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes, HttpBody};
 use hyper::body::{Frame, SizeHint};
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tokio_util::sync::CancellationToken;
 
 /// Approximately the stream, headers and task of one request.
 const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 /// A connection that holds more than this may use only half of the budget, so a few cannot exclude all others.
 const CONNECTION_ALLOWANCE_BYTES: usize = 256 << 10;
+/// Memory is short above this fraction of the budget, which is below the half at which refusals start.
+const SHORTAGE_FRACTION: f64 = 0.4;
+const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
+/// One eviction frees this fraction of the memory in use, if enough connections are slow.
+const EVICTED_FRACTION: f64 = 0.25;
+/// A connection is slow if it would need longer than this, at its mean rate, to transfer the bytes that it holds.
+const MIN_SLOW_TURNOVER_TIME: Duration = Duration::from_secs(5);
+/// A connection's rate is unknown until it has held memory for this long.
+const MIN_OBSERVATION_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the server's buffers are full")]
@@ -23,12 +38,27 @@ pub(crate) struct BudgetExceeded;
 pub(crate) struct BufferBudget {
     max_bytes: usize,
     used_bytes: AtomicUsize,
+    next_id: AtomicU64,
+    connections: Mutex<HashMap<u64, Weak<ConnectionUsage>>>,
+    next_eviction_at: Mutex<Instant>,
+    evicted_counter: Counter,
 }
 
 /// One connection's use of a budget.
 pub(crate) struct ConnectionUsage {
+    /// The connection must close at once. Its bytes have already been returned to the budget.
+    pub eviction_token: CancellationToken,
     budget: Arc<BufferBudget>,
-    used_bytes: AtomicUsize,
+    id: u64,
+    state: Mutex<UsageState>,
+}
+
+struct UsageState {
+    used_bytes: usize,
+    /// When `used_bytes` last rose from zero, and the body bytes read or written since.
+    busy_since: Instant,
+    transferred_bytes: usize,
+    is_evicted: bool,
 }
 
 /// Returns its bytes to the budget when it is dropped.
@@ -38,14 +68,51 @@ pub(crate) struct Reservation {
 }
 
 impl BufferBudget {
-    pub fn new(max_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { max_bytes, used_bytes: AtomicUsize::new(0) })
+    pub fn new(max_bytes: usize, evicted_counter: Counter) -> Arc<Self> {
+        Arc::new(Self {
+            max_bytes,
+            used_bytes: AtomicUsize::new(0),
+            next_id: AtomicU64::new(0),
+            connections: Mutex::default(),
+            next_eviction_at: Mutex::new(Instant::now()),
+            evicted_counter,
+        })
+    }
+
+    /// Evicts the slowest connections. Does nothing within [`EVICTION_INTERVAL`] of the previous call that ran.
+    pub fn evict_slow_connections(&self, now: Instant) {
+        match self.next_eviction_at.try_lock() {
+            Some(mut next_eviction_at) if now >= *next_eviction_at => *next_eviction_at = now + EVICTION_INTERVAL,
+            _ => return,
+        }
+        // Dropping the last reference to a connection locks `connections`.
+        let connections = Vec::from_iter(self.connections.lock().values().filter_map(Weak::upgrade));
+        let rank_connection = |usage: Arc<ConnectionUsage>| {
+            let turnover_time = usage.state.lock().estimate_turnover_time(now);
+            (turnover_time > MIN_SLOW_TURNOVER_TIME).then_some((turnover_time, usage))
+        };
+        let mut slow_connections = Vec::from_iter(connections.into_iter().filter_map(rank_connection));
+        slow_connections.sort_unstable_by_key(|(turnover_time, _)| *turnover_time);
+        let target_bytes = (self.used_bytes.load(Relaxed) as f64 * EVICTED_FRACTION) as usize;
+        let (mut freed_bytes, mut connection_count) = (0, 0);
+        while let Some((_, usage)) = slow_connections.pop_if(|_| freed_bytes < target_bytes) {
+            freed_bytes += usage.evict();
+            connection_count += 1;
+        }
+        if connection_count > 0 {
+            self.evicted_counter.inc_by(connection_count);
+            tracing::warn!(connection_count, freed_bytes, "buffers or connections are short: evicted slow clients");
+        }
     }
 }
 
 impl ConnectionUsage {
     pub fn new(budget: Arc<BufferBudget>) -> Arc<Self> {
-        Arc::new(Self { budget, used_bytes: AtomicUsize::new(0) })
+        let state = UsageState { used_bytes: 0, busy_since: Instant::now(), transferred_bytes: 0, is_evicted: false };
+        let id = budget.next_id.fetch_add(1, Relaxed);
+        let usage = Arc::new(Self { eviction_token: CancellationToken::new(), budget, id, state: Mutex::new(state) });
+        usage.budget.connections.lock().insert(id, Arc::downgrade(&usage));
+        usage
     }
 
     pub fn reserve_request(self: &Arc<Self>) -> Result<Reservation, BudgetExceeded> {
@@ -55,7 +122,10 @@ impl ConnectionUsage {
     /// Reserves each received chunk until the body is dropped, since the handler accumulates them.
     pub fn limit_request_body(self: Arc<Self>, body: Body) -> Body {
         let mut reservation = Reservation { usage: self, byte_count: 0 };
-        let map_data = move |data: Bytes| reservation.add_bytes(data.len()).map(|()| data);
+        let map_data = move |data: Bytes| {
+            reservation.usage.record_transfer(data.len());
+            reservation.add_bytes(data.len()).map(|()| data)
+        };
         Body::new(MappedBody { body, map_data })
     }
 
@@ -67,18 +137,59 @@ impl ConnectionUsage {
         Body::new(MappedBody { body, map_data })
     }
 
+    /// Records that `byte_count` bytes of a body were read or written.
+    pub fn record_transfer(&self, byte_count: usize) {
+        self.state.lock().transferred_bytes += byte_count;
+    }
+
     fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> Result<Reservation, BudgetExceeded> {
         let mut reservation = Reservation { usage: self.clone(), byte_count: 0 };
         reservation.add_bytes(byte_count).map(|()| reservation)
+    }
+
+    /// Returns the number of bytes freed.
+    fn evict(&self) -> usize {
+        let mut state = self.state.lock();
+        state.is_evicted = true;
+        self.budget.used_bytes.fetch_sub(state.used_bytes, Relaxed);
+        self.eviction_token.cancel();
+        std::mem::take(&mut state.used_bytes)
+    }
+}
+
+impl Drop for ConnectionUsage {
+    fn drop(&mut self) {
+        self.budget.connections.lock().remove(&self.id);
+    }
+}
+
+impl UsageState {
+    fn estimate_turnover_time(&self, now: Instant) -> Duration {
+        let busy_time = now.saturating_duration_since(self.busy_since);
+        if busy_time < MIN_OBSERVATION_TIME {
+            return Duration::ZERO;
+        }
+        busy_time.mul_f64(self.used_bytes as f64 / (self.transferred_bytes + 1) as f64)
     }
 }
 
 impl Reservation {
     fn add_bytes(&mut self, byte_count: usize) -> Result<(), BudgetExceeded> {
-        let ConnectionUsage { budget, used_bytes } = &*self.usage;
-        self.byte_count += byte_count;
-        let is_within_allowance = used_bytes.fetch_add(byte_count, Relaxed) <= CONNECTION_ALLOWANCE_BYTES;
+        let budget = &self.usage.budget;
+        if budget.used_bytes.load(Relaxed) as f64 > budget.max_bytes as f64 * SHORTAGE_FRACTION {
+            budget.evict_slow_connections(Instant::now());
+        }
+        let mut state = self.usage.state.lock();
+        if state.is_evicted {
+            return Err(BudgetExceeded);
+        }
+        if state.used_bytes == 0 {
+            (state.busy_since, state.transferred_bytes) = (Instant::now(), 0);
+        }
+        let is_within_allowance = state.used_bytes <= CONNECTION_ALLOWANCE_BYTES;
         let max_bytes = if is_within_allowance { budget.max_bytes } else { budget.max_bytes / 2 };
+        self.byte_count += byte_count;
+        state.used_bytes += byte_count;
         let total_bytes = budget.used_bytes.fetch_add(byte_count, Relaxed) + byte_count;
         if total_bytes <= max_bytes { Ok(()) } else { Err(BudgetExceeded) }
     }
@@ -86,8 +197,11 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.usage.used_bytes.fetch_sub(self.byte_count, Relaxed);
-        self.usage.budget.used_bytes.fetch_sub(self.byte_count, Relaxed);
+        let mut state = self.usage.state.lock();
+        if !state.is_evicted {
+            state.used_bytes -= self.byte_count;
+            self.usage.budget.used_bytes.fetch_sub(self.byte_count, Relaxed);
+        }
     }
 }
 

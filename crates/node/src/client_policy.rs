@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Semaphore;
 use tpir_pir::OPERATOR_COUNT;
 
@@ -40,7 +41,8 @@ pub(crate) struct ClientPolicies {
 }
 
 impl ClientPolicies {
-    pub fn new(own_identity: PeerIdentity, limits: &Limits) -> Self {
+    pub fn new(own_identity: PeerIdentity, limits: &Limits, evicted_counter: &Counter) -> Self {
+        let create_budget = |max_bytes| Some(BufferBudget::new(max_bytes, evicted_counter.clone()));
         Self {
             own_identity,
             trusted: ClientPolicy {
@@ -51,12 +53,12 @@ impl ClientPolicies {
             anonymous: ClientPolicy {
                 builder: create_builder(limits.max_requests_per_connection.get(), UNTRUSTED_STREAM_WINDOW_BYTES),
                 connection_permits: None,
-                buffer_budget: Some(BufferBudget::new((limits.max_buffer_mib.get() as usize) << 20)),
+                buffer_budget: create_budget((limits.max_buffer_mib.get() as usize) << 20),
             },
             operators: std::array::from_fn(|_| ClientPolicy {
                 builder: create_builder(MAX_REQUESTS_PER_OPERATOR_CONNECTION, UNTRUSTED_STREAM_WINDOW_BYTES),
                 connection_permits: Some(Semaphore::new(MAX_CONNECTIONS_PER_OPERATOR)),
-                buffer_budget: Some(BufferBudget::new(MAX_BUFFER_BYTES_PER_OPERATOR)),
+                buffer_budget: create_budget(MAX_BUFFER_BYTES_PER_OPERATOR),
             }),
         }
     }

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::Body;
@@ -24,6 +24,7 @@ use crate::buffer_budget::ConnectionUsage;
 use crate::certificates::ClientKind;
 use crate::client_policy::ClientPolicies;
 use crate::connection_table::ConnectionSlot;
+use crate::monitoring::ConnectionMetrics;
 use crate::{Limits, PeerIdentity};
 
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(24 * 60 * 60);
@@ -49,7 +50,13 @@ pub(crate) struct HttpService {
 }
 
 impl HttpService {
-    pub fn new(router: Router, own_identity: PeerIdentity, limits: &Limits, shutdown_token: CancellationToken) -> Self {
+    pub fn new(
+        router: Router,
+        own_identity: PeerIdentity,
+        limits: &Limits,
+        metrics: &ConnectionMetrics,
+        shutdown_token: CancellationToken,
+    ) -> Self {
         // Any origin may call: no route relies on cookies or other ambient credentials.
         let cors = CorsLayer::new()
             .allow_origin(Any)
@@ -60,7 +67,7 @@ impl HttpService {
             browser_router: router.clone().layer(cors).with_state(()),
             // `with_state` builds each handler's service once instead of once per request.
             router: router.with_state(()),
-            policies: ClientPolicies::new(own_identity, limits),
+            policies: ClientPolicies::new(own_identity, limits, &metrics.slow_evictions),
             read_timeout: Duration::from_secs(limits.read_timeout_seconds.get().into()),
             write_timeout: match (limits.write_timeout_seconds, own_identity) {
                 (Some(seconds), _) => Duration::from_secs(seconds.get().into()),
@@ -69,6 +76,12 @@ impl HttpService {
             },
             idle_timeout: Duration::from_secs(limits.idle_timeout_seconds.get().into()),
             shutdown_token,
+        }
+    }
+
+    pub fn evict_slow_anonymous_connections(&self, now: Instant) {
+        if let Some(budget) = &self.policies.get_policy(PeerIdentity::Anonymous).buffer_budget {
+            budget.evict_slow_connections(now);
         }
     }
 
@@ -90,7 +103,8 @@ impl HttpService {
         let usage = policy.buffer_budget.clone().map(ConnectionUsage::new);
         let is_trusted = usage.is_none();
         let signals = slot.as_ref().map(|slot| slot.signals.clone()).unwrap_or_default();
-        let activity = ConnectionActivity::new(slot, self.read_timeout);
+        let activity = ConnectionActivity::new(slot, usage.clone(), self.read_timeout);
+        let eviction_token = usage.as_ref().map(|usage| usage.eviction_token.clone()).unwrap_or_default();
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(peer);
             let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
@@ -107,6 +121,7 @@ impl HttpService {
             biased;
             _ = &mut connection => return CloseReason::Finished,
             () = &mut stall, if !is_trusted => return CloseReason::WriteTimeout,
+            () = eviction_token.cancelled() => return CloseReason::Finished,
             () = shutdown_token.cancelled() => {}
             () = signals.close_token.cancelled() => {}
             () = activity.wait_until_idle(self.idle_timeout), if is_anonymous => {}
@@ -118,6 +133,7 @@ impl HttpService {
             _ = &mut connection => {}
             () = stall, if !is_trusted => return CloseReason::WriteTimeout,
             () = signals.abort_token.cancelled() => {}
+            () = eviction_token.cancelled() => {}
             // The client has not acknowledged the shutdown.
             () = activity.wait_until_idle(self.read_timeout), if is_anonymous => {}
         }

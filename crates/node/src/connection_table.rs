@@ -61,6 +61,12 @@ impl ConnectionTable {
         Arc::new(Self { max_connections, evicted_counter, state: Mutex::default() })
     }
 
+    /// Returns whether over three quarters of the slots hold connections that are not idle.
+    pub fn is_short_of_slots(&self) -> bool {
+        let state = self.state.lock();
+        state.entries.len() - state.idle.len() - state.idle_closing.len() > self.max_connections / 4 * 3
+    }
+
     /// Returns `None` only if the table is full and none of its connections is idle.
     pub fn admit_connection(self: &Arc<Self>, now: Instant) -> Option<ConnectionSlot> {
         let mut state = self.state.lock();

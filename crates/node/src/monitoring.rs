@@ -34,6 +34,7 @@ pub(crate) struct ConnectionMetrics {
     pub accepted: Counter,
     pub rejected: Counter,
     pub evicted: Counter,
+    pub slow_evictions: Counter,
     pub write_timeouts: Counter,
     pub handshake_failures: Counter,
 }
@@ -47,7 +48,7 @@ impl Monitoring {
         let mut registry = Registry::with_prefix_and_labels("tpir", labels.into_iter());
         let ready = Gauge::default();
         let connection_metrics = ConnectionMetrics::default();
-        let ConnectionMetrics { open, accepted, rejected, evicted, write_timeouts, handshake_failures } =
+        let ConnectionMetrics { open, accepted, rejected, evicted, slow_evictions, write_timeouts, handshake_failures } =
             connection_metrics.clone();
         registry.register("build", "The running release", Info::new([("version", env!("CARGO_PKG_VERSION"))]));
         registry.register("ready", "1 if /readyz succeeds, otherwise 0", ready.clone());
@@ -55,6 +56,7 @@ impl Monitoring {
         registry.register("connections_accepted", "Incoming TCP connections", accepted);
         registry.register("connections_rejected", "Connections closed because of a connection limit", rejected);
         registry.register("connections_evicted", "Idle connections closed to admit new ones", evicted);
+        registry.register("slow_clients_evicted", "Slow connections closed to free buffers or slots", slow_evictions);
         registry.register(
             "write_timeouts",
             "Connections closed because the client did not read a reply",

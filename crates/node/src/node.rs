@@ -98,8 +98,9 @@ impl Node {
         let Shared { config, certificates, monitoring, shutdown_token, .. } = &*self.0;
         let _cancel_on_exit = shutdown_token.clone().drop_guard();
         let router = router.merge(self.0.root.clone().build_router());
-        let service = HttpService::new(router, certificates.own_identity, &config.limits, shutdown_token.clone());
         let metrics = monitoring.connection_metrics.clone();
+        let service =
+            HttpService::new(router, certificates.own_identity, &config.limits, &metrics, shutdown_token.clone());
         let server = Arc::new(Server::new(service, certificates.clone(), metrics, &config.limits));
         let plaintext_listener = config.plaintext_listen.map(|address| (address, Transport::Plaintext));
         for (address, transport) in std::iter::once((config.listen, Transport::Tls)).chain(plaintext_listener) {

@@ -132,6 +132,9 @@ impl Server {
 
     fn admit_connection(&self, transport: Transport) -> Option<Admission> {
         let now = Instant::now();
+        if self.anonymous_connections.is_short_of_slots() {
+            self.service.evict_slow_anonymous_connections(now);
+        }
         let is_admitted = self.handshake_gate.is_admitted(now, SystemTime::now());
         match (is_admitted.then(|| self.anonymous_connections.admit_connection(now)).flatten(), transport) {
             (Some(slot), _) => Some(Admission::AnyClient(slot)),

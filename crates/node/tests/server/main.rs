@@ -5,5 +5,6 @@ mod eviction;
 mod fixture;
 mod lifecycle;
 mod limits;
+mod slow_clients;
 mod transfer;
 mod write_timeout;
