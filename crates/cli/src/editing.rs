@@ -14,6 +14,13 @@ use tpir_protocol::scope::KeyScope;
 
 use crate::exit_code;
 
+/// The last words of a rejection that the editor may override, and the option that does.
+const CONFIRMING_OPTIONS: [(&str, &str); 3] = [
+    ("allow_wider_rows", "--allow-wider-rows"),
+    ("allow_incomplete", "--allow-incomplete"),
+    ("Allow-History-Expiry", "--allow-history-expiry"),
+];
+
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct EditorArguments {
@@ -60,6 +67,9 @@ pub struct OperationArguments {
     /// Refuse unless the record has this content hash.
     #[arg(long, value_name = "HEX", value_parser = parse_content_hash)]
     if_content_hash: Option<HexHash>,
+    /// Refuse if the record was put or deleted after this version.
+    #[arg(long, value_name = "VERSION")]
+    if_unedited_since: Option<u64>,
     /// Apply the edit only once, however often the command runs with this text.
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
@@ -72,6 +82,7 @@ impl OperationArguments {
     pub fn apply_operation(&self, mut operation: Operation) -> Result<ExitCode> {
         tpir_table::validate_key(operation.key.as_bytes())?;
         operation.precondition = operation.precondition.or(self.if_content_hash.map(Precondition::ContentHash));
+        operation.if_unedited_since = self.if_unedited_since;
         run_editor_task(async {
             let (client, request) = (self.editor.create_client()?, EditRequest { operations: vec![operation] });
             let version = client.apply_edits(&request, self.idempotency_key.as_deref()).await?.version;
@@ -87,15 +98,12 @@ pub fn run_editor_task(task: impl Future<Output = Result<()>>) -> Result<ExitCod
         Some(ApiError::Rejected(reply)) if matches!(reply.code, ErrorCode::InvalidRequest | ErrorCode::TooLarge) => {
             Err(error)
         }
-        Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::ConfirmationRequired => {
-            eprintln!("error: {error:#} (--allow-wider-rows)");
+        Some(ApiError::Rejected(reply)) => {
+            let hint = CONFIRMING_OPTIONS.iter().find(|(name, _)| reply.message.ends_with(name));
+            eprintln!("error: {error:#}{}", hint.map_or(String::new(), |(_, option)| format!(" ({option})")));
             Ok(exit_code::REFUSED.into())
         }
-        Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::HistoryIncomplete => {
-            eprintln!("error: {error:#} (--allow-incomplete)");
-            Ok(exit_code::REFUSED.into())
-        }
-        Some(ApiError::Rejected(_) | ApiError::Unavailable(_)) => {
+        Some(ApiError::Unavailable(_)) => {
             eprintln!("error: {error:#}");
             Ok(exit_code::REFUSED.into())
         }

@@ -100,6 +100,12 @@ impl ApiClient {
         Ok(self)
     }
 
+    /// Confirms an import that fills more than half of the history, so that much older history expires.
+    pub fn with_history_expiry_allowed(mut self) -> Self {
+        self.headers.insert(history::ALLOW_HISTORY_EXPIRY_HEADER, HeaderValue::from_static("true"));
+        self
+    }
+
     /// Limits [`Self::list_keys`] and [`Self::export_records`]. The default is the scope of the credential.
     pub fn with_listing_scope(self, listing_scope: KeyScope) -> Self {
         Self { listing_scope, ..self }

@@ -74,6 +74,8 @@ pub struct Operation {
     pub key: String,
     pub action: Action,
     pub precondition: Option<Precondition>,
+    /// Requires, besides `precondition`, that no later version than this one has put or deleted the key.
+    pub if_unedited_since: Option<u64>,
     /// Confirms a put whose record is so large that it makes every lookup much larger.
     pub allow_wider_rows: bool,
     /// A record that is not in the search index yet enters it only at the next relayout.
@@ -113,7 +115,14 @@ pub enum Precondition {
 
 impl Operation {
     pub fn new(key: impl Into<String>, action: Action) -> Self {
-        Self { key: key.into(), action, precondition: None, allow_wider_rows: false, defer_index: false }
+        Self {
+            key: key.into(),
+            action,
+            precondition: None,
+            if_unedited_since: None,
+            allow_wider_rows: false,
+            defer_index: false,
+        }
     }
 
     /// Replaces the title and the value. A `title` of `None` removes the title and the hints.
@@ -173,6 +182,8 @@ struct WireOperation {
     if_present: bool,
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     if_content_hash: Option<HexHash>,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    if_unedited_since: Option<u64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     allow_wider_rows: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -212,6 +223,7 @@ impl TryFrom<Object<WireOperation>> for Operation {
             key: wire.key,
             action,
             precondition,
+            if_unedited_since: wire.if_unedited_since,
             allow_wider_rows: wire.allow_wider_rows,
             defer_index: wire.defer_index,
         })
@@ -219,7 +231,8 @@ impl TryFrom<Object<WireOperation>> for Operation {
 }
 
 impl From<Operation> for WireOperation {
-    fn from(Operation { key, action, precondition, allow_wider_rows, defer_index }: Operation) -> Self {
+    fn from(operation: Operation) -> Self {
+        let Operation { key, action, precondition, if_unedited_since, allow_wider_rows, defer_index } = operation;
         let (op, title, keep_title, HintChanges { keywords, rank }, value_base64) = match action {
             Action::Put { title, keep_title, hints, value } => {
                 (OperationKind::Put, title, keep_title, hints, Some(BASE64.encode(value)))
@@ -244,6 +257,7 @@ impl From<Operation> for WireOperation {
             if_absent,
             if_present,
             if_content_hash,
+            if_unedited_since,
             allow_wider_rows,
             defer_index,
         }
@@ -353,6 +367,8 @@ pub struct TableInfo {
     pub unindexed_record_count: u64,
     /// Whether automatic relayouts are on and the leader has receipts from all seven mirrors.
     pub can_relayout: bool,
+    /// An import whose history is larger needs [`crate::history::ALLOW_HISTORY_EXPIRY_HEADER`].
+    pub max_import_history_bytes: Option<u64>,
     /// The keys that the caller's credential covers.
     #[serde(default, skip_serializing_if = "KeyScope::is_unrestricted")]
     pub key_prefixes: KeyScope,
@@ -454,9 +470,9 @@ pub enum ErrorCode {
     TooLarge,
     IdempotencyKeyReused,
     TableFull,
-    /// A record would make every lookup much larger, and its operation lacks `allow_wider_rows`.
+    /// A record would make every lookup much larger, or an import would expire much of the history.
     ConfirmationRequired,
-    /// The history may lack a part of the import, and the revert lacks `allow_incomplete`.
+    /// The history lacks requests on which a revert or `if_unedited_since` depends.
     HistoryIncomplete,
     /// A queue is full. This attempt changed nothing.
     Overloaded,

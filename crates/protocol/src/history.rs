@@ -14,11 +14,15 @@ pub const REVERT_PATH: &str = "/v1/revert";
 /// `POST` [`LaterEditsRequest`]: [`LaterEditsReply`].
 pub const LATER_EDITS_PATH: &str = "/v1/later-edits";
 
-/// The edit requests with the same value of this header form one import.
+/// The edit requests of one editor with the same value of this header form one import.
 pub const IMPORT_ID_HEADER: &str = "import-id";
 pub const MAX_IMPORT_ID_BYTES: usize = 64;
+/// The value `true` confirms an import that fills more than half of the history.
+pub const ALLOW_HISTORY_EXPIRY_HEADER: &str = "allow-history-expiry";
+/// Selects the owner where a request names an editor. No credential can have this name.
+pub const OWNER_NAME: &str = "(owner)";
 
-/// Checks an id that an editor chose. It has no colon, unlike the result of [`create_revert_id`].
+/// Checks an id that an editor chose. It has no colon, unlike the results of [`create_revert_ids`].
 pub fn validate_import_id(id: &str) -> Result<(), String> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     if (1..=MAX_IMPORT_ID_BYTES).contains(&id.len()) && id.bytes().all(is_allowed) {
@@ -27,9 +31,9 @@ pub fn validate_import_id(id: &str) -> Result<(), String> {
     Err(format!("an import id must be 1 to {MAX_IMPORT_ID_BYTES} ASCII letters, digits, hyphens, underscores and dots"))
 }
 
-/// Returns the id of the import that the edits which revert `import_id` form.
-pub fn create_revert_id(import_id: &str) -> String {
-    format!("revert:{import_id}")
+/// Returns the ids that the revert of `editor`'s import may have. The second is used if editors share `import_id`.
+pub fn create_revert_ids(import_id: &str, editor: Option<&str>) -> [String; 2] {
+    [format!("revert:{import_id}"), format!("revert:{import_id}@{}", editor.unwrap_or(OWNER_NAME))]
 }
 
 /// Who made an edit, and when.
@@ -94,7 +98,7 @@ pub struct ImportList {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportSummary {
     pub import_id: String,
-    /// Of the first edit. `None` for the owner.
+    /// `None` for the owner.
     pub editor: Option<String>,
     /// Of the first edit.
     pub unix_time_ms: u64,
@@ -112,6 +116,9 @@ pub struct ImportSummary {
 #[serde(deny_unknown_fields)]
 pub struct RevertRequest {
     pub import_id: String,
+    /// Whose import it is. Required if several editors have used `import_id`.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub editor: Option<String>,
     /// The `next_cursor` of the previous page.
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,

@@ -14,6 +14,9 @@ use crate::history_format::format_later_edits;
 pub struct Arguments {
     /// The id that `tpir import` printed, and that `tpir history --imports` lists.
     import_id: String,
+    /// The editor whose import it is, if several have used the id.
+    #[arg(long = "editor", value_name = "NAME")]
+    editor_name: Option<String>,
     /// Count the records and list the later edits, but write nothing.
     #[arg(long)]
     dry_run: bool,
@@ -28,9 +31,10 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { import_id, dry_run, allow_incomplete, allow_wider_rows, editor }: Arguments,
+    Arguments { import_id, editor_name, dry_run, allow_incomplete, allow_wider_rows, editor }: Arguments,
 ) -> Result<ExitCode> {
-    let mut request = RevertRequest { import_id, cursor: None, dry_run, allow_incomplete, allow_wider_rows };
+    let mut request =
+        RevertRequest { import_id, editor: editor_name, cursor: None, dry_run, allow_incomplete, allow_wider_rows };
     run_editor_task(async {
         let client = editor.create_client()?;
         // Fails after the default timeout if the publisher is unreachable.

@@ -1,11 +1,13 @@
 //! Identifying the caller, before any of the body is read.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+use futures::FutureExt;
 use openraft::ReadPolicy;
 use tpir_node::PeerIdentity;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
@@ -70,8 +72,27 @@ impl Caller {
         }
     }
 
-    /// Returns a version that includes every acknowledged edit, and the keys that the caller may read in it.
+    /// Like [`Self::read_newest_view`], once that version is acknowledged. An editor that finds nothing to change in it
+    /// may thus report success.
     pub async fn read_scoped_view(&self) -> Result<(View, KeyScope), ErrorReply> {
+        let (view, scope) = self.read_newest_view().await?;
+        let version = view.get_position().version;
+        self.wait_for_acknowledgment(self.wait_for_receipts(version).map(Some))
+            .await
+            .map_err(|_| create_unavailable_error(format!("the mirrors have not acknowledged version {version}")))?;
+        Ok((view, scope))
+    }
+
+    /// Completes when `version` is acknowledged.
+    pub async fn wait_for_receipts(&self, version: u64) {
+        if self.session.acknowledged_version.load(Ordering::SeqCst) < version {
+            self.state.replica.wait_for_receipts(version).await;
+            self.session.acknowledged_version.fetch_max(version, Ordering::SeqCst);
+        }
+    }
+
+    /// Returns a version that includes every acknowledged edit, and the keys that the caller may read in it.
+    pub async fn read_newest_view(&self) -> Result<(View, KeyScope), ErrorReply> {
         self.session.confirm_leadership(ReadPolicy::ReadIndex).await.map_err(create_unavailable_error)?;
         let view = self.get_view()?;
         let scope = self.read_scope_at(view.clone()).await?.ok_or_else(create_unauthorized_error)?;

@@ -13,12 +13,13 @@ use tpir_protocol::edit::{
     Action, CredentialRequest, EditReply, EditRequest, ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER,
     MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation, Precondition,
 };
-use tpir_protocol::history::{IMPORT_ID_HEADER, validate_import_id};
+use tpir_protocol::history::{ALLOW_HISTORY_EXPIRY_HEADER, IMPORT_ID_HEADER, validate_import_id};
 use tpir_store::View;
 use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
+use super::history::check_past_edits;
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::{Credential, create_credential_key, validate_name};
@@ -58,14 +59,15 @@ pub fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, 
             return Err(error.with_operation_index(index));
         }
     }
-    let edits = operations.into_iter().map(|Operation { key, action, precondition, allow_wider_rows, defer_index }| {
+    let edits = operations.into_iter().map(|operation| {
+        let Operation { key, action, precondition, if_unedited_since, allow_wider_rows, defer_index } = operation;
         let action = match action {
             Action::Put { title, keep_title, hints, value } => {
                 EditAction::Put(Put::new(Record { title, ..Record::new(key, value) }, keep_title, hints))
             }
             Action::Delete => EditAction::Delete(key.into_bytes()),
         };
-        ConditionalEdit { action, precondition, allow_wider_rows, defer_index }
+        ConditionalEdit { action, precondition, if_unedited_since, allow_wider_rows, defer_index }
     });
     Ok(Change::Edits(edits.collect()))
 }
@@ -86,7 +88,13 @@ fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> 
             (EditAction::Delete(create_credential_key(&name)), Some(Precondition::Present))
         }
     };
-    Ok(Change::Edits(vec![ConditionalEdit { action, precondition, allow_wider_rows: false, defer_index: false }]))
+    Ok(Change::Edits(vec![ConditionalEdit {
+        action,
+        precondition,
+        if_unedited_since: None,
+        allow_wider_rows: false,
+        defer_index: false,
+    }]))
 }
 
 pub fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
@@ -105,6 +113,7 @@ async fn submit_change<T: DeserializeOwned + 'static>(
 ) -> ApiResult<Json<EditReply>> {
     let (state, credential) = (&caller.state, caller.credential.clone());
     let import_id = parse_import_id(request.headers())?;
+    let allow_history_expiry = parse_boolean_header(request.headers(), ALLOW_HISTORY_EXPIRY_HEADER)?;
     let request_id = compute_request_id(request.headers(), credential.as_ref())?;
     let (body, _permit) = state.read_body(request.into_body()).await?;
     let store = state.replica.table.store.clone();
@@ -115,27 +124,30 @@ async fn submit_change<T: DeserializeOwned + 'static>(
             Err(error) => return Ok(Err(error)),
         };
         compress_records(&mut change, &store.get_view()?)?;
-        Ok(Ok(Request { change, record, credential, import_id, is_partly_applied: false }))
+        Ok(Ok(Request { record, import_id, allow_history_expiry, ..Request::new(change, credential) }))
     };
-    let request = run_blocking(parse_request).await??;
-    Ok(Json(EditReply { version: submit_request(&caller, request).await? }))
+    let request = check_past_edits(&caller, run_blocking(parse_request).await??).await?;
+    Ok(Json(EditReply { version: submit_request(&caller, request).await?.0 }))
 }
 
-/// Queues `request`, and returns its version once that is acknowledged.
-pub async fn submit_request(caller: &Caller, request: Request) -> Result<u64, ErrorReply> {
+/// Queues `request`, and returns its version once that is acknowledged, and the operations that a revert skipped.
+pub async fn submit_request(caller: &Caller, request: Request) -> Result<(u64, Vec<usize>), ErrorReply> {
     let (replica, started_at) = (&caller.state.replica, Instant::now());
     let _open_request = GaugeGuard::increment(&replica.metrics.open_edit_requests);
     let acknowledgment = async {
         let outcome = caller.session.queue.push_back(request).await.ok()?;
-        replica.wait_for_receipts(outcome.version).await;
+        caller.wait_for_receipts(outcome.version).await;
         Some(outcome)
     };
     let outcome = caller.wait_for_acknowledgment(acknowledgment).await?;
-    if let Some(rejection) = outcome.rejection {
-        return Err(rejection);
-    }
+    let skipped_indices = outcome.result?;
     replica.metrics.ack_seconds.observe(started_at.elapsed().as_secs_f64());
-    Ok(outcome.version)
+    Ok((outcome.version, skipped_indices))
+}
+
+fn parse_boolean_header(headers: &HeaderMap, name: &str) -> Result<bool, ErrorReply> {
+    let value = headers.get(name).map_or(Some(false), |value| value.to_str().ok()?.parse().ok());
+    value.ok_or_else(|| create_invalid_error(format!("the {name} header must be true or false")))
 }
 
 fn parse_import_id(headers: &HeaderMap) -> Result<Option<String>, ErrorReply> {

@@ -5,11 +5,9 @@ use std::sync::atomic::Ordering;
 use anyhow::Result;
 use axum::body::Body;
 use axum::{Extension, Json};
-use futures::FutureExt;
 use tpir_protocol::edit::{EditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation};
 use tpir_protocol::history::{
-    HistoryReply, HistoryRequest, ImportList, LaterEditsReply, LaterEditsRequest, RevertReply, RevertRequest,
-    create_revert_id,
+    HistoryReply, HistoryRequest, ImportList, LaterEdit, LaterEditsReply, LaterEditsRequest, RevertReply, RevertRequest,
 };
 use tpir_protocol::scope::KeyScope;
 use tpir_store::View;
@@ -23,10 +21,7 @@ use super::validation::parse_json;
 use crate::credentials::check_key_scope;
 use crate::history::{HistoryReader, RevertPage, plan_revert_page};
 use crate::rejection::{convert_table_error, create_invalid_error, create_unavailable_error};
-use crate::session::Request;
-
-/// A page is planned again each time that a concurrent edit changes one of its records.
-const MAX_PLAN_COUNT: usize = 8;
+use crate::session::{Change, ConditionalEdit, Request};
 
 pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<HistoryReply>> {
     let (body, _permit) = caller.state.read_body(body).await?;
@@ -74,44 +69,22 @@ pub async fn revert_import(Extension(caller): Extension<Caller>, body: Body) -> 
     let (body, _permit) = caller.state.read_body(body).await?;
     let request: RevertRequest = parse_json(&body)?;
     let _scan_permit = caller.state.admit_scan()?;
-    let mut reverted_count = 0;
-    let mut result = Err(ErrorReply::new(ErrorCode::PreconditionFailed, ""));
-    for _ in 0..MAX_PLAN_COUNT {
-        result = revert_page(&caller, &request, &mut reverted_count).await;
-        if !result.as_ref().is_err_and(|error| error.code == ErrorCode::PreconditionFailed) {
-            break;
-        }
-    }
-    let convert_error = |error: ErrorReply| match error.code {
-        ErrorCode::PreconditionFailed => ErrorReply::new(ErrorCode::Overloaded, "concurrent edits changed the page"),
-        _ => ErrorReply { operation_index: None, ..error },
-    };
-    Ok(Json(result.map_err(convert_error)?))
+    let ((history, view, scope), dry_run) = (open_history(&caller).await?, request.dry_run);
+    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
+    let page = run_blocking(move || plan_revert_page(&history, &request, &scope, read_record)).await??;
+    Ok(Json(if dry_run { page.reply } else { apply_page(&caller, page).await? }))
 }
 
-/// `reverted_count` carries the number of applied operations from one attempt to the next.
-async fn revert_page(
-    caller: &Caller,
-    request: &RevertRequest,
-    reverted_count: &mut u64,
-) -> Result<RevertReply, ErrorReply> {
-    let ((history, view, scope), page_request) = (open_history(caller).await?, request.clone());
-    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
-    let RevertPage { operations, mut reply } =
-        run_blocking(move || plan_revert_page(&history, &page_request, &scope, read_record)).await??;
-    if request.dry_run {
-        return Ok(reply);
-    }
-    reply.unchanged = reply.unchanged.saturating_sub(*reverted_count);
+async fn apply_page(caller: &Caller, page: RevertPage) -> Result<RevertReply, ErrorReply> {
+    let RevertPage { operations, revert_id, mut reply } = page;
+    let (planned_version, mut skipped_keys) = (reply.version, Vec::new());
     let mut parts = Vec::from_iter(operations.chunks(MAX_OPERATION_COUNT));
-    if parts.is_empty() {
-        // An earlier attempt may have written these records without being acknowledged.
-        let receipts = caller.state.replica.wait_for_receipts(reply.version);
-        caller.wait_for_acknowledgment(receipts.map(Some)).await?;
-    }
     while let Some(part) = parts.pop() {
-        match apply_operations(caller, part.to_vec(), create_revert_id(&request.import_id)).await {
-            Ok(version) => (reply.version, *reverted_count) = (version, *reverted_count + part.len() as u64),
+        match apply_operations(caller, part.to_vec(), &revert_id).await {
+            Ok((version, skipped_indices)) => {
+                reply.version = version;
+                skipped_keys.extend(skipped_indices.into_iter().map(|index| part[index].key.clone()));
+            }
             Err(ErrorReply { code: ErrorCode::TooLarge, operation_index: None, .. }) if part.len() > 1 => {
                 parts.extend(part.chunks(part.len().div_ceil(2)));
             }
@@ -121,23 +94,69 @@ async fn revert_page(
             Err(error) => return Err(error),
         }
     }
-    Ok(RevertReply { reverted: *reverted_count, ..reply })
+    if skipped_keys.is_empty() {
+        return Ok(reply);
+    }
+    let (history, ..) = open_history(caller).await?;
+    run_blocking(move || {
+        let keys = Vec::from_iter(skipped_keys.iter().map(String::as_str));
+        let mut origins = history.find_newest_edits(&keys, planned_version)?;
+        reply.reverted -= keys.len() as u64;
+        for key in skipped_keys {
+            match origins.remove(&key) {
+                // Another attempt at this revert came first.
+                Some(origin) if origin.import_id.as_ref() == Some(&revert_id) => reply.unchanged += 1,
+                origin => reply.later_edits.push(LaterEdit { key, origin }),
+            }
+        }
+        Ok(reply)
+    })
+    .await
 }
 
-async fn apply_operations(caller: &Caller, operations: Vec<Operation>, import_id: String) -> Result<u64, ErrorReply> {
+async fn apply_operations(
+    caller: &Caller,
+    operations: Vec<Operation>,
+    revert_id: &str,
+) -> Result<(u64, Vec<usize>), ErrorReply> {
     let (mut change, store) = (convert_edits(EditRequest { operations })?, caller.state.replica.table.store.clone());
     let change = run_blocking(move || compress_records(&mut change, &store.get_view()?).map(|()| change)).await?;
-    let (credential, import_id) = (caller.credential.clone(), Some(import_id));
-    submit_request(caller, Request { change, record: None, credential, import_id, is_partly_applied: false }).await
+    let request = Request::new(change, caller.credential.clone());
+    submit_request(caller, Request { import_id: Some(revert_id.into()), is_revert: true, ..request }).await
 }
 
-/// Returns the history of a version that includes every acknowledged edit, that version, and the caller's scope in it.
+/// Checks each `if_unedited_since` of `request` up to the newest version, and advances it to that version. The sequencer
+/// then reads only the history of the time that the request was queued.
+pub async fn check_past_edits(caller: &Caller, mut request: Request) -> Result<Request, ErrorReply> {
+    if !matches!(&request.change, Change::Edits(edits) if edits.iter().any(|edit| edit.if_unedited_since.is_some())) {
+        return Ok(request);
+    }
+    let history = open_history_at(caller, &caller.read_newest_view().await?.0).await?;
+    run_blocking(move || {
+        if let Change::Edits(edits) = &mut request.change {
+            let errors = history.check_conditions(&ConditionalEdit::list_unedited_conditions(edits), |_| None)?;
+            request.rejection = errors.map_or_else(Some, |errors| errors.into_iter().next());
+            edits
+                .iter_mut()
+                .flat_map(|edit| &mut edit.if_unedited_since)
+                .for_each(|version| *version = history.version);
+        }
+        Ok(request)
+    })
+    .await
+}
+
+/// Returns the history of the newest version once that is acknowledged, that version, and the caller's scope in it.
 async fn open_history(caller: &Caller) -> Result<(HistoryReader, View, KeyScope), ErrorReply> {
     let (view, scope) = caller.read_scoped_view().await?;
+    Ok((open_history_at(caller, &view).await?, view, scope))
+}
+
+async fn open_history_at(caller: &Caller, view: &View) -> Result<HistoryReader, ErrorReply> {
     let (history, manifest) = (caller.state.replica.table.history.clone(), view.get_manifest().clone());
     if !history.is_synchronized.load(Ordering::SeqCst) {
         return Err(create_unavailable_error("it is copying the history from another replica"));
     }
     history.wait_for_insertion().await;
-    Ok((run_blocking(move || history.begin_read(&manifest)).await?, view, scope))
+    run_blocking(move || history.begin_read(&manifest)).await
 }

@@ -44,6 +44,7 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         dictionary: tpir_protocol::encode(&metadata.dictionary),
         unindexed_record_count,
         can_relayout: caller.state.replica.can_relayout(),
+        max_import_history_bytes: Some(caller.state.replica.config.history.get_max_import_bytes()),
         key_prefixes,
     }))
 }

@@ -24,7 +24,8 @@ pub async fn start_relayout(Extension(caller): Extension<Caller>, body: Body) ->
     if request != RelayoutRequest::default() {
         require_unrestricted_scope(&scope, "start a relayout with options")?;
     }
-    let job = caller.session.relayout.submit_request(request, false, view.get_manifest());
+    // Like an automatic request, one with key prefixes neither replaces nor alters a running job.
+    let job = caller.session.relayout.submit_request(request, !scope.is_unrestricted(), view.get_manifest());
     Ok(Json(RelayoutStatus { layout_id: view.get_manifest().layout_id, job: Some(job) }))
 }
 

@@ -34,7 +34,7 @@ const PARALLEL_CHUNK_COUNT: usize = 4;
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn list_keys(Extension(caller): Extension<Caller>, request: Request) -> ApiResult<Response> {
-    stream_user_records(caller, request, |key, record| {
+    stream_user_records(caller.read_scoped_view().await?, caller, request, |key, record| {
         let value_hash = compute_value_hash(&record.value);
         let content_hash = compute_content_hash(record.title.as_deref(), &record.hints, value_hash);
         let SearchHints { keywords, rank } = record.hints;
@@ -43,8 +43,9 @@ pub async fn list_keys(Extension(caller): Extension<Caller>, request: Request) -
     .await
 }
 
+/// Does not wait for an acknowledgment, so that it works while the mirrors are unreachable.
 pub async fn export_records(Extension(caller): Extension<Caller>, request: Request) -> ApiResult<Response> {
-    stream_user_records(caller, request, UserRecord::new).await
+    stream_user_records(caller.read_newest_view().await?, caller, request, UserRecord::new).await
 }
 
 pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Json<EditorList>> {
@@ -64,12 +65,12 @@ pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Jso
 /// Replies with one JSON line for each user record in the requested scope, or else in the caller's.
 /// A failure ends the stream without its end line.
 async fn stream_user_records<T: Serialize + 'static>(
+    (view, mut scope): (View, KeyScope),
     caller: Caller,
     request: Request,
     convert: fn(String, Record) -> T,
 ) -> ApiResult<Response> {
     let permit = caller.state.admit_scan()?;
-    let (view, mut scope) = caller.read_scoped_view().await?;
     if request.method() == Method::POST {
         let ListingRequest { key_prefixes } = parse_json(&caller.state.read_body(request.into_body()).await?.0)?;
         key_prefixes.get_prefixes().iter().try_for_each(|prefix| check_key_scope(&scope, prefix.as_bytes()))?;

@@ -2,13 +2,13 @@
 
 use axum::body::Body;
 use axum::extract::Request;
+use axum::http::Method;
 use axum::http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE};
 use axum::http::request::Parts;
-use axum::http::{HeaderName, Method};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use tpir_protocol::edit::{ErrorReply, IDEMPOTENCY_KEY_HEADER};
-use tpir_protocol::history::IMPORT_ID_HEADER;
+use tpir_protocol::history::{ALLOW_HISTORY_EXPIRY_HEADER, IMPORT_ID_HEADER};
 use tpir_protocol::strict_json::Object;
 
 use super::error::ApiResult;
@@ -36,10 +36,8 @@ fn validate_head(Parts { method, uri, headers, .. }: &Parts) -> Result<(), Error
         let message = format!("{} takes no query parameters; got {query:.MAX_QUOTED_CHARS$}", uri.path());
         return Err(create_invalid_error(message));
     }
-    for name in
-        [AUTHORIZATION, HeaderName::from_static(IDEMPOTENCY_KEY_HEADER), HeaderName::from_static(IMPORT_ID_HEADER)]
-    {
-        if headers.get_all(&name).iter().count() > 1 {
+    for name in [AUTHORIZATION.as_str(), IDEMPOTENCY_KEY_HEADER, IMPORT_ID_HEADER, ALLOW_HISTORY_EXPIRY_HEADER] {
+        if headers.get_all(name).iter().count() > 1 {
             return Err(create_invalid_error(format!("the {name} header is repeated")));
         }
     }

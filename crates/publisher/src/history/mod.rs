@@ -6,6 +6,8 @@
 
 mod backfill;
 mod batch;
+mod expiry;
+mod precondition;
 mod reader;
 mod recorder;
 mod revert;
@@ -16,6 +18,7 @@ mod tests;
 
 pub use backfill::{build_router, maintain_history};
 pub use batch::{Attribution, Entry, HistoryBatch};
+pub use precondition::UneditedCondition;
 pub use reader::HistoryReader;
 pub use recorder::{MAX_HISTORY_BATCH_BYTES, Recorder, ReplacedBytes};
 pub use revert::{RevertPage, plan_revert_page};

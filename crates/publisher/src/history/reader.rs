@@ -97,14 +97,14 @@ impl HistoryReader {
         Ok(keys)
     }
 
-    /// Lists all imports, or only what `editor` wrote of each.
+    /// Lists all imports, or only those of `editor`.
     pub fn list_imports(&self, editor: Option<&str>) -> Result<ImportList> {
         let (mut imports, mut min_id) = (Vec::new(), String::new());
         while let Some(item) = self.tables.import_parts.range((&*min_id, 0, 0)..)?.next() {
             let import_id = item?.0.value().0.to_owned();
-            let mut parts = self.read_import_parts(&import_id)?;
-            parts.retain(|located| editor.is_none() || located.part.editor.as_deref() == editor);
-            imports.extend(summarize_import(&parts));
+            let parts_by_editor = self.read_imports(&import_id)?.into_values();
+            let summaries = parts_by_editor.filter_map(|parts| summarize_import(&parts));
+            imports.extend(summaries.filter(|import| editor.is_none() || import.editor.as_deref() == editor));
             min_id = import_id + "\0";
         }
         imports.sort_by_key(|import| Reverse(import.last_version));
@@ -157,18 +157,30 @@ impl HistoryReader {
         Ok(batches)
     }
 
-    pub(super) fn find_oldest_header(&self) -> Result<Option<BatchHeader>> {
-        self.list_headers(0..u64::MAX)?.next().transpose()
+    /// Returns the size of the stored batches that hold a part of the import.
+    pub fn count_import_bytes(&self, import_id: &str, editor: Option<&str>) -> Result<u64> {
+        Ok(self.tables.import_bytes.get((import_id, editor))?.map_or(0, |stored| stored.value()))
     }
 
     /// Includes the edits that precede the stored ones.
-    pub(super) fn count_import_edits(&self, import_id: &str) -> Result<u64> {
-        let last = self.list_import_parts(import_id)?.next_back().transpose()?;
-        Ok(last.map_or(0, |located| located.part.preceding_count + located.part.count_edits()))
+    pub(super) fn count_import_edits(&self, import_id: &str, editor: Option<&str>) -> Result<u64> {
+        for located in self.list_import_parts(import_id)?.rev() {
+            let LocatedPart { part, .. } = located?;
+            if part.editor.as_deref() == editor {
+                return Ok(part.preceding_count + part.count_edits());
+            }
+        }
+        Ok(0)
     }
 
-    pub(super) fn read_import_parts(&self, import_id: &str) -> Result<Vec<LocatedPart>> {
-        self.list_import_parts(import_id)?.collect()
+    /// Returns the parts of the imports with `import_id`, by editor.
+    pub(super) fn read_imports(&self, import_id: &str) -> Result<BTreeMap<Option<String>, Vec<LocatedPart>>> {
+        let mut imports = BTreeMap::<_, Vec<_>>::new();
+        for located in self.list_import_parts(import_id)? {
+            let located = located?;
+            imports.entry(located.part.editor.clone()).or_default().push(located);
+        }
+        Ok(imports)
     }
 
     pub(super) fn find_chunk(&self, chunk_id: ChunkId) -> Result<Option<Chunk>> {

@@ -1,5 +1,6 @@
 //! Recording the batch of the version that the leader plans.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
@@ -10,6 +11,7 @@ use super::batch::{
     Attribution, BatchHeader, Chunk, Entry, HistoryBatch, ImportPart, count_record_bytes, get_unix_time_ms,
 };
 use super::reader::HistoryReader;
+use super::store::ROW_OVERHEAD_BYTES;
 
 /// A chunk ends with the entry that reaches this size before compression.
 const CHUNK_BYTES: usize = 32 << 10;
@@ -36,7 +38,21 @@ impl Recorder {
         self.byte_count >= FULL_BATCH_BYTES
     }
 
+    pub fn list_keys(&self) -> HashSet<&str> {
+        self.requests.iter().flat_map(|(_, entries)| entries).map(|entry| &*entry.key).collect()
+    }
+
+    /// Returns the size that the batch would have with `entries` in the history's file, without compression.
+    pub fn estimate_bytes_with(&self, entries: &[Entry]) -> u64 {
+        let entry_count = entries.len() + self.requests.iter().map(|(_, entries)| entries.len()).sum::<usize>();
+        let byte_count = self.byte_count + entries.iter().map(Entry::estimate_bytes).sum::<usize>();
+        byte_count as u64 + ROW_OVERHEAD_BYTES * entry_count as u64
+    }
+
     pub fn add_request(&mut self, attribution: Attribution, entries: Vec<Entry>) {
+        if entries.is_empty() {
+            return;
+        }
         self.byte_count += entries.iter().map(Entry::estimate_bytes).sum::<usize>();
         self.requests.push((attribution, entries));
     }
@@ -50,9 +66,10 @@ impl Recorder {
             let first_index = chunks.len() as u32;
             chunks.extend(split_into_chunks(&entries).map(|group| Chunk::encode(&attribution, group)));
             let Attribution { editor, import_id: Some(import_id) } = attribution else { continue };
-            let preceding_count = match import_parts.iter().rfind(|other| other.import_id == import_id) {
+            let is_same_import = |other: &&ImportPart| other.import_id == import_id && other.editor == editor;
+            let preceding_count = match import_parts.iter().rfind(is_same_import) {
                 Some(other) => other.preceding_count + other.count_edits(),
-                None => history.count_import_edits(&import_id)?,
+                None => history.count_import_edits(&import_id, editor.as_deref())?,
             };
             let puts = entries.iter().filter(|entry| entry.content_hash.is_some());
             let (put_count, added) = (puts.clone().count(), puts.filter(|entry| entry.previous.is_none()).count());

@@ -1,5 +1,6 @@
 //! The history's file and its writes. Calls block unless they are `async`.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,16 +21,15 @@ const FILE_NAME: &str = "history.redb";
 const CACHE_BYTES: usize = 32 << 20;
 const PARTITION_KEY_COUNT: u64 = 1 << 16;
 /// What a row costs beside its value, in a half-full page.
-const ROW_OVERHEAD_BYTES: u64 = 48;
+pub(super) const ROW_OVERHEAD_BYTES: u64 = 48;
 /// Bounds the time for which expiry by age delays an insertion.
 const MAX_EXPIRED_BYTES: u64 = 16 << 20;
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// Clones refer to the same history.
 #[derive(Clone)]
 pub struct History {
     database: Arc<Database>,
-    settings: HistorySettings,
+    pub settings: HistorySettings,
     /// Held from before a version enters the table until its batch is readable.
     insertion_lock: Arc<tokio::sync::Mutex<()>>,
     /// False while another replica may have batches that this one lacks.
@@ -95,26 +95,16 @@ impl History {
     pub(super) fn insert_batches(&self, batches: &[HistoryBatch], durability: Durability) -> Result<()> {
         self.write(durability, |writer| {
             batches.iter().try_for_each(|batch| writer.insert_batch(batch))?;
-            writer.remove_expired_batches(self.compute_expiry_time(get_unix_time_ms()), self.settings.max_bytes.get())
+            writer.remove_expired_batches(self.settings, get_unix_time_ms())
         })
     }
 
     /// Removes some of the batches that have expired at `unix_time_ms`. Writes nothing if there are none.
     pub(super) fn remove_expired_batches(&self, unix_time_ms: u64) -> Result<()> {
-        let (expiry_time_ms, max_bytes) = (self.compute_expiry_time(unix_time_ms), self.settings.max_bytes.get());
-        let reader = self.begin_read_at(u64::MAX, u64::MAX)?;
-        let oldest = reader.find_oldest_header()?;
-        if oldest.is_none_or(|header| header.unix_time_ms >= expiry_time_ms)
-            && reader.tables.state.stored_bytes <= max_bytes
-        {
+        if self.begin_read_at(u64::MAX, u64::MAX)?.tables.find_expired_batch(self.settings, unix_time_ms)?.is_none() {
             return Ok(());
         }
-        drop(reader);
-        self.write(Durability::Immediate, |writer| writer.remove_expired_batches(expiry_time_ms, max_bytes))
-    }
-
-    fn compute_expiry_time(&self, unix_time_ms: u64) -> u64 {
-        unix_time_ms.saturating_sub(u64::from(self.settings.retention_days.get()) * DAY_MS)
+        self.write(Durability::Immediate, |writer| writer.remove_expired_batches(self.settings, unix_time_ms))
     }
 
     fn write(&self, durability: Durability, action: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
@@ -160,6 +150,18 @@ impl Writer<'_> {
         }
         self.headers.insert(start, &*encode_value(&StoredHeader { header: header.clone(), stored_bytes }))?;
         self.state.stored_bytes += stored_bytes;
+        self.add_import_bytes(header, stored_bytes as i64)
+    }
+
+    /// Saturates, since a batch may predate the table `import_bytes`.
+    fn add_import_bytes(&mut self, header: &BatchHeader, difference: i64) -> Result<()> {
+        let imports = header.import_parts.iter().map(|part| (&*part.import_id, part.editor.as_deref()));
+        for import in BTreeSet::from_iter(imports) {
+            let old_bytes = self.import_bytes.remove(import)?.map_or(0, |stored| stored.value());
+            if let new_bytes @ 1.. = old_bytes.saturating_add_signed(difference) {
+                self.import_bytes.insert(import, new_bytes)?;
+            }
+        }
         Ok(())
     }
 
@@ -189,17 +191,14 @@ impl Writer<'_> {
             self.run_starts.insert(requests.end, ())?;
         }
         self.state.stored_bytes -= stored_bytes;
-        Ok(())
+        self.add_import_bytes(header, -(*stored_bytes as i64))
     }
 
-    fn remove_expired_batches(&mut self, expiry_time_ms: u64, max_bytes: u64) -> Result<()> {
+    fn remove_expired_batches(&mut self, settings: HistorySettings, unix_time_ms: u64) -> Result<()> {
         let (min_bytes, mut expired_version) = (self.state.stored_bytes.saturating_sub(MAX_EXPIRED_BYTES), None);
-        loop {
-            let Some(oldest) = read_headers(&self.headers, 0..u64::MAX)?.next().transpose()? else { break };
-            let is_too_old = oldest.header.unix_time_ms < expiry_time_ms && self.state.stored_bytes > min_bytes;
-            if !is_too_old && self.state.stored_bytes <= max_bytes {
-                break;
-            }
+        while (self.state.stored_bytes > min_bytes || self.state.stored_bytes > settings.max_bytes.get())
+            && let Some(oldest) = self.find_expired_batch(settings, unix_time_ms)?
+        {
             self.remove_batch(&oldest)?;
             self.state.expired_request_count = oldest.header.requests.end;
             expired_version = Some(oldest.header.version);

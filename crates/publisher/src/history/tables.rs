@@ -23,6 +23,8 @@ pub struct Tables<A: Access> {
     pub run_starts: A::Table<u64, ()>,
     /// An import's id, a batch, and an index into that batch's `import_parts`.
     pub import_parts: A::Table<(&'static str, u64, u32), ()>,
+    /// An import's id and editor to the sum of [`StoredHeader::stored_bytes`] over the batches that hold its parts.
+    pub import_bytes: A::Table<(&'static str, Option<&'static str>), u64>,
     /// A partition, a key's fingerprint, and a [`ChunkId`], whose batch may have been removed. Insertions go to the
     /// newest partition, so they rewrite few pages however large the index is.
     pub key_index: A::Table<(u32, u64, u64, u32), ()>,
@@ -79,6 +81,7 @@ impl<A: Access> Tables<A> {
             chunks: transaction.open(TableDefinition::new("chunks"))?,
             run_starts: transaction.open(TableDefinition::new("run_starts"))?,
             import_parts: transaction.open(TableDefinition::new("import_parts"))?,
+            import_bytes: transaction.open(TableDefinition::new("import_bytes"))?,
             key_index: transaction.open(TableDefinition::new("key_index"))?,
             partitions: transaction.open(TableDefinition::new("partitions"))?,
         })

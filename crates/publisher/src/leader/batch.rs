@@ -1,6 +1,8 @@
 //! Planning one version from the queued requests. Blocks.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -15,9 +17,9 @@ use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, TableEr
 
 use super::pacer::VersionCost;
 use super::row_width::Growth;
-use crate::config::EditSettings;
-use crate::credentials::{check_key_scope, require_unrestricted_scope};
-use crate::history::{Attribution, Entry, Recorder, ReplacedBytes};
+use super::scope_limits::{check_rank, check_request, limit_reservation};
+use crate::config::{EditSettings, HistorySettings};
+use crate::history::{Attribution, Entry, HistoryReader, Recorder, ReplacedBytes};
 use crate::local_table::{LocalTable, Planners};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
@@ -51,7 +53,9 @@ pub struct Batch {
 }
 
 enum Decision {
-    Applied,
+    Applied {
+        skipped_indices: Vec<usize>,
+    },
     /// The request made progress and needs another version.
     Incomplete,
     Duplicate {
@@ -73,6 +77,9 @@ struct BatchBuilder<'a> {
     /// The body hash of each accepted request, by request id.
     body_hashes: BTreeMap<Hash, Hash>,
     history: Recorder,
+    /// Up to the version of `view`.
+    earlier_history: Arc<HistoryReader>,
+    history_settings: HistorySettings,
 }
 
 pub fn build_batch(
@@ -94,6 +101,8 @@ pub fn build_batch(
         version,
         body_hashes: BTreeMap::new(),
         history: Recorder::default(),
+        earlier_history: table.history.begin_read(view.get_manifest())?.into(),
+        history_settings: table.history.settings,
     };
 
     let (mut replies, mut cumulative_bytes) = (Vec::new(), [0; 2]);
@@ -109,11 +118,11 @@ pub fn build_batch(
             && let Some(mut queued) = requests.next()
         {
             let decision = builder.add_request(&mut queued.request);
-            is_version_required |= matches!(decision, Ok(Decision::Applied | Decision::Incomplete));
+            is_version_required |= matches!(decision, Ok(Decision::Applied { .. } | Decision::Incomplete));
             let newest_version = if is_version_required { version } else { head.version };
             let outcome = match decision {
-                Ok(Decision::Applied) => Outcome { version, rejection: None },
-                Ok(Decision::Duplicate { version }) => Outcome { version, rejection: None },
+                Ok(Decision::Applied { skipped_indices }) => Outcome { version, result: Ok(skipped_indices) },
+                Ok(Decision::Duplicate { version }) => Outcome { version, result: Ok(Vec::new()) },
                 Ok(Decision::Incomplete) => {
                     queued.request.is_partly_applied = true;
                     queue.push_front(queued);
@@ -125,7 +134,7 @@ pub fn build_batch(
                         let message = format!("the reservation stopped after it had grown the table: {error}");
                         error = ErrorReply::new(ErrorCode::OutcomeUnknown, message);
                     }
-                    Outcome { version: newest_version, rejection: Some(error) }
+                    Outcome { version: newest_version, result: Err(error) }
                 }
                 Err(RequestError::Internal(error)) => return Err(error),
             };
@@ -152,8 +161,7 @@ impl BatchBuilder<'_> {
         planners: &Planners,
         rows: &RowCache,
     ) -> Result<(Proposal, usize)> {
-        let (recorder, earlier_history) =
-            (std::mem::take(&mut self.history), table.history.begin_read(self.view.get_manifest())?);
+        let (recorder, earlier_history) = (std::mem::take(&mut self.history), self.earlier_history.clone());
         let (version, request_count) = (self.version, self.body_hashes.len() as u64);
         let recording = std::thread::spawn(move || recorder.finish(&earlier_history, version, request_count));
         let (proposal, changed_bytes) = self.build_proposal(table, planners, rows)?;
@@ -188,41 +196,28 @@ impl BatchBuilder<'_> {
         {
             return Ok(Decision::Duplicate { version });
         }
-        self.check_scope(&request.change, &scope)?;
-        let class = request.get_class();
+        check_request(request, &scope, self.plan.max_value_bytes)?;
+        request.rejection.take().map_or(Ok(()), Err)?;
         let decision = match &mut request.change {
             Change::Edits(edits) => {
-                let entries = self.add_edits(std::mem::take(edits), class)?;
-                let editor = request.credential.as_ref().map(|credential| credential.name.clone());
-                self.history.add_request(Attribution { editor, import_id: request.import_id.take() }, entries);
-                Decision::Applied
+                let edits = std::mem::take(edits);
+                self.add_edits(edits, request, &scope)?
             }
             Change::Reserve(reservation) => {
+                *reservation = limit_reservation(*reservation, &scope, &self.view.get_manifest().matrices.records);
                 if !request.is_partly_applied {
                     self.check_reservation(*reservation)?;
                 }
                 self.add_reservation(*reservation)?
             }
         };
-        if let Decision::Applied = decision {
+        if let Decision::Applied { .. } = decision {
             // Every version with an edit extends the request chain, by which a store tells that a table is superseded.
             let create_record = || RequestRecord { id: rand::random(), body_hash: Hash::default() };
             let record = request.record.or_else(|| self.body_hashes.is_empty().then(create_record));
             self.body_hashes.extend(record.map(|record| (record.id, record.body_hash)));
         }
         Ok(decision)
-    }
-
-    fn check_scope(&self, change: &Change, scope: &KeyScope) -> Result<(), ErrorReply> {
-        match change {
-            Change::Edits(edits) => edits.iter().enumerate().try_for_each(|(index, edit)| {
-                check_key_scope(scope, edit.get_key()).map_err(|error| error.with_operation_index(index))
-            }),
-            Change::Reserve(reservation) if reservation.max_value_bytes > Some(self.plan.max_value_bytes) => {
-                require_unrestricted_scope(scope, "raise max_value_bytes")
-            }
-            Change::Reserve(_) => Ok(()),
-        }
     }
 
     fn find_duplicate(&self, record: RequestRecord) -> Result<Option<u64>, RequestError> {
@@ -237,20 +232,71 @@ impl BatchBuilder<'_> {
         }
     }
 
-    /// Returns the history of the edits.
+    /// Checks `if_unedited_since`. For a revert, removes the edits for which it fails, and returns their indices.
+    fn remove_outdated_edits(
+        &self,
+        edits: &mut Vec<ConditionalEdit>,
+        is_revert: bool,
+    ) -> Result<Vec<usize>, RequestError> {
+        let pending_keys = LazyCell::new(|| self.history.list_keys());
+        let conditions = ConditionalEdit::list_unedited_conditions(edits);
+        let find_pending_edit = |key: &str| pending_keys.contains(key).then_some(self.version);
+        let errors =
+            self.earlier_history.check_conditions(&conditions, find_pending_edit).map_err(RequestError::Internal)??;
+        if let Some(error) = errors.first().filter(|_| !is_revert) {
+            return Err(error.clone().into());
+        }
+        let (skipped_indices, mut indices) =
+            (Vec::from_iter(errors.iter().flat_map(|error| error.operation_index)), 0..);
+        edits.retain(|_| indices.next().is_some_and(|index| skipped_indices.binary_search(&index).is_err()));
+        Ok(skipped_indices)
+    }
+
+    /// `edits` were taken from `request`.
     fn add_edits(
+        &mut self,
+        mut edits: Vec<ConditionalEdit>,
+        request: &mut Request,
+        scope: &KeyScope,
+    ) -> Result<Decision, RequestError> {
+        let class = RequestClass::from_operation_count(edits.len());
+        let skipped_indices = self.remove_outdated_edits(&mut edits, request.is_revert)?;
+        let editor = request.credential.as_ref().map(|credential| credential.name.clone());
+        let limited_import_id =
+            request.import_id.as_ref().filter(|_| !request.is_revert && !request.allow_history_expiry);
+        let import_bytes = limited_import_id.map(|id| self.earlier_history.count_import_bytes(id, editor.as_deref()));
+        let import_bytes = import_bytes.transpose().map_err(RequestError::Internal)?;
+        let mut result = self.plan_edits(edits, class, scope, import_bytes);
+        if let Err(RequestError::Rejected(ErrorReply { operation_index: Some(index), .. })) = &mut result {
+            // The reply counts the skipped operations too.
+            skipped_indices.iter().for_each(|&skipped_index| *index += usize::from(skipped_index <= *index));
+        }
+        self.history.add_request(Attribution { editor, import_id: request.import_id.take() }, result?);
+        Ok(Decision::Applied { skipped_indices })
+    }
+
+    /// Returns the history of the edits. `import_bytes` is the size of their import's history, if that is limited.
+    fn plan_edits(
         &mut self,
         conditional_edits: Vec<ConditionalEdit>,
         class: RequestClass,
+        scope: &KeyScope,
+        import_bytes: Option<u64>,
     ) -> Result<Vec<Entry>, RequestError> {
         self.check_row_bytes(&conditional_edits)?;
-        let confirmations = Vec::from_iter(conditional_edits.iter().map(|edit| edit.allow_wider_rows));
+        let is_confirmed = |edit: &ConditionalEdit| edit.allow_wider_rows && scope.is_unrestricted();
+        let confirmations = Vec::from_iter(conditional_edits.iter().map(is_confirmed));
         let edits = conditional_edits.into_par_iter().with_min_len(16).enumerate();
         let replaced_bytes = ReplacedBytes::default();
-        let edits: Vec<_> =
-            edits.map(|(operation_index, edit)| self.resolve_edit(edit, operation_index, &replaced_bytes)).collect();
+        let edits: Vec<_> = edits
+            .map(|(operation_index, edit)| self.resolve_edit(edit, operation_index, scope, &replaced_bytes))
+            .collect();
         // Collected in order, so that the error is that of the first invalid operation.
         let (edits, entries): (Vec<RecordEdit>, Vec<_>) = edits.into_iter().collect::<Result<_, _>>()?;
+        let entries = Vec::from_iter(entries.into_iter().flatten());
+        if let Some(import_bytes) = import_bytes {
+            self.history_settings.check_import_bytes(import_bytes + self.history.estimate_bytes_with(&entries))?;
+        }
         let unconfirmed_puts = edits.iter().enumerate().filter_map(|(index, edit)| match &edit.edit {
             Edit::Put(stored) if !confirmations[index] => Some((stored.encoded_bytes(), index)),
             _ => None,
@@ -269,7 +315,8 @@ impl BatchBuilder<'_> {
                 new_geometry: prepared.records.get_geometry(),
                 new_size,
             };
-            growth.check_record(stored_bytes).map_err(|error| error.with_operation_index(operation_index))?;
+            let check_record = if scope.is_unrestricted() { Growth::check_record } else { Growth::check_scoped_record };
+            check_record(&growth, stored_bytes).map_err(|error| error.with_operation_index(operation_index))?;
         }
         if class == RequestClass::Bulk {
             check_rewritten_bytes(
@@ -279,7 +326,7 @@ impl BatchBuilder<'_> {
             )?;
         }
         self.plan.commit_edits(prepared);
-        Ok(entries.into_iter().flatten().collect())
+        Ok(entries)
     }
 
     /// Checks `edit` against the record that it replaces. A credential has no history entry.
@@ -287,6 +334,7 @@ impl BatchBuilder<'_> {
         &self,
         edit: ConditionalEdit,
         operation_index: usize,
+        scope: &KeyScope,
         replaced_bytes: &ReplacedBytes,
     ) -> Result<(RecordEdit, Option<Entry>), RequestError> {
         let old_record = self.plan.get_record(MatrixId::Records, edit.get_key())?;
@@ -299,6 +347,8 @@ impl BatchBuilder<'_> {
                 let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
                 put.inherit_fields(old_record.as_ref());
                 put.record.validate(self.plan.max_value_bytes).map_err(convert_error)?;
+                check_rank(&put.record, old_record.as_ref(), scope)
+                    .map_err(|error| error.with_operation_index(operation_index))?;
                 let new_record = is_searchable(&put.record).then(|| put.record.clone());
                 let content_hash = compute_record_hash(&put.record);
                 (Edit::Put(put.into_stored_record(self.view).map_err(convert_error)?), new_record, Some(content_hash))
@@ -326,7 +376,7 @@ impl BatchBuilder<'_> {
             return Ok(Decision::Incomplete);
         }
         self.plan.max_value_bytes = self.plan.max_value_bytes.max(max_value_bytes.unwrap_or(0));
-        Ok(Decision::Applied)
+        Ok(Decision::Applied { skipped_indices: Vec::new() })
     }
 
     fn check_table_bytes(&self, table_bytes: u64) -> Result<(), ErrorReply> {

@@ -5,6 +5,7 @@ mod connectivity;
 mod mirror_comparison;
 mod pacer;
 mod row_width;
+mod scope_limits;
 mod sequencer;
 
 pub use sequencer::run_terms;

@@ -5,9 +5,12 @@ use tpir_protocol::edit::{HintChanges, Precondition};
 use tpir_store::View;
 use tpir_table::{LayoutId, MatrixId, Record, StoredRecord, TableError};
 
+use crate::history::UneditedCondition;
+
 pub struct ConditionalEdit {
     pub action: EditAction,
     pub precondition: Option<Precondition>,
+    pub if_unedited_since: Option<u64>,
     pub allow_wider_rows: bool,
     pub defer_index: bool,
 }
@@ -27,6 +30,14 @@ pub struct Put {
 }
 
 impl ConditionalEdit {
+    pub fn list_unedited_conditions(edits: &[Self]) -> Vec<UneditedCondition<'_>> {
+        let conditions = edits.iter().enumerate().filter_map(|(operation_index, edit)| {
+            let version = edit.if_unedited_since?;
+            Some(UneditedCondition { operation_index, key: str::from_utf8(edit.get_key()).ok()?, version })
+        });
+        conditions.collect()
+    }
+
     pub fn get_key(&self) -> &[u8] {
         match &self.action {
             EditAction::Put(put) => &put.record.key,

@@ -1,6 +1,7 @@
 //! The period during which this replica accepts requests: from the mirror comparison until it stops leading.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -20,6 +21,8 @@ pub struct Session {
     leader_id: LeaderId,
     pub queue: RequestQueue,
     pub relayout: RelayoutSlot,
+    /// The newest version that a handler has seen acknowledged. Receipts expire, but an acknowledgment does not.
+    pub acknowledged_version: AtomicU64,
     pub end_token: CancellationToken,
 }
 
@@ -47,8 +50,8 @@ impl Leadership {
     }
 
     pub fn begin_session(&self, raft: Raft, leader_id: LeaderId) -> SessionGuard<'_> {
-        let (queue, relayout, end_token) = Default::default();
-        let session = Arc::new(Session { raft, leader_id, queue, relayout, end_token });
+        let (queue, relayout, acknowledged_version, end_token) = Default::default();
+        let session = Arc::new(Session { raft, leader_id, queue, relayout, acknowledged_version, end_token });
         *self.0.lock() = Some(session.clone());
         SessionGuard { leadership: self, session }
     }

@@ -11,7 +11,8 @@ use super::request::{Request, RequestClass};
 /// The decision on a request. It holds only if `version` survives, so it is reported once `version` is acknowledged.
 pub struct Outcome {
     pub version: u64,
-    pub rejection: Option<ErrorReply>,
+    /// The indices of the operations that a revert skipped, or the rejection.
+    pub result: Result<Vec<usize>, ErrorReply>,
 }
 
 pub struct QueuedRequest {

@@ -1,6 +1,6 @@
 //! A parsed request that changes the table.
 
-use tpir_protocol::edit::ReserveRequest;
+use tpir_protocol::edit::{ErrorReply, ReserveRequest};
 use tpir_table::RequestRecord;
 
 use super::edit::ConditionalEdit;
@@ -17,6 +17,11 @@ pub struct Request {
     pub credential: Option<Credential>,
     /// Recorded in the history.
     pub import_id: Option<String>,
+    pub allow_history_expiry: bool,
+    /// The operations whose `if_unedited_since` fails are skipped, and the others applied.
+    pub is_revert: bool,
+    /// Found before the request was queued. It counts only if the request is authorized and no duplicate.
+    pub rejection: Option<ErrorReply>,
     /// Set once a version holds a step of this request, which is then a reservation.
     pub is_partly_applied: bool,
 }
@@ -37,13 +42,30 @@ pub enum RequestClass {
 impl RequestClass {
     /// In order of priority.
     pub const ALL: [Self; 2] = [Self::Interactive, Self::Bulk];
+
+    pub fn from_operation_count(operation_count: usize) -> Self {
+        if operation_count <= MAX_INTERACTIVE_OPERATION_COUNT { Self::Interactive } else { Self::Bulk }
+    }
 }
 
 impl Request {
+    pub fn new(change: Change, credential: Option<Credential>) -> Self {
+        Self {
+            change,
+            record: None,
+            credential,
+            import_id: None,
+            allow_history_expiry: false,
+            is_revert: false,
+            rejection: None,
+            is_partly_applied: false,
+        }
+    }
+
     pub fn get_class(&self) -> RequestClass {
         match &self.change {
-            Change::Edits(edits) if edits.len() <= MAX_INTERACTIVE_OPERATION_COUNT => RequestClass::Interactive,
-            _ => RequestClass::Bulk,
+            Change::Edits(edits) => RequestClass::from_operation_count(edits.len()),
+            Change::Reserve(_) => RequestClass::Bulk,
         }
     }
 }

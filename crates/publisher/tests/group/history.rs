@@ -4,7 +4,7 @@ use std::fs;
 use std::num::NonZero;
 use std::path::Path;
 
-use tpir_protocol::edit::{ErrorCode, ErrorReply, HintChanges, Operation, UserRecord};
+use tpir_protocol::edit::{EditRequest, ErrorCode, ErrorReply, HintChanges, Operation, UserRecord};
 use tpir_protocol::history::{HistoryGap, HistoryReply, HistoryRequest, LaterEdit, RevertReply, RevertRequest};
 use tpir_protocol::relayout::RelayoutRequest;
 
@@ -184,8 +184,10 @@ fn an_import_that_has_partly_expired_is_reverted_only_when_confirmed() {
     let mut fixture = Fixture::create();
     fixture.publisher_configs.iter_mut().for_each(|config| config.history.max_bytes = NonZero::new(4000).unwrap());
     let fixture = fixture.start_nodes();
+    let client = fixture.client.clone().with_import_id("long").unwrap().with_history_expiry_allowed();
     for index in 0..20 {
-        fixture.import_records("long", vec![create_put(&index.to_string(), "bad")]);
+        let request = EditRequest { operations: vec![create_put(&index.to_string(), "bad")] };
+        fixture.run_request(client.apply_edits(&request, None)).unwrap();
     }
     let list = fixture.run_request(fixture.client.list_imports()).unwrap();
     let (import, gap) = (&list.imports[0], list.gaps[0]);

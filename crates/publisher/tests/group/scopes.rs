@@ -2,20 +2,94 @@
 
 use serde_json::{Value, json};
 use tpir_editor::ApiClient;
-use tpir_protocol::edit::{CredentialRequest, compute_value_hash};
+use tpir_protocol::edit::{CredentialRequest, Operation, ReserveRequest, compute_value_hash};
+use tpir_protocol::relayout::RelayoutRequest;
 
 use crate::fixture::{Fixture, create_put};
+
+pub fn issue_token(fixture: &Fixture, name: &str, prefixes: &[&str]) -> String {
+    let owner = ApiClient::for_owner(&fixture.deployment, &fixture.load_owner_identity()).unwrap();
+    let token = tpir_publisher::generate_editor_token(name).unwrap();
+    let key_prefixes = Vec::from_iter(prefixes.iter().map(ToString::to_string)).try_into().unwrap_or_default();
+    let token_hash = compute_value_hash(token.as_bytes());
+    let request = CredentialRequest::Issue { name: name.into(), token_hash, key_prefixes };
+    fixture.run_request(owner.update_credential(&request)).unwrap();
+    token
+}
+
+/// Starts a deployment, and returns a function that posts with a credential for `es/`.
+fn start_with_translator() -> (Fixture, impl Fn(&Fixture, &str, Value) -> u16) {
+    let fixture = Fixture::start();
+    let token = issue_token(&fixture, "translator", &["es/"]);
+    (fixture, move |fixture: &Fixture, path: &str, body: Value| {
+        fixture.send_raw_request("POST", path, &token, &body.to_string()).0
+    })
+}
+
+#[test]
+fn a_credential_with_prefixes_cannot_multiply_the_matrix_by_reserving() {
+    let (fixture, post) = start_with_translator();
+    let get_matrix_bytes = || {
+        let table = fixture.run_request(fixture.client.get_table_info()).unwrap();
+        table.row_count * table.row_bytes
+    };
+    let initial_bytes = get_matrix_bytes();
+    for record_count in [0, 1, 100_000] {
+        assert_eq!(post(&fixture, "/v1/reserve", json!({"record_count": record_count, "total_bytes": 9_000_000})), 200);
+    }
+    assert!(get_matrix_bytes() <= 2 * initial_bytes, "{initial_bytes} to {}", get_matrix_bytes());
+}
+
+#[test]
+fn a_credential_with_prefixes_cannot_widen_rows_at_once_or_in_steps() {
+    let (fixture, post) = start_with_translator();
+    let reservation = ReserveRequest { max_value_bytes: Some(100_000), ..ReserveRequest::default() };
+    fixture.run_request(fixture.client.reserve_capacity(reservation)).unwrap();
+    for (value_bytes, allow_wider_rows, expected_status) in
+        [(4096, false, 200), (12_000, false, 403), (90_000, true, 403)]
+    {
+        let value = tpir_table::synthetic::generate_record(0, value_bytes).value;
+        let operation = Operation { allow_wider_rows, ..Operation::put("es/a", None, value) };
+        assert_eq!(post(&fixture, "/v1/edits", json!({"operations": [operation]})), expected_status, "{value_bytes}");
+    }
+}
+
+#[test]
+fn a_credential_with_prefixes_cannot_replace_or_alter_a_relayout() {
+    let (fixture, post) = start_with_translator();
+    // No scan server runs, so the jobs do not complete.
+    for request in [
+        RelayoutRequest { row_bytes: Some(4096), ..RelayoutRequest::default() },
+        RelayoutRequest { allow_missing_operators: true, ..RelayoutRequest::default() },
+    ] {
+        let expected = fixture.run_request(fixture.client.start_relayout(request)).unwrap().job.unwrap();
+        assert_eq!(post(&fixture, "/v1/relayout", json!({})), 200);
+        let job = fixture.run_request(fixture.client.get_relayout_status()).unwrap().job.unwrap();
+        assert_eq!((job.layout_id, job.request), (expected.layout_id, request));
+    }
+}
+
+#[test]
+fn a_credential_with_prefixes_cannot_raise_a_rank_above_zero() {
+    let (fixture, post) = start_with_translator();
+    let put = |key, rank| json!({"op": "put", "key": key, "title": "Asthma", "value": "x", "rank": rank});
+    fixture.apply_edits(vec![serde_json::from_value(put("es/ranked", 5)).unwrap()], None).unwrap();
+    for (key, rank, expected_status) in
+        [("es/new", 1, 403), ("es/new", -3, 200), ("es/new", 0, 200), ("es/ranked", 5, 200), ("es/ranked", 6, 403)]
+    {
+        assert_eq!(
+            post(&fixture, "/v1/edits", json!({"operations": [put(key, rank)]})),
+            expected_status,
+            "{key} {rank}"
+        );
+    }
+}
 
 #[test]
 fn a_credential_with_prefixes_reaches_no_other_key_on_any_route() {
     let mut fixture = Fixture::start();
     fixture.import_records("mixed", vec![create_put("es/a", "hola"), create_put("dose/a", "5 mg")]);
-    let owner = ApiClient::for_owner(&fixture.deployment, &fixture.load_owner_identity()).unwrap();
-    let token = tpir_publisher::generate_editor_token("translator").unwrap();
-    let key_prefixes = vec!["es/".to_owned(), "fr/".to_owned()].try_into().unwrap();
-    let token_hash = compute_value_hash(token.as_bytes());
-    let request = CredentialRequest::Issue { name: "translator".into(), token_hash, key_prefixes };
-    fixture.run_request(owner.update_credential(&request)).unwrap();
+    let token = issue_token(&fixture, "translator", &["es/", "fr/"]);
     let post = |fixture: &Fixture, path, body: Value| fixture.send_raw_request("POST", path, &token, &body.to_string());
 
     let put = |key| json!({"op": "put", "key": key, "value": "x"});

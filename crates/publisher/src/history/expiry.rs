@@ -1,0 +1,61 @@
+//! When the oldest batch expires, and the limit that keeps one import from expiring all others.
+
+use anyhow::Result;
+use redb::ReadableTable;
+use tpir_protocol::edit::{ErrorCode, ErrorReply};
+use tpir_protocol::history::create_revert_ids;
+
+use super::batch::BatchHeader;
+use super::tables::{Access, StoredHeader, Tables, read_headers};
+use crate::config::HistorySettings;
+
+const HOUR_MS: u64 = 60 * 60 * 1000;
+/// An import is pinned for this long after each request of its revert, whose own entries would otherwise expire it.
+const PIN_DURATION_MS: u64 = HOUR_MS;
+/// A pinned import expires at this multiple of `history.max_bytes`.
+const MAX_PINNED_SIZE_RATIO: u64 = 2;
+
+impl HistorySettings {
+    pub fn get_max_import_bytes(&self) -> u64 {
+        self.max_bytes.get() / 2
+    }
+
+    /// `import_bytes` is the size of the import's history with the request that is checked.
+    pub fn check_import_bytes(&self, import_bytes: u64) -> Result<(), ErrorReply> {
+        if import_bytes <= self.get_max_import_bytes() {
+            return Ok(());
+        }
+        let message = format!(
+            "the history of the import would have {import_bytes} bytes, over half of history.max_bytes ({}), and \
+             would expire older edits; raise that setting, or confirm with the header Allow-History-Expiry",
+            self.max_bytes
+        );
+        Err(ErrorReply::new(ErrorCode::ConfirmationRequired, message))
+    }
+}
+
+impl<A: Access> Tables<A> {
+    /// Returns the oldest batch if it has expired at `unix_time_ms`.
+    pub fn find_expired_batch(&self, settings: HistorySettings, unix_time_ms: u64) -> Result<Option<StoredHeader>> {
+        let Some(oldest) = read_headers(&self.headers, 0..u64::MAX)?.next().transpose()? else { return Ok(None) };
+        let (stored_bytes, max_bytes) = (self.state.stored_bytes, settings.max_bytes.get());
+        let age_ms = unix_time_ms.saturating_sub(oldest.header.unix_time_ms);
+        let is_due = stored_bytes > max_bytes || age_ms > u64::from(settings.retention_days.get()) * 24 * HOUR_MS;
+        let may_pin = stored_bytes <= max_bytes.saturating_mul(MAX_PINNED_SIZE_RATIO);
+        Ok((is_due && !(may_pin && self.is_being_reverted(&oldest.header, unix_time_ms)?)).then_some(oldest))
+    }
+
+    fn is_being_reverted(&self, header: &BatchHeader, unix_time_ms: u64) -> Result<bool> {
+        let parts = header.import_parts.iter();
+        for revert_id in parts.flat_map(|part| create_revert_ids(&part.import_id, part.editor.as_deref())) {
+            let mut revert_parts = self.import_parts.range((&*revert_id, 0, 0)..(&*revert_id, u64::MAX, 0))?;
+            if let Some(batch) = revert_parts.next_back().transpose()?.map(|(key, _)| key.value().1)
+                && let Some(newest) = read_headers(&self.headers, batch..batch + 1)?.next().transpose()?
+                && unix_time_ms < newest.header.unix_time_ms + PIN_DURATION_MS
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
