@@ -1,6 +1,7 @@
 //! The two results of a lookup.
 
 use std::fmt;
+use std::time::Duration;
 
 use tpir_pir::OperatorId;
 use tpir_table::{MAX_KEY_BYTES, Record};
@@ -52,6 +53,16 @@ pub struct Refusal {
     pub reason: RefusalReason,
     /// See [`Outcome::attempt_count`].
     pub attempt_count: u32,
+    /// How long to wait before another lookup, if the operators are busy or unreachable. It is random, so that refused
+    /// readers do not all return at once.
+    pub retry_after: Option<Duration>,
+}
+
+impl Refusal {
+    /// Returns a refusal without a `retry_after`.
+    pub fn new(reason: RefusalReason, attempt_count: u32) -> Self {
+        Self { reason, attempt_count, retry_after: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

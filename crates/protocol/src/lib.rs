@@ -1,5 +1,6 @@
 //! Messages that tpir processes exchange, and their binary encoding. No I/O.
 
+pub mod advice;
 pub mod browser_url;
 mod codec;
 pub mod deployment;

@@ -157,7 +157,7 @@ impl Client {
                 }
                 Step::PersistFloor(version) => {
                     let attempt_count = lookup.attempt_count();
-                    let refuse = |message| Refusal { reason: RefusalReason::FloorStorage(message), attempt_count };
+                    let refuse = |message| Refusal::new(RefusalReason::FloorStorage(message), attempt_count);
                     self.shared.save_root_record().await.map_err(refuse)?;
                     let Some(floor_file) = &self.floor_file else { continue };
                     self.floor.raise(floor_file.raise_version(version).await.map_err(refuse)?);

@@ -68,7 +68,7 @@ impl FetchedRow {
             Content::Row(row, dictionary) => row.find_record(&key, &dictionary),
             Content::PublicPage(page) => page.unpack().map(|page| (!page.is_empty()).then(|| Record::new(key, page))),
         };
-        let record = record.map_err(|_| Refusal { reason: RefusalReason::Unverifiable, attempt_count })?;
+        let record = record.map_err(|_| Refusal::new(RefusalReason::Unverifiable, attempt_count))?;
         Ok(Outcome { version, record, attempt_count })
     }
 

@@ -5,6 +5,7 @@ mod versions;
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -30,6 +31,7 @@ const RECHECK_AGE_DIVISOR: u32 = 64;
 /// A result waits for concurrent lookups at lower versions for this multiple of its own latency.
 const HOLD_LATENCY_FACTOR: u32 = 2;
 const MIN_HOLD_TIMEOUT: Duration = Duration::from_millis(50);
+const RETRY_AFTER_RANGE: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug)]
 pub struct LookupOptions {
@@ -238,6 +240,10 @@ impl Lookup {
             Phase::AwaitingHeads(heads) => self.await_heads(heads, now)?,
             Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
             Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
+            // One operator may have sent the page. A floor that five have not reached would stop every lookup.
+            Phase::Holding { row: row @ FetchedRow { content: Content::PublicPage(_), .. }, .. } => {
+                self.finish(Ok(row))
+            }
             Phase::Holding { ref row, until } if now < until && self.floor.would_overtake_lookup(row.version) => {
                 (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
             }
@@ -251,7 +257,9 @@ impl Lookup {
             }
             Phase::Refused(reason) => {
                 let reason = self.session.lock().explain_refusal(reason);
-                self.finish(Err(Refusal { reason, attempt_count: self.attempt_count }))
+                let is_transient = matches!(reason, RefusalReason::Overloaded | RefusalReason::Unavailable(_));
+                let retry_after = is_transient.then(|| self.rng.random_range(RETRY_AFTER_RANGE));
+                self.finish(Err(Refusal { reason, attempt_count: self.attempt_count, retry_after }))
             }
         })
     }

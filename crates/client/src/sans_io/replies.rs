@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tpir_protocol::advice::Advice;
 use tpir_protocol::decode;
 use tpir_protocol::lookup::{HeadReply, MetadataReply, QueryOutcome, QueryReply, ServerStatus};
 use tpir_protocol::root::RootReply;
@@ -43,6 +44,11 @@ impl Session {
         }
         let is_resend = matches!(context.kind, RequestKind::Query { is_resend: true, .. });
         Event { operator: context.operator, round_id: context.round_id, received_at: now, is_resend, reply }
+    }
+
+    /// Records the [`tpir_protocol::advice::ADVICE_HEADER`] of a reply. Call it before [`Self::handle_reply`].
+    pub fn handle_advice(&self, context: &RequestContext, header: &str, _now: Duration) {
+        self.lock().statuses.advice[context.operator.index()] = Advice::parse_header(header);
     }
 
     /// Records that part of the reply to a request has arrived. A lookup then waits longer before it repeats requests.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
+use tpir_protocol::advice::Advice;
 use tpir_table::SignedManifest;
 
 /// An older claim is ignored, so a client that has been idle for this long starts with a head round.
@@ -14,6 +15,7 @@ const MAX_SEARCH_STATUS_AGE: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub(super) struct Statuses {
     latest: [Option<Status>; OPERATOR_COUNT],
+    pub(super) advice: [Advice; OPERATOR_COUNT],
     head_latencies: [Option<Duration>; OPERATOR_COUNT],
     /// When bytes of an unfinished reply last arrived.
     transfer_times: [Option<Duration>; OPERATOR_COUNT],
@@ -121,10 +123,12 @@ impl Statuses {
             .is_some_and(|range| (range.oldest_version..=range.newest_version).contains(&version))
     }
 
-    /// Returns whether three operators, so one honest one, had nothing newer than `version` a short while ago.
+    /// Returns whether, a short while ago, five operators had `version` and three, so one honest one, nothing newer.
     pub(super) fn was_recently_current(&self, version: u64, now: Duration) -> bool {
         let statuses = self.latest.iter().flatten().filter(|status| now < status.sent_at + MAX_SEARCH_STATUS_AGE);
-        statuses.filter(|status| status.range.newest_version <= version).count() > MAX_FAULT_COUNT
+        let newest_versions = statuses.map(|status| status.range.newest_version);
+        newest_versions.clone().filter(|&newest| newest >= version).count() >= QUORUM_SIZE
+            && newest_versions.filter(|&newest| newest <= version).count() > MAX_FAULT_COUNT
     }
 
     /// Returns the number of operators that claim to serve `version`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tpir_client::sans_io::PUBLIC_PAGE_KEY;
 use tpir_client::{Client, ClientOptions, FetchedRow, Refusal, RefusalReason};
-use tpir_protocol::lookup::{self, HEAD_PATH, QUERY_PATH};
+use tpir_protocol::lookup::{self, HEAD_PATH, METADATA_PATH, QUERY_PATH};
 use tpir_table::INDEX_KEY_PREFIX;
 
 use crate::driver::{Response, START_TIME, SentRequest};
@@ -184,4 +184,24 @@ async fn search_without_heads_recovers_when_its_version_has_expired() {
     sleep(Duration::from_secs(10)).await;
     assert!(read_index(&client).await >= get_version_at(START_TIME + Duration::from_secs(10)));
     assert!(transport.get_age() < Duration::from_secs(11), "{:?}", transport.get_age());
+}
+
+#[tokio::test(start_paused = true)]
+async fn public_page_that_only_one_operator_has_neither_raises_the_floor_nor_fails_a_search() {
+    let mut early_source_count = 0;
+    for _ in 0..100 {
+        // No further version is published, and only operator 7 has received the last.
+        let transport = SimulatedTransport::new(|request| {
+            let lag = Duration::from_secs(u64::from(request.operator.get() != 7));
+            Server::with_lag(lag).handle_request(&SentRequest { time: START_TIME, ..request.clone() })
+        });
+        let client = transport.create_client(Default::default());
+        client.read_at_one_version(async |reader| reader.fetch_rows(&[PUBLIC_PAGE_KEY]).await).await.unwrap();
+        assert_eq!(client.get_floor(), 0);
+        let first_download = transport.sent_requests.lock().iter().find(|sent| sent.path == METADATA_PATH).cloned();
+        early_source_count += u32::from(first_download.unwrap().operator.get() == 7);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(read_index(&client).await, get_version_at(START_TIME - Duration::from_secs(1)));
+    }
+    assert!(early_source_count > 0);
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use tpir_client::sans_io::{Lookup, PUBLIC_PAGE_KEY, Step, VersionPin};
 use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH};
 use tpir_table::MatrixId;
 
-use crate::driver::{Response, SentRequest, Simulation};
-use crate::operator::{QUERY_LATENCY, ROUND_TRIP, respond_honestly};
+use crate::driver::{Response, START_TIME, SentRequest, Simulation};
+use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
 
 /// Runs a preparation's requests to their end, and returns their paths.
 fn run_preparation(simulation: &mut Simulation, respond: impl Fn(&SentRequest) -> Response) -> Vec<&'static str> {
@@ -62,4 +63,19 @@ fn lookup_does_not_wait_long_for_a_preparation_whose_replies_never_arrive() {
     let is_connected =
         |sent: &SentRequest| outstanding_requests.iter().any(|request| request.operator == sent.operator);
     assert!(simulation.requests.iter().all(is_connected));
+}
+
+#[test]
+fn prepared_index_that_only_one_operator_has_is_not_the_version_of_a_search() {
+    let respond = |request: &SentRequest| {
+        let lag = Duration::from_secs(u64::from(request.path != METADATA_PATH));
+        Server::with_lag(lag).handle_request(&SentRequest { time: START_TIME, ..request.clone() })
+    };
+    let mut simulation = Simulation::new(1, respond);
+    run_preparation(&mut simulation, respond);
+    let (session, now) = (simulation.session.clone(), simulation.now + Duration::from_secs(5));
+    let mut lookup = Lookup::new(session, simulation.floor.clone(), &PUBLIC_PAGE_KEY, simulation.options, [1; 32], now)
+        .with_pin(VersionPin::default());
+    assert!(matches!(lookup.poll(now), Step::PersistFloor(0)));
+    assert!(matches!(lookup.poll(now), Step::Send(request) if request.path == HEAD_PATH));
 }
