@@ -7,15 +7,13 @@ import { renderText } from "./content/text.js";
 import { getElement } from "./dom.js";
 import { closeLinkDialog } from "./link-dialog.js";
 import { formatMessage } from "./localization.js";
-
-/** Longer than the interval of a double tap, whose second tap would reach a control of the other view. */
-const POINTER_BLOCK_MS = 600;
+import { blockPointer } from "./pointer.js";
 
 const guide = getElement("guide");
 const downloadLink = getElement<HTMLAnchorElement>("guide-download");
 let focusBeforeGuide: Element | null = null;
+let scrollYBeforeGuide = 0;
 let viewportWidth = innerWidth;
-let pointerBlockTimer: ReturnType<typeof setTimeout> | undefined;
 
 export function showGuide(key: string, record: LookupResult & { status: "found" }): void {
   const text = decodeText(record.value);
@@ -29,6 +27,7 @@ export function showGuide(key: string, record: LookupResult & { status: "found" 
     downloadLink.href = URL.createObjectURL(new Blob([record.value], { type: "application/octet-stream" }));
   }
   focusBeforeGuide = document.activeElement;
+  scrollYBeforeGuide = scrollY;
   switchView(true);
   selectTableLayouts(guide);
   getElement("guide-title").focus();
@@ -43,16 +42,15 @@ export function clearGuide(): void {
   URL.revokeObjectURL(downloadLink.href);
   downloadLink.href = "./";
   switchView(false);
-  if (focusBeforeGuide instanceof HTMLElement) focusBeforeGuide.focus();
+  if (focusBeforeGuide instanceof HTMLElement) focusBeforeGuide.focus({ preventScroll: true });
+  scrollTo(0, scrollYBeforeGuide);
   focusBeforeGuide = null;
 }
 
 function switchView(isGuideVisible: boolean): void {
   guide.hidden = !isGuideVisible;
   getElement("search-view").hidden = isGuideVisible;
-  document.body.classList.add("pointer-blocked");
-  clearTimeout(pointerBlockTimer);
-  pointerBlockTimer = setTimeout(() => document.body.classList.remove("pointer-blocked"), POINTER_BLOCK_MS);
+  blockPointer();
 }
 
 function decodeText(bytes: Uint8Array): string | undefined {
@@ -71,6 +69,8 @@ for (const button of guide.querySelectorAll(".back")) {
     history.back();
   });
 }
+// The browser would restore the position that the guide had when its history entry was added.
+history.scrollRestoration = "manual";
 addEventListener("popstate", clearGuide);
 addEventListener("resize", () => {
   // A phone's toolbar changes the height during scrolling.

@@ -2,6 +2,7 @@
 // so a link's URL enters the document only when the reader activates it and sees the warning.
 
 import { createElement, getElement } from "./dom.js";
+import { blockPointer } from "./pointer.js";
 
 const ALLOWED_PROTOCOLS = ["https:", "http:", "mailto:", "tel:"];
 
@@ -17,6 +18,10 @@ export function createLink(destination: string, children: Iterable<Node | string
   link.addEventListener("click", (event) => {
     event.preventDefault();
     getElement("link-url").textContent = openLink.href = url.href;
+    for (const text of dialog.querySelectorAll<HTMLElement>("[data-protocol]")) {
+      text.hidden = (text.dataset.protocol === "tel") !== (url.protocol === "tel:");
+    }
+    blockPointer();
     dialog.showModal();
   });
   return link;

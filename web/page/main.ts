@@ -1,29 +1,12 @@
 // Connects the page's controls to the client. No term, key or title enters the URL, the history or the tab's title.
 
-import {
-  type Client,
-  type ClientConfig,
-  createClient,
-  type OperationOptions,
-  type RefusalCode,
-  RefusalError,
-} from "../src/browser.js";
+import { type Client, type ClientConfig, createClient, type OperationOptions } from "../src/browser.js";
 import { getElement, readMetaJson } from "./dom.js";
+import { describeError } from "./errors.js";
 import { clearGuide, showGuide } from "./guide-view.js";
-import { formatMessage, type MessageName } from "./localization.js";
+import { formatMessage } from "./localization.js";
 import { describeResults, showHits } from "./results-view.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
-
-const REFUSAL_MESSAGES: Record<RefusalCode, MessageName> = {
-  invalid_key: "errorInvalidKey",
-  overloaded: "errorOverloaded",
-  unavailable: "errorUnavailable",
-  unverifiable: "errorUnverifiable",
-  no_common_version: "errorNoCommonVersion",
-  timed_out: "errorTimedOut",
-  floor_storage: "errorFloorStorage",
-  outdated_config: "errorOutdatedConfig",
-};
 
 const config = readMetaJson<ClientConfig>("config");
 const pendingClient = createClient(config, { wasmUrl: getElement<HTMLLinkElement>("module").href });
@@ -35,6 +18,8 @@ interface Action {
 
 /** The action whose outcome the reader is waiting for. */
 let currentAction: Action | undefined;
+/** The status of the listed results, which returns with them when a guide is closed. */
+let resultsDescription = "";
 
 /** Shows the outcome of `request`, unless the reader has started another action since. */
 async function runAction<T>(
@@ -52,32 +37,43 @@ async function runAction<T>(
     });
     if (currentAction === action) showResult(result);
   } catch (error) {
-    const messageName = error instanceof RefusalError ? REFUSAL_MESSAGES[error.code] : undefined;
-    if (currentAction === action) showMessage("alert", formatMessage(messageName ?? "errorUnknown"));
+    if (currentAction === action) showMessage("alert", describeError(error));
   } finally {
     if (currentAction === action) currentAction = undefined;
   }
 }
 
 function searchTitles(term: string): Promise<void> {
-  showHits([], openGuide);
+  clearResults();
   return runAction(
     { kind: "searching", text: term },
     (client, options) => client.search(term, { ...options, preparesGet: true }),
     (results) => {
-      showMessage("status", describeResults(results));
-      showHits(results.hits, openGuide);
+      resultsDescription = describeResults(results);
+      showMessage("status", resultsDescription);
+      showHits(results.hits, openHit);
     },
   );
 }
 
-function openGuide(key: string): Promise<void> {
+function clearResults(): void {
+  resultsDescription = "";
+  showHits([], openHit);
+}
+
+function openHit(key: string): Promise<void> {
+  return openGuide(key, "removedGuide");
+}
+
+function openGuide(key: string, absenceMessage: "notFound" | "removedGuide" = "notFound"): Promise<void> {
   return runAction(
     { kind: "opening", text: key },
     (client, options) => client.get(key, options),
     (result) => {
-      showMessage("status", result.status === "found" ? "" : formatMessage("notFound", { version: result.version }));
-      if (result.status === "found") showGuide(key, result);
+      if (result.status !== "found")
+        return showMessage("status", formatMessage(absenceMessage, { version: result.version }));
+      showMessage("status", resultsDescription);
+      showGuide(key, result);
     },
   );
 }
@@ -99,14 +95,20 @@ function connectForm(formId: string, inputId: string, action: (text: string) => 
 function clearPage(): void {
   currentAction = undefined;
   clearGuide();
-  showHits([], openGuide);
+  clearResults();
   showMessage("status", "");
   for (const form of document.forms) form.reset();
+  // A field's undo history outlasts a reset.
+  for (const input of document.querySelectorAll("input")) input.replaceWith(input.cloneNode());
 }
 
 connectForm("search-form", "term", searchTitles);
 connectForm("key-form", "key", openGuide);
 addEventListener("pagehide", clearPage);
+// Undo would show an erased term to the device's next user.
+addEventListener("beforeinput", (event) => {
+  if (event.inputType.startsWith("history")) event.preventDefault();
+});
 const operatorNames = config.operators.map((operator) => operator.name).join(", ");
 getElement("operators").textContent = formatMessage("operators", { names: operatorNames });
 // On load, because a request on focus or on a keystroke would show operators how long the term took to type.

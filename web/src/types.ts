@@ -103,6 +103,8 @@ export class RefusalError extends Error {
   constructor(
     readonly code: RefusalCode,
     message: string,
+    /** For `overloaded`: the time after which another attempt may succeed. */
+    readonly retryAfterMs?: number,
   ) {
     super(message);
   }

@@ -72,7 +72,7 @@ describe("the page's interface", () => {
         await reader.searchTitles("xylophone");
         assert.match(await reader.getText("#status"), /^No guides found/);
         await reader.openKey("absent");
-        assert.match(await reader.getText("#status"), /^No guide has that key\. Verified in version \d+/);
+        assert.match(await reader.getText("#status"), /^No guide has that key\. .* Verified in version \d+/);
         await reader.openKey("k".repeat(257));
         assert.match(await reader.getText("#alert"), /too long/);
       });
@@ -128,7 +128,8 @@ describe("the page's interface", () => {
         await reader.waitUntil("history.state === null");
         // One click of the pointer, and the scripted one, which stands for a repeated key and must not leave the page.
         assert.equal(await reader.page.evaluate("clickCount"), 2);
-        assert.deepEqual([await reader.isVisible("#guide"), await reader.getText("#status")], [false, ""]);
+        assert.equal(await reader.isVisible("#guide"), false);
+        assert.match(await reader.getText("#status"), /^Showing \d+ guides/);
       });
 
       test("gives each line, list item and cell its own direction", async () => {

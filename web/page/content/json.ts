@@ -4,6 +4,7 @@ import { type Node as JsonNode, type ParseError, parseTree } from "jsonc-parser"
 import { createElement } from "../dom.js";
 import { formatMessage } from "../localization.js";
 import { MAX_NESTING_DEPTH, renderMarkdown, restoreParagraphs } from "./markdown.js";
+import { isPhoneFieldName, linkPhoneNumbers } from "./phone.js";
 
 const EMPTY_VALUE = "—";
 
@@ -12,15 +13,16 @@ export function renderJson(source: string): HTMLElement | undefined {
   if (!/^\s*[[{]/.test(source)) return undefined;
   const errors: ParseError[] = [];
   const root = parseTree(source, errors, { disallowComments: true });
-  return root && errors.length === 0 ? renderValue(root, source, 0) : undefined;
+  return root && errors.length === 0 ? renderValue(root, source, 0, "") : undefined;
 }
 
-function renderValue(node: JsonNode, source: string, depth: number): HTMLElement {
+/** `fieldName` is the name of the innermost field that contains `node`. */
+function renderValue(node: JsonNode, source: string, depth: number, fieldName: string): HTMLElement {
   const children = node.children ?? [];
   if (children.length > 0 && depth <= MAX_NESTING_DEPTH) {
     if (node.type === "array") {
       const items = children.map((child) =>
-        createElement("li", { dir: "auto" }, [renderValue(child, source, depth + 1)]),
+        createElement("li", { dir: "auto" }, [renderValue(child, source, depth + 1, fieldName)]),
       );
       return createElement("ul", {}, items);
     }
@@ -28,13 +30,14 @@ function renderValue(node: JsonNode, source: string, depth: number): HTMLElement
       const [name, value] = property.children as [JsonNode, JsonNode];
       return createElement("div", {}, [
         createElement("dt", {}, [(name.value as string).replaceAll("_", " ")]),
-        createElement("dd", {}, [renderValue(value, source, depth + 1)]),
+        createElement("dd", {}, [renderValue(value, source, depth + 1, name.value)]),
       ]);
     });
     return createElement("dl", {}, fields);
   }
   if (node.type === "string" && restoreParagraphs(node.value).includes("\n")) return renderMarkdown(node.value);
-  return createElement("p", {}, [formatScalar(node, source) || EMPTY_VALUE]);
+  const text = formatScalar(node, source) || EMPTY_VALUE;
+  return createElement("p", {}, linkPhoneNumbers(text, isPhoneFieldName(fieldName) ? "Phone: " : ""));
 }
 
 function formatScalar(node: JsonNode, source: string): string {

@@ -1,13 +1,14 @@
 // Builds elements from a Markdown syntax tree. Guides are often plain text, so syntax that could change the meaning
 // of a dose stays as it was written: `> 38 °C`, `2*3*4`, `# of doses`. So do raw HTML and all other unlisted syntax.
 
-import type { Emphasis, Heading, Image, Link, List, ListItem, Nodes, Parents, Root, Strong, Table } from "mdast";
+import type { Emphasis, Heading, Image, Link, List, ListItem, Nodes, Parents, Root, Strong, Table, Text } from "mdast";
 import { fromMarkdown } from "mdast-util-from-markdown";
 import { gfmTableFromMarkdown } from "mdast-util-gfm-table";
 import { gfmTable } from "micromark-extension-gfm-table";
 import { createElement } from "../dom.js";
 import { createLink } from "../link-dialog.js";
 import { isIntendedEmphasis } from "./emphasis.js";
+import { linkPhoneNumbers, MAX_LABEL_LENGTH } from "./phone.js";
 import { renderTable } from "./table.js";
 
 /** Deeper content is shown as source text. */
@@ -44,6 +45,7 @@ class Renderer {
   /** The heading depths in use, ascending. Mapping by index leaves no gap in the levels. */
   readonly #headingDepths: number[];
   #tableCount = 0;
+  #isInsideLink = false;
 
   constructor(source: string, root: Root) {
     this.#source = source;
@@ -63,7 +65,7 @@ class Renderer {
   #renderNode(node: Nodes, depth: number): Node | string | undefined {
     switch (node.type) {
       case "text":
-        return node.value;
+        return this.#renderText(node);
       case "break":
         return "\n";
       case "inlineCode":
@@ -72,9 +74,8 @@ class Renderer {
       case "emphasis":
         return this.#renderEmphasis(node, depth);
       case "link":
-        return this.#renderLink(node, node.children.length > 0 ? this.renderChildren(node, depth) : [node.url]);
       case "image":
-        return this.#renderLink(node, [node.alt || node.url]);
+        return this.#renderLink(node, depth);
       case "paragraph":
         return createElement("p", {}, this.renderChildren(node, depth));
       case "heading":
@@ -90,6 +91,14 @@ class Renderer {
     }
   }
 
+  #renderText({ value, position }: Text): Node | string {
+    if (this.#isInsideLink) return value;
+    const start = position?.start.offset ?? 0;
+    const fragment = document.createDocumentFragment();
+    fragment.append(...linkPhoneNumbers(value, this.#source.slice(Math.max(0, start - MAX_LABEL_LENGTH), start)));
+    return fragment;
+  }
+
   #renderEmphasis(node: Emphasis | Strong, depth: number): HTMLElement | undefined {
     const [start, end] = [node.position?.start.offset ?? 0, node.position?.end.offset ?? 0];
     const delimiterLength = node.type === "strong" ? 2 : 1;
@@ -102,8 +111,14 @@ class Renderer {
     return createElement(node.type === "strong" ? "strong" : "em", {}, this.renderChildren(node, depth));
   }
 
-  #renderLink({ url, title }: Link | Image, content: (Node | string)[]): HTMLElement | undefined {
-    return createLink(url, title ? [...content, ` (${title})`] : content);
+  #renderLink(node: Link | Image, depth: number): HTMLElement | undefined {
+    let content: (Node | string)[] = [(node.type === "image" && node.alt) || node.url];
+    if (node.type === "link" && node.children.length > 0) {
+      this.#isInsideLink = true;
+      content = this.renderChildren(node, depth);
+      this.#isInsideLink = false;
+    }
+    return createLink(node.url, node.title ? [...content, ` (${node.title})`] : content);
   }
 
   #renderHeading(heading: Heading, depth: number): HTMLElement | undefined {

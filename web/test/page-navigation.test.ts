@@ -1,0 +1,186 @@
+// What the page keeps and forgets as the reader moves between the results, a guide and other sites.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { runTpir, servePage, TestCluster } from "./support/cluster.js";
+import { describeInBrowsers } from "./support/deployment.js";
+import type { Reader } from "./support/reader.js";
+import { waitUntil } from "./support/server.js";
+
+const CLINIC = {
+  Telephone_Number: "(334) 793-8701",
+  phone: 3347938702,
+  emergencyPhones: ["+44 (0)20 7946 0000", "999"],
+  الهاتف: "٠٨٠٠ ١٢٣ ٤٥٦",
+  Fax_Phone: "(334) 793-8703",
+  Phone_Hours: "0900-1700",
+  Facility_ID: "010-001-2345",
+  mobile_units: 120,
+  Dose: "250-500",
+  Notes: "Give 1 000 000 IU. Helpline: 0800-123-456.",
+};
+
+const CLINIC_TEXT = `**Phone:** 0800 123 457 (free)
+Tel. 555 0100 24 hours
+Licence 0800-123-458, dose 250-500 mg, 4 000 000 IU. Phone 111 mg. Hotel 1234567.
+Put down your phone 30-60 (minutes) before bed.
+[Phone: 555 0101](https://example.org)`;
+
+const RECORDS = [
+  ...Array.from({ length: 20 }, (_, index) => ({ key: `asthma/${index}`, title: `Asthma ${index}`, value: "Text" })),
+  { key: "links", value: `[${"A long link. ".repeat(60)}](tel:5550100)` },
+  { key: "clinic", value: JSON.stringify(CLINIC) },
+  { key: "clinic-text", value: CLINIC_TEXT },
+  { key: "chromium", title: "Measles chromium", value: "Text" },
+  { key: "firefox", title: "Mumps firefox", value: "Text" },
+];
+
+async function pressUndo({ page }: Reader): Promise<void> {
+  await page.keyboard.down("Control");
+  await page.keyboard.press("z");
+  await page.keyboard.up("Control");
+}
+
+async function typeAndErase({ page }: Reader, selector: string): Promise<void> {
+  await page.type(selector, "private");
+  await page.$eval(selector, (input) => (input as HTMLInputElement).select());
+  await page.keyboard.press("Backspace");
+}
+
+function listFieldValues({ page }: Reader): Promise<string[]> {
+  return page.$$eval("input", (inputs) => inputs.map(({ value }) => value));
+}
+
+/** Opens the warning of each link in the guide, and returns the URLs that it offers. */
+function listLinkUrls({ page }: Reader): Promise<string[]> {
+  return page.$$eval("#guide-text a", (links) =>
+    links.map((link) => {
+      link.click();
+      const url = document.querySelector<HTMLAnchorElement>("dialog[open] a")?.href ?? "";
+      document.getElementById("link-cancel")?.click();
+      return url;
+    }),
+  );
+}
+
+describe("navigation in the page", () => {
+  let cluster: TestCluster;
+  let server: Awaited<ReturnType<typeof servePage>>;
+
+  before(async () => {
+    cluster = await TestCluster.create(RECORDS);
+    server = await servePage(cluster.configFile);
+  });
+
+  after(async () => {
+    server?.stop();
+    await cluster?.destroy();
+  });
+
+  describeInBrowsers(
+    () => server.url,
+    (getReader, browserName) => {
+      test("gives Undo no term or key after a return from the back/forward cache", async () => {
+        const reader = getReader();
+        await reader.searchTitles("asthma");
+        await reader.page.click("search summary");
+        for (const selector of ["#key", "#term"]) {
+          await typeAndErase(reader, selector);
+        }
+        await reader.page.evaluate(`
+          addEventListener("pageshow", ({ persisted }) => { window.isRestored = persisted });
+          setTimeout(() => { location.href = "icon.svg" });
+        `);
+        await reader.waitUntil('location.pathname === "/icon.svg" && document.readyState === "complete"');
+        await reader.page.evaluate("setTimeout(() => history.back())");
+        await reader.waitUntil('document.querySelector("#term") && document.readyState === "complete"');
+        assert.equal(await reader.page.evaluate("window.isRestored"), true);
+        for (const id of ["term", "key"]) {
+          await reader.page.evaluate(`document.getElementById("${id}").focus()`);
+          await pressUndo(reader);
+          assert.deepEqual(await listFieldValues(reader), ["", ""]);
+          // Unlike the keyboard, this command causes no event that the page could cancel.
+          await reader.page.evaluate('document.execCommand("undo")');
+          assert.deepEqual(await listFieldValues(reader), ["", ""]);
+        }
+        await reader.searchTitles("asthma");
+        assert.equal(await reader.getText("#status"), "20 guides found.");
+      });
+
+      test("gives Undo no term that the reader has erased", async () => {
+        const reader = getReader();
+        await typeAndErase(reader, "#term");
+        await pressUndo(reader);
+        assert.deepEqual(await listFieldValues(reader), ["", ""]);
+      });
+
+      test("does not let a double tap on a link pass its warning", async () => {
+        const reader = getReader();
+        await reader.openKey("links");
+        await reader.clickElement("#guide-text a");
+        const { x, y } = await reader.page.$eval("#link-open", (link) => link.getBoundingClientRect().toJSON());
+        await reader.clickElement("#link-cancel");
+        await reader.waitUntil('getComputedStyle(document.body).pointerEvents !== "none"');
+        await reader.page.evaluate(`document.querySelector("#link-open").addEventListener("click", (event) => {
+          event.preventDefault();
+          window.isFollowed = true;
+        })`);
+        await reader.page.mouse.click(x + 10, y + 20, { count: 2 });
+        assert.equal(await reader.page.evaluate("window.isFollowed"), undefined);
+        assert.equal(await reader.isVisible("#link-dialog"), true);
+        await reader.clickElement("#link-open");
+        assert.equal(await reader.page.evaluate("window.isFollowed"), true);
+      });
+
+      test("keeps the position and the notice of the results on Back", async () => {
+        const reader = getReader();
+        await reader.searchTitles("asthmma");
+        const notice = await reader.getText("#status");
+        assert.match(notice, /^No exact match/);
+        const hitSelector = "#hits li:nth-child(15) button";
+        const getHitTop = () => reader.page.$eval(hitSelector, (hit) => Math.round(hit.getBoundingClientRect().top));
+        for (const goBack of [() => reader.traverseHistory(-1), () => reader.clickElement("#guide button")]) {
+          await reader.page.$eval(hitSelector, (hit) => hit.scrollIntoView({ block: "center" }));
+          await reader.page.evaluate("scrollBy(0, 70)");
+          const expectedTop = await getHitTop();
+          await reader.clickElement(hitSelector);
+          await reader.waitForOutcome();
+          await goBack();
+          await reader.waitUntil('history.state === null && getComputedStyle(document.body).pointerEvents !== "none"');
+          assert.deepEqual([await reader.getText("#status"), await getHitTop()], [notice, expectedTop]);
+        }
+      });
+
+      test("says that a listed guide has been removed", async () => {
+        const reader = getReader();
+        await reader.searchTitles(browserName);
+        await runTpir("delete", browserName, "--config", cluster.getPath("editor.toml"));
+        // The page may read a slightly older version.
+        await waitUntil(async () => {
+          if (await reader.isVisible("#guide")) await reader.traverseHistory(-1);
+          await reader.clickElement("#hits button");
+          await reader.waitForOutcome();
+          return !(await reader.isVisible("#guide"));
+        });
+        assert.match(await reader.getText("#status"), /^This guide has been removed/);
+      });
+
+      test("links labelled phone numbers, and no dose or identifier", async () => {
+        const reader = getReader();
+        await reader.openKey("clinic");
+        assert.deepEqual(
+          await listLinkUrls(reader),
+          ["3347938701", "3347938702", "+442079460000", "999", "0800123456", "0800123456"].map(
+            (digits) => `tel:${digits}`,
+          ),
+        );
+        await reader.checkAppearance("phone-numbers");
+        await reader.clickElement("#guide-text a");
+        assert.equal(await reader.getText("#link-heading > :not([hidden])"), "A call is not private");
+        await reader.checkAppearance("call");
+        await reader.openKey("clinic-text");
+        assert.deepEqual(await listLinkUrls(reader), ["tel:0800123457", "https://example.org/"]);
+      });
+    },
+  );
+});
