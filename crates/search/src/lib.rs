@@ -6,13 +6,16 @@
 //!
 //! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
 
+mod inner_words;
 mod list;
+mod page_extension;
 mod query;
 mod ranking;
 mod round_delay;
 mod score;
 mod search;
 mod text;
+mod token;
 mod vocabulary;
 #[cfg(not(target_family = "wasm"))]
 mod writer;

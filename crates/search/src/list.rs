@@ -9,6 +9,9 @@ use crate::vocabulary::Parameters;
 
 const PAIR_LIST_COUNT: u64 = 1 << 16;
 
+/// Inner words are also listed under this many characters, for terms shorter than a prefix.
+const SHORT_PREFIX_LENGTH: usize = 3;
+
 /// Longer terms share the list of their first bytes.
 const MAX_KEY_TERM_BYTES: usize = 64;
 
@@ -22,7 +25,7 @@ pub(crate) const ABBREVIATION_STRENGTH: u8 = 9;
 pub(crate) enum ListKind {
     /// Records whose title, keywords or text have a stem.
     Term = 1,
-    /// Records with a title word or keyword that has a prefix.
+    /// Records with a title word, a keyword or an inner word of one that has a prefix.
     Prefix,
     /// Records with a title word or keyword that has a first character, and is not a title word of the vocabulary.
     Initial,
@@ -47,14 +50,24 @@ impl ListKey {
             .then(|| Self::new(ListKind::Prefix, prefix.as_bytes()))
     }
 
+    /// A `word` of two characters shares its list only with equal inner words, so the list is not complete for it.
+    pub fn for_short_inner_word(word: &str) -> Self {
+        Self::new(ListKind::Prefix, get_prefix(word, SHORT_PREFIX_LENGTH).as_bytes())
+    }
+
+    /// Returns the list with every inner word that starts with `word`, if there is one.
+    pub fn for_inner_word(word: &str, parameters: &Parameters) -> Option<Self> {
+        let is_long_enough = word.chars().count() >= SHORT_PREFIX_LENGTH;
+        Self::for_prefix(word, parameters).or_else(|| is_long_enough.then(|| Self::for_short_inner_word(word)))
+    }
+
     pub fn for_initial(word: &str) -> Self {
         Self::new(ListKind::Initial, get_prefix(word, 1).as_bytes())
     }
 
-    /// Also returns the pair's group in the list. The order of `stems` has no effect.
-    pub fn for_pair(stems: [&str; 2]) -> (Self, u8) {
-        let hash = hash_terms(&stems);
-        (Self::new(ListKind::Pair, &((hash % PAIR_LIST_COUNT) as u16).to_le_bytes()), (hash >> 56) as u8)
+    /// The order of `stems` has no effect.
+    pub fn for_pair(stems: [&str; 2]) -> Self {
+        Self::new(ListKind::Pair, &((hash_terms(&stems) % PAIR_LIST_COUNT) as u16).to_le_bytes())
     }
 
     /// The order of `stems` has no effect.
@@ -95,7 +108,7 @@ pub(crate) struct Entry<'a> {
 pub(crate) struct Relevance {
     /// A full list drops its lowest weights.
     pub weight: u8,
-    /// A full list divides its capacity evenly among groups: the words of a prefix list, the pairs of a pair list.
+    /// A full list divides its capacity evenly among groups: the words of a prefix list, the sets of terms of a pair list.
     pub group: u8,
     /// How well the list's term describes the record, in tenths. It is 0 for a term of the title.
     pub text_strength: u8,

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
 use crate::list::ListKey;
 use crate::score::compute_word_weight;
-use crate::text::{STOP_WORDS, get_prefix, select_content_words, split_words, stem_word};
+use crate::text::{STOP_WORDS, get_prefix, select_content_words, stem_word};
+use crate::token::{Token, select_content_tokens, split_tokens};
 use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 
 /// Later bytes of a term are ignored. It exceeds the longest title.
@@ -42,9 +44,12 @@ const UNKNOWN_WORD_LIKELIHOODS: Likelihoods =
 /// The quality of a match with a word that starts with the typed one.
 pub(crate) const PREFIX_QUALITY: f32 = 0.85;
 
+/// The quality of a match of one word inside another.
+pub(crate) const INNER_QUALITY: f32 = 0.7;
+
 /// A content word of the term.
 pub(crate) struct QueryWord {
-    pub text: String,
+    pub token: Token,
     pub stem: String,
     pub weight: f32,
     /// Whether the vocabulary has the stem, which makes a misspelling or an unfinished word unlikely.
@@ -65,7 +70,9 @@ pub(crate) struct ListChoice {
 /// A folded search term. It has no `Debug`, so that it cannot reach a log.
 pub(crate) struct Query {
     /// Stop words included.
-    pub all_words: Vec<String>,
+    pub all_tokens: Vec<Token>,
+    /// The result of [`normalize_spelling`].
+    pub spelling: String,
     pub words: Vec<QueryWord>,
     pub title_list_key: ListKey,
     choices: Vec<ListChoice>,
@@ -83,36 +90,52 @@ pub(crate) fn take_rarest_term(terms: &mut Vec<FrequentTerm>) -> Option<String> 
 
 impl Query {
     pub fn new(term: &str, vocabulary: &Vocabulary) -> Self {
-        let all_words = split_words(&term[..term.floor_char_boundary(MAX_TERM_BYTES)]);
-        let content_words = select_content_words(&all_words);
-        let stems: Vec<_> = content_words.iter().map(|word| stem_word(word)).collect();
-        let stems: Vec<&str> = stems.iter().map(AsRef::as_ref).collect();
+        let term = &term[..term.floor_char_boundary(MAX_TERM_BYTES)];
+        let all_tokens = split_tokens(term);
         let mut query = Self {
-            all_words: Vec::new(),
+            all_tokens: Vec::new(),
+            spelling: normalize_spelling(term),
             words: Vec::new(),
-            title_list_key: ListKey::for_title(&stems, &vocabulary.parameters),
+            title_list_key: create_title_list_key(all_tokens.iter().map(|token| token.text.clone()), vocabulary),
             choices: Vec::new(),
         };
         let mut frequent_terms = Vec::new();
-        for (text, stem) in content_words.iter().zip(stems).take(MAX_WORD_COUNT) {
-            frequent_terms.extend(query.add_word(text, stem, vocabulary));
+        for token in select_content_tokens(&all_tokens).into_iter().take(MAX_WORD_COUNT) {
+            frequent_terms.extend(query.add_word(token, vocabulary));
         }
+        query.add_respelled_title(&all_tokens, vocabulary);
         query.add_joined_words(vocabulary);
         // If a word is rare, its own list is complete and the pair adds little.
-        let likelihood = if frequent_terms.len() == query.words.len() { 1.1 } else { 0.5 };
+        let likelihood = if frequent_terms.len() == query.list_indexed_words().count() { 1.1 } else { 0.5 };
         if vocabulary.parameters.paired_term_count > 1
             && let Some(first) = take_rarest_term(&mut frequent_terms)
             && let Some(second) = take_rarest_term(&mut frequent_terms)
         {
             let priority = compute_priority(likelihood, query.words.iter().map(|word| word.weight).fold(0.0, f32::max));
-            let key = ListKey::for_pair([&first, &second]).0;
+            let key = ListKey::for_pair([&first, &second]);
             query.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority });
         }
-        Self { all_words, ..query }
+        Self { all_tokens, ..query }
+    }
+
+    fn list_indexed_words(&self) -> impl Iterator<Item = &QueryWord> {
+        self.words.iter().filter(|word| !word.token.is_designation)
+    }
+
+    /// Adds the title list of the term with its numbers in the other notation.
+    fn add_respelled_title(&mut self, tokens: &[Token], vocabulary: &Vocabulary) {
+        let likelihoods = self.words.iter().filter_map(|word| Some(find_respelling(&word.token, vocabulary)?.1));
+        if let Some(likelihood) = likelihoods.reduce(f32::max) {
+            let words = tokens.iter().map(|token| token.respell_number().unwrap_or_else(|| token.text.clone()));
+            let priority = compute_priority(likelihood, self.words.iter().map(|word| word.weight).fold(0.0, f32::max));
+            let key = create_title_list_key(words, vocabulary);
+            self.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority });
+        }
     }
 
     /// Adds a word with the lists of its readings. Returns its likeliest reading if that is a frequent term.
-    fn add_word(&mut self, text: &str, stem: &str, vocabulary: &Vocabulary) -> Option<FrequentTerm> {
+    fn add_word(&mut self, token: &Token, vocabulary: &Vocabulary) -> Option<FrequentTerm> {
+        let (text, stem) = (&*token.text, &*stem_word(&token.text));
         let statistics = vocabulary.find_statistics(text, stem);
         let is_known = statistics.is_some();
         let likelihoods = if is_known { &KNOWN_WORD_LIKELIHOODS } else { &UNKNOWN_WORD_LIKELIHOODS };
@@ -128,6 +151,13 @@ impl Query {
         }
 
         let mut likeliest = statistics.map(|statistics| (statistics, stem.to_owned()));
+        if let Some((spelling, likelihood)) = find_respelling(token, vocabulary) {
+            if let Some(word) = vocabulary.find_word(&spelling).filter(|_| !is_known) {
+                choices[0].2 *= 0.5;
+                likeliest = Some((word.statistics, spelling.clone()));
+            }
+            choices.push((ListKey::for_term(&spelling), 1.0, 0.7 * likelihood));
+        }
         let mut likelihood = likelihoods.reading;
         let take_reading = |_| take_best(&mut readings, |&(word, quality)| estimate_likelihood(word, quality));
         for (word, quality) in (0..MAX_READING_COUNT).map_while(take_reading) {
@@ -144,6 +174,10 @@ impl Query {
         choices.extend([(prefix_key, 0.0, prefix_likelihood), (initial_key, 0.0, 0.01)]);
 
         let weight = compute_word_weight(likeliest.as_ref().map(|(statistics, _)| *statistics), vocabulary);
+        if token.is_designation {
+            choices.clear();
+        }
+        choices.extend(list_inner_word_choices(text, is_known, vocabulary));
         let index = self.words.len();
         self.choices.extend(choices.into_iter().map(|(key, quality, likelihood)| ListChoice {
             key,
@@ -151,15 +185,15 @@ impl Query {
             quality,
             priority: compute_priority(likelihood, weight),
         }));
-        self.words.push(QueryWord { text: text.to_owned(), stem: stem.to_owned(), weight, is_known });
-        let (WordStatistics { rarity, title_frequency }, stem) = likeliest?;
+        self.words.push(QueryWord { token: token.clone(), stem: stem.to_owned(), weight, is_known });
+        let (WordStatistics { rarity, title_frequency }, stem) = likeliest.filter(|_| !token.is_designation)?;
         (title_frequency == TitleFrequency::Frequent).then_some((rarity, stem))
     }
 
     /// Adds the lists of adjacent words written as one: "gall stones".
     fn add_joined_words(&mut self, vocabulary: &Vocabulary) {
         for (index, pair) in self.words.windows(2).enumerate() {
-            let joined = [&*pair[0].text, &pair[1].text].concat();
+            let joined = [&*pair[0].token.text, &pair[1].token.text].concat();
             let stem = stem_word(&joined);
             let likelihood = if vocabulary.find_statistics(&joined, &stem).is_some() { 1.0 } else { 0.14 };
             let priority = compute_priority(likelihood, pair[0].weight + pair[1].weight);
@@ -187,8 +221,8 @@ impl Query {
         self.choices.iter().filter(move |choice| choice.key == *key)
     }
 
-    /// Returns whether the lists of `complete_keys` hold every title that has some one word of the query, as a stem
-    /// or as a prefix, and so every title that has all of them.
+    /// Returns whether the lists of `complete_keys` hold every title that has some one word of the query, as a stem,
+    /// a prefix or an inner word, and so every title that has all of them.
     pub fn is_covered_by(&self, complete_keys: &[&ListKey], vocabulary: &Vocabulary) -> bool {
         let is_complete = |key: ListKey| complete_keys.contains(&&key);
         let has_completions = |text: &str| {
@@ -197,13 +231,64 @@ impl Query {
                 || (is_complete(ListKey::for_initial(text))
                     && completions.all(|word| is_complete(ListKey::for_term(&stem_word(&word.text)))))
         };
-        let is_covered = |word: &QueryWord| {
-            is_complete(ListKey::for_term(&word.stem))
-                && has_completions(&word.text)
-                && !STOP_WORDS.iter().any(|stop_word| stop_word.starts_with(&word.text))
+        let has_inner_words = |text: &str| {
+            vocabulary.revision > 0 && ListKey::for_inner_word(text, &vocabulary.parameters).is_some_and(is_complete)
+        };
+        let is_covered = |QueryWord { token, stem, .. }: &QueryWord| {
+            let text = &*token.text;
+            is_complete(ListKey::for_term(stem))
+                && has_completions(text)
+                && (!can_be_inner_word(text) || has_inner_words(text))
+                && strip_article(text).is_none_or(has_inner_words)
+                // Other notations of a number, and stop words, are in other lists or in none.
+                && token.number.is_none()
+                && !STOP_WORDS.iter().any(|stop_word| stop_word.starts_with(text))
         };
         self.words.is_empty() || self.words.iter().any(is_covered)
     }
+}
+
+/// Returns `text` with its symbols, but without case and spaces.
+pub(crate) fn normalize_spelling(text: &str) -> String {
+    text.chars().filter(|character| !character.is_whitespace()).flat_map(char::to_lowercase).collect()
+}
+
+fn create_title_list_key(words: impl Iterator<Item = String>, vocabulary: &Vocabulary) -> ListKey {
+    let words = Vec::from_iter(words);
+    let stems: Vec<_> = select_content_words(&words).into_iter().map(stem_word).collect();
+    ListKey::for_title(&Vec::from_iter(stems.iter().map(AsRef::as_ref)), &vocabulary.parameters)
+}
+
+/// Returns the other notation of a number, and the likelihood that titles use it.
+fn find_respelling(token: &Token, vocabulary: &Vocabulary) -> Option<(String, f32)> {
+    let spelling = token.respell_number()?;
+    let is_common = |text: &str| vocabulary.find_word(text).is_some_and(Word::is_title_word);
+    let likelihood = match (is_common(&token.text), is_common(&spelling)) {
+        (false, true) => 1.2,
+        (true, true) => 0.6,
+        (false, false) if !token.text.starts_with(|first: char| first.is_ascii_digit()) => 0.8,
+        (_, false) => 0.3,
+    };
+    Some((spelling, likelihood))
+}
+
+/// Returns the lists of titles with `text` inside a word, or with a word that is inside `text`. Each has the quality of
+/// its term as a match, and the likelihood that it helps.
+fn list_inner_word_choices(text: &str, is_known: bool, vocabulary: &Vocabulary) -> Vec<(ListKey, f32, f32)> {
+    let create_key = |word: &str| {
+        ListKey::for_inner_word(word, &vocabulary.parameters).unwrap_or_else(|| ListKey::for_short_inner_word(word))
+    };
+    let mut choices = Vec::new();
+    if can_be_inner_word(text) {
+        let is_unlikely = text.is_ascii() && (is_known || text.bytes().all(|byte| byte.is_ascii_digit()));
+        choices.push((create_key(text), 0.0, if is_unlikely { 0.4 } else { 0.9 }));
+    }
+    if let Some(word) = strip_article(text) {
+        choices.extend([(ListKey::for_term(word), 1.0, 0.6), (create_key(word), 0.0, 0.8)]);
+    } else if let Some(word) = list_inner_words(text).take(16).find(|word| vocabulary.find_word(word).is_some()) {
+        choices.push((ListKey::for_term(word), INNER_QUALITY, 0.6));
+    }
+    choices
 }
 
 /// Returns the quality of a match with a word at edit distance `distance` from the typed one.

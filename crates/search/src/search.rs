@@ -34,7 +34,8 @@ pub struct SearchResults {
     pub hits: Vec<SearchHit>,
     /// Whether `hits` has every title in the table that matches all words of the term.
     pub is_exhaustive: bool,
-    /// Whether every hit lacks a word of the term, or has it only after a spelling correction.
+    /// Whether every hit lacks a word of the term, has it with the opposite sign, or has it only after a spelling
+    /// correction. Unless `is_exhaustive`, a title that has all of them may still exist.
     pub is_approximate: bool,
 }
 
@@ -100,7 +101,7 @@ fn select_hits(mut ratings: Vec<(&Candidate, Rating)>) -> SearchResults {
     // The remainder is the score without the bonus.
     let best_score = ratings.iter().map(|(_, rating)| rating.score % EXACT_TITLE_BONUS).fold(0.0, f32::max);
     let min_score = (MIN_SCORE_RATIO * best_score).max(MIN_SCORE);
-    ratings.retain(|(_, rating)| rating.has_all_words || rating.score >= min_score);
+    ratings.retain(|(_, rating)| rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score);
     let (mut hits, mut has_complete_hit) = (Vec::new(), false);
     while hits.len() < MAX_HIT_COUNT
         && let Some((Candidate { entry, .. }, rating)) = take_best(&mut ratings, |(_, rating)| rating.score)

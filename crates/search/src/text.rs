@@ -23,20 +23,26 @@ pub(crate) const MAX_WORD_BYTES: usize = 31;
 /// Calls `visit` with each folded word of `text`, and with the number of capital letters that it had.
 pub(crate) fn visit_words(text: &str, mut visit: impl FnMut(&str, usize)) {
     let decomposed = if text.is_ascii() { text } else { &decompose_text(text) };
-    let (mut word, mut capital_count) = (String::new(), 0);
-    let mut finish_word = |word: &mut String, capital_count: &mut usize| {
+    visit_word_spans(decomposed, |word, capital_count, _| visit(word, capital_count));
+}
+
+/// Like [`visit_words`] for the result of [`decompose_text`], and also passes each word's byte range in it.
+pub(crate) fn visit_word_spans(decomposed: &str, mut visit: impl FnMut(&str, usize, Range<usize>)) {
+    let (mut word, mut capital_count, mut start) = (String::new(), 0, 0);
+    let mut finish_word = |word: &mut String, capital_count: &mut usize, separator: Range<usize>| {
         if !word.is_empty() {
-            visit(word, *capital_count);
+            visit(word, *capital_count, start..separator.start);
         }
         word.clear();
-        *capital_count = 0;
+        (*capital_count, start) = (0, separator.end);
     };
-    for original in decomposed.chars() {
+    for (offset, original) in decomposed.char_indices() {
         if original.is_ascii_alphanumeric() {
             capital_count += usize::from(original.is_ascii_uppercase());
             word.push(original.to_ascii_lowercase());
             continue;
         }
+        let end = offset + original.len_utf8();
         // Only `İ` has a longer lowercase form, and it is already decomposed.
         match original.to_lowercase().next().unwrap_or(original) {
             // Apostrophes, the soft hyphen, joiners, and Latin, Hebrew, Arabic and kana diacritics.
@@ -55,15 +61,15 @@ pub(crate) fn visit_words(text: &str, mut visit: impl FnMut(&str, usize)) {
             'ς' => word.push('σ'),
             // Kana and ideographs are written without spaces, so each character is a word.
             character @ ('\u{3041}'..='\u{30FA}' | '\u{3400}'..='\u{9FFF}') => {
-                finish_word(&mut word, &mut capital_count);
+                finish_word(&mut word, &mut capital_count, offset..offset);
                 word.push(character);
-                finish_word(&mut word, &mut capital_count);
+                finish_word(&mut word, &mut capital_count, end..end);
             }
             character if character.is_alphanumeric() => word.push(character),
-            _ => finish_word(&mut word, &mut capital_count),
+            _ => finish_word(&mut word, &mut capital_count, offset..end),
         }
     }
-    finish_word(&mut word, &mut capital_count);
+    finish_word(&mut word, &mut capital_count, decomposed.len()..decomposed.len());
 }
 
 /// Splits `text` into lowercase words without accents or apostrophes.
@@ -138,13 +144,13 @@ pub(crate) fn get_edit_limit(word: &str) -> usize {
 }
 
 #[cfg(not(target_family = "wasm"))]
-fn decompose_text(text: &str) -> String {
+pub(crate) fn decompose_text(text: &str) -> String {
     unicode_normalization::UnicodeNormalization::nfkd(text).collect()
 }
 
 /// Uses the JavaScript host's Unicode tables, which keeps them out of the download.
 #[cfg(target_family = "wasm")]
-fn decompose_text(text: &str) -> String {
+pub(crate) fn decompose_text(text: &str) -> String {
     js_sys::JsString::from(text).normalize("NFKD").into()
 }
 

@@ -5,10 +5,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::IndexError;
+use crate::page_extension::decode_extension_chunk;
 use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, stem_word};
 
 /// Format 1 was a B+ tree without a public page.
 const FORMAT_VERSION: u8 = 2;
+
+/// Each revision of a format only adds postings, so every reader of the format can use every revision. The publisher
+/// rebuilds an index of another revision. Revision 1 added inner words.
+pub(crate) const INDEX_REVISION: u8 = 1;
 
 /// The most words whose edit distance is computed for one typed word. It bounds the work that depends on the term.
 const MAX_COMPARED_WORD_COUNT: usize = 200;
@@ -77,9 +82,11 @@ impl Default for Parameters {
 }
 
 /// The decoded public page of the index matrix.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Vocabulary {
     pub(crate) parameters: Parameters,
+    /// The [`INDEX_REVISION`] of the publisher that built the index, or 0 if it is unknown.
+    pub(crate) revision: u8,
     /// Sorted by text.
     pub(crate) words: Vec<Word>,
 }
@@ -109,9 +116,12 @@ impl Vocabulary {
             }
             words.push(Word::new(text, WordStatistics { rarity: class & MAX_RARITY, title_frequency }));
         }
+        let extension: String = words.iter().map_while(|word| decode_extension_chunk(&word.text)).collect();
+        words.retain(|word| decode_extension_chunk(&word.text).is_none());
+        let revision = if extension.is_empty() { 0 } else { extension.split('|').next()?.parse().ok()? };
         let is_valid =
             encoded_words.next().is_none() && parameters.title_list_count > 0 && parameters.prefix_length > 0;
-        is_valid.then_some(Self { parameters, words })
+        is_valid.then_some(Self { parameters, revision, words })
     }
 
     /// Returns the public page. Each word is the length that it shares with the previous one, then its other bytes.
@@ -120,11 +130,16 @@ impl Vocabulary {
         if self.words.is_empty() && self.parameters == Parameters::default() {
             return Vec::new();
         }
+        let extension = if self.revision == 0 { String::new() } else { self.revision.to_string() };
+        let statistics = WordStatistics { rarity: 0, title_frequency: TitleFrequency::Never };
+        let extension_words = crate::page_extension::encode_extension(&extension).into_iter();
+        let extension_words = Vec::from_iter(extension_words.map(|text| Word::new(text, statistics)));
+        let words = || extension_words.iter().chain(&self.words);
         let encode_class = |word: &Word| (word.statistics.title_frequency as u8) << 4 | word.statistics.rarity;
-        let classes: Vec<u8> = self.words.iter().map(encode_class).collect();
+        let classes: Vec<u8> = words().map(encode_class).collect();
         let mut page = postcard::to_stdvec(&(FORMAT_VERSION, self.parameters, classes)).expect("a Vec has no limit");
         let mut previous: &[u8] = &[];
-        for text in self.words.iter().map(|word| word.text.as_bytes()) {
+        for text in words().map(|word| word.text.as_bytes()) {
             let shared_bytes = text.iter().zip(previous).take_while(|(left, right)| left == right).count();
             page.push(shared_bytes as u8);
             page.extend(&text[shared_bytes..]);
@@ -138,7 +153,7 @@ impl Vocabulary {
     #[cfg(not(target_family = "wasm"))]
     pub fn encode_as_incomplete(&self) -> Option<Vec<u8>> {
         let parameters = Parameters { has_unindexed_records: true, ..self.parameters };
-        (parameters != self.parameters).then(|| Self { parameters, words: self.words.clone() }.encode())
+        (parameters != self.parameters).then(|| Self { parameters, ..self.clone() }.encode())
     }
 
     /// Returns the words that start with `prefix`, including itself.

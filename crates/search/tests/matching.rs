@@ -6,15 +6,9 @@ use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use common::{MemoryIndex, create_record, read_records, read_searches};
+use common::{MemoryIndex, create_indexes, create_record, read_records, read_searches};
 use tpir_search::{IndexError, Indexer, LOOKUP_COUNT, Search, Vocabulary, measure_round_delay};
 use tpir_table::{Record, SearchHints};
-
-fn create_indexes(records: &[Record]) -> [MemoryIndex; 2] {
-    let mut grown = MemoryIndex::build(&[]);
-    grown.insert_records(records);
-    [MemoryIndex::build(records), grown]
-}
 
 fn create_guides() -> Vec<Record> {
     let guides = [

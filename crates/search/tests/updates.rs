@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use common::{MemoryIndex, create_record};
 use rand::prelude::*;
-use tpir_search::{MAX_HIT_COUNT, RecordChange, split_words};
+use tpir_search::{MAX_HIT_COUNT, RecordChange, STATISTICS_KEY, split_words};
 use tpir_table::{MAX_INDEX_VALUE_BYTES, MAX_KEY_BYTES, MAX_TITLE_BYTES, Record, SearchHints};
 
 /// Short words over few letters share prefixes, and their frequencies differ widely.
@@ -71,7 +71,10 @@ fn results_are_current_and_exhaustive_when_they_claim_it() {
             assert_eq!(split_words(&index.run_search(title).hits[0].title), split_words(title));
         }
         index.delete_records(&table.into_values().collect::<Vec<_>>());
-        assert!(index.values.values().all(|value| value.len() < 8), "a posting outlived its record");
+        assert!(
+            index.values.iter().all(|(key, value)| value.len() < 8 || *key == STATISTICS_KEY),
+            "a posting outlived its record"
+        );
     }
     assert!(exhaustive_count > 50 && truncated_count > 50, "{exhaustive_count} and {truncated_count} cases");
 }

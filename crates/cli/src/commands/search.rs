@@ -45,14 +45,19 @@ fn print_lines(results: &SearchResults) -> io::Result<()> {
             [&*String::from_utf8_lossy(&hit.key), &hit.title].map(|text| text.replace(char::is_control, " "));
         writeln!(io::stdout(), "{key}\t{title}")?;
     }
-    if results.hits.is_empty() {
-        eprintln!("no titles found");
-    } else if results.is_approximate {
-        eprintln!("no record has all the words as typed; these are the closest");
-    } else if !results.is_exhaustive {
-        eprintln!("more titles may match; type more of the title");
-    }
+    describe_results(results).into_iter().for_each(|notice| eprintln!("{notice}"));
     Ok(())
+}
+
+/// Only an exhaustive search shows that the table has no matching title.
+fn describe_results(results: &SearchResults) -> Option<&'static str> {
+    Some(match (results.hits.is_empty(), results.is_approximate, results.is_exhaustive) {
+        (true, _, _) => "no titles found",
+        (_, true, true) => "no title has all the words as typed; these are the closest",
+        (_, true, false) => "none of these has all the words as typed, but another title may; type more of the title",
+        (_, false, false) => "more titles may match; type more of the title",
+        (_, false, true) => return None,
+    })
 }
 
 fn print_json(results: &SearchResults) -> io::Result<()> {

@@ -8,6 +8,7 @@ use tpir_table::{Record, is_user_key};
 
 use super::term_table::{Term, TermTable};
 use super::text_terms::select_text_terms;
+use crate::inner_words::list_inner_words;
 use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH, ListKey, Posting, Relevance, hash_terms};
 use crate::query::take_rarest_term;
 use crate::score::{MAX_SCORE, Overlap, compute_score, compute_word_weight, get_text_quality};
@@ -148,13 +149,23 @@ impl Indexer {
                 frequent_terms.push((rarity, term.stem.to_string()));
             }
         }
+        for (word, &word_weight) in words.iter().zip(&weights) {
+            let relevance = compute_relevance(word_weight, word_weight.min(title_weight) / 2.0, 0);
+            for inner_word in list_inner_words(word) {
+                let relevance = Relevance { group: hash_terms(&[inner_word]) as u8, ..relevance };
+                ListKey::for_prefix(inner_word, parameters).into_iter().for_each(|key| add_posting(key, relevance));
+                add_posting(ListKey::for_short_inner_word(inner_word), relevance);
+            }
+        }
         let paired_stems: Vec<String> =
             (0..parameters.paired_term_count).map_while(|_| take_rarest_term(&mut frequent_terms)).collect();
         let get_weight =
             |stem: &str| terms.iter().position(|term| term.stem == stem).map_or(0.0, |index| weights[index]);
+        // Each combination of frequent terms gets a share of a full list, so a third term still finds its titles.
+        let group = (hash_terms(&Vec::from_iter(paired_stems.iter().map(String::as_str))) >> 56) as u8;
         for (index, first) in paired_stems.iter().enumerate() {
             for second in &paired_stems[..index] {
-                let (key, group) = ListKey::for_pair([first, second]);
+                let key = ListKey::for_pair([first, second]);
                 let weight = get_weight(first) + get_weight(second);
                 add_posting(key, Relevance { group, ..compute_relevance(weight, weight.min(title_weight), 0) });
             }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tpir_table::INDEX_KEY_PREFIX;
 
 use crate::IndexError;
+use crate::vocabulary::INDEX_REVISION;
 
 pub const STATISTICS_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0];
 
@@ -12,6 +13,11 @@ const MIN_CHANGE_COUNT: u64 = 32;
 
 /// An index tolerates one degraded list for this many records.
 const RECORDS_PER_DEGRADED_LIST: u64 = 10_000;
+
+/// The record starts with the statistics that a publisher of revision 0 reads. It cannot maintain the later postings,
+/// so its first change, which also drops the rest of the record, must make it rebuild the index.
+const REVISION_0_STATISTICS: Statistics =
+    Statistics { built_record_count: 0, change_count: MIN_CHANGE_COUNT - 1, degraded_list_count: 0 };
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Statistics {
@@ -23,18 +29,26 @@ pub(super) struct Statistics {
 }
 
 impl Statistics {
-    pub fn decode(value: Option<&[u8]>) -> Result<Self, IndexError> {
-        value.map_or(Ok(Self::default()), postcard::from_bytes).map_err(|_| IndexError::MalformedRecord)
+    /// Returns `None` if a publisher of another revision has written to the index.
+    pub fn decode(value: Option<&[u8]>) -> Result<Option<Self>, IndexError> {
+        let Some(value) = value else { return Ok(Some(Self::default())) };
+        let decode_current = || match postcard::take_from_bytes::<Self>(value)?.1 {
+            [INDEX_REVISION, statistics @ ..] => postcard::from_bytes(statistics).map(Some),
+            _ => Ok(None),
+        };
+        decode_current().map_err(|_| IndexError::MalformedRecord)
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a Vec has no limit")
+        postcard::to_stdvec(&(REVISION_0_STATISTICS, INDEX_REVISION, self)).expect("a Vec has no limit")
     }
 }
 
 /// Returns whether a rebuild would give clearly better results. `value` is that of [`STATISTICS_KEY`].
 pub fn needs_rebuild(value: Option<&[u8]>) -> Result<bool, IndexError> {
-    let Statistics { built_record_count, change_count, degraded_list_count } = Statistics::decode(value)?;
+    let Some(Statistics { built_record_count, change_count, degraded_list_count }) = Statistics::decode(value)? else {
+        return Ok(true);
+    };
     Ok(change_count >= MIN_CHANGE_COUNT.max(built_record_count / 2)
         || degraded_list_count > built_record_count / RECORDS_PER_DEGRADED_LIST)
 }

@@ -9,7 +9,7 @@ use super::indexer::{OwnedEntry, list_keyword_words};
 use super::text_terms::{get_text, is_text_word};
 use super::truncation::{LIST_BYTES, measure_posting};
 use crate::text::{MAX_WORD_BYTES, is_stop_word, select_content_words, split_words, stem_word, visit_words};
-use crate::vocabulary::{MAX_RARITY, Parameters, TitleFrequency, Vocabulary, Word, WordStatistics};
+use crate::vocabulary::{INDEX_REVISION, MAX_RARITY, Parameters, TitleFrequency, Vocabulary, Word, WordStatistics};
 
 /// A uniform sample of this many records gives as good a vocabulary as the whole table.
 pub const TRAINING_SAMPLE_COUNT: usize = 1 << 16;
@@ -127,7 +127,7 @@ impl VocabularyTrainer {
             unknown_rarity: compute_rarity(1).max(Parameters::default().unknown_rarity),
             has_unindexed_records: false,
         };
-        Vocabulary { parameters, words }
+        Vocabulary { parameters, revision: INDEX_REVISION, words }
     }
 
     /// Returns the most common words, then title words by frequency, then other words that occur twice.

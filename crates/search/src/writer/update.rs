@@ -58,8 +58,9 @@ pub fn update_index<E: From<IndexError> + Send>(
         change.old_record.and_then(OwnedEntry::new) != change.new_record.and_then(OwnedEntry::new)
     };
     let change_count = changes.par_iter().filter(changes_entry).count();
-    if change_count + degraded_list_count > 0 {
-        let mut statistics = Statistics::decode(read_value(&STATISTICS_KEY)?.as_deref())?;
+    if change_count + degraded_list_count > 0
+        && let Some(mut statistics) = Statistics::decode(read_value(&STATISTICS_KEY)?.as_deref())?
+    {
         statistics.change_count += change_count as u64;
         statistics.degraded_list_count += degraded_list_count as u64;
         edits.push(IndexEdit { key: STATISTICS_KEY.to_vec(), value: Some(statistics.encode()) });

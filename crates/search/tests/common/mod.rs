@@ -102,3 +102,14 @@ pub fn read_records(path: &Path) -> Vec<Record> {
 pub fn create_record(key: &str, title: &str, value: &str) -> Record {
     Record { title: Some(title.to_owned()), ..Record::new(key, value) }
 }
+
+pub fn create_titled_records(titles: &[&str]) -> Vec<Record> {
+    titles.iter().enumerate().map(|(index, title)| create_record(&format!("key-{index}"), title, "")).collect()
+}
+
+/// Returns a built index, and one that grew from an empty table.
+pub fn create_indexes(records: &[Record]) -> [MemoryIndex; 2] {
+    let mut grown = MemoryIndex::build(&[]);
+    grown.insert_records(records);
+    [MemoryIndex::build(records), grown]
+}

@@ -1,0 +1,68 @@
+//! Words inside a word: after an attached article, in a script without spaces, or in a code such as `hba1c`. A change
+//! here needs a new [`crate::vocabulary::INDEX_REVISION`].
+
+/// Longer words with digits are identifiers, whose parts nobody types.
+const MAX_CODE_BYTES: usize = 12;
+
+/// Conjunctions, prepositions and the article, which Arabic attaches to the next word.
+const ARABIC_PREFIXES: [&str; 12] = ["ال", "لل", "وال", "بال", "كال", "فال", "ولل", "وبال", "و", "ب", "ل", "ف"];
+/// Hebrew attaches up to three of these.
+const HEBREW_PREFIX_LETTERS: [char; 7] = ['ו', 'ש', 'ב', 'כ', 'ל', 'מ', 'ה'];
+
+/// Returns each proper suffix of the folded `word` at which another word may start. All satisfy [`can_be_inner_word`].
+pub(crate) fn list_inner_words(word: &str) -> impl Iterator<Item = &str> {
+    let has_inner_words = !word.is_ascii() || (word.len() <= MAX_CODE_BYTES && has_digit(word));
+    let offsets = has_inner_words.then(|| word.char_indices().skip(1)).into_iter().flatten();
+    let splits = offsets.map(|(offset, _)| word.split_at(offset));
+    splits.filter(|(prefix, suffix)| is_word_boundary(prefix, suffix)).map(|(_, suffix)| suffix)
+}
+
+/// Returns whether a title can have the typed `word` inside one of its words.
+pub(crate) fn can_be_inner_word(word: &str) -> bool {
+    let starts_attached_word = |first| starts_syllable(first) || matches!(first, '\u{5D0}'..='\u{6D3}');
+    word.chars().nth(1).is_some() && (has_digit(word) || word.starts_with(starts_attached_word))
+}
+
+/// Returns whether the typed `word` starts inside `other`.
+pub(crate) fn has_inner_word(other: &str, word: &str) -> bool {
+    can_be_inner_word(word) && list_inner_words(other).any(|suffix| suffix.starts_with(word))
+}
+
+/// Returns `word` without the Arabic article and what precedes it, if it has one.
+pub(crate) fn strip_article(word: &str) -> Option<&str> {
+    let mut articles = ARABIC_PREFIXES.iter().filter(|prefix| prefix.chars().count() > 1);
+    articles.find_map(|article| word.strip_prefix(article)).filter(|remainder| can_be_inner_word(remainder))
+}
+
+fn is_word_boundary(prefix: &str, suffix: &str) -> bool {
+    let is_digit = |character: char| character.is_ascii_digit();
+    if !can_be_inner_word(suffix) {
+        false
+    } else if suffix.starts_with(starts_syllable) {
+        // Thai and Lao write these vowels before their consonant.
+        !prefix.ends_with(|last| matches!(last, '\u{E40}'..='\u{E44}' | '\u{EC0}'..='\u{EC4}'))
+    } else if suffix.starts_with(|first: char| first.is_ascii()) {
+        suffix.len() <= MAX_CODE_BYTES && !(prefix.ends_with(is_digit) && suffix.starts_with(is_digit))
+    } else {
+        ARABIC_PREFIXES.contains(&prefix)
+            || (prefix.chars().count() <= 3 && prefix.trim_start_matches(HEBREW_PREFIX_LETTERS).is_empty())
+    }
+}
+
+/// Consonants and leading vowels of Thai, Lao, Burmese and Khmer, and the initials of decomposed Hangul.
+fn starts_syllable(character: char) -> bool {
+    matches!(
+        character,
+        '\u{E01}'..='\u{E2E}'
+            | '\u{E40}'..='\u{E44}'
+            | '\u{E81}'..='\u{EAE}'
+            | '\u{EC0}'..='\u{EC4}'
+            | '\u{1000}'..='\u{102A}'
+            | '\u{1780}'..='\u{17B3}'
+            | '\u{1100}'..='\u{1112}'
+    )
+}
+
+fn has_digit(word: &str) -> bool {
+    word.bytes().any(|byte| byte.is_ascii_digit())
+}

@@ -1,0 +1,68 @@
+//! An index of revision 0, as release df4192e built it from the titles in the file.
+
+mod common;
+
+use common::{MemoryIndex, create_titled_records};
+use serde::Deserialize;
+use tpir_search::{Indexer, STATISTICS_KEY, Vocabulary};
+use tpir_table::Record;
+
+#[derive(Deserialize)]
+struct StoredIndex {
+    titles: Vec<String>,
+    public_page: Vec<u8>,
+    values: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+fn load_revision_0() -> (Vec<Record>, MemoryIndex) {
+    let StoredIndex { titles, public_page, values } =
+        postcard::from_bytes(include_bytes!("data/revision_0.postcard")).unwrap();
+    let indexer = Indexer::new(Vocabulary::decode(&public_page).unwrap());
+    let records = create_titled_records(&Vec::from_iter(titles.iter().map(String::as_str)));
+    (records, MemoryIndex { public_page, indexer, values: values.into_iter().collect() })
+}
+
+#[test]
+fn older_index_is_searched_without_a_false_claim() {
+    let (records, index) = load_revision_0();
+    for record in &records {
+        assert_eq!(index.run_search(record.title.as_ref().unwrap()).hits[0].key, record.key);
+    }
+    assert_eq!(index.run_search("type ii diabetes").hits[0].title, "Type 2 diabetes");
+    assert!(index.run_search("blood").is_exhaustive);
+    for term in ["سكري", "เบาหวาน", "천식", "a1c"] {
+        assert!(!index.run_search(term).is_exhaustive, "{term}");
+    }
+}
+
+#[test]
+fn older_index_accepts_edits_and_asks_for_a_rebuild() {
+    let (records, mut index) = load_revision_0();
+    assert!(index.needs_rebuild() && !MemoryIndex::build(&records).needs_rebuild());
+    index.delete_records(&records);
+    assert!(index.needs_rebuild());
+    assert!(index.values.keys().eq([&STATISTICS_KEY]));
+}
+
+#[test]
+fn older_reader_finds_all_of_its_postings_in_a_new_index() {
+    let (records, old_index) = load_revision_0();
+    let new_index = MemoryIndex::build(&records);
+    let old_reader = MemoryIndex { values: new_index.values, ..load_revision_0().1 };
+    for (key, value) in old_index.values.iter().filter(|(key, _)| **key != STATISTICS_KEY) {
+        // The second byte is the number of postings.
+        assert!(old_reader.values[key][1] >= value[1]);
+    }
+    for record in &records {
+        assert_eq!(old_reader.run_search(record.title.as_ref().unwrap()).hits[0].key, record.key);
+    }
+}
+
+#[test]
+fn older_publisher_rebuilds_a_new_index_after_one_change() {
+    let index = MemoryIndex::build(&load_revision_0().0);
+    // It reads three counts, and rebuilds once the second is at least 32 and half of the first.
+    let (built_record_count, change_count, _): (u64, u64, u64) =
+        postcard::from_bytes(&index.values[&STATISTICS_KEY[..]]).unwrap();
+    assert!(change_count + 1 >= 32.max(built_record_count / 2));
+}
