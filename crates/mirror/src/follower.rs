@@ -13,7 +13,7 @@ use tpir_net::HttpClient;
 use tpir_node::{Node, PeerIdentity};
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 use tpir_replication::{
-    DraftFollower, Evidence, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking,
+    DraftFollower, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking, store_acknowledgment,
 };
 
 use crate::metrics::Metrics;
@@ -130,10 +130,9 @@ impl Follower {
         }
         let context = replica.create_claim_context(self.source);
         let needs_status = context.is_some();
-        let reply = self.client.poll_head(replica.store.get_position(), needs_status).await;
-        if let Some(context) = context {
-            record_reply(&replica, &self.client, context, reply.as_ref().ok()).await?;
-        }
+        let store = &replica.store;
+        let reply = self.client.poll_head(store.get_position(), store.get_acknowledged_version(), needs_status).await;
+        record_reply(&replica, context, reply.as_ref().ok()).await?;
         let reply = reply?;
         replica.record_source_reply();
         if self.source.is_publisher() {
@@ -148,25 +147,11 @@ impl Follower {
             }
             return Ok(());
         };
-        // On a slow link, the pull can make every later request time out. So the evidence must precede it.
-        if context.is_some_and(|context| !context.is_counted) {
-            if replica.create_claim_context(self.source).is_some_and(|context| context.is_counted) {
-                return Ok(());
-            }
-            if let Ok(evidence) = self.client.fetch_evidence(&replica.store).await {
-                replica.record_signed_version(evidence.get_newest_version());
-            }
-        }
         let (source, client) = (self.source, self.client.clone());
-        let result = tokio::select! {
+        tokio::select! {
             result = self.advance_towards(position.version) => result,
             Err(error) = poll_claims(&replica, &client, source), if needs_status && !source.is_publisher() => Err(error),
-        };
-        // A publisher's offer is true, so it stands for as long as the publisher replies.
-        if let Some(context) = context.filter(|_| result.is_err() && !self.source.is_publisher()) {
-            replica.record_failure(context);
         }
-        result
     }
 
     async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {
@@ -267,27 +252,22 @@ impl Follower {
     }
 }
 
-/// Passes the outcome of a head request to the catch-up rules, with the source's evidence if they need it.
+/// Stores the acknowledgment in `reply`, and passes the outcome of the head request to the catch-up rules.
 async fn record_reply(
     replica: &Arc<Replica>,
-    client: &SourceClient,
-    context: ClaimContext,
+    context: Option<ClaimContext>,
     reply: Option<&HeadReply>,
 ) -> Result<(), PullError> {
-    let replica = replica.clone();
-    let mut signed_version = None;
-    if let Some(reply) = reply {
-        if context.needs_evidence && context.source.is_publisher() {
-            let evidence = client.fetch_evidence(&replica.store).await.unwrap_or_default();
-            // A publisher's claim needs no proof.
-            signed_version = Some(evidence.get_newest_version().max(reply.position.map_or(0, |head| head.version)));
-        } else if context.needs_evidence {
-            signed_version = client.fetch_evidence(&replica.store).await.ok().map(Evidence::get_newest_version);
-        }
-        replica.record_claim(context, reply, signed_version);
+    if let Some(reply) = reply
+        && !store_acknowledgment(&replica.store, reply).await
+    {
+        // The source replies at once for as long as its acknowledgment is newer.
+        sleep(RETRY_DELAY).await;
     }
-    if reply.is_none() || (context.needs_evidence && signed_version.is_none()) {
-        replica.record_failure(context);
+    let (Some(context), replica) = (context, replica.clone()) else { return Ok(()) };
+    match reply {
+        Some(reply) => replica.record_claim(context, reply),
+        None => replica.record_failure(context),
     }
     Ok(run_blocking(move || replica.check_catch_up()).await?)
 }
@@ -297,7 +277,7 @@ async fn poll_claims(replica: &Arc<Replica>, client: &SourceClient, source: Sour
     loop {
         sleep(CLAIM_POLL_INTERVAL).await;
         let Some(context) = replica.create_claim_context(source) else { return Ok(()) };
-        record_reply(replica, client, context, client.get_head().await.ok().as_ref()).await?;
+        record_reply(replica, Some(context), client.get_head().await.ok().as_ref()).await?;
     }
 }
 

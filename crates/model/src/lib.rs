@@ -6,6 +6,7 @@
 
 mod checker;
 mod lease;
+mod lease_withdrawal;
 mod relayout;
 mod replication;
 mod vote_floor;

@@ -5,7 +5,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tpir_table::{Hash, Manifest, MatrixMetadata, PerMatrix, RequestRecord, SignedManifest, VerifiedManifest};
+use tpir_table::{
+    Acknowledgment, Hash, Manifest, MatrixMetadata, PerMatrix, RequestRecord, SignedManifest, VerifiedManifest,
+};
 
 /// `POST` [`HeadRequest`], answered with [`HeadReply`].
 pub const HEAD_PATH: &str = "/v1/replication/head";
@@ -21,6 +23,11 @@ pub const DRAFT_PATH: &str = "/v1/replication/draft";
 pub const EVIDENCE_PATH: &str = "/v1/replication/evidence";
 /// `POST` [`RecoveryRequest`] from the owner to a publisher, answered with an optional [`StalledRecovery`].
 pub const RECOVERY_PATH: &str = "/v1/replication/recovery";
+
+/// Carries [`HeadRequest::acknowledged_version`] in decimal.
+pub const ACKNOWLEDGED_VERSION_HEADER: &str = "tpir-acknowledged-version";
+/// Carries [`HeadReply::acknowledgment`], encoded like a message, in hexadecimal.
+pub const ACKNOWLEDGMENT_HEADER: &str = "tpir-acknowledgment";
 
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
 pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
@@ -47,7 +54,8 @@ impl From<&VerifiedManifest> for Position {
     }
 }
 
-/// The source replies when its head is newer than `position`, or after `wait_ms`.
+/// The source replies when its head is newer than `position`, its acknowledgment is newer than
+/// `acknowledged_version`, or after `wait_ms`.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct HeadRequest {
     /// The sender's newest fsynced version. With a recent `token`, it is the sending operator's receipt.
@@ -57,6 +65,9 @@ pub struct HeadRequest {
     pub wait_ms: u32,
     /// Confirming leadership costs a publisher a round trip, so it happens only on request.
     pub needs_status: bool,
+    /// The version of the sender's newest fsynced acknowledgment, or 0. `None` from a node that stores none.
+    #[serde(skip)]
+    pub acknowledged_version: Option<u64>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -69,13 +80,17 @@ pub struct HeadReply {
     pub draft_order: Option<DraftOrder>,
     /// A reading of the source's clock, which bounds the age of the next receipt.
     pub token: u64,
+    /// The source's newest one. Unverified.
+    #[serde(skip)]
+    pub acknowledgment: Option<Acknowledgment>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceStatus {
     /// The source leads the publisher group, and its head includes every acknowledged version.
     pub is_confirmed_leader: bool,
-    /// The source is a mirror that has caught up since its disk was last empty, damaged or found to be old.
+    /// The source has caught up since its disk was last empty, damaged, copied or found to be old. For a publisher,
+    /// this refers only to its high-water mark.
     pub is_disk_intact: bool,
     /// The draft that the source holds. A mirror names it only once its scan servers have loaded it.
     pub ready_draft_hash: Option<Hash>,

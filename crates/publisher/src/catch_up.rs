@@ -6,8 +6,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 use tpir_node::Node;
-use tpir_replication::SourceClient;
-use tpir_store::Position;
+use tpir_replication::{HeadReply, SourceClient, run_blocking, store_acknowledgment};
+use tpir_store::{Position, Store};
 
 use crate::local_table::LocalTable;
 
@@ -77,6 +77,17 @@ impl Sources {
             tracing::warn!(source = source.address(), error = format!("{error:#}"), "cannot copy the table");
         }
         self.table.preload_planners();
+    }
+}
+
+/// Stores a confirmed leader's acknowledgment. Completes the high-water mark if the leader's own is complete and `store`
+/// has reached its head. A failed write stops the replica through [`Store::wait_for_failure`].
+pub async fn record_leader_reply(store: &Store, reply: &HeadReply) {
+    store_acknowledgment(store, reply).await;
+    let has_reached = |head: Position| store.get_position().is_some_and(|own| own.version >= head.version);
+    if reply.status.is_disk_intact && reply.position.is_some_and(has_reached) {
+        let store = store.clone();
+        let _ = run_blocking(move || store.complete_high_water_mark()).await;
     }
 }
 

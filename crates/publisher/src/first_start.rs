@@ -51,7 +51,10 @@ pub async fn publish_table(replica: &Replica) -> Result<()> {
     let is_new = is_marker_original(&marker_path);
     if let Some(genesis) = find_unpublished_genesis(&store) {
         match find_other_version(replica, genesis).await {
-            None if is_new => run_blocking(move || store.record_high_water_mark()).await?,
+            None if is_new => {
+                run_blocking(move || store.complete_high_water_mark().and_then(|()| store.record_high_water_mark()))
+                    .await?
+            }
             Some((holder, Position { version, .. })) if is_new || version == GENESIS_VERSION => bail!(
                 "`tpir table create` wrote a new table to {}, but the deployment already has one: {holder} holds \
                  version {version} of it. Nothing was published. To join that table, empty the directory and run \

@@ -59,7 +59,9 @@ impl Replica {
         let (source_leadership, store) = (leadership.clone(), table.store.clone());
         let source = Source::new(table.store.clone(), move || {
             let (status, draft) = (source_leadership.clone().get_source_status(), store.get_draft());
-            async move { SourceStatus { ready_draft_hash: draft.map(|draft| draft.get_hash()), ..status.await } }
+            let (ready_draft_hash, is_disk_intact) =
+                (draft.map(|draft| draft.get_hash()), store.is_high_water_mark_complete());
+            async move { SourceStatus { ready_draft_hash, is_disk_intact, ..status.await } }
         });
         Ok(Self {
             config,
@@ -78,7 +80,7 @@ impl Replica {
 
     /// Completes when `version` is acknowledged.
     pub async fn wait_for_receipts(&self, version: u64) {
-        self.source.wait_for_receipts(version, self.config.edits.ack_quorum).await;
+        self.source.wait_for_acknowledgment(version, self.config.edits.ack_quorum).await;
     }
 
     /// Returns whether a relayout may start without the owner's request, and every operator could take part.

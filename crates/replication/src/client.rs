@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::http::Request;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
-use tpir_net::{FrameStream, HttpClient, NetError};
+use tpir_net::{FrameStream, HttpClient, NetError, read_body};
 use tpir_protocol::replication::{
-    DRAFT_PATH, DraftRequest, EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest,
-    MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DRAFT_PATH, DraftRequest, EVIDENCE_PATH, EncodedVersion,
+    EvidenceReply, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH,
+    VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{DecodeError, decode, encode};
 use tpir_store::{SnapshotImport, StagedTable, Store, StoreError};
@@ -105,30 +107,40 @@ impl SourceClient {
         self.send_head_request(HeadRequest { needs_status: true, ..HeadRequest::default() }).await
     }
 
-    /// Asks for the source's signed manifests, and verifies that they belong to the table of `store`.
+    /// Asks for the source's signed manifests, and returns those that belong to the table of `store`.
     pub async fn fetch_evidence(&self, store: &Store) -> Result<Evidence, PullError> {
         let body =
             timeout(HEAD_TIMEOUT, self.http.post(EVIDENCE_PATH, Bytes::new(), MAX_EVIDENCE_REPLY_BYTES)).await??;
         let EvidenceReply { head, high_water_mark } = decode(&body)?;
-        let verify_manifest = |manifest: Option<_>| {
-            manifest
-                .map(|manifest| store.get_verifier().verify(&manifest).map(|manifest| Position::from(&manifest)))
-                .transpose()
-        };
-        Ok(Evidence { head: verify_manifest(head)?, high_water_mark: verify_manifest(high_water_mark)? })
+        // An honest node that lags may hold a manifest whose key has been retired since.
+        let verify_manifest =
+            |manifest: Option<_>| Some(Position::from(&store.get_verifier().verify(&manifest?).ok()?));
+        Ok(Evidence { head: verify_manifest(head), high_water_mark: verify_manifest(high_water_mark) })
     }
 
-    /// Asks for the head and the evidence at once. A request that fails leaves its part empty.
+    /// Asks for the head and the evidence at once, and stores the source's acknowledgment. A request that fails leaves
+    /// its part empty.
     pub async fn fetch_report(&self, store: &Store) -> (Option<HeadReply>, Evidence) {
-        let (reply, evidence) = tokio::join!(self.get_head(), self.fetch_evidence(store));
-        (reply.ok(), evidence.unwrap_or_default())
+        let fetch_head = async {
+            let reply = self.get_head().await.ok()?;
+            store_acknowledgment(store, &reply).await;
+            Some(reply)
+        };
+        let (reply, evidence) = tokio::join!(fetch_head, self.fetch_evidence(store));
+        (reply, evidence.unwrap_or_default())
     }
 
-    /// Sends a receipt for `position`, which must be fsynced. Unless `needs_status`, waits briefly for a newer head.
-    pub async fn poll_head(&self, position: Option<Position>, needs_status: bool) -> Result<HeadReply, PullError> {
+    /// Sends a receipt for `position` and the acknowledgment of `acknowledged_version`, which must both be fsynced.
+    /// Unless `needs_status`, waits briefly for a newer one of either.
+    pub async fn poll_head(
+        &self,
+        position: Option<Position>,
+        acknowledged_version: u64,
+        needs_status: bool,
+    ) -> Result<HeadReply, PullError> {
         let wait_ms = if needs_status { 0 } else { MAX_HEAD_WAIT.as_millis() as u32 };
-        let token = *self.token.lock();
-        self.send_head_request(HeadRequest { position, token, wait_ms, needs_status }).await
+        let (token, acknowledged_version) = (*self.token.lock(), Some(acknowledged_version));
+        self.send_head_request(HeadRequest { position, token, wait_ms, needs_status, acknowledged_version }).await
     }
 
     /// Copies versions, or a snapshot if need be, until the source has nothing newer than `store`.
@@ -190,12 +202,33 @@ impl SourceClient {
     }
 
     async fn send_head_request(&self, request: HeadRequest) -> Result<HeadReply, PullError> {
-        let body =
-            timeout(HEAD_TIMEOUT, self.http.post(HEAD_PATH, encode(&request).into(), MAX_HEAD_REPLY_BYTES)).await??;
-        let reply: HeadReply = decode(&body)?;
+        let mut builder = Request::post(HEAD_PATH);
+        if let Some(version) = request.acknowledged_version {
+            builder = builder.header(ACKNOWLEDGED_VERSION_HEADER, version);
+        }
+        let exchange = async {
+            let (head, body) = self.http.send(builder.body(encode(&request).into())?).await?.into_parts();
+            let body = read_body(body, MAX_HEAD_REPLY_BYTES).await?;
+            if !head.status.is_success() {
+                return Err(NetError::Status { status: head.status, message: String::from_utf8_lossy(&body).into() });
+            }
+            Ok((head.headers, body))
+        };
+        let (headers, body) = timeout(HEAD_TIMEOUT, exchange).await??;
+        let acknowledgment =
+            headers.get(ACKNOWLEDGMENT_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
+        let reply = HeadReply { acknowledgment, ..decode(&body)? };
         *self.token.lock() = Some(reply.token);
         Ok(reply)
     }
+}
+
+/// Durably stores the acknowledgment in `reply` if it is newer than that of `store`. Returns false if it is newer but
+/// does not verify, as happens between honest nodes with different root documents, or if the store has failed.
+pub async fn store_acknowledgment(store: &Store, reply: &HeadReply) -> bool {
+    let newer = reply.acknowledgment.filter(|acknowledgment| acknowledgment.version > store.get_acknowledged_version());
+    let (Some(acknowledgment), store) = (newer, store.clone()) else { return true };
+    run_blocking(move || store.record_acknowledgment(acknowledgment)).await.is_ok()
 }
 
 /// A reply that is not verified yet.

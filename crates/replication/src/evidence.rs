@@ -1,7 +1,6 @@
 //! What a signed manifest proves, whoever shows it. No I/O.
 
 use tpir_store::Store;
-use tpir_table::EPOCH_GAP;
 
 use crate::Position;
 
@@ -28,12 +27,6 @@ impl Evidence {
     pub fn get_newest_version(self) -> u64 {
         self.list_positions().map(|position| position.version).max().unwrap_or(0)
     }
-}
-
-/// A leader signs at most [`EPOCH_GAP`] beyond a version that has a quorum of receipts. So if `signed_version` exists,
-/// honest mirrors have held the returned version or a higher one, and waiting for it gives a liar no veto.
-pub(crate) fn compute_min_acknowledged_version(signed_version: u64) -> u64 {
-    signed_version.saturating_sub(EPOCH_GAP)
 }
 
 /// Returns whether `claim` is `head` itself or has a lower version.

@@ -3,7 +3,7 @@
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 
 use crate::Position;
-use crate::evidence::{compute_min_acknowledged_version, is_reached};
+use crate::evidence::is_reached;
 
 /// What a mirror has learned about the newest acknowledged version since it started.
 ///
@@ -14,30 +14,26 @@ pub struct HeadClaims {
     leader: Option<Position>,
     intact_mirrors: [Option<Position>; OPERATOR_COUNT],
     /// By source index, over all publishers and other mirrors.
-    offers: Vec<Offer>,
+    sources: Vec<SourceState>,
     /// The newest version that this mirror is known to have held.
     held_version: u64,
-    /// A version at least this high has provably had a quorum of receipts.
+    /// The newest version whose signed acknowledgment counts. It never expires.
     acknowledged_version: u64,
 }
 
-/// Whether the mirror still waits for a source.
+/// Whether a source has had its one opportunity to show an acknowledgment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Offer {
+enum SourceState {
     /// The source has neither replied nor timed out.
     Pending,
-    /// The source can deliver this version, which exists but may never have been acknowledged.
-    Version(u64),
-    /// The source is ignored until it replies.
     Unreachable,
-    /// The source is another mirror and has failed to deliver. It cannot offer again, since it may be lying.
-    Dismissed,
+    Replied,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CatchUpStatus {
     Behind,
-    /// The mirror has reached five intact mirrors and every offer. A source that becomes reachable can disprove this.
+    /// The mirror has reached five intact mirrors and every acknowledgment. A source that becomes reachable can disprove this.
     Provisional,
     /// The mirror has reached a confirmed leader.
     Confirmed,
@@ -45,8 +41,8 @@ pub enum CatchUpStatus {
 
 impl HeadClaims {
     pub fn new(source_count: usize) -> Self {
-        let (leader, intact_mirrors, offers) = (None, Default::default(), vec![Offer::Pending; source_count]);
-        Self { leader, intact_mirrors, offers, held_version: 0, acknowledged_version: 0 }
+        let (leader, intact_mirrors, sources) = (None, Default::default(), vec![SourceState::Pending; source_count]);
+        Self { leader, intact_mirrors, sources, held_version: 0, acknowledged_version: 0 }
     }
 
     pub fn record_confirmed_leader(&mut self, position: Position) {
@@ -63,37 +59,31 @@ impl HeadClaims {
         self.held_version = self.held_version.max(version);
     }
 
-    /// Returns whether the source may make a new offer, for which it must show a signed manifest.
-    pub fn needs_evidence(&self, source_index: usize) -> bool {
-        matches!(self.offers[source_index], Offer::Pending | Offer::Unreachable)
+    /// `version` is that of a verified acknowledgment.
+    pub fn record_acknowledged_version(&mut self, version: u64) {
+        self.acknowledged_version = self.acknowledged_version.max(version);
     }
 
-    /// Records that the source has proved `signed_version` to exist, and claims `head_version`.
-    pub fn record_offer(&mut self, source_index: usize, signed_version: u64, head_version: u64) {
-        if self.needs_evidence(source_index) {
-            self.offers[source_index] = Offer::Version(signed_version.min(head_version));
-            self.record_signed_version(signed_version);
+    /// Records a reply that has shown an acknowledgment of `acknowledged_version`, unless a reply has counted before.
+    /// `is_counted` means that the request was sent after this mirror's lost receipts had expired.
+    pub fn record_reply(&mut self, source_index: usize, acknowledged_version: u64, is_counted: bool) {
+        if self.sources[source_index] != SourceState::Replied {
+            self.record_acknowledged_version(acknowledged_version);
+        }
+        if is_counted {
+            self.sources[source_index] = SourceState::Replied;
         }
     }
 
-    /// Records that `signed_version` exists. Unlike a claim, that proof holds whenever it was obtained.
-    pub fn record_signed_version(&mut self, signed_version: u64) {
-        self.acknowledged_version = self.acknowledged_version.max(compute_min_acknowledged_version(signed_version));
-    }
-
-    /// Limits the source's offer to `head_version`, which it claims now. The mirror requests nothing above that.
-    pub fn limit_offer(&mut self, source_index: usize, head_version: u64) {
-        if let Offer::Version(version) = &mut self.offers[source_index] {
-            *version = head_version.min(*version);
+    /// Stops waiting for the source. Its first reply still counts.
+    pub fn record_timeout(&mut self, source_index: usize) {
+        if self.sources[source_index] == SourceState::Pending {
+            self.sources[source_index] = SourceState::Unreachable;
         }
     }
 
-    /// Stops waiting for a source that has timed out.
-    pub fn record_timeout(&mut self, source_index: usize, is_trusted: bool) {
-        self.offers[source_index] = match self.offers[source_index] {
-            Offer::Version(_) | Offer::Dismissed if !is_trusted => Offer::Dismissed,
-            _ => Offer::Unreachable,
-        };
+    pub fn get_acknowledged_version(&self) -> u64 {
+        self.acknowledged_version
     }
 
     /// Returns whether `head_version` is below a version for which this mirror may have sent a receipt.
@@ -101,25 +91,15 @@ impl HeadClaims {
         head_version < self.held_version
     }
 
-    /// Returns whether `head_version` is too old whatever the sources claim or withhold.
-    pub fn is_provably_stale(&self, head_version: u64) -> bool {
-        self.is_rolled_back(head_version) || head_version < self.acknowledged_version
-    }
-
     pub fn get_status(&self, head: Position, is_disk_intact: bool) -> CatchUpStatus {
         let is_claim_reached = |claim: &Option<Position>| claim.is_some_and(|claim| is_reached(claim, head));
         let intact_count =
             self.intact_mirrors.iter().filter(|claim| is_claim_reached(claim)).count() + usize::from(is_disk_intact);
-        let is_offer_open = |offer: &Offer| match *offer {
-            Offer::Pending => true,
-            Offer::Version(version) => version > head.version,
-            Offer::Unreachable | Offer::Dismissed => false,
-        };
-        if self.is_provably_stale(head.version) {
+        if self.is_rolled_back(head.version) || head.version < self.acknowledged_version {
             CatchUpStatus::Behind
         } else if is_claim_reached(&self.leader) {
             CatchUpStatus::Confirmed
-        } else if intact_count >= QUORUM_SIZE && !self.offers.iter().any(is_offer_open) {
+        } else if intact_count >= QUORUM_SIZE && !self.sources.contains(&SourceState::Pending) {
             CatchUpStatus::Provisional
         } else {
             CatchUpStatus::Behind
@@ -136,7 +116,6 @@ fn keep_lowest(claim: &mut Option<Position>, position: Position) {
 #[cfg(test)]
 mod tests {
     use CatchUpStatus::*;
-    use tpir_table::EPOCH_GAP;
 
     use super::*;
 
@@ -147,7 +126,7 @@ mod tests {
     /// Returns claims of intact mirrors at `versions`, with one further source that has timed out.
     fn create_claims(versions: &[u64]) -> HeadClaims {
         let mut claims = HeadClaims::new(1);
-        claims.record_timeout(0, false);
+        claims.record_timeout(0);
         for (operator, &version) in std::iter::zip(OperatorId::all(), versions) {
             claims.record_intact_mirror(operator, create_position(version));
         }
@@ -186,25 +165,22 @@ mod tests {
     }
 
     #[test]
-    fn mirror_that_withholds_an_offer_delays_catch_up_once_and_a_publisher_each_time() {
-        for (is_trusted, expected_status) in [(false, Provisional), (true, Behind)] {
-            let (mut claims, head) = (create_claims(&[5; 4]), create_position(5));
-            claims.record_offer(0, 5 + EPOCH_GAP, u64::MAX);
-            assert_eq!(claims.get_status(head, true), Behind);
-            claims.record_timeout(0, is_trusted);
-            assert_eq!(claims.get_status(head, true), Provisional);
-            claims.record_offer(0, 6, 6);
-            assert_eq!(claims.get_status(head, true), expected_status);
+    fn acknowledgments_count_up_to_the_first_counted_reply_of_a_source() {
+        let mut claims = create_claims(&[5; 4]);
+        for (version, is_counted, expected_version) in [(6, false, 6), (7, true, 7), (8, true, 7)] {
+            claims.record_reply(0, version, is_counted);
+            claims.record_timeout(0);
+            assert_eq!(claims.get_acknowledged_version(), expected_version);
         }
+        assert_eq!([6, 7].map(|version| claims.get_status(create_position(version), true)), [Behind, Provisional]);
     }
 
     #[test]
-    fn proof_of_an_acknowledgment_and_a_held_version_outlast_their_source() {
-        let (mut proved, mut held) = (create_claims(&[5; 6]), create_claims(&[5; 6]));
-        proved.record_offer(0, 6 + EPOCH_GAP, 0);
+    fn acknowledgment_and_held_version_outrank_a_leader() {
+        let (mut acknowledged, mut held) = (create_claims(&[5; 6]), create_claims(&[5; 6]));
+        acknowledged.record_reply(0, 6, true);
         held.record_held_version(6);
-        for mut claims in [proved, held] {
-            claims.record_timeout(0, false);
+        for mut claims in [acknowledged, held] {
             claims.record_confirmed_leader(create_position(5));
             assert_eq!([5, 6].map(|version| claims.get_status(create_position(version), true)), [Behind, Confirmed]);
         }

@@ -6,15 +6,17 @@ mod draft_readiness;
 mod evidence;
 mod head_claims;
 pub mod http;
+mod lease_withdrawal;
 mod mirror_tally;
 mod receipts;
 mod source;
 
-pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance};
+pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance, store_acknowledgment};
 pub use draft_follower::DraftFollower;
 pub use draft_readiness::DraftReadiness;
 pub use evidence::Evidence;
 pub use head_claims::{CatchUpStatus, HeadClaims};
+pub use lease_withdrawal::LeaseWithdrawal;
 pub use mirror_tally::{MirrorTally, PublisherHistory};
 pub use receipts::RECEIPT_LIFETIME;
 pub use source::Source;

@@ -3,13 +3,13 @@
 use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_table::GENESIS_VERSION;
 
-use crate::evidence::{compute_min_acknowledged_version, is_reached};
+use crate::evidence::is_reached;
 use crate::{Evidence, HeadReply, Position};
 
 /// What the publishers' own disks show about the leader's head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PublisherHistory {
-    /// The head is the Raft group's newest version, and a replica's high-water mark confirms that.
+    /// The head is the Raft group's newest version, and a replica's complete high-water mark confirms that.
     Complete,
     /// The head is the Raft group's newest version, but every disk may be a backup.
     Unverified,
@@ -25,6 +25,7 @@ pub struct MirrorTally {
     committed_position: Option<Position>,
     is_head_a_high_water_mark: bool,
     newest_signed_version: u64,
+    acknowledged_version: u64,
     /// The indices of the mirrors that hold nothing that the leader lacks.
     agreeing_indices: Vec<usize>,
     /// The agreeing mirrors with an intact disk.
@@ -42,6 +43,7 @@ impl MirrorTally {
             committed_position,
             is_head_a_high_water_mark: false,
             newest_signed_version: newest_signed_version.max(head.version),
+            acknowledged_version: 0,
             agreeing_indices: Vec::new(),
             intact_count: 0,
             rolled_back_count: 0,
@@ -50,9 +52,15 @@ impl MirrorTally {
     }
 
     /// Adds a publisher replica, which may be the leader itself.
-    pub fn add_replica(&mut self, evidence: Evidence) {
-        self.is_head_a_high_water_mark |= evidence.high_water_mark == Some(self.head);
+    pub fn add_replica(&mut self, evidence: Evidence, is_mark_complete: bool) {
+        self.is_head_a_high_water_mark |= is_mark_complete && evidence.high_water_mark == Some(self.head);
         self.newest_signed_version = self.newest_signed_version.max(evidence.get_newest_version());
+    }
+
+    /// `version` is that of a verified acknowledgment.
+    pub fn record_acknowledged_version(&mut self, version: u64) {
+        self.acknowledged_version = self.acknowledged_version.max(version);
+        self.newest_signed_version = self.newest_signed_version.max(version);
     }
 
     pub fn add_mirror(&mut self, mirror_index: usize, reply: &HeadReply, evidence: Evidence) {
@@ -121,7 +129,6 @@ impl MirrorTally {
 
     /// Five receipts include three from honest mirrors.
     fn may_have_lost_every_copy(&self) -> bool {
-        self.rolled_back_count > OPERATOR_COUNT - QUORUM_SIZE
-            || compute_min_acknowledged_version(self.newest_signed_version) > self.head.version
+        self.rolled_back_count > OPERATOR_COUNT - QUORUM_SIZE || self.acknowledged_version > self.head.version
     }
 }

@@ -35,6 +35,8 @@ impl TokenClock {
 #[derive(Clone, Copy)]
 pub(crate) struct Receipt {
     pub position: Position,
+    /// See [`tpir_protocol::replication::HeadRequest::acknowledged_version`].
+    pub acknowledged_version: Option<u64>,
     pub expires_at: Instant,
     /// Whether the source's log contained `position` on arrival. Otherwise the source may merely have been behind.
     pub is_in_log: bool,
@@ -52,11 +54,11 @@ impl Receipts {
         }
     }
 
-    /// Returns the version of each operator's receipt, if it is unexpired and on the chain that ends in `head`.
-    pub fn get_versions(&self, head: Option<Position>, now: Instant) -> [Option<u64>; OPERATOR_COUNT] {
+    /// Returns each operator's receipt, if it is unexpired and on the chain that ends in `head`.
+    pub fn list_valid(&self, head: Option<Position>, now: Instant) -> [Option<Receipt>; OPERATOR_COUNT] {
         let is_valid =
             |receipt: &Receipt| now < receipt.expires_at && (receipt.is_in_log || Some(receipt.position) == head);
-        self.0.map(|receipt| receipt.filter(is_valid).map(|receipt| receipt.position.version))
+        self.0.map(|receipt| receipt.filter(is_valid))
     }
 }
 
@@ -68,11 +70,12 @@ mod tests {
     fn receipt_counts_only_until_it_expires_and_only_for_a_known_hash() {
         let (now, position) = (Instant::now(), Position { version: 7, manifest_hash: [1; 32] });
         let mut receipts = Receipts::default();
-        let receipt = Receipt { position, expires_at: now + RECEIPT_LIFETIME, is_in_log: false };
+        let receipt =
+            Receipt { position, acknowledged_version: None, expires_at: now + RECEIPT_LIFETIME, is_in_log: false };
         receipts.insert(OperatorId::new(1).unwrap(), receipt);
-        assert_eq!(receipts.get_versions(Some(position), now)[0], Some(7));
-        assert_eq!(receipts.get_versions(Some(position), receipt.expires_at)[0], None);
-        assert_eq!(receipts.get_versions(Some(Position { manifest_hash: [2; 32], ..position }), now)[0], None);
+        assert_eq!(receipts.list_valid(Some(position), now)[0].unwrap().position, position);
+        assert!(receipts.list_valid(Some(position), receipt.expires_at)[0].is_none());
+        assert!(receipts.list_valid(Some(Position { manifest_hash: [2; 32], ..position }), now)[0].is_none());
     }
 
     #[test]

@@ -1,11 +1,14 @@
 //! The routes from which other nodes pull a store's table, and the receipts that their requests carry.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, State};
+use axum::http::HeaderMap;
+use axum::response::{AppendHeaders, IntoResponse};
 use axum::routing::post;
 use axum::{Extension, Router};
 use bytes::Bytes;
@@ -17,11 +20,12 @@ use tokio_util::sync::CancellationToken;
 use tpir_node::PeerIdentity;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::replication::{
-    DRAFT_PATH, DraftOrder, DraftRequest, EVIDENCE_PATH, EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH,
-    VERSIONS_PATH, VersionsRequest,
+    ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DRAFT_PATH, DraftOrder, DraftRequest, EVIDENCE_PATH,
+    EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{decode, encode};
 use tpir_store::{SnapshotExport, Store, StoreError, View};
+use tpir_table::{Acknowledgment, ManifestSigner};
 
 use crate::http::{MAX_REQUEST_BYTES, RouteError, create_table_body};
 use crate::receipts::{Receipt, Receipts, TokenClock};
@@ -89,13 +93,44 @@ impl Source {
 
     /// Returns the version of each operator's current receipt, in operator order.
     pub fn get_receipt_versions(&self) -> [Option<u64>; OPERATOR_COUNT] {
-        self.0.receipts.borrow().get_versions(self.0.store.get_position(), Instant::now())
+        self.list_receipts().map(|receipt| Some(receipt?.position.version))
     }
 
     /// Completes when `quorum` operators have current receipts for `version` of this store, or for a successor.
     pub async fn wait_for_receipts(&self, version: u64, quorum: usize) {
+        self.wait_for_quorum(quorum, |receipt| receipt.position.version >= version).await;
+    }
+
+    /// Like [`Self::wait_for_receipts`], but those operators must also have stored an acknowledgment that covers
+    /// `version`, if they store any. [`Self::sign_acknowledgments`] must be running.
+    pub async fn wait_for_acknowledgment(&self, version: u64, quorum: usize) {
+        let covers_version = |receipt: &Receipt| {
+            receipt.position.version >= version && receipt.acknowledged_version.is_none_or(|stored| stored >= version)
+        };
+        self.wait_for_quorum(quorum, covers_version).await;
+    }
+
+    /// Signs and stores an acknowledgment whenever a newer version has `quorum` receipts.
+    pub async fn sign_acknowledgments(&self, signer: &ManifestSigner, quorum: usize) -> Result<Infallible, StoreError> {
+        loop {
+            let store = self.0.store.clone();
+            let is_newer = |receipt: &Receipt| receipt.position.version > store.get_acknowledged_version();
+            let version = self.wait_for_quorum(quorum, is_newer).await;
+            let acknowledgment = Acknowledgment::sign(signer, store.get_verifier().get_root().table_id, version);
+            run_blocking(move || store.record_acknowledgment(acknowledgment)).await?;
+        }
+    }
+
+    /// Waits until `quorum` current receipts satisfy `is_counted`. Returns the highest version that `quorum` cover.
+    async fn wait_for_quorum(&self, quorum: usize, is_counted: impl Fn(&Receipt) -> bool) -> u64 {
         let (mut receipts, mut position) = (self.0.receipts.subscribe(), self.0.store.subscribe());
-        while self.get_receipt_versions().into_iter().filter(|&receipt| receipt >= Some(version)).count() < quorum {
+        loop {
+            let counted_receipts = self.list_receipts().into_iter().flatten().filter(&is_counted);
+            let mut versions = Vec::from_iter(counted_receipts.map(|receipt| receipt.position.version));
+            versions.sort_unstable();
+            if let Some(index) = versions.len().checked_sub(quorum) {
+                return versions[index];
+            }
             tokio::select! {
                 _ = receipts.changed() => {}
                 _ = position.changed() => {}
@@ -103,44 +138,70 @@ impl Source {
         }
     }
 
+    fn list_receipts(&self) -> [Option<Receipt>; OPERATOR_COUNT] {
+        self.0.receipts.borrow().list_valid(self.0.store.get_position(), Instant::now())
+    }
+
     fn authorize_peer(&self, identity: PeerIdentity) -> Result<&Peer, RouteError> {
         self.0.peers.get(&identity).ok_or(RouteError::Forbidden)
     }
 
-    async fn record_receipt(&self, operator: OperatorId, position: Position, expires_at: Instant) {
+    async fn record_receipt(&self, operator: OperatorId, request: &HeadRequest, expires_at: Instant) {
+        let &HeadRequest { position: Some(position), acknowledged_version, .. } = request else { return };
         let is_in_log = match self.0.store.get_view() {
             Ok(view) if view.get_position().version > position.version => {
                 run_blocking(move || view.contains_position(position)).await.unwrap_or(false)
             }
             view => view.is_ok_and(|view| view.get_position() == position),
         };
-        self.0.receipts.send_modify(|receipts| receipts.insert(operator, Receipt { position, expires_at, is_in_log }));
+        let receipt = Receipt { position, acknowledged_version, expires_at, is_in_log };
+        self.0.receipts.send_modify(|receipts| receipts.insert(operator, receipt));
     }
 }
 
 async fn serve_head(
     State(source): State<Source>,
     Extension(identity): Extension<PeerIdentity>,
+    headers: HeaderMap,
     body: Bytes,
-) -> Result<Vec<u8>, RouteError> {
+) -> Result<impl IntoResponse, RouteError> {
     source.authorize_peer(identity)?;
-    let request: HeadRequest = decode(&body)?;
+    let acknowledged_version = headers.get(ACKNOWLEDGED_VERSION_HEADER).map(|value| {
+        let version = value.to_str().ok().and_then(|text| text.parse().ok());
+        version.ok_or_else(|| RouteError::InvalidRequest(format!("{ACKNOWLEDGED_VERSION_HEADER} is no version number")))
+    });
+    let request = HeadRequest { acknowledged_version: acknowledged_version.transpose()?, ..decode(&body)? };
     let Shared { store, clock, get_status, .. } = &*source.0;
     if let Some(expires_at) = request.token.and_then(|token| clock.get_expiry(token)) {
-        if let (PeerIdentity::Operator(operator), Some(position)) = (identity, request.position) {
-            source.record_receipt(operator, position, expires_at).await;
+        if let PeerIdentity::Operator(operator) = identity {
+            source.record_receipt(operator, &request, expires_at).await;
         }
         // With an old token, the sender needs a new one at once to keep its receipt current.
         if Instant::now() + 2 * MAX_HEAD_WAIT < expires_at {
-            let get_version = |position: &Option<Position>| position.map(|position| position.version);
-            let is_newer = |head: &Option<Position>| get_version(head) > get_version(&request.position);
             let wait = Duration::from_millis(request.wait_ms.into()).min(MAX_HEAD_WAIT);
-            let _ = tokio::time::timeout(wait, store.subscribe().wait_for(is_newer)).await;
+            let _ = tokio::time::timeout(wait, wait_until_newer(store, &request)).await;
         }
     }
     let status = if request.needs_status { get_status().await } else { SourceStatus::default() };
     let draft_order = *source.0.draft_order.lock();
-    Ok(encode(&HeadReply { position: store.get_position(), status, draft_order, token: clock.issue_token() }))
+    let (position, acknowledgment) = (store.get_position(), store.get_acknowledgment());
+    let header = acknowledgment.map(|acknowledgment| (ACKNOWLEDGMENT_HEADER, hex::encode(encode(&acknowledgment))));
+    let reply = HeadReply { position, status, draft_order, token: clock.issue_token(), acknowledgment };
+    Ok((AppendHeaders(header), encode(&reply)))
+}
+
+/// Completes when `store` has a newer version or acknowledgment than the sender of `request`.
+async fn wait_until_newer(store: &Store, request: &HeadRequest) {
+    let (mut positions, mut acknowledgments) = (store.subscribe(), store.subscribe_to_acknowledgments());
+    let get_version = |position: Option<Position>| position.map(|position| position.version);
+    while get_version(store.get_position()) <= get_version(request.position)
+        && request.acknowledged_version.is_none_or(|version| store.get_acknowledged_version() <= version)
+    {
+        tokio::select! {
+            _ = positions.changed() => {}
+            _ = acknowledgments.changed() => {}
+        }
+    }
 }
 
 async fn serve_evidence(

@@ -1,5 +1,7 @@
-//! The newest manifest that a node has ever stored, in a file outside its data directory. A data directory that is
-//! behind this file has been restored from a backup, erased or damaged.
+//! The newest manifest and acknowledgment that a node has ever stored, in a file outside its data directory. A data
+//! directory that is behind this file has been restored from a backup, erased or damaged.
+//!
+//! The mark is *complete* if the node has never held a newer version. A new file is not, nor is a copy.
 //!
 //! The file has two slots that are written alternately, so an update needs one fsync and a torn write loses only itself.
 
@@ -9,10 +11,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use tpir_table::{ManifestVerifier, SignedManifest, VerifiedManifest};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tpir_table::{Acknowledgment, ManifestVerifier, SignedManifest, VerifiedManifest};
 
 use crate::checksum::{decode_checked, encode_checked};
 use crate::data_directory::sync_directory;
+use crate::file_identity::FileIdentity;
 use crate::{Result, StoreError};
 
 const SLOT_BYTES: usize = 4096;
@@ -24,9 +29,25 @@ const STATE_DIRECTORY_VARIABLE: &str = "TPIR_STATE_DIRECTORY";
 pub(crate) struct HighWaterMark {
     /// Holds the exclusive lock.
     file: File,
-    /// Held during a write.
-    next_slot_index: Mutex<usize>,
-    manifest: Mutex<Option<VerifiedManifest>>,
+    /// The index and the sequence number of the next slot. Held during a write.
+    next_slot: Mutex<(usize, u64)>,
+    content: Mutex<Content>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Content {
+    pub manifest: Option<VerifiedManifest>,
+    pub acknowledgment: Option<Acknowledgment>,
+    pub is_complete: bool,
+}
+
+/// Follows the manifest in a slot. Release 0.1.0 writes none, and ignores it.
+#[derive(Default, Serialize, Deserialize)]
+struct Trailer {
+    sequence_number: u64,
+    acknowledgment: Option<Acknowledgment>,
+    /// `None` unless the mark is complete.
+    identity: Option<FileIdentity>,
 }
 
 /// Returns `configured_path`, or else a file in `$TPIR_STATE_DIRECTORY`, or else a file beside `data_directory`.
@@ -45,35 +66,60 @@ impl HighWaterMark {
         let (file, bytes) = read_locked_file(path, data_directory).map_err(|error| create_error(error.to_string()))?;
         let slots = bytes.chunks(SLOT_BYTES).enumerate();
         let slots = slots.filter_map(|(slot_index, slot)| Some((slot_index, decode_slot(slot)?)));
-        let (next_slot_index, manifest) = match slots.max_by_key(|(_, manifest)| manifest.get_claimed_version()) {
-            Some((slot_index, manifest)) => {
-                let manifest = verifier.verify(&manifest).map_err(|error| create_error(error.to_string()))?;
-                ((slot_index + 1) % SLOT_COUNT, Some(manifest))
-            }
-            None if bytes.is_empty() => (0, None),
-            None => {
+        let newest_slot = slots.max_by_key(|(_, (manifest, trailer))| {
+            (manifest.as_ref().map(SignedManifest::get_claimed_version), trailer.sequence_number)
+        });
+        let Some((slot_index, (manifest, trailer))) = newest_slot else {
+            if !bytes.is_empty() {
                 tracing::error!(path = %path.display(), "the high-water mark is damaged and will be rewritten");
-                (0, None)
             }
+            return Ok(Self { file, next_slot: Mutex::default(), content: Mutex::default() });
         };
-        Ok(Self { file, next_slot_index: next_slot_index.into(), manifest: manifest.into() })
+        let manifest = manifest.map(|manifest| verifier.verify(&manifest)).transpose();
+        let manifest = manifest.map_err(|error| create_error(error.to_string()))?;
+        let is_complete = trailer.identity.map_or(Ok(false), |identity| identity.describes(&file))?;
+        if trailer.identity.is_some() && !is_complete {
+            tracing::warn!(path = %path.display(), "the high-water mark was copied or changed; the disk counts as lost");
+        }
+        let acknowledgment = trailer.acknowledgment.filter(|acknowledgment| acknowledgment.verify(verifier).is_ok());
+        Ok(Self {
+            file,
+            next_slot: ((slot_index + 1) % SLOT_COUNT, trailer.sequence_number + 1).into(),
+            content: Content { manifest, acknowledgment, is_complete }.into(),
+        })
     }
 
     /// Does not block.
-    pub fn get_manifest(&self) -> Option<VerifiedManifest> {
-        self.manifest.lock().clone()
+    pub fn get_content(&self) -> Content {
+        self.content.lock().clone()
     }
 
     /// Durably stores `manifest` if its version is the highest so far.
     pub fn raise_to(&self, manifest: &VerifiedManifest) -> io::Result<()> {
-        let mut slot_index = self.next_slot_index.lock();
-        let version = manifest.version;
-        if self.get_manifest().is_none_or(|current| current.version < version) {
-            self.file.write_all_at(&encode_slot(manifest.signed()), (*slot_index * SLOT_BYTES) as u64)?;
-            self.file.sync_data()?;
-            *slot_index = (*slot_index + 1) % SLOT_COUNT;
-            *self.manifest.lock() = Some(manifest.clone());
+        self.update_content(|content| {
+            if content.manifest.as_ref().is_none_or(|current| current.version < manifest.version) {
+                content.manifest = Some(manifest.clone());
+            }
+        })
+    }
+
+    /// Exposes the result of `update` once it is durable. Writes nothing if the content stays the same.
+    pub fn update_content(&self, update: impl FnOnce(&mut Content)) -> io::Result<()> {
+        let mut next_slot = self.next_slot.lock();
+        let ((slot_index, sequence_number), mut content) = (*next_slot, self.get_content());
+        update(&mut content);
+        if content == self.get_content() {
+            return Ok(());
         }
+        FileIdentity::write_to(&self.file, |identity| {
+            let identity = content.is_complete.then_some(identity);
+            let trailer = Trailer { sequence_number, acknowledgment: content.acknowledgment, identity };
+            let slot = encode_slot(content.manifest.as_ref().map(VerifiedManifest::signed), &trailer);
+            self.file.write_all_at(&slot, (slot_index * SLOT_BYTES) as u64)
+        })?;
+        self.file.sync_data()?;
+        *next_slot = ((slot_index + 1) % SLOT_COUNT, sequence_number + 1);
+        *self.content.lock() = content;
         Ok(())
     }
 }
@@ -95,16 +141,26 @@ fn read_locked_file(path: &Path, data_directory: &Path) -> io::Result<(File, Vec
     Ok((file, bytes))
 }
 
-/// A slot is a 16-bit length, the manifest with its checksum, and zeros.
-fn encode_slot(manifest: &SignedManifest) -> Vec<u8> {
-    let content = encode_checked(manifest);
-    let mut slot = [&(content.len() as u16).to_le_bytes()[..], &content].concat();
-    assert!(slot.len() <= SLOT_BYTES, "a manifest of {} bytes does not fit in a slot", content.len());
+/// A slot is two fields and zeros. A field is a 16-bit length and a value with its checksum, or the length 0.
+fn encode_slot(manifest: Option<&SignedManifest>, trailer: &Trailer) -> Vec<u8> {
+    let mut slot = Vec::with_capacity(SLOT_BYTES);
+    for field in [manifest.map(encode_checked).unwrap_or_default(), encode_checked(trailer)] {
+        slot.extend((field.len() as u16).to_le_bytes());
+        slot.extend(field);
+    }
+    assert!(slot.len() <= SLOT_BYTES, "{} bytes do not fit in a slot", slot.len());
     slot.resize(SLOT_BYTES, 0);
     slot
 }
 
-fn decode_slot(slot: &[u8]) -> Option<SignedManifest> {
-    let (length, content) = slot.split_first_chunk()?;
-    decode_checked(content.get(..u16::from_le_bytes(*length).into())?).ok()
+/// Returns `None` if the slot is damaged or unused.
+fn decode_slot(mut slot: &[u8]) -> Option<(Option<SignedManifest>, Trailer)> {
+    let (manifest, trailer) = (decode_field(&mut slot)?, decode_field(&mut slot)?);
+    (manifest.is_some() || trailer.is_some()).then(|| (manifest, trailer.unwrap_or_default()))
+}
+
+fn decode_field<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<Option<T>> {
+    let length = u16::from_le_bytes(bytes.split_off(..2)?.try_into().ok()?);
+    let field = bytes.split_off(..usize::from(length))?;
+    if field.is_empty() { Some(None) } else { decode_checked(field).ok().map(Some) }
 }

@@ -11,6 +11,7 @@ mod draft;
 mod entry;
 mod entry_sizes;
 mod error;
+mod file_identity;
 mod head;
 mod high_water_mark;
 mod log;

@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tpir_protocol::replication::RequestBatch;
-use tpir_table::{ManifestVerifier, TableError, TableState, Transition, VerifiedManifest, VersionRecord};
+use tpir_table::{
+    Acknowledgment, ManifestVerifier, TableError, TableState, Transition, VerifiedManifest, VersionRecord,
+};
 
 use crate::data_directory::DataDirectory;
 use crate::entry::Entry;
@@ -43,6 +45,8 @@ pub(crate) struct Shared {
     /// Changed only under `writer`.
     pub draft: Mutex<Option<Draft>>,
     pub verifier: ManifestVerifier,
+    /// Verified, and stored in the high-water mark if there is one.
+    pub acknowledgment: watch::Sender<Option<Acknowledgment>>,
     /// Declared before `directory`, so that its lock is released first.
     pub high_water_mark: OnceLock<HighWaterMark>,
     pub directory: DataDirectory,
@@ -162,7 +166,7 @@ impl Shared {
         let (view, entry_sizes) =
             open_table(path, log, Some(Arc::downgrade(&self.head) as Weak<_>), |signed| self.verifier.verify(signed))?;
         *writer = Some(Writer { state: get_state(&view)?, entry_sizes });
-        if self.high_water_mark.get().is_some_and(|mark| mark.get_manifest().is_some()) {
+        if self.high_water_mark.get().is_some_and(|mark| mark.get_content().manifest.is_some()) {
             self.raise_high_water_mark(view.get_manifest())?;
         }
         self.head.expose_view(view)

@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tpir_table::{
-    Hash, ManifestVerifier, MatrixState, PerMatrix, TableChange, TableState, Transition, VerifiedManifest,
-    VersionRecord,
+    Acknowledgment, Hash, ManifestVerifier, MatrixState, PerMatrix, TableChange, TableState, Transition,
+    VerifiedManifest, VersionRecord,
 };
 
 use crate::data_directory::DataDirectory;
@@ -41,6 +41,7 @@ impl Store {
             failure: watch::Sender::default(),
             draft: Mutex::default(),
             verifier,
+            acknowledgment: watch::Sender::default(),
             high_water_mark: OnceLock::new(),
             directory: DataDirectory::open(path)?,
         });
@@ -62,6 +63,7 @@ impl Store {
     /// since neither the table found on the disk nor a snapshot shows what the node has held before.
     pub fn with_high_water_mark(self, path: &Path) -> Result<Self> {
         let mark = HighWaterMark::open(path, self.shared.directory.path(), &self.shared.verifier)?;
+        self.shared.acknowledgment.send_replace(mark.get_content().acknowledgment);
         assert!(self.shared.high_water_mark.set(mark).is_ok(), "the store already has a high-water mark");
         if let (Ok(view), Some(_)) = (self.get_view(), self.get_high_water_mark()) {
             self.shared.raise_high_water_mark(view.get_manifest())?;
@@ -71,12 +73,59 @@ impl Store {
 
     /// Returns the newest manifest that this node has ever stored. Does not block.
     pub fn get_high_water_mark(&self) -> Option<VerifiedManifest> {
-        self.shared.high_water_mark.get()?.get_manifest()
+        self.shared.high_water_mark.get()?.get_content().manifest
     }
 
     /// Raises the high-water mark to the current version, even if it is unset.
     pub fn record_high_water_mark(&self) -> Result<()> {
         self.shared.with_writer(|view, _| self.shared.raise_high_water_mark(view.get_manifest()))
+    }
+
+    /// Returns whether the node has never held a version above its high-water mark. Does not block.
+    pub fn is_high_water_mark_complete(&self) -> bool {
+        self.shared.high_water_mark.get().is_some_and(|mark| mark.get_content().is_complete)
+    }
+
+    /// Durably records that the node has caught up, so nothing that it held before its mark was lost or copied matters.
+    pub fn complete_high_water_mark(&self) -> Result<()> {
+        let Some(mark) = self.shared.high_water_mark.get() else { return Ok(()) };
+        self.shared.record_failure(|| Ok(mark.update_content(|content| content.is_complete = true)?))
+    }
+
+    /// Returns the newest stored acknowledgment, unless its key has been retired since. Does not block.
+    pub fn get_acknowledgment(&self) -> Option<Acknowledgment> {
+        let acknowledgment = *self.shared.acknowledgment.borrow();
+        acknowledgment.filter(|acknowledgment| acknowledgment.is_key_current(&self.shared.verifier))
+    }
+
+    /// Returns the version of [`Self::get_acknowledgment`], or 0. It may be above the stored version.
+    pub fn get_acknowledged_version(&self) -> u64 {
+        self.get_acknowledgment().map_or(0, |acknowledgment| acknowledgment.version)
+    }
+
+    /// Signals each newly stored acknowledgment.
+    pub fn subscribe_to_acknowledgments(&self) -> watch::Receiver<Option<Acknowledgment>> {
+        self.shared.acknowledgment.subscribe()
+    }
+
+    /// Verifies `acknowledgment`, and stores it durably if its version is the highest so far.
+    pub fn record_acknowledgment(&self, acknowledgment: Acknowledgment) -> Result<()> {
+        let verifier = &self.shared.verifier;
+        acknowledgment.verify(verifier)?;
+        let keep_newest = |current: &mut Option<Acknowledgment>| {
+            let is_newer = |current: Acknowledgment| acknowledgment.version > current.version;
+            let is_replaced = current.is_none_or(|current| is_newer(current) || !current.is_key_current(verifier));
+            if is_replaced {
+                *current = Some(acknowledgment);
+            }
+            is_replaced
+        };
+        if let Some(mark) = self.shared.high_water_mark.get() {
+            let update_mark = || mark.update_content(|content| _ = keep_newest(&mut content.acknowledgment));
+            self.shared.record_failure(|| Ok(update_mark()?))?;
+        }
+        self.shared.acknowledgment.send_if_modified(keep_newest);
+        Ok(())
     }
 
     /// Returns the number of replaced tables that [`Self::install`] has kept and nobody has deleted.

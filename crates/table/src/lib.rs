@@ -2,6 +2,7 @@
 //!
 //! This crate performs no I/O and builds for WebAssembly. `docs/protocol.md` specifies the byte layouts.
 
+mod acknowledgment;
 mod blob;
 mod compression;
 mod constant_time;
@@ -26,6 +27,7 @@ mod stored_record;
 pub mod synthetic;
 mod version;
 
+pub use acknowledgment::Acknowledgment;
 pub use blob::{Blob, MAX_BLOB_BYTES};
 pub use dictionary::{Dictionary, MAX_DICTIONARY_BYTES};
 pub use directory::{Directory, DirectoryDiff, PackedDirectory};

@@ -167,6 +167,11 @@ impl ManifestSigner {
         bytes.extend(self.0.sign(&bytes).to_bytes());
         Ok(VerifiedManifest::new(manifest, bytes.into()))
     }
+
+    /// `message` must start with a prefix that no other kind of signed message has.
+    pub(crate) fn sign_message(&self, message: &[u8]) -> [u8; SIGNATURE_LENGTH] {
+        self.0.sign(message).to_bytes()
+    }
 }
 
 fn split_suffix<const LENGTH: usize>(bytes: &[u8]) -> Result<(&[u8], &[u8; LENGTH]), TableError> {

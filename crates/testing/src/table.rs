@@ -32,6 +32,14 @@ pub fn sign_manifest(manifest: Manifest) -> VerifiedManifest {
 }
 
 /// Returns the edit that stores `record` uncompressed.
+pub fn sign_acknowledgment(version: u64) -> tpir_table::Acknowledgment {
+    tpir_table::Acknowledgment::sign(
+        &ManifestSigner::new(get_signing_key()),
+        get_verifier().get_root().table_id,
+        version,
+    )
+}
+
 pub fn create_put(record: &Record) -> Edit {
     Edit::Put(StoredRecord::from_uncompressed(record))
 }

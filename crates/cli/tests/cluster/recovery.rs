@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tpir_testing::files::copy_directory;
 use tpir_testing::wait_until;
 
@@ -19,6 +19,43 @@ fn edit_is_visible_while_the_operators_with_stopped_mirrors_still_serve_the_old_
     fixture.kill_operators(&[1, 2]);
     let outcome = tokio::runtime::Runtime::new().unwrap().block_on(fixture.create_client().get("a")).unwrap();
     assert_eq!(outcome.record().unwrap().value, b"old");
+}
+
+#[test]
+fn publishers_and_mirrors_restored_with_their_marks_wait_for_two_paused_mirrors() {
+    const RESTORED_NODES: [&str; 6] = ["publisher-0", "publisher-1", "publisher-2", "mirror-1", "mirror-2", "mirror-3"];
+    let fixture = Fixture::with_synthetic_cluster("");
+    fixture.get_value("a", fixture.put_value("a", b"old"));
+    let get_paths = |name: &str| [name, &format!("backup-{name}")].map(|path| fixture.get_path(path));
+    fixture.stop_processes(Signal::KILL, |_| true);
+    RESTORED_NODES.map(get_paths).iter().for_each(|[node, backup]| copy_directory(node, backup));
+    // Operators 6 and 7 miss every later version.
+    let mut nodes = Vec::new();
+    let start_operator = |id| {
+        [("mirror", format!("mirror-{id}")), ("scan", format!("scan-{id}-r0-s0"))]
+            .map(|(role, name)| fixture.spawn_node(role, &name))
+    };
+    let start_publishers = || [0, 1, 2].map(|index| fixture.spawn_node("publisher", &format!("publisher-{index}")));
+    let paused_nodes = [4, 5].map(start_operator);
+    nodes.extend(start_publishers().into_iter().chain([1, 2, 3].into_iter().flat_map(start_operator)));
+    fixture.put_value("a", b"new");
+
+    nodes.clear();
+    paused_nodes.iter().flatten().for_each(|node| kill_process(Pid::from_child(&node.0), Signal::STOP).unwrap());
+    RESTORED_NODES.map(get_paths).iter().for_each(|[node, backup]| copy_directory(backup, node));
+    nodes.extend(start_publishers().into_iter().chain([1, 2, 3, 6, 7].into_iter().flat_map(start_operator)));
+    fixture.assert_exit_code("get a --config client.toml --timeout 15", 3);
+    wait_for_missing_operators(&fixture, "operators [4, 5]");
+
+    paused_nodes.iter().flatten().for_each(|node| kill_process(Pid::from_child(&node.0), Signal::CONT).unwrap());
+    assert_eq!(fixture.get_value("a", fixture.put_value("b", b"1")), b"new");
+}
+
+fn wait_for_missing_operators(fixture: &Fixture, expected_text: &str) {
+    wait_until("the leader reports the missing mirrors", || {
+        let output = fixture.create_command("table recover --config publisher-0/config.toml").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains(expected_text)
+    });
 }
 
 #[test]
@@ -50,10 +87,7 @@ fn restored_mirrors_refuse_and_empty_publishers_wait_until_the_newer_copies_retu
         );
     };
     [1, 2, 3, 6, 7].into_iter().for_each(&mut start_operator);
-    wait_until("the leader reports the missing mirrors", || {
-        let output = fixture.create_command("table recover --config publisher-0/config.toml").output().unwrap();
-        String::from_utf8_lossy(&output.stdout).contains("operators [4, 5]")
-    });
+    wait_for_missing_operators(&fixture, "operators [4, 5]");
     fixture.assert_exit_code("get a --config client.toml --timeout 8", 3);
     fixture.assert_usage_error(
         "table recover --config publisher-0/config.toml --accept-loss-after 99999",

@@ -46,10 +46,14 @@ pub fn mark_files_durable(node: &NodeProcess) -> Result<()> {
 
 /// Reverts each of a stopped node's files to its last fsync. A file that was never fsynced becomes empty.
 pub fn discard_unsynced_writes(node: &NodeProcess) -> Result<()> {
-    for (path, _) in read_state_files(node)? {
-        match fs::read(get_copy_path(node, &path)?) {
-            Err(error) if error.kind() == ErrorKind::NotFound => fs::write(path, [])?,
-            bytes => fs::write(path, bytes?)?,
+    for (path, bytes) in read_state_files(node)? {
+        let durable_bytes = match fs::read(get_copy_path(node, &path)?) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            result => result?,
+        };
+        // A power loss leaves the change time of a fsynced file as it is.
+        if bytes != durable_bytes {
+            fs::write(path, durable_bytes)?;
         }
     }
     Ok(())

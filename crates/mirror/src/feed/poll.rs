@@ -37,27 +37,26 @@ pub(super) async fn serve_poll(
     }
     let reply = run_blocking(move || {
         // Read before the deltas, so that they reach the head whenever they fit in one reply.
-        let grant = feed.replica.grant_lease(request.version);
-        let (head_version, is_isolated) = (grant.head_version, feed.replica.is_isolated());
+        let head_version = feed.replica.grant_lease();
         let draft_hash = feed.replica.store.get_draft().map(|draft| draft.get_view().get_manifest().hash());
-        match collect_deltas(&feed, &request) {
-            Ok(PollOutcome::Deltas(deltas)) if grant.revokes_earlier_grants(!deltas.is_empty()) => {
-                Ok(encode(&PollReply {
-                    head_version,
-                    is_isolated,
-                    draft_hash,
-                    outcome: PollOutcome::DeltasAfterStaleHead(deltas),
-                }))
+        let (head_version, outcome) = match collect_deltas(&feed, &request) {
+            Err(StoreError::NoTable) => (None, PollOutcome::Deltas(Vec::new())),
+            result => (head_version, result?),
+        };
+        let withdrawal = feed.replica.get_lease_withdrawal();
+        let outcome = match outcome {
+            PollOutcome::Deltas(deltas) if withdrawal.revokes_lease(request.version) => {
+                PollOutcome::DeltasAfterStaleHead(deltas)
             }
-            Ok(outcome) => Ok(encode(&PollReply { head_version, is_isolated, draft_hash, outcome })),
-            Err(StoreError::NoTable) => Ok(encode(&PollReply {
-                head_version: None,
-                is_isolated,
-                draft_hash,
-                outcome: PollOutcome::Deltas(Vec::new()),
-            })),
-            Err(error) => Err(error),
-        }
+            outcome => outcome,
+        };
+        let head_version = head_version.filter(|&version| withdrawal.allows_head(version));
+        Ok::<_, StoreError>(encode(&PollReply {
+            head_version,
+            is_isolated: feed.replica.is_isolated(),
+            draft_hash,
+            outcome,
+        }))
     });
     Ok(reply.await?)
 }

@@ -15,8 +15,19 @@ use tpir_replication::{Position, Source, SourceStatus};
 use tpir_store::Store;
 use tpir_testing::deployment::{OWNER, TestDeployment};
 use tpir_testing::files::copy_directory;
-use tpir_testing::table::TestTable;
+use tpir_testing::table::{TestTable, open_store, sign_acknowledgment};
 use tpir_testing::{fetch_metric, wait_until};
+
+use crate::slow_link::run_slow_link;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Restore {
+    DataDirectory,
+    /// The data directory and the high-water mark.
+    Files,
+    /// Like `Files`, but nothing shows that they are copies, as after a rollback of the block device.
+    Blocks,
+}
 
 pub struct Cluster {
     nodes: HashMap<usize, Runtime>,
@@ -58,6 +69,25 @@ impl Cluster {
         self.start_node(index, tpir_mirror::run(config));
     }
 
+    /// Starts the publisher or a mirror behind a proxy that limits each connection to `bytes_per_second`.
+    pub fn start_on_slow_link(&mut self, index: usize, bytes_per_second: usize) {
+        self.stop_node(index);
+        let mut node_config = self.deployment.create_node_config(index);
+        let upstream = self.deployment.ports.get_address(20 + index as u16);
+        let address = std::mem::replace(&mut node_config.listen, upstream);
+        let (config, router) = (Config::new(node_config, self.get_data_directory(index)), self.source.build_router());
+        self.start_node(index, async move {
+            tokio::spawn(run_slow_link(tokio::net::TcpListener::bind(address).await?, upstream, bytes_per_second));
+            match index {
+                OWNER => Node::start("test", &config.node).await?.serve(router).await,
+                _ => tpir_mirror::run(config).await,
+            }
+        });
+        wait_until("the node listens", || {
+            [address, upstream].iter().all(|address| TcpStream::connect(address).is_ok())
+        });
+    }
+
     pub fn stop_node(&mut self, index: usize) {
         self.nodes.remove(&index);
     }
@@ -66,19 +96,37 @@ impl Cluster {
     pub fn erase_disk(&mut self, index: usize) {
         self.stop_node(index);
         fs::remove_dir_all(self.get_data_directory(index)).unwrap();
-        let _ = fs::remove_file(self.get_data_directory(index).with_added_extension("high-water-mark"));
+        let _ = fs::remove_file(self.get_mark_path(index));
     }
 
-    /// Copies the data directory of an idle mirror.
+    /// Copies the data directory and the high-water mark of an idle mirror.
     pub fn back_up_mirror(&self, index: usize) {
         copy_directory(&self.get_data_directory(index), &self.get_data_directory(format!("backup-{index}")));
+        fs::copy(self.get_mark_path(index), self.get_mark_path(format!("backup-{index}"))).unwrap();
     }
 
-    /// Stops the mirror and replaces its data directory with the backup.
-    pub fn restore_mirror(&mut self, index: usize) {
+    /// Stops the mirror and replaces its files with the backup.
+    pub fn restore_mirror(&mut self, index: usize, restore: Restore) {
         self.stop_node(index);
-        fs::remove_dir_all(self.get_data_directory(index)).unwrap();
-        copy_directory(&self.get_data_directory(format!("backup-{index}")), &self.get_data_directory(index));
+        let (directory, mark_path) = (self.get_data_directory(index), self.get_mark_path(index));
+        fs::remove_dir_all(&directory).unwrap();
+        copy_directory(&self.get_data_directory(format!("backup-{index}")), &directory);
+        if restore != Restore::DataDirectory {
+            fs::remove_file(&mark_path).unwrap();
+            fs::copy(self.get_mark_path(format!("backup-{index}")), &mark_path).unwrap();
+        }
+        if restore == Restore::Blocks {
+            open_store(&directory)
+                .unwrap()
+                .with_high_water_mark(&mark_path)
+                .unwrap()
+                .complete_high_water_mark()
+                .unwrap();
+        }
+    }
+
+    fn get_mark_path(&self, name: impl ToString) -> PathBuf {
+        self.get_data_directory(name).with_added_extension("high-water-mark")
     }
 
     pub fn get_data_directory(&self, name: impl ToString) -> PathBuf {
@@ -91,6 +139,13 @@ impl Cluster {
             self.store.append(&self.table.apply_random_edits(10)).unwrap();
         }
         self.table.get_position().version
+    }
+
+    /// Signs an acknowledgment of the publisher's head, and waits until `mirror_count` mirrors have stored it.
+    pub fn acknowledge_head(&self, mirror_count: usize) {
+        let version = self.table.get_position().version;
+        self.store.record_acknowledgment(sign_acknowledgment(version)).unwrap();
+        self.runtime.block_on(self.source.wait_for_acknowledgment(version, mirror_count));
     }
 
     /// Polls the feed as a scan server would. Returns `None` if the mirror is not listening.

@@ -10,13 +10,16 @@ use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tpir_protocol::encode;
+use tpir_protocol::replication::ACKNOWLEDGMENT_HEADER;
 use tpir_protocol::replication::{
     EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, SNAPSHOT_PATH, VERSIONS_PATH,
 };
 use tpir_replication::{HeadReply, Position, SourceClient, SourceStatus, VersionsReply};
+use tpir_table::{Acknowledgment, ManifestSigner, TableId};
 use tpir_testing::deployment::OWNER;
+use tpir_testing::table::{get_signing_key, sign_acknowledgment};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, create_source};
 
 #[derive(Clone, Copy)]
 enum Behaviour {
@@ -122,12 +125,14 @@ fn source_whose_link_a_pull_saturates_still_proves_that_restored_mirrors_are_sta
     (OWNER..=5).for_each(|index| cluster.stop_node(index));
     cluster.table.start_epoch();
     let version = cluster.publish_versions(3);
+    cluster.store.record_acknowledgment(sign_acknowledgment(version)).unwrap();
     let is_saturated = Arc::new(AtomicBool::new(false));
     let stall_after_pull = move |request: Request, next: Next| {
-        let is_saturated = is_saturated.fetch_or(request.uri().path() == VERSIONS_PATH, Ordering::Relaxed);
+        let is_pull = request.uri().path() == VERSIONS_PATH;
+        let is_saturated = is_saturated.fetch_or(is_pull, Ordering::Relaxed) || is_pull;
         async move { if is_saturated { std::future::pending().await } else { next.run(request).await } }
     };
-    cluster.start_server(6, create_liar(&cluster, Behaviour::Stall).layer(from_fn(stall_after_pull)));
+    cluster.start_server(6, create_source(&cluster.store, false).build_router().layer(from_fn(stall_after_pull)));
     cluster.start_mirror(1);
     cluster.wait_for_pull_failures(1, 6, 1);
     (2..=5).for_each(|index| cluster.start_mirror(index));
@@ -135,6 +140,21 @@ fn source_whose_link_a_pull_saturates_still_proves_that_restored_mirrors_are_sta
     assert_eq!(cluster.fetch_head(1), None);
     cluster.start_publisher(true);
     assert_eq!(cluster.wait_for_first_head(1), version);
+}
+
+#[test]
+fn forged_acknowledgments_do_not_block_restarted_mirrors() {
+    let mut cluster = Cluster::start(1..=5);
+    (OWNER..=5).for_each(|index| cluster.stop_node(index));
+    let mut renumbered = sign_acknowledgment(1);
+    renumbered.version = 2;
+    let other_table = Acknowledgment::sign(&ManifestSigner::new(get_signing_key()), TableId([9; 16]), 2);
+    for (index, acknowledgment) in [(6, renumbered), (7, other_table)] {
+        let headers = [(ACKNOWLEDGMENT_HEADER, hex::encode(encode(&acknowledgment)))];
+        cluster.start_server(index, Router::new().route(HEAD_PATH, post((headers, encode(&HeadReply::default())))));
+    }
+    (1..=5).for_each(|index| cluster.start_mirror(index));
+    assert!((1..=5).all(|index| cluster.wait_for_first_head(index) == 1));
 }
 
 #[test]
@@ -158,7 +178,7 @@ fn receipt_needs_an_operator_certificate_and_the_right_hash() {
     let send_receipt = |issuer_index, position| {
         let client = SourceClient::new(cluster.deployment.connect_to_node(OWNER, issuer_index));
         // The first request obtains a token.
-        (0..2).all(|_| cluster.runtime.block_on(client.poll_head(Some(position), true)).is_ok())
+        (0..2).all(|_| cluster.runtime.block_on(client.poll_head(Some(position), 0, true)).is_ok())
     };
     assert!(!send_receipt(None, head));
     assert!(send_receipt(Some(OWNER), head));

@@ -6,3 +6,4 @@ mod drafts;
 mod feed;
 mod liars;
 mod old_disks;
+mod slow_link;

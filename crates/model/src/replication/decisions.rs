@@ -4,20 +4,20 @@ use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_replication::{CatchUpStatus, Evidence, HeadClaims, HeadReply, MirrorTally, Position, SourceStatus};
 use tpir_table::GENESIS_VERSION;
 
-use super::EPOCH_GAP;
 use super::state::{Mirror, State, VersionIndex};
+use super::{EPOCH_GAP, Replication, Weakening};
 
 type Report = (HeadReply, Evidence);
 
-/// Which sources' signed manifests a mirror receives in a round.
+/// Which sources show a signed acknowledgment to a mirror in a round.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Offers {
-    /// Every source times out.
-    None,
-    /// Every honest mirror offers its head.
-    Honest,
-    /// In addition, a liar shows the highest signed version and withholds it.
-    HonestAndWithheld,
+pub enum Acknowledgments {
+    /// None is signed or stored. An edit then needs only receipts, which admits more behaviours.
+    Omitted,
+    /// Every honest mirror that stores it. The download of its version may still take any time.
+    FromHonestMirrors,
+    /// A liar, as soon as it is signed. The liar also shows the highest signed version, and withholds both versions.
+    FromLiar,
 }
 
 /// Scales version numbers up so that the model's epoch gap corresponds to the servers'.
@@ -29,7 +29,12 @@ pub fn get_position(state: &State, version: VersionIndex) -> Position {
 pub fn create_claims(state: &State, mirror: &Mirror, source_count: usize) -> Box<HeadClaims> {
     let mut claims = HeadClaims::new(source_count);
     claims.record_held_version(mirror.lost_mark.map_or(0, |version| get_position(state, version).version));
+    claims.record_acknowledged_version(get_acknowledged_version(state, mirror.has_acknowledgment));
     claims.into()
+}
+
+fn get_acknowledged_version(state: &State, is_shown: bool) -> u64 {
+    state.signed_acknowledgment.filter(|_| is_shown).map_or(0, |version| get_position(state, version).version)
 }
 
 pub fn is_caught_up(state: &State, mirror: &Mirror) -> bool {
@@ -37,25 +42,26 @@ pub fn is_caught_up(state: &State, mirror: &Mirror) -> bool {
     claims.get_status(get_position(state, stored), mirror.is_intact) != CatchUpStatus::Behind
 }
 
-/// Sorting renames the mirrors, so each round replaces the previous one, and names the sources by rank. The highest
-/// honest offer stands for all of them.
-pub fn collect_mirror_claims(state: &State, own_index: usize, liar_count: usize, offers: Offers) -> Box<HeadClaims> {
-    let mut reports = list_reports(state, liar_count);
+/// Sorting renames the mirrors, so each round replaces the previous one, and names the sources by rank. One source stands
+/// for all that show the acknowledgment.
+pub fn collect_mirror_claims(model: &Replication, state: &State, own_index: usize) -> Box<HeadClaims> {
+    let mut reports = list_reports(state, model.liar_count);
     reports.remove(own_index);
     let intact_replies = reports.iter().filter(|(reply, _)| reply.status.is_disk_intact);
     let mut positions: Vec<_> = intact_replies.filter_map(|(reply, _)| reply.position).collect();
     positions.sort_by_key(|position| position.version);
-    let mut claims = create_claims(state, &state.mirrors[own_index], 2);
+    let mut claims = create_claims(state, &state.mirrors[own_index], 1);
     OperatorId::all().zip(positions).for_each(|(operator, position)| claims.record_intact_mirror(operator, position));
 
-    match reports.iter().filter_map(|(reply, _)| Some(reply.position?.version)).max() {
-        Some(version) if offers != Offers::None => claims.record_offer(0, version, version),
-        _ => claims.record_timeout(0, false),
-    }
-    if offers == Offers::HonestAndWithheld {
-        claims.record_offer(1, get_position(state, state.find_highest_version()).version, u64::MAX);
-    }
-    claims.record_timeout(1, false);
+    let shown_version = match model.acknowledgments {
+        Acknowledgments::FromLiar if model.is_weakened(Weakening::ManifestCountsAsAcknowledgment) => {
+            get_position(state, state.find_highest_version()).version
+        }
+        Acknowledgments::FromLiar => get_acknowledged_version(state, true),
+        _ if model.is_weakened(Weakening::AcknowledgmentExpires) => 0,
+        _ => get_acknowledged_version(state, state.mirrors.iter().any(|mirror| mirror.has_acknowledgment)),
+    };
+    claims.record_reply(0, shown_version, true);
     claims
 }
 
@@ -65,7 +71,10 @@ pub fn list_tallies(state: &State, liar_count: usize, do_liars_claim_intact: boo
     let (publisher, locate) = (state.publisher, |version: Option<_>| version.map(|index| get_position(state, index)));
     let Some(head) = locate(publisher.head) else { return Vec::new() };
     let mut tally = MirrorTally::new(head, locate(publisher.committed), 0);
-    tally.add_replica(Evidence { head: Some(head), high_water_mark: locate(publisher.mark) });
+    tally.add_replica(
+        Evidence { head: Some(head), high_water_mark: locate(publisher.mark) },
+        publisher.is_mark_complete,
+    );
     let mut reports = list_reports(state, liar_count);
     for (reply, _) in &mut reports[state.mirrors.len()..] {
         reply.status.is_disk_intact = do_liars_claim_intact;

@@ -3,7 +3,7 @@
 //! The liars fall silent, as operators that are down would, and the honest nodes take their steps in rounds. Each step
 //! stays enabled until it is taken, so a state from which this schedule makes no more progress is a deadlock.
 
-use super::decisions::Offers;
+use super::decisions::Acknowledgments;
 use super::state::{Phase, State};
 use super::{Action, MirrorAction, Replication};
 
@@ -22,8 +22,12 @@ pub fn do_lookups_resume(model: &Replication, state: &State) -> bool {
 }
 
 fn run_until_idle(model: &Replication, state: &State, is_publisher_up: bool) -> State {
-    let model =
-        Replication { liar_count: 0, max_version_count: usize::MAX, offers: Offers::HonestAndWithheld, ..*model };
+    let model = Replication {
+        liar_count: 0,
+        max_version_count: usize::MAX,
+        acknowledgments: Acknowledgments::FromLiar,
+        ..*model
+    };
     let (mut state, mut has_timed_out) = (state.clone(), false);
     loop {
         let previous_state = state.clone();

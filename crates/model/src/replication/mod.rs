@@ -13,7 +13,9 @@ use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_replication::MirrorTally;
 use tpir_table::GENESIS_VERSION;
 
-use self::decisions::{Offers, collect_mirror_claims, create_claims, get_position, is_caught_up, list_tallies};
+use self::decisions::{
+    Acknowledgments, collect_mirror_claims, create_claims, get_position, is_caught_up, list_tallies,
+};
 use self::state::{Mirror, Phase, Publisher, State, Version, VersionIndex};
 use crate::checker::Check;
 
@@ -34,7 +36,7 @@ struct Replication {
     ack_quorum: usize,
     max_version_count: usize,
     faults: Faults,
-    offers: Offers,
+    acknowledgments: Acknowledgments,
     /// Checked from every reachable state.
     liveness: Option<Liveness>,
     weakening: Option<Weakening>,
@@ -56,14 +58,18 @@ struct Faults {
     mirror_losses: u8,
     /// Data directories that are replaced with an older copy.
     mirror_rollbacks: u8,
-    /// The high-water mark is restored too.
+    /// The high-water mark is replaced with an older copy too.
+    mirror_copies: u8,
+    /// Both are rolled back block by block, which nothing on the host shows.
     mirror_host_rollbacks: u8,
     failovers: u8,
     /// Every publisher replica loses its disk.
     publisher_losses: u8,
     /// Every publisher replica gets an older copy of its data directory, and keeps or loses its high-water mark.
     publisher_rollbacks: u8,
-    /// The high-water marks are restored too.
+    /// The high-water marks are replaced with older copies too.
+    publisher_copies: u8,
+    /// Both are rolled back block by block.
     publisher_host_rollbacks: u8,
 }
 
@@ -82,6 +88,12 @@ enum Weakening {
     AdoptedGenesisCountsAsNew,
     NoHighWaterMark,
     LeaderNeedsIntactMirrors,
+    CopiedMirrorCountsAsIntact,
+    CopiedPublisherMarkIsComplete,
+    AcknowledgmentExpires,
+    ReplyBeforeAcknowledgmentIsStored,
+    AcknowledgmentWithoutReceipts,
+    ManifestCountsAsAcknowledgment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,6 +101,8 @@ enum Action {
     Sign,
     /// The sequencer receives the receipts that it is waiting for.
     CollectReceipts,
+    SignAcknowledgment(VersionIndex),
+    /// The leader answers the editor.
     Acknowledge(VersionIndex),
     /// The publisher copies a version from a mirror.
     Adopt(VersionIndex),
@@ -98,6 +112,7 @@ enum Action {
     RollBackPublishers(VersionIndex),
     /// A rollback onto hosts without high-water marks.
     RestorePublishersElsewhere(VersionIndex),
+    CopyPublisherFiles(VersionIndex),
     RollBackPublisherHosts(VersionIndex),
     Mirror(usize, MirrorAction),
 }
@@ -106,6 +121,7 @@ enum Action {
 enum MirrorAction {
     /// Appends versions or installs a snapshot.
     Pull(VersionIndex),
+    StoreAcknowledgment,
     AskLeader,
     /// Receives the claims of all other mirrors.
     AskMirrors,
@@ -113,6 +129,7 @@ enum MirrorAction {
     Restart(VersionIndex),
     LoseDisk,
     RollBack(VersionIndex),
+    CopyFiles(VersionIndex),
     RollBackHost(VersionIndex),
 }
 
@@ -126,8 +143,9 @@ impl Model for Replication {
         let mirror = Mirror { stored: Some(0), is_intact: true, ..Mirror::default() };
         let create_state = |phase| State {
             versions: vec![Version { number: GENESIS_VERSION, parent: None, is_empty: false }],
-            publisher: Publisher { head: Some(0), committed: None, mark: Some(0), phase },
+            publisher: Publisher { head: Some(0), committed: None, mark: Some(0), is_mark_complete: true, phase },
             mirrors: vec![mirror.clone(); OPERATOR_COUNT - self.liar_count],
+            signed_acknowledgment: None,
             acknowledged: None,
             remaining_faults: self.faults,
         };
@@ -149,7 +167,9 @@ impl Model for Replication {
             .into_iter()
             .for_each(&mut add_action);
         for create_action in [
+            Action::SignAcknowledgment,
             Action::Acknowledge,
+            Action::CopyPublisherFiles,
             Action::Adopt,
             Action::RollBackPublishers,
             Action::RestorePublishersElsewhere,
@@ -158,10 +178,10 @@ impl Model for Replication {
             versions.clone().map(create_action).for_each(&mut add_action);
         }
         for index in (0..state.mirrors.len()).filter(|&index| !state.mirrors[..index].contains(&state.mirrors[index])) {
-            let version_actions = versions
-                .clone()
-                .flat_map(|version| [Pull(version), Restart(version), RollBack(version), RollBackHost(version)]);
-            for action in version_actions.chain([AskLeader, AskMirrors, ExpireReceipt, LoseDisk]) {
+            let version_actions = versions.clone().flat_map(|version| {
+                [Pull(version), Restart(version), RollBack(version), CopyFiles(version), RollBackHost(version)]
+            });
+            for action in version_actions.chain([StoreAcknowledgment, AskLeader, AskMirrors, ExpireReceipt, LoseDisk]) {
                 add_action(Action::Mirror(index, action));
             }
         }
@@ -210,7 +230,7 @@ impl Replication {
     }
 
     fn apply_action(&self, state: &mut State, action: Action) {
-        let Publisher { head, committed, mark, phase } = state.publisher;
+        let Publisher { head, committed, mark, is_mark_complete, phase } = state.publisher;
         match action {
             Action::Sign => {
                 let (step, phase) = match phase {
@@ -225,9 +245,11 @@ impl Replication {
                     is_empty: step > 1,
                 });
                 let mark = state.select_higher(mark, Some(version));
-                state.publisher = Publisher { head: Some(version), committed: Some(version), mark, phase };
+                state.publisher =
+                    Publisher { head: Some(version), committed: Some(version), mark, is_mark_complete, phase };
             }
             Action::CollectReceipts => {
+                state.publisher.is_mark_complete = true;
                 state.publisher.phase = match phase {
                     Phase::Serving { unacknowledged_count } => {
                         Phase::Serving { unacknowledged_count: unacknowledged_count - 1 }
@@ -235,12 +257,14 @@ impl Replication {
                     _ => Phase::IDLE,
                 };
             }
+            Action::SignAcknowledgment(version) => state.signed_acknowledgment = Some(version),
             Action::Acknowledge(version) => state.acknowledged = Some(version),
             Action::Adopt(version) => {
                 // Version 1 arrives as a snapshot, which leaves an unset mark unset.
                 let sets_mark = version > 0 || self.is_weakened(Weakening::AdoptedGenesisCountsAsNew);
                 let mark = state.select_higher(mark, Some(version).filter(|_| sets_mark));
-                state.publisher = Publisher { head: Some(version), committed, mark, phase };
+                let is_mark_complete = is_mark_complete || self.is_weakened(Weakening::AdoptedGenesisCountsAsNew);
+                state.publisher = Publisher { head: Some(version), committed, mark, is_mark_complete, phase };
             }
             Action::ConfirmLeader => {
                 // In the worst case, liars deny that their disks are intact.
@@ -255,19 +279,24 @@ impl Replication {
             }
             Action::LosePublisherDisks => {
                 state.remaining_faults.publisher_losses -= 1;
-                state.restart_publisher(None, None);
+                state.restart_publisher(None, None, false);
             }
             Action::RollBackPublishers(version) => {
                 state.remaining_faults.publisher_rollbacks -= 1;
-                state.restart_publisher(Some(version), mark);
+                state.restart_publisher(Some(version), mark, is_mark_complete);
             }
             Action::RestorePublishersElsewhere(version) => {
                 state.remaining_faults.publisher_rollbacks -= 1;
-                state.restart_publisher(Some(version), None);
+                state.restart_publisher(Some(version), None, false);
             }
             Action::RollBackPublisherHosts(version) => {
                 state.remaining_faults.publisher_host_rollbacks -= 1;
-                state.restart_publisher(Some(version), Some(version));
+                state.restart_publisher(Some(version), Some(version), true);
+            }
+            Action::CopyPublisherFiles(version) => {
+                state.remaining_faults.publisher_copies -= 1;
+                let is_mark_complete = self.is_weakened(Weakening::CopiedPublisherMarkIsComplete);
+                state.restart_publisher(Some(version), Some(version), is_mark_complete);
             }
             Action::Mirror(index, action) => self.apply_mirror_action(state, index, action),
         }
@@ -276,7 +305,7 @@ impl Replication {
     fn is_enabled(&self, state: &State, action: Action) -> bool {
         let (Publisher { head, phase, .. }, faults) = (state.publisher, state.remaining_faults);
         let is_confirmed = state.publisher.is_confirmed();
-        let has_receipts = |version| self.liar_count + state.count_receipts(version) >= self.ack_quorum;
+        let has_receipts = |version| self.liar_count + state.count_receipts(version, false) >= self.ack_quorum;
         match action {
             Action::Sign if state.versions.len() == self.max_version_count => false,
             Action::Sign => match phase {
@@ -298,6 +327,13 @@ impl Replication {
                 }
                 Phase::Comparing | Phase::BeginningEpoch => false,
             },
+            Action::SignAcknowledgment(version) => {
+                self.acknowledgments != Acknowledgments::Omitted
+                    && is_confirmed
+                    && state.signed_acknowledgment.is_none()
+                    && version > 0
+                    && (has_receipts(version) || self.is_weakened(Weakening::AcknowledgmentWithoutReceipts))
+            }
             // A retry may name any earlier version.
             Action::Acknowledge(version) => {
                 let has_edits = version > 0 && !state.versions[usize::from(version)].is_empty;
@@ -305,6 +341,7 @@ impl Replication {
                     && state.acknowledged.is_none()
                     && has_edits
                     && has_receipts(version)
+                    && self.is_acknowledgment_stored(state, version)
             }
             Action::FailOver => is_confirmed && faults.failovers > 0,
             Action::Adopt(version) => !is_confirmed && state.get_number(Some(version)) > state.get_number(head),
@@ -317,6 +354,7 @@ impl Replication {
             Action::RollBackPublishers(version) | Action::RestorePublishersElsewhere(version) => {
                 faults.publisher_rollbacks > 0 && state.contains_version(head, version)
             }
+            Action::CopyPublisherFiles(version) => faults.publisher_copies > 0 && state.contains_version(head, version),
             Action::RollBackPublisherHosts(version) => {
                 faults.publisher_host_rollbacks > 0 && state.contains_version(head, version)
             }
@@ -324,19 +362,27 @@ impl Replication {
         }
     }
 
+    fn is_acknowledgment_stored(&self, state: &State, version: VersionIndex) -> bool {
+        let has_quorum = self.liar_count + state.count_receipts(version, true) >= self.ack_quorum;
+        self.acknowledgments == Acknowledgments::Omitted
+            || state.contains_version(state.signed_acknowledgment, version)
+                && (has_quorum || self.is_weakened(Weakening::ReplyBeforeAcknowledgmentIsStored))
+    }
+
     fn is_mirror_action_enabled(&self, state: &State, mirror: &Mirror, action: MirrorAction) -> bool {
         let (faults, is_catching_up) = (state.remaining_faults, mirror.claims.is_some());
         match action {
             MirrorAction::Pull(version) => state.get_number(Some(version)) > state.get_number(mirror.stored),
+            MirrorAction::StoreAcknowledgment => state.signed_acknowledgment.is_some() && !mirror.has_acknowledgment,
             MirrorAction::AskLeader => {
                 is_catching_up
                     && state.publisher.head.is_some()
                     && (state.publisher.is_confirmed() || self.is_weakened(Weakening::UnconfirmedLeaderCounts))
             }
             MirrorAction::AskMirrors => {
-                is_catching_up && (mirror.lost_receipt.is_none() || self.is_weakened(Weakening::NoWaitForReceiptExpiry))
+                is_catching_up && (!mirror.has_lost_receipt() || self.is_weakened(Weakening::NoWaitForReceiptExpiry))
             }
-            MirrorAction::ExpireReceipt => mirror.lost_receipt.is_some(),
+            MirrorAction::ExpireReceipt => mirror.has_lost_receipt(),
             MirrorAction::Restart(version) => {
                 let is_unsynced =
                     self.is_weakened(Weakening::ReceiptBeforeFsync) && state.contains_version(mirror.stored, version);
@@ -345,6 +391,9 @@ impl Replication {
             MirrorAction::LoseDisk => faults.mirror_losses > 0 && mirror.stored.is_some(),
             MirrorAction::RollBack(version) => {
                 faults.mirror_rollbacks > 0 && state.contains_version(mirror.stored, version)
+            }
+            MirrorAction::CopyFiles(version) => {
+                faults.mirror_copies > 0 && state.contains_version(mirror.stored, version)
             }
             MirrorAction::RollBackHost(version) => {
                 faults.mirror_host_rollbacks > 0 && state.contains_version(mirror.stored, version)
@@ -356,21 +405,24 @@ impl Replication {
         let mut mirror = state.mirrors[index].clone();
         match action {
             MirrorAction::Pull(version) => mirror.stored = Some(version),
+            MirrorAction::StoreAcknowledgment => {
+                (mirror.has_acknowledgment, mirror.has_lost_acknowledgment_receipt) = (true, false)
+            }
             MirrorAction::AskLeader => {
                 let claims = mirror.claims.insert(create_claims(state, &state.mirrors[index], 1));
                 claims.record_confirmed_leader(get_position(state, state.publisher.head.unwrap()));
             }
             MirrorAction::AskMirrors => {
-                mirror.claims = Some(collect_mirror_claims(state, index, self.liar_count, self.offers));
+                mirror.claims = Some(collect_mirror_claims(self, state, index));
             }
-            MirrorAction::ExpireReceipt => mirror.lost_receipt = None,
+            MirrorAction::ExpireReceipt => mirror.expire_receipts(),
             MirrorAction::Restart(version) => {
                 state.remaining_faults.mirror_restarts -= 1;
                 mirror.restart(Some(version), mirror.is_intact);
             }
             MirrorAction::LoseDisk => {
                 state.remaining_faults.mirror_losses -= 1;
-                mirror.lost_mark = None;
+                mirror.lose_mark();
                 mirror.restart(None, self.is_weakened(Weakening::LostDiskCountsAsIntact));
             }
             MirrorAction::RollBack(version) => {
@@ -381,14 +433,20 @@ impl Replication {
             }
             MirrorAction::RollBackHost(version) => {
                 state.remaining_faults.mirror_host_rollbacks -= 1;
-                mirror.lost_mark = None;
+                mirror.lose_mark();
                 mirror.restart(Some(version), true);
+            }
+            MirrorAction::CopyFiles(version) => {
+                state.remaining_faults.mirror_copies -= 1;
+                mirror.lose_mark();
+                mirror.restart(Some(version), self.is_weakened(Weakening::CopiedMirrorCountsAsIntact));
             }
         }
         mirror.lost_mark.take_if(|mark| state.get_number(Some(*mark)) <= state.get_number(mirror.stored));
         if let MirrorAction::Restart(_)
         | MirrorAction::LoseDisk
         | MirrorAction::RollBack(_)
+        | MirrorAction::CopyFiles(_)
         | MirrorAction::RollBackHost(_) = action
         {
             mirror.claims = Some(create_claims(state, &mirror, 1));

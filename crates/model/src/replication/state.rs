@@ -14,6 +14,9 @@ pub struct State {
     pub publisher: Publisher,
     /// The honest ones.
     pub mirrors: Vec<Mirror>,
+    /// The version for which an acknowledgment has been signed. Liars can show it to anybody.
+    pub signed_acknowledgment: Option<VersionIndex>,
+    /// The version with which an editor has been answered.
     pub acknowledged: Option<VersionIndex>,
     pub(super) remaining_faults: Faults,
 }
@@ -34,6 +37,7 @@ pub struct Publisher {
     pub committed: Option<VersionIndex>,
     /// The high-water mark.
     pub mark: Option<VersionIndex>,
+    pub is_mark_complete: bool,
     pub phase: Phase,
 }
 
@@ -56,6 +60,10 @@ pub struct Mirror {
     pub claims: Option<Box<HeadClaims>>,
     /// An unexpired receipt for a version that the mirror's disk has lost.
     pub lost_receipt: Option<VersionIndex>,
+    /// Whether it stores [`State::signed_acknowledgment`].
+    pub has_acknowledgment: bool,
+    /// Whether it has lost the acknowledgment, and its receipt for that has not expired.
+    pub has_lost_acknowledgment_receipt: bool,
     /// Whether it has reported a head that leases a stale version, after the acknowledgment.
     pub has_reported_stale_head: bool,
 }
@@ -106,20 +114,28 @@ impl State {
     }
 
     /// Counts the honest mirrors with a receipt for `version`, or for a successor on the publisher's chain.
-    pub fn count_receipts(&self, version: VersionIndex) -> usize {
+    pub fn count_receipts(&self, version: VersionIndex, needs_acknowledgment: bool) -> usize {
         let is_valid = |receipt| {
             self.contains_version(self.publisher.head, receipt) && self.contains_version(Some(receipt), version)
         };
         self.mirrors
             .iter()
+            .filter(|mirror| {
+                !needs_acknowledgment || mirror.has_acknowledgment || mirror.has_lost_acknowledgment_receipt
+            })
             .filter(|mirror| [mirror.stored, mirror.lost_receipt].into_iter().flatten().any(is_valid))
             .count()
     }
 
-    pub fn restart_publisher(&mut self, head: Option<VersionIndex>, mark: Option<VersionIndex>) {
-        self.publisher =
-            Publisher { head, committed: head.filter(|&version| version > 0), mark, phase: Phase::Comparing };
-        self.mirrors.iter_mut().for_each(|mirror| mirror.lost_receipt = None);
+    pub fn restart_publisher(
+        &mut self,
+        head: Option<VersionIndex>,
+        mark: Option<VersionIndex>,
+        is_mark_complete: bool,
+    ) {
+        let committed = head.filter(|&version| version > 0);
+        self.publisher = Publisher { head, committed, mark, is_mark_complete, phase: Phase::Comparing };
+        self.mirrors.iter_mut().for_each(Mirror::expire_receipts);
     }
 
     /// Reporting can only harm freshness, so every mirror that may report its head does so at once. A head
@@ -151,6 +167,20 @@ impl Phase {
 }
 
 impl Mirror {
+    pub fn has_lost_receipt(&self) -> bool {
+        self.lost_receipt.is_some() || self.has_lost_acknowledgment_receipt
+    }
+
+    pub fn expire_receipts(&mut self) {
+        (self.lost_receipt, self.has_lost_acknowledgment_receipt) = (None, false);
+    }
+
+    /// The mark's file also holds the acknowledgment.
+    pub fn lose_mark(&mut self) {
+        self.lost_mark = None;
+        self.has_lost_acknowledgment_receipt |= std::mem::take(&mut self.has_acknowledgment);
+    }
+
     pub fn restart(&mut self, stored: Option<VersionIndex>, is_intact: bool) {
         if stored != self.stored {
             self.lost_receipt = self.lost_receipt.max(self.stored);

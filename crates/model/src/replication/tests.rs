@@ -4,10 +4,12 @@ const NO_FAULTS: Faults = Faults {
     mirror_restarts: 0,
     mirror_losses: 0,
     mirror_rollbacks: 0,
+    mirror_copies: 0,
     mirror_host_rollbacks: 0,
     failovers: 0,
     publisher_losses: 0,
     publisher_rollbacks: 0,
+    publisher_copies: 0,
     publisher_host_rollbacks: 0,
 };
 const MIRROR_FAULTS: Faults = Faults { mirror_restarts: 1, mirror_losses: 2, ..NO_FAULTS };
@@ -15,8 +17,8 @@ const MIXED_FAULTS: Faults = Faults { mirror_losses: 2, publisher_losses: 1, ..N
 const PUBLISHER_FAULTS: Faults = Faults { failovers: 1, publisher_losses: 2, publisher_rollbacks: 1, ..NO_FAULTS };
 
 fn create_model(faults: Faults, max_version_count: usize) -> Replication {
-    let (offers, liveness) = (Offers::None, None);
-    Replication { liar_count: 2, ack_quorum: 5, max_version_count, faults, offers, liveness, weakening: None }
+    let (acknowledgments, liveness) = (Acknowledgments::Omitted, None);
+    Replication { liar_count: 2, ack_quorum: 5, max_version_count, faults, acknowledgments, liveness, weakening: None }
 }
 
 fn create_liveness_model(liveness: Liveness, faults: Faults, max_version_count: usize) -> Replication {
@@ -91,13 +93,37 @@ fn restored_mirror_host_counts_as_one_liar_while_every_newer_copy_is_unreachable
     }
 }
 
+/// Five mirrors minus the liars hold the edit, and all but one of those are rolled back.
+fn create_slow_download_model(liar_count: u8) -> Replication {
+    let faults = Faults { mirror_host_rollbacks: 4 - liar_count, ..NO_FAULTS };
+    let acknowledgments = Acknowledgments::FromHonestMirrors;
+    Replication { liar_count: liar_count.into(), acknowledgments, ..create_model(faults, 2) }
+}
+
 #[test]
-fn restored_mirror_hosts_stay_fresh_while_one_newer_copy_is_reachable() {
-    // Five mirrors minus the liars hold the edit.
-    for (liar_count, mirror_host_rollbacks) in [(0, 4), (2, 2)] {
-        let faults = Faults { mirror_host_rollbacks, ..NO_FAULTS };
-        Replication { liar_count, offers: Offers::Honest, ..create_model(faults, 2) }.assert_holds();
+fn rolled_back_mirror_hosts_stay_fresh_while_one_newer_copy_replies_however_slowly_it_delivers() {
+    let model = create_slow_download_model(2);
+    model.assert_holds();
+    for weakening in [Weakening::AcknowledgmentExpires, Weakening::ReplyBeforeAcknowledgmentIsStored] {
+        Replication { weakening: Some(weakening), ..model }.assert_violates(FRESH);
     }
+}
+
+#[test]
+#[ignore = "visits a million states"]
+fn three_rolled_back_mirror_hosts_stay_fresh_while_one_newer_copy_replies() {
+    create_slow_download_model(1).assert_holds();
+}
+
+#[test]
+fn files_restored_with_their_marks_count_as_lost_disks() {
+    let faults = Faults { mirror_copies: 3, publisher_copies: 1, ..NO_FAULTS };
+    create_model(Faults { mirror_copies: 3, ..NO_FAULTS }, 2).assert_holds();
+    let model = create_model(Faults { mirror_copies: 2, ..faults }, 3);
+    model.assert_holds();
+    Replication { liar_count: 0, ..create_model(faults, 2) }.assert_holds();
+    Replication { weakening: Some(Weakening::CopiedMirrorCountsAsIntact), ..model }.assert_violates(FRESH);
+    Replication { weakening: Some(Weakening::CopiedPublisherMarkIsComplete), ..model }.assert_violates(RECOVERED);
 }
 
 #[test]
@@ -132,8 +158,10 @@ fn edits_resume_after_lost_and_old_publisher_disks_with_seven_operators_but_not_
 #[test]
 fn liars_that_withhold_signed_versions_do_not_block_restarted_mirrors() {
     let faults = Faults { mirror_restarts: 1, failovers: 1, ..NO_FAULTS };
-    let model = create_liveness_model(Liveness::Lookups, faults, 4);
+    let acknowledgments = Acknowledgments::FromLiar;
+    let model = Replication { acknowledgments, ..create_liveness_model(Liveness::Lookups, faults, 3) };
     model.assert_holds();
-    let model = Replication { weakening: Some(Weakening::UnlimitedUnacknowledged), max_version_count: 5, ..model };
-    model.assert_violates(LOOKUPS_RESUME);
+    for weakening in [Weakening::AcknowledgmentWithoutReceipts, Weakening::ManifestCountsAsAcknowledgment] {
+        Replication { weakening: Some(weakening), ..model }.assert_violates(LOOKUPS_RESUME);
+    }
 }

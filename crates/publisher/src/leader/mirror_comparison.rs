@@ -71,7 +71,7 @@ pub async fn compare_with_mirrors(replica: &Replica, is_failover: bool) -> Resul
 /// After a cold start, every node gets the whole timeout, because any one of them may hold the only proof of a loss.
 async fn poll_sources(replica: &Replica, tally: &mut MirrorTally, is_failover: bool) {
     let (sources, store) = (&replica.sources, &replica.table.store);
-    tally.add_replica(Evidence::from(store));
+    tally.add_replica(Evidence::from(store), store.is_high_water_mark_complete());
     let is_complete = is_failover && tally.get_history() == PublisherHistory::Complete;
     let replicas = sources.publishers.iter().filter(|_| !is_complete);
     let replicas = replicas.map(|source| Either::Left(async move { (None, source.fetch_report(store).await) }));
@@ -84,10 +84,13 @@ async fn poll_sources(replica: &Replica, tally: &mut MirrorTally, is_failover: b
         match report {
             (Some(mirror_index), (Some(reply), evidence)) => tally.add_mirror(mirror_index, &reply, evidence),
             (Some(_), (None, _)) => {}
-            (None, (_, evidence)) => tally.add_replica(evidence),
+            (None, (reply, evidence)) => {
+                tally.add_replica(evidence, reply.is_some_and(|reply| reply.status.is_disk_intact))
+            }
         }
         if is_complete && tally.has_quorum() {
             deadline = deadline.min(Instant::now() + GRACE_PERIOD);
         }
     }
+    tally.record_acknowledged_version(store.get_acknowledged_version());
 }

@@ -83,10 +83,13 @@ async fn run_session(
     let wait_for_damage = async { drop(positions.wait_for(Option::is_none).await) };
     let (pause_sender, pauses) = mpsc::channel(1);
     tokio::select! {
-        result = sequencer.run(continuation, pauses) => result,
-        result = run_relayouts(replica, &guard.session, pause_sender) => result,
-        () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
+            result = sequencer.run(continuation, pauses) => result,
+            result = run_relayouts(replica, &guard.session, pause_sender) => result,
+            Err(error) = replica.source.sign_acknowledgments(&replica.signer, replica.config.edits.ack_quorum) => {
+     Err(error).context("cannot store an acknowledgment")
     }
+            () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
+        }
 }
 
 impl Sequencer<'_> {
@@ -105,6 +108,8 @@ impl Sequencer<'_> {
                 self.begin_epoch(unix_time_ms.max(newest_signed_version + EPOCH_GAP)).await?;
             }
         }
+        let store = self.replica.table.store.clone();
+        spawn_blocking(move || store.complete_high_water_mark()).await??;
         let mut unacknowledged_versions = VecDeque::new();
         loop {
             if unacknowledged_versions.len() == MAX_UNACKNOWLEDGED_VERSION_COUNT

@@ -1,4 +1,4 @@
-//! Holding the leader's draft on the other replicas.
+//! Holding the leader's draft and acknowledgment on the other replicas.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
+use crate::catch_up::record_leader_reply;
 use crate::replica::Replica;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -27,6 +28,7 @@ pub async fn follow_draft_orders(replica: &Replica) -> Infallible {
                     && replica.leadership.get_session().is_none()
                 {
                     replica.drafts.record_reply(source, &reply);
+                    record_leader_reply(&replica.table.store, &reply).await;
                     break;
                 }
             }

@@ -22,8 +22,7 @@ async fn run_lying_mirror(config: NodeConfig, version: u64) -> anyhow::Result<()
     let reply = encode(&HeadReply {
         position: Some(Position { version, manifest_hash: [9; 32] }),
         status,
-        token: 0,
-        draft_order: Default::default(),
+        ..HeadReply::default()
     });
     let router = Router::new().route(HEAD_PATH, post(reply)).fallback(std::future::pending::<()>);
     Node::start("mirror", &config).await?.serve(router).await

@@ -1,11 +1,12 @@
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tpir_store::{Store, StoreError};
 use tpir_table::{ManifestVerifier, TableId};
 use tpir_testing::files::{copy_directory, flip_bit};
-use tpir_testing::table::{get_verifier, open_store};
+use tpir_testing::table::{get_verifier, open_store, sign_acknowledgment};
 
 use crate::{Fixture, import_frames};
 
@@ -33,6 +34,48 @@ fn mark_outlives_a_restore_and_damage_to_one_slot_loses_one_version() {
         flip_bit(&mark_path, 8 * (4096 * slot_index + 50));
         assert_eq!(read_mark(&backup_directory, &mark_path), expected_version);
     }
+}
+
+#[test]
+fn mark_stays_complete_across_restarts_but_not_through_any_copy() {
+    let directory = TempDir::new().unwrap();
+    let [mark_path, copy_path, data_directory] = ["mark", "copy", "data"].map(|name| directory.path().join(name));
+    write_mark(&mark_path, &data_directory);
+    let open_marked_store = || open_store(&data_directory).unwrap().with_high_water_mark(&mark_path).unwrap();
+    let replace_file = || fs::rename(&copy_path, &mark_path).unwrap();
+    let overwrite_file = || {
+        let modified_at = mark_path.metadata().unwrap().modified().unwrap();
+        // Exceeds the margin of a slow write, and the resolution of any file system's times.
+        std::thread::sleep(Duration::from_millis(2500));
+        fs::copy(&copy_path, &mark_path).unwrap();
+        fs::File::open(&mark_path).unwrap().set_modified(modified_at).unwrap();
+    };
+    for (version, restore_mark) in [(5, &replace_file as &dyn Fn()), (6, &overwrite_file)] {
+        open_marked_store().complete_high_water_mark().unwrap();
+        assert!(open_marked_store().is_high_water_mark_complete());
+        fs::copy(&mark_path, &copy_path).unwrap();
+        restore_mark();
+        // A write does not turn the copy into an original.
+        open_marked_store().record_acknowledgment(sign_acknowledgment(version)).unwrap();
+        let store = open_marked_store();
+        assert!(!store.is_high_water_mark_complete());
+        assert_eq!((store.get_high_water_mark().unwrap().version, store.get_acknowledged_version()), (4, version));
+    }
+}
+
+#[test]
+fn mark_without_trailers_keeps_its_version_and_is_incomplete() {
+    let directory = TempDir::new().unwrap();
+    let [mark_path, data_directory] = ["mark", "data"].map(|name| directory.path().join(name));
+    write_mark(&mark_path, &data_directory);
+    let mut bytes = fs::read(&mark_path).unwrap();
+    for slot in bytes.chunks_mut(4096) {
+        let manifest_bytes = usize::from(u16::from_le_bytes([slot[0], slot[1]]));
+        slot[2 + manifest_bytes..].fill(0);
+    }
+    fs::write(&mark_path, bytes).unwrap();
+    let store = open_store(&data_directory).unwrap().with_high_water_mark(&mark_path).unwrap();
+    assert_eq!((store.get_high_water_mark().unwrap().version, store.is_high_water_mark_complete()), (4, false));
 }
 
 #[test]
