@@ -3,9 +3,8 @@
 import assert from "node:assert/strict";
 import { mkdtemp, readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, before, describe, test } from "node:test";
-import { servePage, TestCluster } from "./support/cluster.js";
-import { describeInBrowsers } from "./support/deployment.js";
+import { describe, test } from "node:test";
+import { describeInBrowsers, useServedPage } from "./support/deployment.js";
 import { findOccurrences, listGlyphs } from "./support/glyphs.js";
 import type { Reader } from "./support/reader.js";
 import {
@@ -19,9 +18,6 @@ import {
 } from "./support/records.js";
 import { startServer, waitUntil } from "./support/server.js";
 
-let cluster: TestCluster;
-let server: Awaited<ReturnType<typeof servePage>>;
-
 /** For each occurrence of `sentence` in the guide, returns whether its first character is drawn left of its last. */
 async function listLeftToRight(reader: Reader, sentence: string): Promise<boolean[]> {
   return findOccurrences(await listGlyphs(reader), sentence).map(
@@ -30,18 +26,10 @@ async function listLeftToRight(reader: Reader, sentence: string): Promise<boolea
 }
 
 describe("the page's interface", () => {
-  before(async () => {
-    cluster = await TestCluster.create();
-    server = await servePage(cluster.configFile);
-  });
-
-  after(async () => {
-    server?.stop();
-    await cluster?.destroy();
-  });
+  const served = useServedPage();
 
   describeInBrowsers(
-    () => server.url,
+    () => served.url,
     (getReader, browserName) => {
       test("finds a guide, shows it as verified, and returns to the results", async () => {
         const reader = getReader();
@@ -108,7 +96,7 @@ describe("the page's interface", () => {
         await reader.page.evaluate(`addEventListener("pagehide", () => {
           localStorage.content = document.body.textContent + document.querySelector("#term").value;
         })`);
-        await reader.page.goto(`${server.url}?elsewhere`);
+        await reader.page.goto(`${served.url}?elsewhere`);
         await reader.waitUntil("localStorage.content");
         const content = String(await reader.page.evaluate("localStorage.content"));
         assert.match(content, /What are you looking for/);
@@ -194,7 +182,7 @@ describe("the page's interface", () => {
         });
         context.after(() => site.stop());
         const value = `[More](${site.url}/more) ![Chart](${site.url}/chart.png) <img src="${site.url}/pixel">`;
-        await cluster.putVisibleRecord(`links/${browserName}`, "Links", value);
+        await served.cluster.putVisibleRecord(`links/${browserName}`, "Links", value);
         // The page may read a slightly older version.
         await waitUntil(() => reader.openKey(`links/${browserName}`).then(() => reader.isVisible("#guide")));
         assert.deepEqual(await reader.listTexts("#guide-text a"), ["More", "Chart"]);
@@ -227,7 +215,7 @@ describe("the page's interface", () => {
       // Firefox's automation protocol cannot set the download directory.
       test("offers other bytes as a file", { skip: browserName === "firefox" }, async () => {
         const reader = getReader();
-        const downloadPath = await mkdtemp(join(cluster.temporaryDirectory, "download-"));
+        const downloadPath = await mkdtemp(join(served.cluster.temporaryDirectory, "download-"));
         const session = await reader.page.browser().target().createCDPSession();
         const browserContextId = reader.page.browserContext().id;
         await session.send("Browser.setDownloadBehavior", {

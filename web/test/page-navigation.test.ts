@@ -1,9 +1,9 @@
 // What the page keeps and forgets as the reader moves between the results, a guide and other sites.
 
 import assert from "node:assert/strict";
-import { after, before, describe, test } from "node:test";
-import { runTpir, servePage, TestCluster } from "./support/cluster.js";
-import { describeInBrowsers } from "./support/deployment.js";
+import { describe, test } from "node:test";
+import { runTpir } from "./support/cluster.js";
+import { describeInBrowsers, useServedPage } from "./support/deployment.js";
 import type { Reader } from "./support/reader.js";
 import { waitUntil } from "./support/server.js";
 
@@ -64,21 +64,10 @@ function listLinkUrls({ page }: Reader): Promise<string[]> {
 }
 
 describe("navigation in the page", () => {
-  let cluster: TestCluster;
-  let server: Awaited<ReturnType<typeof servePage>>;
-
-  before(async () => {
-    cluster = await TestCluster.create(RECORDS);
-    server = await servePage(cluster.configFile);
-  });
-
-  after(async () => {
-    server?.stop();
-    await cluster?.destroy();
-  });
+  const served = useServedPage(RECORDS);
 
   describeInBrowsers(
-    () => server.url,
+    () => served.url,
     (getReader, browserName) => {
       test("gives Undo no term or key after a return from the back/forward cache", async () => {
         const reader = getReader();
@@ -154,7 +143,7 @@ describe("navigation in the page", () => {
       test("says that a listed guide has been removed", async () => {
         const reader = getReader();
         await reader.searchTitles(browserName);
-        await runTpir("delete", browserName, "--config", cluster.getPath("editor.toml"));
+        await runTpir("delete", browserName, "--config", served.cluster.getPath("editor.toml"));
         // The page may read a slightly older version.
         await waitUntil(async () => {
           if (await reader.isVisible("#guide")) await reader.traverseHistory(-1);

@@ -2,9 +2,8 @@
 // of the document can be right while the screen is wrong.
 
 import assert from "node:assert/strict";
-import { after, before, describe, test } from "node:test";
-import { servePage, TestCluster } from "./support/cluster.js";
-import { describeInBrowsers } from "./support/deployment.js";
+import { describe, test } from "node:test";
+import { describeInBrowsers, useServedPage } from "./support/deployment.js";
 import { generateGuide } from "./support/generated-guides.js";
 import { findOccurrences, listGlyphs, readDrawnText } from "./support/glyphs.js";
 import type { Reader } from "./support/reader.js";
@@ -22,6 +21,7 @@ const EXAMPLES = {
     "الطوارئ {0800-123-456} مجانا.",
     "فصيلة الدم {AB-} فقط.",
     "Give الباراسيتامول {250-500 mg daily}",
+    "سطر أول\n{≥5 000 daily}",
     "\u202e{750 mg}\u202c",
   ],
   asterisks: [
@@ -39,6 +39,7 @@ const EXAMPLES = {
     "{12500. That is the daily limit.}",
     "{Protein\n\n+}",
     "{007. Agent}",
+    "{+ __3.5__ %} يوميا",
     "Then\n\n{5) 2 mg}",
   ],
   "one-line": ["{T-score:   - 2.5}"],
@@ -80,21 +81,10 @@ async function assertDrawnInOrder(reader: Reader, values: string[], label: strin
 }
 
 describe("the values in a guide", () => {
-  let cluster: TestCluster;
-  let server: Awaited<ReturnType<typeof servePage>>;
-
-  before(async () => {
-    cluster = await TestCluster.create(RECORDS);
-    server = await servePage(cluster.configFile);
-  });
-
-  after(async () => {
-    server?.stop();
-    await cluster?.destroy();
-  });
+  const served = useServedPage(RECORDS);
 
   describeInBrowsers(
-    () => server.url,
+    () => served.url,
     (getReader) => {
       async function openGuide(key: string): Promise<Reader> {
         await getReader().setWidth(PHONE_WIDTH);
@@ -105,7 +95,9 @@ describe("the values in a guide", () => {
       for (const [key, paragraphs] of Object.entries(EXAMPLES)) {
         test(`are drawn as written in the example "${key}"`, async () => {
           const reader = await openGuide(key);
-          const values = paragraphs.map((paragraph) => /\{(.*)\}/s.exec(paragraph)?.[1] ?? assert.fail());
+          const values = paragraphs.map(
+            (paragraph) => /\{(.*)\}/s.exec(paragraph)?.[1]?.replaceAll("__", "") ?? assert.fail(),
+          );
           await reader.checkAppearance(`values-${key}`);
           await assertDrawnInOrder(reader, values, key);
         });

@@ -32,7 +32,12 @@ interface Marker {
 /** `block` must contain only inline content. */
 export function isolateValues(block: Element): void {
   const text = block.textContent ?? "";
-  const markers = [...text.matchAll(/.+/g)].flatMap((line) => listMarkers(line[0], line.index));
+  // In Chromium, a line's numbers also depend on the letters of the previous line, and a line without letters has the
+  // direction of its container.
+  const canReorder = REORDERING_PATTERN.test(text);
+  const markers = [...text.matchAll(/.+/g)]
+    .filter(([line]) => canReorder || !STRONG_CHARACTER_PATTERN.test(line))
+    .flatMap((line) => listMarkers(line[0], line.index));
   if (markers.length === 0) return;
   const textNodes: Text[] = [];
   const walker = document.createTreeWalker(block, NodeFilter.SHOW_TEXT);
@@ -55,10 +60,7 @@ export function isolateValues(block: Element): void {
 }
 
 function listMarkers(line: string, lineOffset: number): Marker[] {
-  const firstStrongCharacter = STRONG_CHARACTER_PATTERN.exec(line)?.[0];
-  // Chromium gives a line without letters the direction of its container.
-  if (firstStrongCharacter && !REORDERING_PATTERN.test(line)) return [];
-  const isRightToLeftLine = RTL_PATTERN.test(firstStrongCharacter ?? "");
+  const isRightToLeftLine = RTL_PATTERN.test(STRONG_CHARACTER_PATTERN.exec(line)?.[0] ?? "");
   const markers: Marker[] = [];
   for (const segment of line.matchAll(SEGMENT_PATTERN)) {
     const delimiterOffsets = isRightToLeftLine ? listDelimiterOffsets(segment[0]) : listUnpairedBrackets(segment[0]);

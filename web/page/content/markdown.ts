@@ -19,7 +19,7 @@ const DISABLED_CONSTRUCTS = ["blockQuote", "codeFenced", "codeIndented", "defini
 /** The parser's time grows quadratically with the lists that one line opens: 8,000 of them take 45 s. */
 const EXCESSIVE_NESTING_PATTERN = /^(?![-* \t]*$)(?:[ \t]*(?:[-+*]|\d{1,9}[.)])[ \t]){17}/m;
 /** The marker of such an item may be a sign or part of a value, or may not fit in the list's margin. */
-const AMBIGUOUS_ITEM_PATTERN = /^(?:[-+*]\s+[.,]?\p{N}|\S+\s*$|\d{3}|0|\d+\))/u;
+const AMBIGUOUS_ITEM_PATTERN = /^(?:[-+*]\s+[*_`[(]*[.,]?\p{N}|\S+\s*$|\d{3}|0|\d+\))/u;
 /** The margins of deeper lists would leave no width for their text. */
 const MAX_MARGIN_DEPTH = 4;
 /** Limits the header text that a table repeats when it is shown as labelled fields. */

@@ -8,7 +8,7 @@ import type { Browser } from "puppeteer-core";
 import { stringify } from "smol-toml";
 import { type ClientConfig, loadConfig } from "tpir-client/node";
 import { BROWSER_NAMES, type BrowserName, launchBrowser } from "./browser.js";
-import { TestCluster } from "./cluster.js";
+import { servePage, TestCluster } from "./cluster.js";
 import { type Behavior, OperatorProxy } from "./proxy.js";
 import { Reader } from "./reader.js";
 import { type Certificate, createCertificate } from "./server.js";
@@ -55,6 +55,20 @@ export class ProxiedDeployment {
     for (const proxy of this.proxies) proxy.server.stop();
     await this.cluster.destroy();
   }
+}
+
+/** Runs a cluster with `records`, and its page, during the current suite. The result is filled before the first test. */
+export function useServedPage(records?: object[]): { cluster: TestCluster; url: string } {
+  const served = {} as { cluster: TestCluster; url: string; stop?: () => void };
+  before(async () => {
+    served.cluster = await TestCluster.create(records);
+    Object.assign(served, await servePage(served.cluster.configFile));
+  });
+  after(async () => {
+    served.stop?.();
+    await served.cluster?.destroy();
+  });
+  return served;
 }
 
 /** Defines one suite for each browser. Each test gets a tab with empty storage, at the URL that `prepare` returns. */
