@@ -79,22 +79,38 @@ pub struct OperationArguments {
 
 impl OperationArguments {
     /// Applies `operation` and prints the version that contains it.
-    pub fn apply_operation(&self, mut operation: Operation) -> Result<ExitCode> {
+    pub fn apply_operation(&self, operation: Operation) -> Result<ExitCode> {
         tpir_table::validate_key(operation.key.as_bytes())?;
-        operation.precondition = operation.precondition.or(self.if_content_hash.map(Precondition::ContentHash));
-        operation.if_unedited_since = self.if_unedited_since;
+        self.apply_operation_from(async |_| Ok(operation))
+    }
+
+    /// Like [`Self::apply_operation`], for an operation that depends on what the publisher holds.
+    pub fn apply_operation_from(&self, build: impl AsyncFnOnce(&ApiClient) -> Result<Operation>) -> Result<ExitCode> {
         run_editor_task(async {
-            let (client, request) = (self.editor.create_client()?, EditRequest { operations: vec![operation] });
+            let client = self.editor.create_client()?;
+            let mut operation = build(&client).await?;
+            operation.precondition = operation.precondition.or(self.if_content_hash.map(Precondition::ContentHash));
+            operation.if_unedited_since = self.if_unedited_since;
+            let request = EditRequest { operations: vec![operation] };
             let version = client.apply_edits(&request, self.idempotency_key.as_deref()).await?.version;
             self.editor.print_result(json!({"version": version}), format!("version {version}"))
         })
     }
 }
 
+/// A command's own refusal because of the table's state. It exits with [`exit_code::REFUSED`].
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refusal(pub String);
+
 /// Runs `task`. A refusal by the publisher exits with [`exit_code::REFUSED`], unless the input is at fault.
 pub fn run_editor_task(task: impl Future<Output = Result<()>>) -> Result<ExitCode> {
     let Err(error) = crate::runtime::block_on(task) else { return Ok(ExitCode::SUCCESS) };
     match error.downcast_ref() {
+        None if error.is::<Refusal>() => {
+            eprintln!("error: {error:#}");
+            Ok(exit_code::REFUSED.into())
+        }
         Some(ApiError::Rejected(reply)) if matches!(reply.code, ErrorCode::InvalidRequest | ErrorCode::TooLarge) => {
             Err(error)
         }

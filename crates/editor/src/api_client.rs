@@ -111,6 +111,12 @@ impl ApiClient {
         Self { listing_scope, ..self }
     }
 
+    /// Returns the name under which the history records this client's edits, or `None` for the owner.
+    pub(crate) fn get_editor_name(&self) -> Option<&str> {
+        let token = self.headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")?;
+        Some(token.trim().split_once('.')?.0)
+    }
+
     /// Applies `request` once. Without an `idempotency_key`, a random one covers the retries of this call.
     pub async fn apply_edits(
         &self,

@@ -3,7 +3,10 @@
 //! An import keeps no state of its own. Repeating an interrupted one finds, and writes, only what is still missing.
 
 mod batches;
+mod corrections;
+mod key_history;
 mod plan;
+mod restore;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,8 +14,10 @@ use tpir_protocol::edit::{EditRequest, ErrorCode, Operation, ReserveRequest};
 use tpir_table::{Dictionary, Directory};
 
 use self::batches::split_into_batches;
-use self::plan::PendingEdit;
-pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile};
+pub use self::corrections::Corrections;
+pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile, create_exact_put};
+use self::plan::{EditSource, PendingEdit};
+pub use self::restore::PreservedEdits;
 use crate::{ApiClient, ApiError, TableFile};
 
 /// Enough for three versions: one being compressed, one being committed, and one that awaits its receipts.
@@ -105,7 +110,7 @@ async fn send_batch(
 fn estimate_stored_fraction(file: &TableFile, puts: &[PendingEdit], dictionary: &Dictionary) -> Result<f64> {
     let (mut stored_bytes, mut content_bytes) = (0, 0);
     for put in puts.iter().step_by(puts.len().div_ceil(SAMPLE_RECORD_COUNT).max(1)) {
-        if let Some(location) = put.location {
+        if let EditSource::Row(location) = put.source {
             let stored = dictionary.encode_record(&file.read_record(location)?)?;
             stored_bytes += stored.key.len() + stored.payload.len();
             content_bytes += u64::from(put.content_bytes);
@@ -120,16 +125,7 @@ fn build_request(
     options: ImportOptions,
     defer_index: bool,
 ) -> Result<EditRequest> {
-    let operations = batch.iter().map(|edit| match edit.location {
-        Some(location) => file.read_record(location).map(|record| {
-            let operation = match record.title {
-                None if !options.delete_missing_titles => Operation::put_value(&*edit.key, record.value),
-                title => Operation::put(&*edit.key, title, record.value),
-            };
-            operation.with_hints(options.complete_hint_changes(file.get_hint_changes(record.hints)))
-        }),
-        None => Ok(Operation::delete(&*edit.key)),
-    });
+    let operations = batch.iter().map(|edit| edit.build_operation(file, options));
     let allow_wider_rows = options.allow_wider_rows;
     let operations = operations.map(|operation| Ok(Operation { allow_wider_rows, defer_index, ..operation? }));
     Ok(EditRequest { operations: operations.collect::<Result<_>>()? })

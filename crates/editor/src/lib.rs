@@ -6,6 +6,9 @@ mod replacement_file;
 mod table_file;
 
 pub use api_client::{ApiClient, ApiError, RecordStream};
-pub use import::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile, apply_import};
+pub use import::{
+    ChangedKeys, Corrections, ImportCounts, ImportOptions, ImportPlan, PreservedEdits, ScannedFile, apply_import,
+    create_exact_put,
+};
 pub use replacement_file::ReplacementFile;
 pub use table_file::{FileFormat, Quoting, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};

@@ -63,11 +63,16 @@ async fn print_edits(client: &ApiClient, editor: &EditorArguments, key: String, 
     editor.print_result(report, lines.join("\n"))
 }
 
-async fn print_previous_value(client: &ApiClient, key: String, version: u64) -> Result<()> {
+/// Returns the record that `key` had before its first edit in `version`.
+pub(super) async fn read_previous_record(client: &ApiClient, key: String, version: u64) -> Result<UserRecord> {
     let request = HistoryRequest { key, before_version: Some(version.saturating_add(1)) };
     let edit = client.read_history(&request).await?.edits.into_iter().rfind(|edit| edit.origin.version == version);
     let edit = edit.with_context(|| format!("the history has no edit of {:?} in version {version}", request.key))?;
-    let record = edit.previous.with_context(|| format!("{:?} was absent before version {version}", request.key))?;
+    edit.previous.with_context(|| format!("{:?} was absent before version {version}", request.key))
+}
+
+async fn print_previous_value(client: &ApiClient, key: String, version: u64) -> Result<()> {
+    let record = read_previous_record(client, key, version).await?;
     io::stdout().write_all(&record.value).and_then(|()| io::stdout().flush()).context("cannot write to standard output")
 }
 

@@ -1,5 +1,7 @@
 //! `tpir import`: brings the table in line with a table file.
 
+mod corrections;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -11,9 +13,9 @@ use tpir_editor::{
 };
 use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 
+use self::corrections::CorrectionArguments;
 use super::relayout::follow_job;
 use crate::editing::{EditorArguments, ScopeArguments, run_editor_task, start_progress};
-use crate::history_format::{format_import, format_later_edits};
 
 /// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -37,15 +39,14 @@ pub struct Arguments {
     /// The name under which `tpir history --imports` lists the import and `tpir revert` undoes it [default: random]
     #[arg(long, value_name = "ID")]
     import_id: Option<String>,
-    /// To restore an export of this version: leave alone, and list, the records edited since then outside imports.
-    #[arg(long, value_name = "VERSION")]
-    keep_edits_after: Option<u64>,
+    #[command(flatten)]
+    corrections: CorrectionArguments,
     #[command(flatten)]
     scope: ScopeArguments,
     /// Delete the records whose keys are not in the file, within --prefix and the credential's prefixes.
     #[arg(long)]
     delete_missing: bool,
-    /// Remove the title, keywords and rank of each record whose row lacks them. Implied by --no-title.
+    /// Remove the title, keywords and rank of each record whose row has no title. Implied by --no-title.
     #[arg(long)]
     delete_missing_titles: bool,
     /// Write nothing if more than this percentage of the table's records would be deleted.
@@ -71,17 +72,6 @@ struct Details {
 }
 
 impl Details {
-    /// Removes the later corrections from `plan`, and reports them with the later imports, which it may undo.
-    async fn add_restore(&mut self, client: &ApiClient, plan: &mut ImportPlan, after_version: u64) -> Result<()> {
-        let later_edits = plan.keep_later_edits(client, after_version).await?;
-        let mut imports = client.list_imports().await?.imports;
-        imports.retain(|import| import.last_version > after_version);
-        self.text += &format_later_edits(&later_edits);
-        self.text.extend(imports.iter().map(|import| format!("overrides {}\n", format_import(import))));
-        self.report.extend([("later_edits".into(), json!(later_edits)), ("later_imports".into(), json!(imports))]);
-        Ok(())
-    }
-
     fn add_keys(&mut self, plan: &ImportPlan) {
         let keys = plan.list_changed_keys();
         for (action, keys) in [("add", &keys.added), ("change", &keys.changed), ("delete", &keys.deleted)] {
@@ -101,9 +91,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         let client = client.with_listing_scope(arguments.scope.to_scope()?);
         let mut plan = plan_import(&client, &file, &arguments).await?;
         let mut details = Details::default();
-        if let Some(after_version) = arguments.keep_edits_after {
-            details.add_restore(&client, &mut plan, after_version).await?;
-        }
+        let existing_count = plan.counts.count_existing_records();
+        let scope = arguments.scope.to_scope()?;
+        arguments.corrections.preserve_corrections(&client, &file, &scope, &mut plan, &mut details).await?;
+        let deleted_count = plan.counts.deleted;
+        ensure!(
+            100 * deleted_count <= arguments.max_delete_percent * existing_count,
+            "the import would delete {deleted_count} of {existing_count} records; if that is intended, pass --max-delete-percent {}",
+            (100 * deleted_count).div_ceil(existing_count.max(1))
+        );
         if arguments.list_keys {
             details.add_keys(&plan);
         }
@@ -177,14 +173,7 @@ async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments
         delete_missing_titles: arguments.delete_missing_titles || arguments.table_file.no_title,
         allow_wider_rows: arguments.allow_wider_rows,
     };
-    let plan = ImportPlan::new(client, scanned_file, options).await?;
-    let (deleted_count, existing_count) = (plan.counts.deleted, plan.counts.count_existing_records());
-    ensure!(
-        100 * deleted_count <= arguments.max_delete_percent * existing_count,
-        "the import would delete {deleted_count} of {existing_count} records; if that is intended, pass --max-delete-percent {}",
-        (100 * deleted_count).div_ceil(existing_count)
-    );
-    Ok(plan)
+    Ok(ImportPlan::new(client, scanned_file, options).await?)
 }
 
 fn print_summary(arguments: &Arguments, details: Details, counts: ImportCounts, version: u64) -> Result<()> {

@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tpir_editor::ApiError;
+use tpir_editor::{ApiError, create_exact_put};
 use tpir_protocol::edit::{ErrorCode, HintChanges, Operation, Precondition};
 use tpir_table::{MAX_TITLE_BYTES, MAX_VALUE_BYTES, SearchHints, TableError};
 
+use super::history::read_previous_record;
 use crate::editing::OperationArguments;
 
 #[derive(clap::Args)]
@@ -18,11 +19,15 @@ pub struct Arguments {
     #[arg(allow_hyphen_values = true)]
     key: String,
     /// The file that holds the value, or - for standard input.
-    #[arg(long, required_unless_present = "value", conflicts_with = "value")]
+    #[arg(long, required_unless_present_any = ["value", "as_before"], conflicts_with = "value")]
     file: Option<PathBuf>,
     /// The value itself.
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     value: Option<String>,
+    /// Undo a bad edit: write the value, title, keywords and rank that the record had before its edit in this version.
+    #[arg(long, value_name = "VERSION")]
+    #[arg(conflicts_with_all = ["file", "value", "title", "no_title", "keywords", "no_keywords", "rank"])]
+    as_before: Option<u64>,
     /// The searchable title. Without it, an existing record keeps its title.
     #[arg(long)]
     title: Option<String>,
@@ -49,6 +54,14 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let (precondition, allow_wider_rows) =
+        (arguments.if_absent.then_some(Precondition::Absent), arguments.allow_wider_rows);
+    if let Some(version) = arguments.as_before {
+        return arguments.operation.apply_operation_from(async |client| {
+            let record = read_previous_record(client, arguments.key, version).await?;
+            Ok(Operation { precondition, allow_wider_rows, ..create_exact_put(record) })
+        });
+    }
     let value = match &arguments.file {
         Some(path) => read_value(path).with_context(|| format!("cannot read {}", path.display()))?,
         None => arguments.value.unwrap_or_default().into_bytes(),
@@ -58,13 +71,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let keywords = (arguments.no_keywords || !arguments.keywords.is_empty()).then_some(arguments.keywords);
     let hints = HintChanges { keywords, rank: arguments.rank };
     hints.apply_to(&SearchHints::default()).validate()?;
-    let precondition = arguments.if_absent.then_some(Precondition::Absent);
     let operation = match arguments.title {
         None if !arguments.no_title => Operation::put_value(arguments.key, value),
         title => Operation::put(arguments.key, title, value),
     };
-    let operation =
-        Operation { precondition, allow_wider_rows: arguments.allow_wider_rows, ..operation.with_hints(hints) };
+    let operation = Operation { precondition, allow_wider_rows, ..operation.with_hints(hints) };
     arguments.operation.apply_operation(operation).map_err(|error| match error.downcast_ref() {
         Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::TooLarge => {
             anyhow!("{error:#}; `tpir import --max-value-bytes {value_bytes}` raises it")

@@ -143,10 +143,11 @@ fn keywords_and_ranks_reach_searches_and_stay_until_an_edit_sets_them() {
     run_edit(&fixture, "put a --value three --keywords Chester --keywords Illinois");
     fixture.assert_exit_code("search peoria --config client.toml", 1);
     assert_eq!([find_keys("illinois"), find_keys("memorial")], ["a", "ab"]);
-    assert_eq!(run_edit(&fixture, "import saved.csv").0["changed"], 1);
+    assert_eq!(run_edit(&fixture, "import saved.csv --overwrite-corrections").0["changed"], 1);
     assert_eq!(find_keys("peoria"), "a");
 
-    assert_eq!(run_edit(&fixture, "import towns.csv --delete-missing-titles").0["changed"], 2);
+    let clear_hints = "import towns.csv --delete-missing-titles --no-title --overwrite-corrections";
+    assert_eq!(run_edit(&fixture, clear_hints).0["changed"], 2);
     fixture.assert_exit_code("search carthage --config client.toml", 1);
     run_edit(&fixture, import);
     run_edit(&fixture, "put a --value three --no-title");
@@ -164,7 +165,7 @@ fn import_keeps_missing_titles_unless_an_option_deletes_them() {
         fixture.write_file(name, content);
         run_edit(&fixture, "put a --value one --title Asthma");
         for changed_count in [1, 0] {
-            let (report, title) = run_edit(&fixture, &format!("import {name}"));
+            let (report, title) = run_edit(&fixture, &format!("import {name} --overwrite-corrections"));
             assert_eq!(title, "Asthma", "{name}");
             assert!(report["changed"] == changed_count && report["kept_titles"] == 1, "{name}: {report}");
             assert_eq!(fixture.get_value("a", get_version(&report)), b"two");

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bench;
+mod corrections;
 mod deployment;
 mod editing;
 mod fixture;

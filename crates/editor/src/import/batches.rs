@@ -71,13 +71,14 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::import::plan::EditSource;
 
     #[test]
     fn batches_cover_every_edit_and_rarely_share_a_row() {
         let directory = Directory::new([3; 32], vec![tpir_table::OPEN_SEPARATOR; 1000]).unwrap();
         let mut edits = Vec::from_iter((0..20_000).map(|index| PendingEdit {
             key: format!("key-{index}").into(),
-            location: None,
+            source: EditSource::Deletion,
             is_addition: false,
             content_bytes: 1000,
             title_change_count: 0,

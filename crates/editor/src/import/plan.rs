@@ -5,9 +5,9 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Result, bail};
 use serde::Serialize;
 use tpir_protocol::edit::{
-    HexHash, HintChanges, KeyEntry, MAX_OPERATION_COUNT, compute_content_hash, compute_value_hash,
+    Action, HexHash, HintChanges, KeyEntry, Operation, UserRecord, compute_content_hash, compute_value_hash,
 };
-use tpir_protocol::history::{LaterEdit, LaterEditsRequest};
+use tpir_protocol::history::LaterEdit;
 use tpir_protocol::scope::KeyScope;
 use tpir_table::SearchHints;
 
@@ -22,6 +22,7 @@ pub struct ScannedFile {
 struct ScannedRecord {
     location: RecordLocation,
     title: Option<Box<str>>,
+    /// Those that the row has, until [`ScannedFile::new`] adds those that it clears.
     hint_changes: HintChanges,
     value_hash: HexHash,
     value_bytes: u32,
@@ -33,7 +34,7 @@ struct ScannedRecord {
 pub struct ImportOptions {
     /// Deletes the records whose keys are not in the file.
     pub delete_missing: bool,
-    /// Removes the title, the keywords and the rank of each record whose row lacks them.
+    /// Removes the title of each record whose row has none, with the keywords and the rank that the row lacks.
     pub delete_missing_titles: bool,
     /// See [`tpir_protocol::edit::Operation::allow_wider_rows`].
     pub allow_wider_rows: bool,
@@ -46,6 +47,7 @@ pub struct ImportPlan {
     pub(super) options: ImportOptions,
     pub(super) puts: Vec<PendingEdit>,
     pub(super) deletions: Vec<PendingEdit>,
+    pub(super) unchanged_keys: Vec<Box<str>>,
     /// The net growth of the table that `puts` cause, before compression.
     pub(super) added_bytes: u64,
 }
@@ -73,13 +75,19 @@ pub struct ChangedKeys<'a> {
 
 pub(super) struct PendingEdit {
     pub key: Box<str>,
-    /// `None` deletes the key.
-    pub location: Option<RecordLocation>,
+    pub source: EditSource,
     pub is_addition: bool,
     /// The length of the key, the title and the value.
     pub content_bytes: u32,
     /// The number of titles that the edit adds to or removes from the search index.
     pub title_change_count: u8,
+}
+
+pub(super) enum EditSource {
+    Row(RecordLocation),
+    /// A record from the history.
+    Record(Box<UserRecord>),
+    Deletion,
 }
 
 impl ScannedFile {
@@ -99,6 +107,10 @@ impl ScannedFile {
             records.insert(String::from_utf8_lossy(&record.key).into(), scanned_record);
             report_progress(location.offset());
         })?;
+        // Any row may be the first with a keywords or rank field.
+        for record in records.values_mut() {
+            record.hint_changes = file.get_hint_changes(record.hint_changes.apply_to(&SearchHints::default()));
+        }
         Ok(Self { warnings: summary.warnings, records })
     }
 
@@ -117,6 +129,7 @@ impl ImportPlan {
         let mut records = file.records;
         let (mut counts, mut puts, mut deletions) = (ImportCounts::default(), Vec::new(), Vec::new());
         let (mut written_bytes, mut replaced_bytes) = (0, 0);
+        let mut unchanged_keys = Vec::new();
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
             match records.remove_entry(entry.key.as_str()) {
@@ -129,6 +142,7 @@ impl ImportPlan {
                     };
                     if record.value_hash == entry.value_hash && title_change_count == 0 {
                         counts.unchanged += 1;
+                        unchanged_keys.push(key);
                         continue;
                     }
                     counts.changed += 1;
@@ -142,7 +156,7 @@ impl ImportPlan {
                         content_bytes: entry.key.len() as u32,
                         title_change_count: has_title(&entry).into(),
                         key: entry.key.into(),
-                        location: None,
+                        source: EditSource::Deletion,
                         is_addition: false,
                     });
                 }
@@ -160,6 +174,7 @@ impl ImportPlan {
             options,
             puts,
             deletions,
+            unchanged_keys,
             added_bytes: written_bytes.saturating_sub(replaced_bytes),
         })
     }
@@ -174,46 +189,73 @@ impl ImportPlan {
         keys
     }
 
-    /// Removes the keys that were edited after `after_version` other than by an import, and returns those edits.
-    /// Fails if the history has a gap after that version.
-    pub async fn keep_later_edits(&mut self, client: &ApiClient, after_version: u64) -> Result<Vec<LaterEdit>> {
-        let mut later_edits = Vec::new();
-        for edits in [&self.puts, &self.deletions].into_iter().flat_map(|edits| edits.chunks(MAX_OPERATION_COUNT)) {
-            let keys = edits.iter().map(|edit| edit.key.to_string()).collect();
-            let reply =
-                client.find_later_edits(&LaterEditsRequest { keys, after_version, ..Default::default() }).await?;
-            if let Some(gap) = reply.gaps.last() {
-                bail!(
-                    "the history lacks edits between versions {} and {}, so corrections after version {after_version} cannot all be found",
-                    gap.after_version,
-                    gap.before_version
-                );
+    /// Leaves the records of `later_edits` as they are. Returns those of their keys that were planned.
+    pub fn remove_edits(&mut self, later_edits: &[LaterEdit]) -> HashSet<Box<str>> {
+        let keys = HashSet::<&str>::from_iter(later_edits.iter().map(|edit| &*edit.key));
+        let mut removed_keys = HashSet::new();
+        for edits in [&mut self.puts, &mut self.deletions] {
+            for edit in edits.extract_if(.., |edit| keys.contains(&*edit.key)) {
+                *self.counts.get_count_mut(&edit) -= 1;
+                removed_keys.insert(edit.key);
             }
-            later_edits.extend(reply.later_edits);
         }
-        let kept_keys = HashSet::<&str>::from_iter(later_edits.iter().map(|edit| &*edit.key));
-        self.puts.retain(|put| !kept_keys.contains(&*put.key));
-        self.deletions.retain(|deletion| !kept_keys.contains(&*deletion.key));
-        self.counts.added = self.puts.iter().filter(|put| put.is_addition).count() as u64;
-        self.counts.changed = self.puts.len() as u64 - self.counts.added;
-        self.counts.deleted = self.deletions.len() as u64;
-        later_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-        Ok(later_edits)
+        removed_keys
+    }
+
+    pub(super) fn add_edit(&mut self, edit: PendingEdit) {
+        *self.counts.get_count_mut(&edit) += 1;
+        if let EditSource::Deletion = edit.source { &mut self.deletions } else { &mut self.puts }.push(edit);
+    }
+
+    pub(super) fn list_edits(&self) -> impl Iterator<Item = &PendingEdit> {
+        self.puts.iter().chain(&self.deletions)
     }
 }
 
-impl ImportOptions {
-    /// Adds the removal of the hints that a row lacks, if these options ask for it.
-    pub(super) fn complete_hint_changes(self, mut changes: HintChanges) -> HintChanges {
-        if self.delete_missing_titles {
-            changes.keywords.get_or_insert_default();
-            changes.rank.get_or_insert_default();
-        }
-        changes
+impl PendingEdit {
+    pub fn build_operation(&self, file: &TableFile, options: ImportOptions) -> Result<Operation> {
+        Ok(match &self.source {
+            EditSource::Row(location) => {
+                let record = file.read_record(*location)?;
+                let operation = match record.title {
+                    None if !options.delete_missing_titles => Operation::put_value(&*self.key, record.value),
+                    title => Operation::put(&*self.key, title, record.value),
+                };
+                operation.with_hints(file.get_hint_changes(record.hints))
+            }
+            EditSource::Record(record) => create_exact_put(UserRecord::clone(record)),
+            EditSource::Deletion => Operation::delete(&*self.key),
+        })
     }
+}
+
+/// Returns a put that inherits nothing from the record that it replaces.
+pub fn create_exact_put(UserRecord { key, title, keywords, rank, value }: UserRecord) -> Operation {
+    Operation::put(key, title, value).with_hints(HintChanges { keywords: Some(keywords), rank: Some(rank) })
+}
+
+/// Returns what `operation` makes of `old_record`.
+pub(super) fn apply_operation(operation: &Operation, old_record: Option<&UserRecord>) -> Option<UserRecord> {
+    let Action::Put { title, keep_title, hints, value } = &operation.action else { return None };
+    let inherited = old_record.filter(|_| *keep_title || title.is_some());
+    Some(UserRecord {
+        key: operation.key.clone(),
+        title: title.clone().or_else(|| inherited?.title.clone()),
+        keywords: hints.keywords.clone().or_else(|| Some(inherited?.keywords.clone())).unwrap_or_default(),
+        rank: hints.rank.or_else(|| Some(inherited?.rank)).unwrap_or(0),
+        value: value.clone(),
+    })
 }
 
 impl ImportCounts {
+    pub(super) fn get_count_mut(&mut self, edit: &PendingEdit) -> &mut u64 {
+        match edit.source {
+            EditSource::Deletion => &mut self.deleted,
+            _ if edit.is_addition => &mut self.added,
+            _ => &mut self.changed,
+        }
+    }
+
     pub fn count_edits(&self) -> u64 {
         self.added + self.changed + self.deleted
     }
@@ -230,7 +272,8 @@ impl ScannedRecord {
 
     fn changes_hints(&self, entry: &KeyEntry, options: ImportOptions) -> bool {
         let old_hints = get_hints(entry);
-        options.complete_hint_changes(self.hint_changes.clone()).apply_to(&old_hints) != old_hints
+        let removes_title = self.title.is_none() && options.delete_missing_titles;
+        self.hint_changes.apply_to(&if removes_title { SearchHints::default() } else { old_hints.clone() }) != old_hints
     }
 
     fn count_title_changes(&self, replaced_entry: Option<&KeyEntry>) -> u8 {
@@ -243,7 +286,7 @@ impl ScannedRecord {
     fn to_edit(&self, key: Box<str>, title_change_count: u8) -> PendingEdit {
         PendingEdit {
             key,
-            location: Some(self.location),
+            source: EditSource::Row(self.location),
             is_addition: false,
             content_bytes: self.content_bytes,
             title_change_count,

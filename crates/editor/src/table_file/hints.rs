@@ -65,7 +65,8 @@ impl HintMapping {
         {
             let describe_error =
                 || format!("rank field {name:?} is {text:.40}; expected an integer from -32768 to 32767");
-            hints.rank = text.parse().ok().with_context(describe_error)?;
+            // Data frames write the integers of a column with empty cells as `3.0`.
+            hints.rank = text.strip_suffix(".0").unwrap_or(&text).parse().ok().with_context(describe_error)?;
         }
         Ok(hints)
     }

@@ -15,7 +15,7 @@ fn read_hints(suffix: &str, content: &str, options: &[&str]) -> Vec<SearchHints>
 
 #[test]
 fn options_select_keywords_and_ranks() {
-    let content = "id,name,Town,ZIP Code,rank,keywords\n1,Memorial, Fort Payne ,035968,-2,x\n2,General,,,,\n";
+    let content = "id,name,Town,ZIP Code,rank,keywords\n1,Memorial, Fort Payne ,035968,-2.0,x\n2,General,,,,\n";
     let options = ["--keywords-field", "town", "--keywords-field", "zip_code", "--rank-field", "rank"];
     assert_eq!(
         read_hints(".csv", content, &options),

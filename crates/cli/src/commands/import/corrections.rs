@@ -1,0 +1,91 @@
+//! What `tpir import` does with records that were corrected since the file was written.
+
+use anyhow::Result;
+use serde_json::json;
+use tpir_editor::{ApiClient, Corrections, ImportPlan, TableFile};
+use tpir_protocol::history::LaterEdit;
+use tpir_protocol::scope::KeyScope;
+
+use super::Details;
+use crate::editing::{Refusal, start_progress};
+use crate::history_format::{format_import, format_origin};
+
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+#[group(multiple = false)]
+pub struct CorrectionArguments {
+    /// Keep a corrected record even if its row has changed too, instead of refusing the import.
+    #[arg(long)]
+    keep_corrections: bool,
+    /// Write every row that differs, even if that undoes a correction.
+    #[arg(long)]
+    overwrite_corrections: bool,
+    /// Restore an export of this version: undo the imports since then, and preserve and list the other edits.
+    #[arg(long, value_name = "VERSION")]
+    keep_edits_after: Option<u64>,
+}
+
+impl CorrectionArguments {
+    /// Changes `plan` so that it undoes only the corrections that these options allow, and reports them in `details`.
+    pub(super) async fn preserve_corrections(
+        &self,
+        client: &ApiClient,
+        file: &TableFile,
+        scope: &KeyScope,
+        plan: &mut ImportPlan,
+        details: &mut Details,
+    ) -> Result<()> {
+        let _progress = start_progress("Reading the history", None);
+        if let Some(after_version) = self.keep_edits_after {
+            let preserved = plan.preserve_later_edits(client, scope, after_version).await?;
+            details.add_edits("later_edits", "keep", &preserved.kept);
+            details.add_edits("repeated_edits", "repeat", &preserved.repeated);
+            let mut imports = client.list_imports().await?.imports;
+            imports.retain(|import| import.last_version > after_version);
+            details.text.extend(imports.iter().map(|import| format!("overrides {}\n", format_import(import))));
+            details.report.insert("later_imports".into(), json!(imports));
+        } else if !self.overwrite_corrections && plan.counts.count_edits() > 0 {
+            let Corrections { outdated_rows: mut kept, conflicts, mut superseded } =
+                plan.find_corrections(client, file).await?;
+            if self.keep_corrections {
+                kept.extend(conflicts.into_iter().chain(superseded.drain(..)));
+            } else if !conflicts.is_empty() {
+                return Err(Refusal(format!(
+                    "{} records were corrected, and their rows have changed too. Nothing was written.\n{}\
+                     Make those rows match the records, or pass --keep-corrections or --overwrite-corrections",
+                    conflicts.len(),
+                    format_edits("conflict", &conflicts)
+                ))
+                .into());
+            }
+            plan.remove_edits(&kept);
+            details.add_edits("later_edits", "keep", &kept);
+            details.add_edits("overwritten_edits", "overwrite", &superseded);
+            if !kept.is_empty() {
+                eprintln!(
+                    "warning: {} corrected records differ from the file; --overwrite-corrections writes them",
+                    kept.len()
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Details {
+    /// Lists `edits` under `name` in the JSON report, and after `action` in the text.
+    pub(super) fn add_edits(&mut self, name: &str, action: &str, edits: &[LaterEdit]) {
+        self.text += &format_edits(action, edits);
+        if let serde_json::Value::Array(list) = self.report.entry(name).or_insert(json!([])) {
+            list.extend(edits.iter().map(|edit| json!(edit)));
+        }
+    }
+}
+
+fn format_edits(action: &str, edits: &[LaterEdit]) -> String {
+    let format_edit = |LaterEdit { key, origin }: &LaterEdit| {
+        let origin = origin.as_ref().map_or("a gap of the history".into(), format_origin);
+        format!("{action} {key:?}: edited in {origin}\n")
+    };
+    edits.iter().map(format_edit).collect()
+}

@@ -1,0 +1,137 @@
+//! Imports and restores that meet corrected records, and undoing one edit.
+
+use std::collections::BTreeMap;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tpir_testing::wait_until;
+
+use crate::fixture::{ChildGuard, Fixture};
+
+const TABLE: &str = "id,name,text\na,Asthma,one\nb,Burns,two\nc,Cough,three\ndose,Dosage,500 mg\n";
+
+/// `editor.toml` is the feed's credential, and `pharmacy.toml` that of another editor.
+fn start_fixture() -> Fixture {
+    let fixture = Fixture::new();
+    fixture.write_file("table.csv", TABLE);
+    fixture.start_cluster("--import table.csv");
+    let owner = fixture.find_process("publisher-0").directory.join("config.toml");
+    fixture.run_command(&format!("editor add pharmacy --output pharmacy.toml --config {}", owner.display()));
+    fixture
+}
+
+#[track_caller]
+fn run_editor(fixture: &Fixture, arguments: &str) -> Value {
+    fixture.run_json_command(&format!("{arguments} --config editor.toml"))
+}
+
+#[track_caller]
+fn run_pharmacy(fixture: &Fixture, arguments: &str) -> Value {
+    fixture.run_json_command(&format!("{arguments} --config pharmacy.toml"))
+}
+
+fn export_records(fixture: &Fixture) -> BTreeMap<String, Value> {
+    let lines = String::from_utf8(fixture.run_command("export --config editor.toml")).unwrap();
+    let records = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    records.map(|record| (record["key"].as_str().unwrap().to_owned(), record)).collect()
+}
+
+fn list_keys(edits: &Value) -> Vec<&str> {
+    edits.as_array().unwrap().iter().map(|edit| edit["key"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn a_feed_keeps_corrections_and_refuses_conflicts() {
+    let fixture = start_fixture();
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    run_pharmacy(&fixture, "delete b");
+    fixture.write_file("new.csv", "id,text\nnew,four\n");
+    run_pharmacy(&fixture, "import new.csv");
+    let mut expected = export_records(&fixture);
+
+    fixture.write_file("feed.csv", TABLE.replace("one", "uno"));
+    let report = run_editor(&fixture, "import feed.csv --delete-missing");
+    expected.get_mut("a").unwrap()["value"] = "uno".into();
+    assert_eq!(export_records(&fixture), expected);
+    assert_eq!(list_keys(&report["later_edits"]), ["b", "dose", "new"]);
+
+    fixture.write_file("feed.csv", TABLE.replace("500", "550"));
+    let stderr = String::from_utf8(fixture.assert_exit_code("import feed.csv --config editor.toml", 3).stderr).unwrap();
+    assert!(stderr.contains("conflict \"dose\": edited in version") && stderr.contains("by pharmacy"), "{stderr}");
+    assert_eq!(export_records(&fixture), expected);
+
+    assert_eq!(run_editor(&fixture, "import feed.csv --keep-corrections")["changed"], 1);
+    assert_eq!(export_records(&fixture)["dose"]["value"], "650mg");
+    let version = run_editor(&fixture, "import feed.csv --overwrite-corrections")["version"].as_u64().unwrap();
+    assert_eq!(fixture.get_value("dose", version), b"550 mg");
+}
+
+#[test]
+fn a_restore_repeats_the_corrections_that_an_import_overwrote() {
+    let fixture = start_fixture();
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    for command in ["put dose --value 650mg --keywords pain", "put a --value uno", "delete b", "put new --value four"] {
+        run_editor(&fixture, command);
+    }
+    let expected = export_records(&fixture);
+    fixture.write_file("bad.csv", TABLE.replace("500", "5000").replace("Cough,three", "Wrong,bad"));
+    run_editor(&fixture, "import bad.csv --delete-missing --overwrite-corrections");
+    run_editor(&fixture, "put c --value three --title Cough");
+
+    let restore = format!("import backup.jsonl --keep-edits-after {version} --delete-missing --delete-missing-titles");
+    let report = run_editor(&fixture, &restore);
+    assert_eq!(export_records(&fixture), expected);
+    assert_eq!(list_keys(&report["repeated_edits"]), ["a", "b", "dose", "new"]);
+    assert_eq!(["added", "changed", "unchanged", "deleted"].map(|name| &report[name]), [1, 2, 1, 1]);
+    for command in [&restore, "import table.csv"] {
+        assert_eq!(run_editor(&fixture, command)["changed"], 0);
+        assert_eq!(export_records(&fixture), expected);
+    }
+}
+
+#[test]
+fn a_restore_changes_only_the_hints_that_its_export_states() {
+    let fixture = start_fixture();
+    run_editor(&fixture, "export backup.jsonl");
+    let original = export_records(&fixture);
+    fixture.write_file("hints.csv", "id,text,keywords,search_rank\ndose,500 mg,pain,7\n");
+    run_editor(&fixture, "import hints.csv");
+
+    fixture.write_file("format-1.jsonl", r#"{"key":"dose","title":"Dosage","value":"450 mg"}"#);
+    run_editor(&fixture, "import format-1.jsonl --delete-missing-titles");
+    let expected = json!({"key": "dose", "title": "Dosage", "value": "450 mg", "keywords": ["pain"], "search_rank": 7});
+    assert_eq!(export_records(&fixture)["dose"], expected);
+
+    run_editor(&fixture, "import backup.jsonl --delete-missing-titles");
+    assert_eq!(export_records(&fixture), original);
+}
+
+#[test]
+fn put_as_before_restores_the_whole_record() {
+    let fixture = start_fixture();
+    run_editor(&fixture, "put dose --value 650mg --keywords pain --rank 7");
+    let expected = export_records(&fixture);
+    for bad_edit in ["delete dose", "put dose --value bad --title Wrong --keywords other --rank 1"] {
+        let version = run_editor(&fixture, bad_edit)["version"].clone();
+        run_editor(&fixture, &format!("put dose --as-before {version}"));
+        assert_eq!(export_records(&fixture), expected);
+    }
+    fixture.assert_usage_error("put dose --as-before 1 --config editor.toml", "no edit of \"dose\" in version 1");
+}
+
+#[test]
+fn a_repeated_import_waits_until_the_mirrors_hold_its_edits() {
+    let fixture = start_fixture();
+    fixture.write_file("feed.csv", TABLE.replace("500", "650"));
+    let spawn_import = || ChildGuard(fixture.create_command("import feed.csv --config editor.toml").spawn().unwrap());
+    fixture.stop_processes(Signal::KILL, |process| process.name.starts_with("mirror"));
+    let first_import = spawn_import();
+    wait_until("the publishers hold the edit", || export_records(&fixture)["dose"]["value"] == "650 mg");
+    drop(first_import);
+
+    let mut second_import = spawn_import();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(second_import.0.try_wait().unwrap(), None);
+    fixture.start_cluster("");
+    assert!(second_import.0.wait().unwrap().success());
+}

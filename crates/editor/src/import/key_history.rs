@@ -1,0 +1,50 @@
+//! Reads the history of many keys.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tpir_protocol::edit::MAX_OPERATION_COUNT;
+use tpir_protocol::history::{HistoryRequest, LaterEditsReply, LaterEditsRequest, PastEdit};
+
+use crate::{ApiClient, ApiError};
+
+pub(super) const CONCURRENT_KEY_COUNT: usize = 64;
+const CONCURRENT_PAGE_COUNT: usize = 4;
+
+/// Sends `request` for any number of `keys`, at least once. The result has one edit for each key, sorted.
+pub(super) async fn find_later_edits(
+    client: &ApiClient,
+    keys: &[&str],
+    request: LaterEditsRequest,
+) -> Result<LaterEditsReply, ApiError> {
+    let pages = keys.chunks(MAX_OPERATION_COUNT).chain(keys.is_empty().then_some(keys));
+    let find_page = async |(page_index, keys): (usize, &[&str])| {
+        let include_deleted_keys = request.include_deleted_keys && page_index == 0;
+        let keys = keys.iter().map(|&key| key.to_owned()).collect();
+        client.find_later_edits(&LaterEditsRequest { keys, include_deleted_keys, ..request }).await
+    };
+    let mut replies = stream::iter(pages.enumerate()).map(find_page).buffer_unordered(CONCURRENT_PAGE_COUNT);
+    let mut result = LaterEditsReply { later_edits: Vec::new(), gaps: Vec::new() };
+    while let Some(reply) = replies.try_next().await? {
+        result.later_edits.extend(reply.later_edits);
+        result.gaps.extend(reply.gaps);
+    }
+    result.later_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    result.later_edits.dedup_by(|left, right| left.key == right.key);
+    Ok(result)
+}
+
+/// Returns the edits of `key`, newest first, up to the end of the first page with an edit that passes `is_last`.
+pub(super) async fn read_edits_until(
+    client: &ApiClient,
+    key: &str,
+    is_last: impl Fn(&PastEdit) -> bool,
+) -> Result<Vec<PastEdit>, ApiError> {
+    let (mut request, mut edits) = (HistoryRequest { key: key.into(), before_version: None }, Vec::new());
+    loop {
+        let page = client.read_history(&request).await?;
+        request.before_version = page.next_before_version.filter(|_| !page.edits.iter().any(&is_last));
+        edits.extend(page.edits);
+        if request.before_version.is_none() {
+            return Ok(edits);
+        }
+    }
+}
