@@ -7,10 +7,12 @@ mod corrections;
 mod key_history;
 mod plan;
 mod restore;
+mod sender;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use tpir_protocol::edit::{EditRequest, ErrorCode, Operation, ReserveRequest};
+use tpir_protocol::edit::ReserveRequest;
+use tpir_protocol::history::LaterEdit;
 use tpir_table::{Dictionary, Directory};
 
 use self::batches::split_into_batches;
@@ -18,7 +20,8 @@ pub use self::corrections::Corrections;
 pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile, create_exact_put};
 use self::plan::{EditSource, PendingEdit};
 pub use self::restore::PreservedEdits;
-use crate::{ApiClient, ApiError, TableFile};
+use self::sender::BatchSender;
+use crate::{ApiClient, TableFile};
 
 /// Enough for three versions: one being compressed, one being committed, and one that awaits its receipts.
 const CONCURRENT_REQUEST_COUNT: usize = 40;
@@ -31,7 +34,18 @@ const TEMPORARY_CAPACITY_RATIO: f64 = 1.4;
 /// The number of records from which an import estimates how well its file compresses.
 const SAMPLE_RECORD_COUNT: usize = 400;
 
-/// Writes the edits of `plan`, deletions last. Returns a version that contains them all.
+/// What an import has written.
+#[derive(Debug)]
+pub struct ImportOutcome {
+    /// An acknowledged version that contains every written edit.
+    pub version: u64,
+    /// Those of the plan, without `concurrent_edits`.
+    pub counts: ImportCounts,
+    /// The corrections that arrived after the comparison. Their records were not written.
+    pub concurrent_edits: Vec<LaterEdit>,
+}
+
+/// Writes the edits of `plan`, deletions last.
 ///
 /// Many new titles are left for a relayout to index; see [`tpir_protocol::edit::TableInfo::unindexed_record_count`].
 /// `max_value_bytes` raises the table's value limit. `report_progress` receives the size of each acknowledged batch.
@@ -41,8 +55,8 @@ pub async fn apply_import(
     mut plan: ImportPlan,
     max_value_bytes: Option<u32>,
     report_progress: impl Fn(u64),
-) -> Result<u64> {
-    let mut version = plan.base_version;
+) -> Result<ImportOutcome> {
+    let mut outcome = ImportOutcome { version: plan.base_version, counts: plan.counts, concurrent_edits: Vec::new() };
     let table = client.get_table_info().await?;
     let defer_index = table.can_relayout && defer_new_titles(&mut plan, table.record_count);
     if plan.added_bytes > 0 || max_value_bytes.is_some() {
@@ -51,22 +65,38 @@ pub async fn apply_import(
         let ratio = if defer_index { TEMPORARY_CAPACITY_RATIO } else { 1.0 };
         let [record_count, total_bytes] = [plan.counts.added as f64, stored_bytes].map(|size| (ratio * size) as u64);
         let request = ReserveRequest { record_count, total_bytes, max_value_bytes };
-        version = client.reserve_capacity(request).await?.version;
+        outcome.version = client.reserve_capacity(request).await?.version;
     }
-    let record_count = table.record_count + plan.counts.added;
-    let build_request = |batch: &[PendingEdit]| build_request(file, batch, plan.options, defer_index);
-    for mut edits in [plan.puts, plan.deletions].into_iter().filter(|edits| !edits.is_empty()) {
-        let table = client.get_table_info().await?;
-        let directory = Directory::from_bytes(&table.directory).context("cannot decode the table's directory")?;
-        let mut acknowledgments =
-            stream::iter(split_into_batches(&mut edits, &directory, table.row_bytes, record_count))
-                .map(|batch| send_batch(client, batch, build_request, &report_progress))
-                .buffer_unordered(CONCURRENT_REQUEST_COUNT);
-        while let Some(batch_version) = acknowledgments.try_next().await? {
-            version = version.max(batch_version);
-        }
+    let sender = BatchSender { client, file, options: plan.options, defer_index, base_version: plan.base_version };
+    for edits in [&mut plan.puts, &mut plan.deletions] {
+        write_edits(&sender, edits, table.record_count + plan.counts.added, &mut outcome, &report_progress).await?;
     }
-    Ok(version)
+    outcome.concurrent_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    plan.remove_edits(&outcome.concurrent_edits);
+    Ok(ImportOutcome { counts: plan.counts, ..outcome })
+}
+
+/// `record_count` includes the records that the import adds.
+async fn write_edits(
+    sender: &BatchSender<'_>,
+    edits: &mut [PendingEdit],
+    record_count: u64,
+    outcome: &mut ImportOutcome,
+    report_progress: impl Fn(u64),
+) -> Result<()> {
+    if edits.is_empty() {
+        return Ok(());
+    }
+    let table = sender.client.get_table_info().await?;
+    let directory = Directory::from_bytes(&table.directory).context("cannot decode the table's directory")?;
+    let mut acknowledgments = stream::iter(split_into_batches(edits, &directory, table.row_bytes, record_count))
+        .map(|batch| sender.send_batch(batch, &report_progress))
+        .buffer_unordered(CONCURRENT_REQUEST_COUNT);
+    while let Some((version, concurrent_edits)) = acknowledgments.try_next().await? {
+        outcome.version = outcome.version.max(version);
+        outcome.concurrent_edits.extend(concurrent_edits);
+    }
+    Ok(())
 }
 
 /// Returns whether a relayout indexes the plan's new titles sooner than its requests would. If so, they cost nothing.
@@ -81,31 +111,6 @@ fn defer_new_titles(plan: &mut ImportPlan, record_count: u64) -> bool {
     is_deferred
 }
 
-/// Sends `batch`, in halves if the publisher finds that it rewrites too much. Returns a version that contains it.
-async fn send_batch(
-    client: &ApiClient,
-    batch: &[PendingEdit],
-    build_request: impl Fn(&[PendingEdit]) -> Result<EditRequest>,
-    report_progress: impl Fn(u64),
-) -> Result<u64> {
-    let (mut parts, mut version) = (vec![batch], 0);
-    while let Some(part) = parts.pop() {
-        match client.apply_edits(&build_request(part)?, None).await {
-            Ok(reply) => {
-                version = reply.version;
-                report_progress(part.len() as u64);
-            }
-            Err(ApiError::Rejected(reply))
-                if reply.code == ErrorCode::TooLarge && reply.operation_index.is_none() && part.len() > 1 =>
-            {
-                parts.extend(part.chunks(part.len().div_ceil(2)));
-            }
-            Err(error) => return Err(name_rejected_key(error, part)),
-        }
-    }
-    Ok(version)
-}
-
 /// Returns the size of a sample of `puts` after compression, relative to its size before.
 fn estimate_stored_fraction(file: &TableFile, puts: &[PendingEdit], dictionary: &Dictionary) -> Result<f64> {
     let (mut stored_bytes, mut content_bytes) = (0, 0);
@@ -117,24 +122,4 @@ fn estimate_stored_fraction(file: &TableFile, puts: &[PendingEdit], dictionary: 
         }
     }
     Ok(stored_bytes as f64 / content_bytes.max(1) as f64)
-}
-
-fn build_request(
-    file: &TableFile,
-    batch: &[PendingEdit],
-    options: ImportOptions,
-    defer_index: bool,
-) -> Result<EditRequest> {
-    let operations = batch.iter().map(|edit| edit.build_operation(file, options));
-    let allow_wider_rows = options.allow_wider_rows;
-    let operations = operations.map(|operation| Ok(Operation { allow_wider_rows, defer_index, ..operation? }));
-    Ok(EditRequest { operations: operations.collect::<Result<_>>()? })
-}
-
-fn name_rejected_key(error: ApiError, batch: &[PendingEdit]) -> anyhow::Error {
-    let operation_index = if let ApiError::Rejected(reply) = &error { reply.operation_index } else { None };
-    match operation_index.and_then(|index| batch.get(index)) {
-        Some(edit) => anyhow::Error::new(error).context(format!("cannot write the key {:?}", edit.key)),
-        None => error.into(),
-    }
 }

@@ -15,7 +15,7 @@ use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 
 use self::corrections::CorrectionArguments;
 use super::relayout::follow_job;
-use crate::editing::{EditorArguments, ScopeArguments, run_editor_task, start_progress};
+use crate::editing::{EditorArguments, Refusal, ScopeArguments, run_editor_task, start_progress};
 
 /// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -58,6 +58,9 @@ pub struct Arguments {
     /// Accept a record so large that it raises the traffic of every lookup by over a quarter and 100 KB.
     #[arg(long)]
     allow_wider_rows: bool,
+    /// Accept an import that fills over half of the history, so that older edits expire from it.
+    #[arg(long)]
+    allow_history_expiry: bool,
     #[command(flatten)]
     editor: EditorArguments,
     #[command(flatten)]
@@ -89,6 +92,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         let import_id = arguments.import_id.clone().unwrap_or_else(|| format!("{:012x}", rand::random::<u64>() >> 16));
         let client = arguments.editor.create_client()?.with_import_id(&import_id)?;
         let client = client.with_listing_scope(arguments.scope.to_scope()?);
+        let client = if arguments.allow_history_expiry { client.with_history_expiry_allowed() } else { client };
         let mut plan = plan_import(&client, &file, &arguments).await?;
         let mut details = Details::default();
         let existing_count = plan.counts.count_existing_records();
@@ -103,7 +107,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         if arguments.list_keys {
             details.add_keys(&plan);
         }
-        let (counts, mut version) = (plan.counts, plan.base_version);
+        let (mut counts, mut version) = (plan.counts, plan.base_version);
         if !arguments.dry_run {
             if counts.count_edits() > 0 {
                 eprintln!("import id {import_id}");
@@ -111,7 +115,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             }
             let progress = start_progress("Writing", Some(counts.count_edits()));
             let client = client.with_timeout(WRITE_TIMEOUT);
-            version = apply_import(&client, &file, plan, arguments.max_value_bytes, |count| progress.inc(count))
+            let outcome = apply_import(&client, &file, plan, arguments.max_value_bytes, |count| progress.inc(count))
                 .await
                 .with_context(|| {
                     format!(
@@ -121,7 +125,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                     )
                 })?;
             progress.finish_and_clear();
-            version = version.max(index_deferred_records(&client).await?.unwrap_or(0));
+            details.add_edits("later_edits", "keep", &outcome.concurrent_edits);
+            counts = outcome.counts;
+            version = outcome.version.max(index_deferred_records(&client).await?.unwrap_or(0));
         }
         print_summary(&arguments, details, counts, version)
     })
@@ -172,8 +178,18 @@ async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments
         delete_missing: arguments.delete_missing,
         delete_missing_titles: arguments.delete_missing_titles || arguments.table_file.no_title,
         allow_wider_rows: arguments.allow_wider_rows,
+        overwrite_corrections: arguments.corrections.overwrite_corrections,
     };
-    Ok(ImportPlan::new(client, scanned_file, options).await?)
+    let plan = ImportPlan::new(client, scanned_file, options).await?;
+    if let Some(max_bytes) = table.max_import_history_bytes.filter(|_| !arguments.allow_history_expiry) {
+        let message = format!(
+            "the history of the import would have {} bytes, and over {max_bytes} would expire older edits; raise \
+             history.max_bytes, or pass --allow-history-expiry",
+            plan.history_bytes
+        );
+        ensure!(plan.history_bytes <= max_bytes, Refusal(message));
+    }
+    Ok(plan)
 }
 
 fn print_summary(arguments: &Arguments, details: Details, counts: ImportCounts, version: u64) -> Result<()> {
@@ -181,7 +197,7 @@ fn print_summary(arguments: &Arguments, details: Details, counts: ImportCounts, 
     details.report.into_iter().for_each(|(name, value)| report[name] = value);
     report["version"] = version.into();
     report["dry_run"] = arguments.dry_run.into();
-    let ImportCounts { added, changed, unchanged, deleted, kept, kept_titles } = counts;
+    let ImportCounts { added, changed, unchanged, deleted, kept, kept_titles, kept_hints } = counts;
     let prefix = if arguments.dry_run { "dry run against version" } else { "version" };
     let mut text =
         format!("{prefix} {version}: {added} added, {changed} changed, {unchanged} unchanged, {deleted} deleted");
@@ -190,6 +206,9 @@ fn print_summary(arguments: &Arguments, details: Details, counts: ImportCounts, 
     }
     if kept_titles > 0 {
         text += &format!(", {kept_titles} titles not in the file (--delete-missing-titles deletes them)");
+    }
+    if kept_hints > 0 {
+        text += &format!(", {kept_hints} keep their keywords or rank, since the file has no such field");
     }
     arguments.editor.print_result(report, details.text + &text)
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tpir_editor::{ApiClient, ImportOptions, ImportPlan, ScannedFile, TableFile, apply_import};
 use tpir_testing::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture};
@@ -92,13 +93,14 @@ fn a_restore_repeats_the_corrections_that_an_import_overwrote() {
 #[test]
 fn a_restore_changes_only_the_hints_that_its_export_states() {
     let fixture = start_fixture();
+    run_editor(&fixture, "put a --value one --keywords wheeze --rank 1");
     run_editor(&fixture, "export backup.jsonl");
     let original = export_records(&fixture);
     fixture.write_file("hints.csv", "id,text,keywords,search_rank\ndose,500 mg,pain,7\n");
     run_editor(&fixture, "import hints.csv");
 
     fixture.write_file("format-1.jsonl", r#"{"key":"dose","title":"Dosage","value":"450 mg"}"#);
-    run_editor(&fixture, "import format-1.jsonl --delete-missing-titles");
+    assert_eq!(run_editor(&fixture, "import format-1.jsonl --delete-missing-titles")["kept_hints"], 1);
     let expected = json!({"key": "dose", "title": "Dosage", "value": "450 mg", "keywords": ["pain"], "search_rank": 7});
     assert_eq!(export_records(&fixture)["dose"], expected);
 
@@ -134,4 +136,22 @@ fn a_repeated_import_waits_until_the_mirrors_hold_its_edits() {
     assert_eq!(second_import.0.try_wait().unwrap(), None);
     fixture.start_cluster("");
     assert!(second_import.0.wait().unwrap().success());
+}
+
+#[test]
+fn an_import_keeps_a_correction_that_follows_its_comparison() {
+    let fixture = start_fixture();
+    fixture.write_file("feed.csv", TABLE.replace("500", "550").replace("one", "uno").replace("two", "dos"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = ApiClient::new(&tpir_net::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let file = TableFile::open(&fixture.get_path("feed.csv"), &Default::default()).unwrap();
+    let scanned_file = ScannedFile::new(&file, 100, drop).unwrap();
+    let plan = runtime.block_on(ImportPlan::new(&client, scanned_file, ImportOptions::default())).unwrap();
+
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    fixture.write_file("earlier.csv", "id,text\na,outdated\n");
+    run_editor(&fixture, "import earlier.csv");
+    let outcome = runtime.block_on(apply_import(&client, &file, plan, None, drop)).unwrap();
+    assert_eq!((list_keys(&json!(outcome.concurrent_edits)), outcome.counts.changed), (vec!["dose"], 2));
+    assert_eq!(["a", "b", "dose"].map(|key| fixture.get_value(key, outcome.version)), [&b"uno"[..], b"dos", b"650mg"]);
 }

@@ -13,6 +13,9 @@ use tpir_table::SearchHints;
 
 use crate::{ApiClient, ApiError, RecordLocation, TableFile};
 
+/// What the history stores for an edit besides the key and the previous value.
+const HISTORY_ENTRY_BYTES: u64 = 100;
+
 /// The keys, titles and value hashes of a valid table file.
 pub struct ScannedFile {
     pub warnings: Vec<String>,
@@ -38,12 +41,16 @@ pub struct ImportOptions {
     pub delete_missing_titles: bool,
     /// See [`tpir_protocol::edit::Operation::allow_wider_rows`].
     pub allow_wider_rows: bool,
+    /// Also writes the records that are corrected while the import runs.
+    pub overwrite_corrections: bool,
 }
 
 pub struct ImportPlan {
     /// The version that the file was compared with.
     pub base_version: u64,
     pub counts: ImportCounts,
+    /// An estimate of what the history stores for the edits, before compression.
+    pub history_bytes: u64,
     pub(super) options: ImportOptions,
     pub(super) puts: Vec<PendingEdit>,
     pub(super) deletions: Vec<PendingEdit>,
@@ -63,6 +70,8 @@ pub struct ImportCounts {
     pub kept: u64,
     /// Changed or unchanged records that keep a title which their row lacks.
     pub kept_titles: u64,
+    /// With `delete_missing_titles`, the records that keep keywords or a rank because the file has no such field.
+    pub kept_hints: u64,
 }
 
 /// The keys that an import writes, each list sorted.
@@ -128,7 +137,7 @@ impl ImportPlan {
     pub async fn new(client: &ApiClient, file: ScannedFile, options: ImportOptions) -> Result<Self, ApiError> {
         let mut records = file.records;
         let (mut counts, mut puts, mut deletions) = (ImportCounts::default(), Vec::new(), Vec::new());
-        let (mut written_bytes, mut replaced_bytes) = (0, 0);
+        let (mut written_bytes, mut replaced_bytes, mut deleted_bytes) = (0, 0, 0);
         let mut unchanged_keys = Vec::new();
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
@@ -136,6 +145,7 @@ impl ImportPlan {
                 Some((key, record)) => {
                     let is_title_kept = record.title.is_none() && has_title(&entry) && !options.delete_missing_titles;
                     counts.kept_titles += u64::from(is_title_kept);
+                    counts.kept_hints += u64::from(options.delete_missing_titles && record.keeps_hints(&entry));
                     let title_change_count = match record.count_title_changes(Some(&entry)) {
                         count if count > 0 && !is_title_kept => count,
                         _ => 2 * u8::from(record.changes_hints(&entry, options)),
@@ -152,6 +162,7 @@ impl ImportPlan {
                 }
                 None if options.delete_missing => {
                     counts.deleted += 1;
+                    deleted_bytes += entry.value_bytes;
                     deletions.push(PendingEdit {
                         content_bytes: entry.key.len() as u32,
                         title_change_count: has_title(&entry).into(),
@@ -168,7 +179,10 @@ impl ImportPlan {
             written_bytes += u64::from(record.content_bytes);
             puts.push(PendingEdit { is_addition: true, ..record.to_edit(key, record.count_title_changes(None)) });
         }
+        let entry_bytes: u64 =
+            puts.iter().chain(&deletions).map(|edit| edit.key.len() as u64 + HISTORY_ENTRY_BYTES).sum();
         Ok(Self {
+            history_bytes: entry_bytes + replaced_bytes + deleted_bytes,
             base_version: entries.version,
             counts,
             options,
@@ -274,6 +288,12 @@ impl ScannedRecord {
         let old_hints = get_hints(entry);
         let removes_title = self.title.is_none() && options.delete_missing_titles;
         self.hint_changes.apply_to(&if removes_title { SearchHints::default() } else { old_hints.clone() }) != old_hints
+    }
+
+    fn keeps_hints(&self, entry: &KeyEntry) -> bool {
+        let [kept_hints, own_hints] =
+            [get_hints(entry), SearchHints::default()].map(|hints| self.hint_changes.apply_to(&hints));
+        self.title.is_some() && kept_hints != own_hints
     }
 
     fn count_title_changes(&self, replaced_entry: Option<&KeyEntry>) -> u8 {

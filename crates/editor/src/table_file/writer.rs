@@ -52,11 +52,8 @@ impl<W: Write> TableFileWriter<W> {
         match &mut self.0 {
             Output::JsonLines(output) => {
                 let mut members = Vec::from_iter(fields.filter_map(|(name, text)| Some((name, Value::from(text?)))));
-                // An import leaves the hints of a titled record alone if the file has no such field.
-                if record.title.is_some() || !record.keywords.is_empty() || record.rank != 0 {
-                    members
-                        .extend([(KEYWORDS_FIELD, record.keywords.clone().into()), (RANK_FIELD, record.rank.into())]);
-                }
+                members.extend((!record.keywords.is_empty()).then(|| (KEYWORDS_FIELD, record.keywords.clone().into())));
+                members.extend((record.rank != 0).then(|| (RANK_FIELD, record.rank.into())));
                 output.write_all(&encode_members(&members)?)?;
                 output.write_all(b"\n")?;
             }

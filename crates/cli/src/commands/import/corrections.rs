@@ -19,7 +19,7 @@ pub struct CorrectionArguments {
     keep_corrections: bool,
     /// Write every row that differs, even if that undoes a correction.
     #[arg(long)]
-    overwrite_corrections: bool,
+    pub(super) overwrite_corrections: bool,
     /// Restore an export of this version: undo the imports since then, and preserve and list the other edits.
     #[arg(long, value_name = "VERSION")]
     keep_edits_after: Option<u64>,

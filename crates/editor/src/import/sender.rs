@@ -1,0 +1,104 @@
+//! Sends the batches of an import, without overwriting corrections that arrive meanwhile.
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+use tpir_protocol::edit::{EditRequest, ErrorCode, Operation};
+use tpir_protocol::history::{LaterEdit, LaterEditsRequest};
+
+use super::key_history::find_later_edits;
+use super::plan::{ImportOptions, PendingEdit};
+use crate::{ApiClient, ApiError, TableFile};
+
+/// The limit on the times that concurrent edits make one request fail.
+const MAX_RETRY_COUNT: usize = 100;
+
+pub(super) struct BatchSender<'a> {
+    pub client: &'a ApiClient,
+    pub file: &'a TableFile,
+    pub options: ImportOptions,
+    pub defer_index: bool,
+    /// The version that the file was compared with.
+    pub base_version: u64,
+}
+
+struct Part<'a> {
+    edits: Vec<&'a PendingEdit>,
+    /// No key of `edits` was corrected between the comparison and this version.
+    checked_version: u64,
+    retry_count: usize,
+}
+
+impl BatchSender<'_> {
+    /// Sends `batch`, in halves if the publisher finds that it rewrites too much. Returns a version that contains it,
+    /// and the corrections whose records it has left alone.
+    pub async fn send_batch(
+        &self,
+        batch: &[PendingEdit],
+        report_progress: impl Fn(u64),
+    ) -> Result<(u64, Vec<LaterEdit>)> {
+        let mut parts =
+            vec![Part { edits: batch.iter().collect(), checked_version: self.base_version, retry_count: 0 }];
+        let (mut version, mut corrections) = (0, Vec::new());
+        while let Some(mut part) = parts.pop() {
+            if part.edits.is_empty() {
+                version = version.max(part.checked_version);
+                continue;
+            }
+            match self.client.apply_edits(&self.build_request(&part)?, None).await {
+                Ok(reply) => {
+                    version = reply.version;
+                    report_progress(part.edits.len() as u64);
+                }
+                Err(ApiError::Rejected(reply))
+                    if reply.code == ErrorCode::TooLarge && reply.operation_index.is_none() && part.edits.len() > 1 =>
+                {
+                    let edits = part.edits.split_off(part.edits.len() / 2);
+                    parts.extend([Part { edits, ..part }, part]);
+                }
+                Err(ApiError::Rejected(reply))
+                    if matches!(reply.code, ErrorCode::PreconditionFailed | ErrorCode::HistoryIncomplete)
+                        && part.retry_count < MAX_RETRY_COUNT =>
+                {
+                    corrections.extend(self.remove_corrected_edits(&mut part).await?);
+                    parts.push(part);
+                }
+                Err(error) => return Err(name_rejected_key(error, &part.edits)),
+            }
+        }
+        Ok((version, corrections))
+    }
+
+    /// Advances `part` to the newest version. The editor's own imports are no corrections, so it overwrites them.
+    async fn remove_corrected_edits(&self, part: &mut Part<'_>) -> Result<Vec<LaterEdit>> {
+        let newest_version = self.client.read_record(&part.edits[0].key).await?.version;
+        let after_version = std::mem::replace(&mut part.checked_version, newest_version);
+        let request = LaterEditsRequest { after_version, include_other_imports: true, ..Default::default() };
+        let keys = Vec::from_iter(part.edits.iter().map(|edit| &*edit.key));
+        let corrections = find_later_edits(self.client, &keys, request).await?.later_edits;
+        let corrected_keys = HashSet::<&str>::from_iter(corrections.iter().map(|edit| &*edit.key));
+        part.edits.retain(|edit| !corrected_keys.contains(&*edit.key));
+        part.retry_count += 1;
+        Ok(corrections)
+    }
+
+    fn build_request(&self, part: &Part) -> Result<EditRequest> {
+        let operations = part.edits.iter().map(|edit| {
+            Ok(Operation {
+                if_unedited_since: (!self.options.overwrite_corrections).then_some(part.checked_version),
+                allow_wider_rows: self.options.allow_wider_rows,
+                defer_index: self.defer_index,
+                ..edit.build_operation(self.file, self.options)?
+            })
+        });
+        Ok(EditRequest { operations: operations.collect::<Result<_>>()? })
+    }
+}
+
+fn name_rejected_key(error: ApiError, edits: &[&PendingEdit]) -> anyhow::Error {
+    let operation_index = if let ApiError::Rejected(reply) = &error { reply.operation_index } else { None };
+    match operation_index.and_then(|index| edits.get(index)) {
+        Some(edit) => anyhow::Error::new(error).context(format!("cannot write the key {:?}", edit.key)),
+        None => error.into(),
+    }
+}
