@@ -3,6 +3,7 @@
 use std::io::{self, BufWriter, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
@@ -10,6 +11,9 @@ use serde_json::json;
 use tpir_editor::{ApiClient, FileFormat, ReplacementFile, TableFileWriter};
 
 use crate::editing::{EditorArguments, ScopeArguments, run_editor_task, start_progress};
+
+/// The count waits for the mirrors' acknowledgment, but an export must work while they are down.
+const RECORD_COUNT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,7 +46,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         let progress = if path.is_none() && io::stdout().is_terminal() {
             ProgressBar::hidden()
         } else {
-            start_progress("Exporting", Some(client.get_table_info().await?.record_count))
+            let table = client.clone().with_timeout(RECORD_COUNT_TIMEOUT).get_table_info().await;
+            start_progress("Exporting", table.ok().map(|table| table.record_count))
         };
         let Some(path) = path else {
             let version = write_records(&client, io::stdout(), format, &progress).await?;
