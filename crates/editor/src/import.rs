@@ -35,30 +35,30 @@ const TEMPORARY_CAPACITY_RATIO: f64 = 1.4;
 const SAMPLE_RECORD_COUNT: usize = 400;
 
 /// What an import has written.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct ImportOutcome {
     /// An acknowledged version that contains every written edit.
     pub version: u64,
-    /// Those of the plan, without `concurrent_edits`.
-    pub counts: ImportCounts,
-    /// The corrections that arrived after the comparison. Their records were not written.
+    /// The corrections that arrived after the comparison. Their records were not written, and have left the plan.
     pub concurrent_edits: Vec<LaterEdit>,
+    /// Whether the new titles are left for a relayout, or else [`index_written_records`], to index.
+    pub has_deferred_titles: bool,
 }
 
 /// Writes the edits of `plan`, deletions last.
 ///
-/// Many new titles are left for a relayout to index; see [`tpir_protocol::edit::TableInfo::unindexed_record_count`].
 /// `max_value_bytes` raises the table's value limit. `report_progress` receives the size of each acknowledged batch.
 pub async fn apply_import(
     client: &ApiClient,
     file: &TableFile,
-    mut plan: ImportPlan,
+    plan: &mut ImportPlan,
     max_value_bytes: Option<u32>,
     report_progress: impl Fn(u64),
 ) -> Result<ImportOutcome> {
-    let mut outcome = ImportOutcome { version: plan.base_version, counts: plan.counts, concurrent_edits: Vec::new() };
     let table = client.get_table_info().await?;
-    let defer_index = table.can_relayout && defer_new_titles(&mut plan, table.record_count);
+    let defer_index = table.can_relayout && defer_new_titles(plan, table.record_count);
+    let mut outcome =
+        ImportOutcome { version: plan.base_version, has_deferred_titles: defer_index, ..Default::default() };
     if plan.added_bytes > 0 || max_value_bytes.is_some() {
         let dictionary = tpir_protocol::decode(&table.dictionary)?;
         let stored_bytes = plan.added_bytes as f64 * estimate_stored_fraction(file, &plan.puts, &dictionary)?;
@@ -73,7 +73,23 @@ pub async fn apply_import(
     }
     outcome.concurrent_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
     plan.remove_edits(&outcome.concurrent_edits);
-    Ok(ImportOutcome { counts: plan.counts, ..outcome })
+    Ok(outcome)
+}
+
+/// Indexes the records that [`apply_import`] has written without a relayout, by writing them again. Returns a version
+/// in which searches find them.
+pub async fn index_written_records(
+    client: &ApiClient,
+    file: &TableFile,
+    plan: &mut ImportPlan,
+    report_progress: impl Fn(u64),
+) -> Result<u64> {
+    let (table, mut outcome) = (client.get_table_info().await?, ImportOutcome::default());
+    let options = ImportOptions { overwrite_corrections: false, ..plan.options };
+    let sender = BatchSender { client, file, options, defer_index: false, base_version: plan.base_version };
+    plan.puts.iter_mut().for_each(|put| put.title_change_count = 1);
+    write_edits(&sender, &mut plan.puts, table.record_count, &mut outcome, report_progress).await?;
+    Ok(outcome.version.max(table.version))
 }
 
 /// `record_count` includes the records that the import adds.

@@ -8,7 +8,7 @@ mod table_file;
 pub use api_client::{ApiClient, ApiError, RecordStream};
 pub use import::{
     ChangedKeys, Corrections, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits, ScannedFile,
-    apply_import, create_exact_put,
+    apply_import, create_exact_put, index_written_records,
 };
 pub use replacement_file::ReplacementFile;
 pub use table_file::{FileFormat, Quoting, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};

@@ -61,6 +61,9 @@ pub enum RelayoutPhase {
     /// The table keeps its layout.
     Failed {
         error: String,
+        /// Concurrent edits were the cause. The next job first waits until they are fewer.
+        #[serde(default)]
+        is_retryable: bool,
     },
 }
 

@@ -99,6 +99,7 @@ pub fn read_row_records(view: &View, row_index: usize) -> Result<Vec<Record>> {
     Ok(decode_row(&row)?.into_iter().map(|record| dictionary.decode_record(record)).collect::<Result<_, _>>()?)
 }
 
-fn apply_transition(planners: &Planners, transition: &Transition) -> Result<Planners, TableError> {
+/// Fails if `transition` loses or misplaces a record.
+pub fn apply_transition(planners: &Planners, transition: &Transition) -> Result<Planners, TableError> {
     planners.clone().try_map(|matrix, mut planner| planner.apply(&transition.matrices[matrix]).map(|()| planner))
 }

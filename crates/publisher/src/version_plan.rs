@@ -1,5 +1,6 @@
 //! Turning edits of logical records into the change of both matrices. Blocks.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 
 use anyhow::Result;
@@ -144,6 +145,7 @@ impl<'a> VersionPlan<'a> {
     /// Places `edits`, whose keys are distinct, in the records matrix.
     pub fn prepare_edits(&self, edits: Vec<RecordEdit>) -> Result<PreparedEdits, PlanError> {
         let (mut record_edits, mut changes, mut deferred_count) = (Vec::new(), Vec::new(), 0);
+        let has_unindexed_records = LazyCell::new(|| read_unindexed_count(self.view).map_or(true, |count| count > 0));
         for RecordEdit { edit, old_record, new_record, defer_index } in edits {
             record_edits.push(edit);
             // Deferring only additions leaves the index incomplete, but never with an entry of a former record.
@@ -151,6 +153,9 @@ impl<'a> VersionPlan<'a> {
                 deferred_count += u64::from(new_record.is_some());
             } else if old_record != new_record {
                 changes.push((old_record, new_record));
+            } else if !defer_index && new_record.is_some() && *has_unindexed_records {
+                // The record may be a deferred one. Inserting a posting again changes nothing.
+                changes.push((None, new_record));
             }
         }
         let records = self.plans.records.prepare_request(record_edits)?;

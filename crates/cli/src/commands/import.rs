@@ -1,6 +1,7 @@
 //! `tpir import`: brings the table in line with a table file.
 
 mod corrections;
+mod indexing;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,18 +10,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tpir_editor::{
-    ApiClient, ApiError, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
+    ApiClient, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
 };
-use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 
 use self::corrections::CorrectionArguments;
-use super::relayout::follow_job;
+use self::indexing::index_deferred_titles;
 use crate::editing::{EditorArguments, Refusal, ScopeArguments, run_editor_task, start_progress};
 
 /// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
-/// The first attempt may join a relayout that began before the last records were written.
-const MAX_RELAYOUT_COUNT: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -115,9 +113,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             }
             let progress = start_progress("Writing", Some(counts.count_edits()));
             let client = client.with_timeout(WRITE_TIMEOUT);
-            let outcome = apply_import(&client, &file, plan, arguments.max_value_bytes, |count| progress.inc(count))
-                .await
-                .with_context(|| {
+            let outcome =
+                apply_import(&client, &file, &mut plan, arguments.max_value_bytes, |count| progress.inc(count))
+                    .await
+                    .with_context(|| {
                     format!(
                         "stopped after {} of {} edits; run the command again with --import-id {import_id} to resume",
                         progress.position(),
@@ -126,38 +125,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                 })?;
             progress.finish_and_clear();
             details.add_edits("later_edits", "keep", &outcome.concurrent_edits);
-            counts = outcome.counts;
-            version = outcome.version.max(index_deferred_records(&client).await?.unwrap_or(0));
+            counts = plan.counts;
+            version = index_deferred_titles(&client, &file, &mut plan, &outcome)
+                .await
+                .context("every record is written, but searches miss some until the next relayout")?;
         }
         print_summary(&arguments, details, counts, version)
     })
-}
-
-/// Runs a relayout if the search index lacks records, and then returns a version in which it has them.
-async fn index_deferred_records(client: &ApiClient) -> Result<Option<u64>> {
-    let mut reason = "other imports or changes of leader interrupted each relayout".to_owned();
-    let mut table = client.get_table_info().await?;
-    if table.unindexed_record_count == 0 {
-        return Ok(None);
-    }
-    for _ in 0..MAX_RELAYOUT_COUNT {
-        if !table.can_relayout {
-            reason = "a relayout needs all seven operators, and edits.automatic_relayout".into();
-            break;
-        }
-        let phase = follow_job(client, RelayoutRequest::default()).await?.map(|job| job.phase);
-        if let Some(RelayoutPhase::Failed { error }) = phase {
-            reason = format!("the relayout failed: {error}");
-        }
-        table = client.get_table_info().await?;
-        if table.unindexed_record_count == 0 {
-            return Ok(Some(table.version));
-        }
-    }
-    Err(ApiError::Unavailable(reason)).context(format!(
-        "every record is written, but searches miss {} of them until `tpir table relayout` succeeds",
-        table.unindexed_record_count
-    ))
 }
 
 async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments) -> Result<ImportPlan> {

@@ -1,19 +1,26 @@
 //! `tpir table relayout`: rebuilding the live table with a new dictionary and geometry.
 
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use tpir_editor::{ApiClient, ApiError};
-use tpir_protocol::edit::{ErrorCode, ErrorReply};
+use tpir_editor::ApiClient;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutJob, RelayoutPhase, RelayoutRequest};
 
-use crate::editing::{EditorArguments, run_editor_task, start_progress};
+use crate::editing::{EditorArguments, Refusal, run_editor_task, start_progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A new leader does not continue its predecessor's relayout.
-const MAX_ATTEMPT_COUNT: usize = 5;
+/// A new leader does not continue its predecessor's relayout, and an import can fail one.
+pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
+const OPERATOR_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What [`follow_job`] does if the job needs an operator that is down.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum MissingOperators {
+    Wait,
+    Stop,
+}
 
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
@@ -36,12 +43,18 @@ pub fn run(Arguments { dry_run, row_bytes, allow_missing_operators, editor }: Ar
     run_editor_task(async {
         let client = editor.create_client()?;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let Some(job) = follow_job(&client, request).await? else {
+            let Some(job) = follow_job(&client, request, MissingOperators::Wait).await? else {
                 eprintln!("the publisher's leader has changed; starting again");
                 continue;
             };
             let (outcome, version) = match job.phase {
-                RelayoutPhase::Failed { error } => return Err(create_refusal(format!("the relayout failed: {error}"))),
+                RelayoutPhase::Failed { is_retryable: true, .. } => {
+                    eprintln!("too many records were edited meanwhile; starting again once there are fewer edits");
+                    continue;
+                }
+                RelayoutPhase::Failed { error, .. } => {
+                    return Err(Refusal(format!("the relayout failed: {error}")).into());
+                }
                 RelayoutPhase::Completed { version, paused_ms } => {
                     (format!("switched at version {version}; edits were paused for {paused_ms} ms"), Some(version))
                 }
@@ -54,15 +67,26 @@ pub fn run(Arguments { dry_run, row_bytes, allow_missing_operators, editor }: Ar
             let text = format!("{}{outcome}", String::from_iter(lines.into_iter().flatten()));
             return editor.print_result(json!({"version": version, "old_layout": old, "new_layout": new}), text);
         }
-        Err(ApiError::Unavailable(format!("its leader changed during each of {MAX_ATTEMPT_COUNT} attempts")).into())
+        Err(Refusal(format!("edits or a change of leader interrupted each of {MAX_ATTEMPT_COUNT} attempts")).into())
     })
 }
 
-/// Returns the job's last known state once it has ended or its layout is in use, or `None` if it was lost.
-pub(super) async fn follow_job(client: &ApiClient, request: RelayoutRequest) -> Result<Option<RelayoutJob>> {
+/// Returns the job's last known state once it has ended or its layout is in use, or `None` if it was lost or abandoned.
+pub(super) async fn follow_job(
+    client: &ApiClient,
+    request: RelayoutRequest,
+    missing_operators: MissingOperators,
+) -> Result<Option<RelayoutJob>> {
     let Some(mut job) = client.start_relayout(request).await?.job else { bail!("the publisher started no relayout") };
     let (progress, mut logged_step) = (start_progress("relayout", None), String::new());
+    let mut checked_at = Instant::now();
     while job.phase.is_running() {
+        if missing_operators == MissingOperators::Stop && checked_at.elapsed() >= OPERATOR_CHECK_INTERVAL {
+            if !client.get_table_info().await?.can_relayout {
+                return Ok(None);
+            }
+            checked_at = Instant::now();
+        }
         let step = describe_phase(&job.phase);
         if progress.is_hidden() && step != logged_step {
             eprintln!("{step}");
@@ -74,17 +98,15 @@ pub(super) async fn follow_job(client: &ApiClient, request: RelayoutRequest) -> 
         match status.job {
             Some(current) if current.layout_id == job.layout_id => job = current,
             _ if status.layout_id == job.layout_id => break,
-            Some(current) if !current.is_automatic => {
-                return Err(create_refusal("another request has replaced this relayout".into()));
+            // Another command has already repeated the job.
+            Some(current) if current.request == job.request && !current.is_automatic => job = current,
+            Some(current) if !current.is_automatic && missing_operators == MissingOperators::Wait => {
+                return Err(Refusal("another request has replaced this relayout".into()).into());
             }
             _ => return Ok(None),
         }
     }
     Ok(Some(job))
-}
-
-fn create_refusal(message: String) -> anyhow::Error {
-    ApiError::Rejected(ErrorReply::new(ErrorCode::PreconditionFailed, message)).into()
 }
 
 fn describe_phase(phase: &RelayoutPhase) -> String {

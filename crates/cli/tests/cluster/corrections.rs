@@ -146,12 +146,12 @@ fn an_import_keeps_a_correction_that_follows_its_comparison() {
     let client = ApiClient::new(&tpir_net::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
     let file = TableFile::open(&fixture.get_path("feed.csv"), &Default::default()).unwrap();
     let scanned_file = ScannedFile::new(&file, 100, drop).unwrap();
-    let plan = runtime.block_on(ImportPlan::new(&client, scanned_file, ImportOptions::default())).unwrap();
+    let mut plan = runtime.block_on(ImportPlan::new(&client, scanned_file, ImportOptions::default())).unwrap();
 
     run_pharmacy(&fixture, "put dose --value 650mg");
     fixture.write_file("earlier.csv", "id,text\na,outdated\n");
     run_editor(&fixture, "import earlier.csv");
-    let outcome = runtime.block_on(apply_import(&client, &file, plan, None, drop)).unwrap();
-    assert_eq!((list_keys(&json!(outcome.concurrent_edits)), outcome.counts.changed), (vec!["dose"], 2));
+    let outcome = runtime.block_on(apply_import(&client, &file, &mut plan, None, drop)).unwrap();
+    assert_eq!((list_keys(&json!(outcome.concurrent_edits)), plan.counts.changed), (vec!["dose"], 2));
     assert_eq!(["a", "b", "dose"].map(|key| fixture.get_value(key, outcome.version)), [&b"uno"[..], b"dos", b"650mg"]);
 }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tpir_testing::wait_until;
 
@@ -174,18 +175,64 @@ fn import_keeps_missing_titles_unless_an_option_deletes_them() {
     }
 }
 
+/// Starts to import `count` titles that start with `word`.
+fn spawn_title_import(fixture: &Fixture, word: &str, count: usize) -> ChildGuard {
+    let rows = (0..count).map(|index| format!("{word}-{index},{word} number{index},text\n"));
+    fixture.write_file(&format!("{word}.csv"), format!("key,title,value\n{}", String::from_iter(rows)));
+    let log = File::create(fixture.get_path(&format!("{word}.log"))).unwrap();
+    ChildGuard(fixture.create_command(&format!("import {word}.csv --config editor.toml")).stderr(log).spawn().unwrap())
+}
+
+/// Checks that the import succeeds and that its titles are found, and returns its messages.
+fn finish_title_import(fixture: &Fixture, word: &str, mut import: ChildGuard) -> String {
+    let (status, messages) = (import.0.wait().unwrap(), fixture.read_file(&format!("{word}.log")));
+    assert!(status.success(), "{messages}");
+    wait_until("a search finds a new title", || {
+        let output = fixture.create_command("search number1234 --json --config client.toml").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains(&format!("\"{word}-1234\""))
+    });
+    messages
+}
+
 /// Imports 2,500 titles that start with `word`, and returns whether that changed the layout.
 fn import_many_titles(fixture: &Fixture, word: &str) -> bool {
-    let rows = (0..2500).map(|index| format!("{word}-{index},{word} number{index},text\n"));
-    fixture.write_file("many.csv", format!("key,title,value\n{}", String::from_iter(rows)));
-    let output = fixture.create_command("import many.csv --config editor.toml").output().unwrap();
-    let messages = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success(), "{messages}");
-    wait_until("a search finds a new title", || {
-        let report = fixture.run_json_command("search number1234 --config client.toml");
-        report["hits"].as_array().unwrap().iter().any(|hit| hit["key"] == format!("{word}-1234"))
+    finish_title_import(fixture, word, spawn_title_import(fixture, word, 2500)).contains("building the new layout")
+}
+
+#[test]
+fn an_import_indexes_its_titles_although_an_operator_stops() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("--synthetic 0x0");
+    // No relayout completes without this scan server, and the import cannot tell while the mirror runs.
+    fixture.stop_processes(Signal::KILL, |process| {
+        process.operator.is_some_and(|id| id.get() == 3) && process.name.starts_with("scan")
     });
-    messages.contains("building the new layout")
+    let import = spawn_title_import(&fixture, "asthma", 2500);
+    wait_until("the import starts a relayout", || fixture.read_file("asthma.log").contains("building the new layout"));
+    fixture.stop_processes(Signal::KILL, |process| process.operator.is_some_and(|id| id.get() == 3));
+    finish_title_import(&fixture, "asthma", import);
+
+    fixture.write_file("small.csv", "key,value\na,1\n");
+    for name in ["asthma.csv", "small.csv"] {
+        import_file(&fixture, name);
+    }
+}
+
+#[test]
+fn an_import_repeats_a_relayout_that_another_import_fails() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("--synthetic 0x0");
+    let scan_server = fixture.list_processes().into_iter().find(|process| process.name.starts_with("scan")).unwrap();
+    scan_server.send_signal(Signal::STOP).unwrap();
+    let import = spawn_title_import(&fixture, "asthma", 2500);
+    let count_messages = |message| fixture.read_file("asthma.log").matches(message).count();
+    wait_until("the relayout waits for the scan server", || count_messages("waiting until operators") > 0);
+    let rows = (0..10_001).map(|index| format!("other-{index},text\n"));
+    fixture.write_file("other.csv", format!("key,value\n{}", String::from_iter(rows)));
+    import_file(&fixture, "other.csv");
+    wait_until("the relayout has failed", || count_messages("fewer edits") > 0);
+    scan_server.send_signal(Signal::CONT).unwrap();
+    assert!(!finish_title_import(&fixture, "asthma", import).contains("without a relayout"));
 }
 
 #[test]

@@ -7,14 +7,14 @@ use anyhow::{Context, Result, ensure};
 use tokio_util::sync::CancellationToken;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutJob, RelayoutPhase};
 use tpir_replication::{Position, run_blocking};
-use tpir_store::{Draft, StagedTable, View};
-use tpir_table::MatrixId;
+use tpir_store::{Draft, StagedTable, Store, View};
+use tpir_table::{MatrixId, TableChange, Transition};
 
 use super::policy::is_worth_switching;
 use super::tail::Tail;
 use crate::build::{RecordSource, TablePlan};
 use crate::index::{MANUAL_WIDTH_KEY, is_index_outdated};
-use crate::local_table::{LocalTable, Planners, build_planners, read_row_records};
+use crate::local_table::{LocalTable, Planners, apply_transition, build_planners, read_row_records};
 use crate::raft::Proposal;
 use crate::replica::Replica;
 use crate::session::Session;
@@ -35,20 +35,20 @@ pub async fn build_draft(
     let cancellation = CancellationToken::new();
     let _guard = cancellation.clone().drop_guard();
     let (store, replica, session, job) = (replica.table.store.clone(), replica.clone(), session.clone(), job.clone());
-    // The sequencer plans on the global pool, where its work would queue behind whole chunks.
-    let thread_count = std::thread::available_parallelism()?.get().div_ceil(2);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+    let pool = create_thread_pool()?;
     let stage_table = move || {
         let tail = Tail::start(&replica.table.store)?;
         let table = pool.install(|| stage_draft(&replica, &session, &job, tail.get_view(), &cancellation))?;
         anyhow::Ok(table.map(|table| (table, tail)))
     };
     let Some((table, tail)) = run_blocking(stage_table).await? else { return Ok(None) };
-    run_blocking(move || {
-        let draft = store.set_draft(table)?;
-        Ok(Some(BuiltDraft { planners: build_planners(draft.get_view())?, draft, tail }))
-    })
-    .await
+    BuiltDraft::store_draft(store, table, tail).await.map(Some)
+}
+
+/// The sequencer plans on the global pool, where its work would queue behind whole chunks.
+fn create_thread_pool() -> Result<rayon::ThreadPool> {
+    let thread_count = std::thread::available_parallelism()?.get().div_ceil(2);
+    Ok(rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?)
 }
 
 /// Returns `None` for the automatic width. See [`tpir_protocol::relayout::RelayoutRequest::row_bytes`]. Blocks.
@@ -103,14 +103,64 @@ fn stage_draft(
 }
 
 impl BuiltDraft {
+    /// Replaces the draft with a copy that includes the tail, which is then empty. Dropping the future stops the work.
+    pub async fn merge_tail(mut self, replica: &Arc<Replica>) -> Result<Self> {
+        let cancellation = CancellationToken::new();
+        let _guard = cancellation.clone().drop_guard();
+        let (store, replica) = (replica.table.store.clone(), replica.clone());
+        let stage_table = move || {
+            let table = create_thread_pool()?.install(|| self.stage_merged_draft(&replica, &cancellation))?;
+            anyhow::Ok((table, self.tail))
+        };
+        let (table, tail) = run_blocking(stage_table).await?;
+        Self::store_draft(store, table, tail).await
+    }
+
+    async fn store_draft(store: Store, table: StagedTable, tail: Tail) -> Result<Self> {
+        run_blocking(move || {
+            let draft = store.set_draft(table)?;
+            Ok(Self { planners: build_planners(draft.get_view())?, draft, tail })
+        })
+        .await
+    }
+
+    fn stage_merged_draft(&mut self, replica: &Replica, cancellation: &CancellationToken) -> Result<StagedTable> {
+        let (_, transition) = self.plan_tail(&replica.table)?;
+        apply_transition(&self.planners, &transition).context("the merged draft is inconsistent")?;
+        let mut builder = replica.table.store.create_table_builder()?;
+        for (matrix, change) in transition.matrices.iter() {
+            let old_row_count = self.draft.get_view().get_metadata()[matrix].directory.row_count();
+            let mut changed_rows = change.rows.iter().peekable();
+            for row_index in 0..change.metadata.directory.row_count() {
+                ensure!(!cancellation.is_cancelled(), "the relayout was cancelled");
+                match changed_rows.next_if(|row| row.row_index == row_index) {
+                    Some(row) => builder.push_hashed_row(matrix, &row.new_row, row.new_leaf)?,
+                    None if row_index >= old_row_count => builder.push_row(matrix, &[])?,
+                    None => builder.push_row(matrix, &self.draft.get_view().read_row(matrix, row_index)?)?,
+                }
+            }
+        }
+        let Transition { manifest, matrices } = transition;
+        let manifest = self.tail.get_view().get_manifest().create_draft(manifest.layout_id, manifest.matrices);
+        Ok(builder.finish(replica.signer.sign(manifest)?, matrices.each_ref().map(|change| change.metadata.clone()))?)
+    }
+
     /// Plans the successor of `head`, which is the store's version, with the same records in the draft's layout. Blocks.
     pub fn plan_switch(mut self, table: &LocalTable, head: Position) -> Result<Proposal> {
         self.tail.advance_to_head(&table.store)?;
-        let (view, records) = self.tail.into_parts();
-        ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
+        self.tail.check_load(1.0)?;
+        ensure!(self.tail.get_view().get_position() == head, "the store no longer has version {}", head.version);
         let is_stored = table.store.get_draft().is_some_and(|draft| draft.get_hash() == self.draft.get_hash());
         ensure!(is_stored, "the store no longer has the draft");
+        let (change, transition) = self.plan_tail(table)?;
+        let proposal = Proposal::new(transition.manifest.clone(), &change)?;
+        table.prepare_commit(&self.planners, transition).context("the planned version is inconsistent")?;
+        Ok(proposal)
+    }
 
+    /// Empties the tail, and returns what applies it to the draft, as the successor of its newest version.
+    fn plan_tail(&mut self, table: &LocalTable) -> Result<(TableChange, Transition)> {
+        let (records, view) = (self.tail.take_changes(), self.tail.get_view());
         let rows = RowCache::new(self.draft.get_view());
         let indexer = table.indexers.load_indexer(self.draft.get_view())?;
         let mut plan = VersionPlan::new(&rows, &self.planners, &indexer);
@@ -118,13 +168,15 @@ impl BuiltDraft {
         plan.write_records(records).context("cannot apply the edits that arrived during the relayout")?;
         let change = plan.finish(Vec::new())?;
         let read_row = |matrix, row_index| rows.read_row(matrix, row_index);
-        let transition =
-            self.draft.get_state().prepare_successor(view.get_manifest(), head.version + 1, &change, read_row)?;
+        let transition = self.draft.get_state().prepare_successor(
+            view.get_manifest(),
+            view.get_position().version + 1,
+            &change,
+            read_row,
+        )?;
         let [old_count, new_count] =
             [&**view.get_manifest(), &transition.manifest].map(|manifest| manifest.matrices.records.record_count);
         ensure!(new_count == old_count, "the new layout has {new_count} records; expected {old_count}");
-        let proposal = Proposal::new(transition.manifest.clone(), &change)?;
-        table.prepare_commit(&self.planners, transition).context("the planned version is inconsistent")?;
-        Ok(proposal)
+        Ok((change, transition))
     }
 }

@@ -24,8 +24,9 @@ use tpir_table::LayoutId;
 
 use self::build::{BuiltDraft, build_draft};
 pub use self::follower::follow_draft_orders;
-use self::policy::RelayoutPolicy;
+use self::policy::{RelayoutPolicy, is_edit_rate_low};
 use self::readiness::ReadinessTracker;
+use self::tail::TailOverflow;
 use crate::raft::Proposal;
 use crate::replica::Replica;
 use crate::session::Session;
@@ -38,6 +39,11 @@ const MIN_LOAD_BYTES_PER_SECOND: u64 = 2_000_000;
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Edits continue for this long after a pause that a lagging mirror has ended.
 const PAUSE_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A tail of over this share of a switch's limits is merged into the draft, to leave room for later edits.
+const MAX_INITIAL_TAIL_LOAD: f64 = 0.25;
+const MAX_MERGE_COUNT: usize = 2;
+/// After an import has failed a job, the next one waits at most this long for the import to end.
+const IMPORT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Asks the sequencer to send its head and to plan nothing until it has committed `proposal`, or that is dropped.
 pub struct PauseRequest {
@@ -50,6 +56,8 @@ struct JobRunner<'a> {
     session: &'a Arc<Session>,
     pauses: &'a mpsc::Sender<PauseRequest>,
     layout_id: LayoutId,
+    /// Whether the previous job failed with [`TailOverflow`].
+    follows_overflow: bool,
 }
 
 /// The sequencer waits at `head` until this is used or dropped.
@@ -76,6 +84,7 @@ pub async fn run_relayouts(
 ) -> Result<Infallible> {
     replica.drafts.clear_order();
     let (_guard, mut policy) = (OrderGuard(replica), RelayoutPolicy::new(replica)?);
+    let mut follows_overflow = false;
     loop {
         replica.source.set_draft_order(Some(DraftOrder::Discard));
         let store = replica.table.store.clone();
@@ -89,9 +98,13 @@ pub async fn run_relayouts(
             }
         };
         tracing::info!(layout_id = %job.layout_id, job.is_automatic, request = ?job.request, "starting a relayout");
-        let runner = JobRunner { replica, session, pauses: &pauses, layout_id: job.layout_id };
-        let phase =
-            runner.run_job(&job).await.unwrap_or_else(|error| RelayoutPhase::Failed { error: format!("{error:#}") });
+        let runner = JobRunner { replica, session, pauses: &pauses, layout_id: job.layout_id, follows_overflow };
+        let result = runner.run_job(&job).await;
+        follows_overflow = result.as_ref().is_err_and(|error| error.is::<TailOverflow>());
+        let phase = result.unwrap_or_else(|error| RelayoutPhase::Failed {
+            error: format!("{error:#}"),
+            is_retryable: follows_overflow,
+        });
         tracing::info!(layout_id = %job.layout_id, ?phase, "the relayout has ended");
         if !job.request.dry_run {
             policy.record_outcome(&phase, replica.table.store.get_view()?.get_manifest());
@@ -103,8 +116,11 @@ pub async fn run_relayouts(
 impl JobRunner<'_> {
     async fn run_job(&self, job: &RelayoutJob) -> Result<RelayoutPhase> {
         let prepare_switch = async {
+            let deadline = Instant::now() + IMPORT_TIMEOUT;
+            let may_wait = || self.follows_overflow && !job.request.dry_run && Instant::now() < deadline;
+            while may_wait() && !is_edit_rate_low(&self.replica.table.store).await? {}
             let Some(draft) = build_draft(self.replica, self.session, job).await? else { return Ok(None) };
-            self.distribute_draft(draft).await.map(Some)
+            self.distribute_draft(self.shorten_tail(draft).await?).await.map(Some)
         };
         let prepared = tokio::select! {
             result = prepare_switch => result?,
@@ -116,14 +132,32 @@ impl JobRunner<'_> {
         }
     }
 
+    /// Merges the edits of a long build into the draft. No other node has it yet, so none sees two of one layout.
+    async fn shorten_tail(&self, mut built: BuiltDraft) -> Result<BuiltDraft> {
+        for _ in 0..MAX_MERGE_COUNT {
+            built = self.advance_tail(built).await?;
+            if built.tail.check_load(MAX_INITIAL_TAIL_LOAD).is_ok() {
+                break;
+            }
+            tracing::info!(layout_id = %self.layout_id, "merging the tail into the draft");
+            built = built.merge_tail(self.replica).await?;
+        }
+        Ok(built)
+    }
+
+    async fn advance_tail(&self, mut built: BuiltDraft) -> Result<BuiltDraft> {
+        let store = self.replica.table.store.clone();
+        run_blocking(move || built.tail.advance_to_head(&store).map(|()| built)).await
+    }
+
     /// Returns once enough nodes hold the draft, the sequencer is paused, and the ready mirrors have its head.
     async fn distribute_draft(&self, mut built: BuiltDraft) -> Result<(BuiltDraft, Pause)> {
         let draft_bytes = built.draft.get_view().get_manifest().sum_record_bytes();
         let load_timeout = BASE_LOAD_TIMEOUT + Duration::from_secs(draft_bytes / MIN_LOAD_BYTES_PER_SECOND);
         let (started_at, mut readiness) = (Instant::now(), ReadinessTracker::new(built.draft.get_hash()));
         loop {
-            let store = self.replica.table.store.clone();
-            built = run_blocking(move || built.tail.advance_to_head(&store).map(|()| built)).await?;
+            built = self.advance_tail(built).await?;
+            built.tail.check_load(1.0)?;
             self.replica.source.set_draft_order(Some(DraftOrder::Load(built.draft.get_hash())));
             readiness.poll_nodes(&self.replica.sources).await;
             let mut allows_missing_operators = false;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use tokio::time::sleep;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutPhase};
 use tpir_replication::run_blocking;
-use tpir_store::View;
+use tpir_store::{Store, View};
 use tpir_table::{Dictionary, Geometry, Manifest, MatrixId, MatrixSize, Record, is_user_key};
 
 use crate::index::is_index_outdated;
@@ -16,8 +16,8 @@ use crate::local_table::read_row_records;
 use crate::replica::Replica;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
-/// Above this rate an import is running, and the tail would become too long. Production edits change about 25.
-const MAX_CHANGED_ROWS_PER_SECOND: u64 = 200;
+/// Above this rate of changed rows or added records, an import is running. Production edits change about 25 rows.
+const MAX_CHANGES_PER_SECOND: u64 = 200;
 /// A smaller table is not worth a dictionary's download.
 const MIN_RECORD_BYTES: u64 = 256 << 10;
 /// The content that the trial dictionary is trained on, and again the content that it is measured on.
@@ -48,6 +48,23 @@ pub fn is_worth_switching(old: LayoutFigures, new: LayoutFigures) -> bool {
     new.operator_bytes as f64 <= MAX_SIZE_RATIO * old.operator_bytes as f64
 }
 
+/// Watches the records matrix for [`CHECK_INTERVAL`]. The index is no measure: one title rewrites dozens of its rows.
+pub async fn is_edit_rate_low(store: &Store) -> Result<bool> {
+    let read_leaves = || {
+        let store = store.clone();
+        run_blocking(move || {
+            let (view, leaves) = store.read_leaf_hashes()?;
+            anyhow::Ok((view.get_manifest().matrices.records.record_count, leaves.records))
+        })
+    };
+    let (old_record_count, old_leaves) = read_leaves().await?;
+    sleep(CHECK_INTERVAL).await;
+    let (record_count, leaves) = read_leaves().await?;
+    let unchanged_row_count = std::iter::zip(&old_leaves, &leaves).filter(|(old, new)| old == new).count();
+    let change_count = record_count.abs_diff(old_record_count).max((leaves.len() - unchanged_row_count) as u64);
+    Ok(change_count <= MAX_CHANGES_PER_SECOND * CHECK_INTERVAL.as_secs())
+}
+
 impl RelayoutPolicy {
     pub fn new(replica: &Replica) -> Result<Self> {
         let (geometry, now) =
@@ -65,8 +82,7 @@ impl RelayoutPolicy {
     /// Returns the newest version once a relayout is likely to pay and to succeed.
     pub async fn wait_until_due(&mut self, replica: &Arc<Replica>) -> Result<View> {
         loop {
-            let previous_changed_bytes = replica.metrics.changed_bytes.get();
-            sleep(CHECK_INTERVAL).await;
+            let is_quiet = is_edit_rate_low(&replica.table.store).await?;
             let (view, now) = (replica.table.store.get_view()?, Instant::now());
             let matrix = view.get_manifest().matrices.records.clone();
             if std::mem::replace(&mut self.geometry, matrix.geometry) != matrix.geometry {
@@ -74,12 +90,12 @@ impl RelayoutPolicy {
                 // An import may have begun too recently to show in the rate.
                 continue;
             }
-            let changed_row_count =
-                (replica.metrics.changed_bytes.get() - previous_changed_bytes) / matrix.geometry.row_bytes() as u64;
-            let can_start = replica.can_relayout()
-                && now >= self.next_attempt_at
-                && changed_row_count <= MAX_CHANGED_ROWS_PER_SECOND * CHECK_INTERVAL.as_secs();
-            if !can_start {
+            if !replica.can_relayout() {
+                // The missing operator may have caused the failures.
+                (self.next_attempt_at, self.retry_delay) = (now, FIRST_RETRY_DELAY);
+                continue;
+            }
+            if !is_quiet || now < self.next_attempt_at {
                 continue;
             }
             if now >= self.next_waste_check_at && is_wasteful(view.get_manifest()) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use rayon::prelude::*;
 use tpir_search::is_searchable;
 use tpir_store::{Store, View};
@@ -18,6 +18,13 @@ const MAX_NEW_TITLE_COUNT: usize = 1200;
 /// The index of a smaller table is cheap to rewrite whole.
 const MIN_LARGE_TABLE_RECORD_COUNT: u64 = 50_000;
 
+/// A tail of up to this multiple of those limits can be merged into the draft, which pauses no edit.
+const MAX_MERGED_LOAD: f64 = 10.0;
+
+#[derive(Debug, thiserror::Error)]
+#[error("too many records or titles were edited during the relayout; repeat it when there are fewer edits")]
+pub struct TailOverflow;
+
 /// Each changed key's newest record, or `None` if it is deleted.
 type Changes = Vec<(Vec<u8>, Option<Record>)>;
 
@@ -30,6 +37,9 @@ pub struct Tail {
     records: BTreeMap<Vec<u8>, Option<Record>>,
     /// The number of times that a record has become searchable.
     new_title_count: usize,
+    value_bytes: usize,
+    /// The leaves of the index matrix of `view`.
+    index_leaves: Vec<Hash>,
 }
 
 impl Tail {
@@ -39,7 +49,9 @@ impl Tail {
         Ok(Self {
             view,
             leaves: leaves.records,
-            initial_index_leaves: leaves.index,
+            initial_index_leaves: leaves.index.clone(),
+            index_leaves: leaves.index,
+            value_bytes: 0,
             records: BTreeMap::new(),
             new_title_count: 0,
         })
@@ -50,19 +62,14 @@ impl Tail {
         &self.view
     }
 
-    /// Fails if the tail has become too long. Blocks.
+    /// Fails if the tail has become too long to merge. Blocks.
     pub fn advance_to_head(&mut self, store: &Store) -> Result<()> {
         if store.get_position() == Some(self.view.get_position()) {
             return Ok(());
         }
         let (view, PerMatrix { records: leaves, index: index_leaves }) = store.read_leaf_hashes()?;
-        let index_row_count =
-            std::iter::zip(&self.initial_index_leaves, &index_leaves).filter(|(old, new)| old != new).count();
-        ensure!(
-            index_row_count * view.get_manifest().matrices.index.geometry.row_bytes() <= MAX_INDEX_ROW_BYTES,
-            "new titles rewrote more than {MAX_INDEX_ROW_BYTES} bytes of the search index during the relayout; \
-             repeat it when there are fewer edits"
-        );
+        self.index_leaves = index_leaves;
+        self.check_load(MAX_MERGED_LOAD)?;
         let empty_leaf = hash_row(&[]);
         let has_changed = |&row_index: &usize| *self.leaves.get(row_index).unwrap_or(&empty_leaf) != leaves[row_index];
         let row_differences = (0..leaves.len()).into_par_iter().filter(has_changed);
@@ -72,38 +79,49 @@ impl Tail {
         // A record that placement has only moved leaves one row and enters another unchanged.
         let mut old_records: BTreeMap<_, _> =
             old_records.into_iter().flatten().map(|record| (record.key.clone(), record)).collect();
-        for record in new_records.into_iter().flatten() {
+        for (index, record) in new_records.into_iter().flatten().enumerate() {
             let old_record = old_records.remove(&record.key);
             if old_record.as_ref() != Some(&record) {
                 let logical_record = decode_record(&view, &record)?;
                 let old_record = old_record.map(|record| decode_record(&self.view, &record)).transpose()?;
                 let was_searchable = old_record.as_ref().is_some_and(is_searchable);
                 self.new_title_count += usize::from(is_searchable(&logical_record) && !was_searchable);
+                self.value_bytes += logical_record.value.len();
                 self.records.insert(record.key, Some(logical_record));
-                self.check_size(0)?;
+            }
+            if index.is_multiple_of(MAX_NEW_TITLE_COUNT) {
+                self.check_load(MAX_MERGED_LOAD)?;
             }
         }
         self.records.extend(old_records.into_keys().map(|key| (key, None)));
         (self.view, self.leaves) = (view, leaves);
-        self.check_size(self.records.values().flatten().map(|record| record.value.len()).sum())
+        self.value_bytes = self.records.values().flatten().map(|record| record.value.len()).sum();
+        Ok(self.check_load(MAX_MERGED_LOAD)?)
     }
 
-    pub fn into_parts(self) -> (View, Changes) {
-        (self.view, self.records.into_iter().collect())
+    /// Returns the changes, and starts again at the newest version that they include.
+    pub fn take_changes(&mut self) -> Changes {
+        self.initial_index_leaves.clone_from(&self.index_leaves);
+        (self.new_title_count, self.value_bytes) = (0, 0);
+        std::mem::take(&mut self.records).into_iter().collect()
     }
 
-    fn check_size(&self, value_bytes: usize) -> Result<()> {
-        let is_small = self.view.get_manifest().matrices.records.record_count < MIN_LARGE_TABLE_RECORD_COUNT;
-        ensure!(
-            is_small || self.new_title_count <= MAX_NEW_TITLE_COUNT,
-            "more than {MAX_NEW_TITLE_COUNT} titles were added during the relayout; repeat it when there are fewer edits"
-        );
-        ensure!(
-            self.records.len() <= MAX_KEY_COUNT && value_bytes <= MAX_VALUE_BYTES,
-            "more than {MAX_KEY_COUNT} records or {MAX_VALUE_BYTES} bytes were edited during the relayout; \
-             repeat it when there are fewer edits"
-        );
-        Ok(())
+    /// Fails if the tail exceeds `max_load` times one of the limits of a switch.
+    pub fn check_load(&self, max_load: f64) -> Result<(), TailOverflow> {
+        let matrices = &self.view.get_manifest().matrices;
+        let is_large = matrices.records.record_count >= MIN_LARGE_TABLE_RECORD_COUNT;
+        let index_rows = std::iter::zip(&self.initial_index_leaves, &self.index_leaves).filter(|(old, new)| old != new);
+        let sizes = [
+            (self.records.len(), MAX_KEY_COUNT),
+            (self.value_bytes, MAX_VALUE_BYTES),
+            (index_rows.count() * matrices.index.geometry.row_bytes(), MAX_INDEX_ROW_BYTES),
+            (if is_large { self.new_title_count } else { 0 }, MAX_NEW_TITLE_COUNT),
+        ];
+        if sizes.iter().all(|&(size, limit)| size as f64 <= max_load * limit as f64) {
+            Ok(())
+        } else {
+            Err(TailOverflow)
+        }
     }
 }
 

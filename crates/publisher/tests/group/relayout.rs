@@ -92,21 +92,70 @@ fn a_chosen_row_width_is_kept_until_the_automatic_one_is_requested() {
     assert_eq!([Some(8192), None, None, Some(0), None].map(relayout_table), [true, true, true, false, false]);
 }
 
-#[test]
-fn too_many_deferred_titles_in_the_tail_fail_the_relayout_of_a_large_table() {
+fn start_large_table() -> Fixture {
     let fixture = Fixture::start();
     for start in (0..50_000).step_by(10_000) {
         fixture
             .apply_edits((start..start + 10_000).map(|index| create_put(&index.to_string(), "")).collect(), None)
             .unwrap();
     }
+    fixture
+}
+
+/// Adds one title more than the tail of a large table may have at the switch.
+fn defer_titles(fixture: &Fixture, key_prefix: &str) {
+    let create_titled = |index| Operation::put(format!("{key_prefix}-{index}"), Some("Asthma".into()), Vec::new());
+    let operations = (0..1201).map(|index| Operation { defer_index: true, ..create_titled(index) });
+    fixture.apply_edits(operations.collect(), None).unwrap();
+}
+
+#[test]
+fn too_many_deferred_titles_in_the_tail_fail_the_relayout_of_a_large_table() {
+    let fixture = start_large_table();
     start_scan_servers(&fixture, 6);
     start_relayout(&fixture, RelayoutRequest::default());
     wait_until_only_operator_7_is_unready(&fixture, 0);
-    let create_titled = |index| Operation::put(format!("new-{index}"), Some("Asthma".into()), Vec::new());
-    let operations = (0..1201).map(|index| Operation { defer_index: true, ..create_titled(index) });
-    fixture.apply_edits(operations.collect(), None).unwrap();
-    wait_for_phase(&fixture, |phase| matches!(phase, RelayoutPhase::Failed { error } if error.contains("1200 titles")));
+    defer_titles(&fixture, "new");
+    wait_for_phase(&fixture, |phase| matches!(phase, RelayoutPhase::Failed { is_retryable: true, .. }));
+}
+
+#[test]
+fn edits_during_the_build_are_merged_into_the_draft() {
+    let fixture = start_large_table();
+    start_scan_servers(&fixture, 7);
+    let get_phase = || get_status(&fixture).job.unwrap().phase;
+    let is_during_build = |attempt_index: &usize| {
+        wait_until("no job runs", || get_status(&fixture).job.is_none_or(|job| !job.phase.is_running()));
+        start_relayout(&fixture, RelayoutRequest::default());
+        wait_until("the build has read a row", || get_phase() != RelayoutPhase::Building { percent: 0 });
+        fixture.apply_edits(vec![Operation::delete(attempt_index.to_string())], None).unwrap();
+        defer_titles(&fixture, &attempt_index.to_string());
+        matches!(get_phase(), RelayoutPhase::Building { percent: 1..99 })
+    };
+    (0..10).find(is_during_build).expect("each build ended before the edits");
+    let expected_records = export_records(&fixture);
+    let version = wait_for_switch(&fixture);
+    (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
+    assert!(export_records(&fixture) == expected_records);
+    assert_eq!(fixture.run_request(fixture.client.get_table_info()).unwrap().unindexed_record_count, 0);
+}
+
+#[test]
+fn nine_titled_edits_a_second_do_not_block_an_automatic_relayout() {
+    let fixture = Fixture::start();
+    let create_titled = |index: usize| {
+        let words = (0..30).map(|word_index| format!("w{} ", (index * 30 + word_index) * 7919 % 20_000));
+        Operation::put(format!("guide-{index}"), Some(String::from_iter(words)), Vec::new())
+    };
+    fixture.apply_edits((0..2000).map(create_titled).collect(), None).unwrap();
+    start_scan_servers(&fixture, 7);
+    let mut indices = 2000..;
+    wait_until("the leader starts a relayout", || {
+        fixture.apply_edits(indices.by_ref().take(3).map(create_titled).collect(), None).unwrap();
+        std::thread::sleep(Duration::from_millis(250));
+        get_status(&fixture).job.is_some()
+    });
+    wait_for_switch(&fixture);
 }
 
 #[test]
@@ -241,7 +290,7 @@ fn too_many_edits_end_the_relayout_and_are_kept() {
             .unwrap();
     }
     let job = wait_for_phase(&fixture, |phase| !phase.is_running());
-    assert!(matches!(&job.phase, RelayoutPhase::Failed { error } if error.contains("fewer edits")), "{job:?}");
+    assert!(matches!(&job.phase, RelayoutPhase::Failed { error, .. } if error.contains("fewer edits")), "{job:?}");
     assert_eq!(fixture.read_value("2-3399").unwrap(), "1");
 }
 
