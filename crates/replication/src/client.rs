@@ -154,7 +154,8 @@ impl SourceClient {
                 PullOutcome::Advanced => {}
                 PullOutcome::NothingNewer => return Ok(()),
                 PullOutcome::SnapshotRequired { min_version } => {
-                    let (table, store) = (self.download_snapshot(store, min_version).await?, store.clone());
+                    // Boxed, because every caller's future would otherwise hold these tens of kilobytes.
+                    let (table, store) = (Box::pin(self.download_snapshot(store, min_version)).await?, store.clone());
                     run_blocking(move || store.install(table)).await?;
                 }
             }
