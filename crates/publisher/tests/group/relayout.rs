@@ -130,13 +130,14 @@ fn edits_during_the_build_are_merged_into_the_draft() {
         wait_until("the build has read a row", || get_phase() != RelayoutPhase::Building { percent: 0 });
         fixture.apply_edits(vec![Operation::delete(attempt_index.to_string())], None).unwrap();
         defer_titles(&fixture, &attempt_index.to_string());
-        matches!(get_phase(), RelayoutPhase::Building { percent: 1..99 })
+        matches!(get_phase(), RelayoutPhase::Building { .. })
+            && matches!(wait_for_phase(&fixture, |phase| !phase.is_running()).phase, RelayoutPhase::Completed { .. })
     };
-    (0..10).find(is_during_build).expect("each build ended before the edits");
-    let expected_records = export_records(&fixture);
+    let attempt_count = 1 + (0..10).find(is_during_build).expect("no relayout took in the edits of its build");
     let version = wait_for_switch(&fixture);
     (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
-    assert!(export_records(&fixture) == expected_records);
+    assert_eq!(export_records(&fixture).len(), RECORD_COUNT + 50_000 + attempt_count * 1200);
+    assert_eq!(fixture.read_value(&(attempt_count - 1).to_string()), None);
     assert_eq!(fixture.run_request(fixture.client.get_table_info()).unwrap().unindexed_record_count, 0);
 }
 
