@@ -8,6 +8,7 @@ mod migration;
 mod node_directory;
 mod operator;
 mod owner;
+mod retirement;
 mod role;
 mod root;
 mod root_publication;
@@ -18,6 +19,7 @@ pub use migration::{MigrationOptions, MigrationReport, fetch_existing_manifests,
 pub use node_directory::{NodeOptions, create_node_directory, renew_certificate};
 pub use operator::{OperatorOptions, create_operator};
 pub use owner::{create_owner, update_deployment};
+pub use retirement::{fetch_retirement_position, read_retirement_position};
 pub use role::{Role, RoleConfig, RoleOptions};
 pub use root::RootSigner;
 pub use root_publication::{Publication, publish_root};

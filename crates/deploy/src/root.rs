@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tpir_net::{hash_certificate_key, load_certificate};
 use tpir_node::PeerVerifier;
 use tpir_protocol::deployment::{Deployment, EditorConfig, OperatorDescriptor};
+use tpir_protocol::replication::Position;
 use tpir_publisher::load_signing_key;
 use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
 
@@ -57,14 +58,28 @@ impl RootSigner {
         self.commit()
     }
 
-    /// Ends the range of every key but the newest at `last_version`, and makes readers reject those keys.
-    pub fn retire_signing_keys(mut self, last_version: u64) -> Result<u64> {
-        let (_, older) =
-            self.document.delegations.split_last_mut().context("the root document names no signing key")?;
-        let mut active = older.iter_mut().filter(|entry| !entry.is_retired).peekable();
+    /// Retires every key but the newest at the manifest of `position`. Moves earlier retirements there too.
+    pub fn retire_signing_keys(mut self, position: Position) -> Result<u64> {
+        let older = self.get_older_delegations()?;
+        older.iter_mut().for_each(|entry| (entry.last_version, entry.is_retired) = (position.version, true));
+        self.document.retirement_hash = Some(position.manifest_hash);
+        self.commit()
+    }
+
+    /// Retires every key but the newest without naming a manifest. Nodes discard their own tables above `last_version`.
+    pub fn retire_signing_keys_at_version(mut self, last_version: u64) -> Result<u64> {
+        let mut active = self.get_older_delegations()?.iter_mut().filter(|entry| !entry.is_retired).peekable();
         ensure!(active.peek().is_some(), "only the newest key is valid; run `tpir owner rotate-signing-key` first");
         active.for_each(|entry| (entry.last_version, entry.is_retired) = (entry.last_version.min(last_version), true));
+        self.document.retirement_hash = None;
         self.commit()
+    }
+
+    fn get_older_delegations(&mut self) -> Result<&mut [Delegation]> {
+        let older = self.document.delegations.split_last_mut().map(|(_, older)| older);
+        older
+            .filter(|older| !older.is_empty())
+            .context("there is one signing key; run `tpir owner rotate-signing-key` first")
     }
 
     /// Hands over to a new root key, which it writes to `path`.

@@ -32,16 +32,11 @@ pub async fn publish_root(key_directory: &Path, is_forced: bool) -> Result<Publi
     let deployment: Deployment = tpir_net::load_toml(&key_directory.join(DEPLOYMENT))?;
     let document = deployment.verify_root()?;
     let serial = document.serial;
-    let create_clients = |ca_certificate_pem: &str, addresses: &[String]| -> Result<Vec<HttpClient>> {
-        let tls = TlsClientConfig::new(ca_certificate_pem, None)?;
-        Ok(addresses.iter().map(|address| HttpClient::new(address, &tls)).collect())
-    };
-    let (mut stores, mut scan_servers) =
-        (create_clients(&deployment.owner_ca_certificate_pem, &deployment.publishers)?, Vec::new());
+    let mut stores = create_clients(&deployment.owner_ca_certificate_pem, &deployment.publishers)?;
     for operator in &deployment.operators {
         stores.extend(create_clients(&operator.ca_certificate_pem, std::slice::from_ref(&operator.mirror_address))?);
-        scan_servers.extend(create_clients(&operator.ca_certificate_pem, &operator.endpoints)?);
     }
+    let scan_servers = create_scan_clients(&deployment)?;
     if !is_forced {
         let verifier = deployment.to_client_config(None).create_verifier();
         try_join_all(scan_servers.iter().map(|client| check_served_version(client, &verifier))).await?;
@@ -64,6 +59,17 @@ pub async fn publish_root(key_directory: &Path, is_forced: bool) -> Result<Publi
     Ok(Publication { serial, store_count, nodes })
 }
 
+pub(crate) fn create_scan_clients(deployment: &Deployment) -> Result<Vec<HttpClient>> {
+    let clients =
+        deployment.operators.iter().map(|operator| create_clients(&operator.ca_certificate_pem, &operator.endpoints));
+    Ok(clients.collect::<Result<Vec<_>>>()?.concat())
+}
+
+fn create_clients(ca_certificate_pem: &str, addresses: &[String]) -> Result<Vec<HttpClient>> {
+    let tls = TlsClientConfig::new(ca_certificate_pem, None)?;
+    Ok(addresses.iter().map(|address| HttpClient::new(address, &tls)).collect())
+}
+
 async fn check_served_version(client: &HttpClient, verifier: &ManifestVerifier) -> Result<()> {
     match fetch_manifest(client).await.map(|manifest| verifier.verify(&manifest)) {
         Some(Err(error @ TableError::UnauthorizedSigningKey { .. })) => Err(error).with_context(|| {
@@ -78,7 +84,7 @@ async fn check_served_version(client: &HttpClient, verifier: &ManifestVerifier) 
 }
 
 /// Returns `None` if the server is down or serves nothing.
-async fn fetch_manifest(client: &HttpClient) -> Option<SignedManifest> {
+pub(crate) async fn fetch_manifest(client: &HttpClient) -> Option<SignedManifest> {
     let reply = timeout(REQUEST_TIMEOUT, client.post(HEAD_PATH, Default::default(), MAX_HEAD_REPLY_BYTES)).await;
     decode::<HeadReply>(&reply.ok()?.ok()?).ok()?.status.range?.newest
 }

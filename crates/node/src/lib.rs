@@ -24,3 +24,4 @@ pub use config::{Limits, LogFormat, NodeConfig};
 pub use node::Node;
 pub use overload::{DelayMeter, compute_admitted_fraction};
 pub use peer::{PeerIdentity, PeerVerifier};
+pub use root_state::RootState;

@@ -153,6 +153,11 @@ impl Node {
         tokio::spawn(self.shutdown_token().run_until_cancelled_owned(self.0.root.clone().follow_source(source)));
     }
 
+    /// Unlike a clone of the node, it may be part of the state that the readiness check holds.
+    pub fn get_root_state(&self) -> Arc<RootState> {
+        self.0.root.clone()
+    }
+
     pub fn identity(&self) -> &Identity {
         &self.0.certificates.identity
     }

@@ -11,6 +11,7 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::spawn_blocking;
@@ -23,28 +24,31 @@ use tpir_table::{ManifestVerifier, RootChain, RootDocument};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Of the [`RootUpdate`] in the root file.
 const FILE_FORMAT: StorageFormat = StorageFormat(2);
 
-pub(crate) struct RootState {
-    pub verifier: ManifestVerifier,
-    pub revocations: Revocations,
-    pub serial: Gauge,
+pub struct RootState {
+    pub(crate) verifier: ManifestVerifier,
+    pub(crate) revocations: Revocations,
+    pub(crate) serial: Gauge,
     /// Held while an update is checked, written and applied.
     file: Mutex<Option<PathBuf>>,
     /// With whether its operators are the signed ones.
     update: Mutex<(RootUpdate, bool)>,
+    sources: Mutex<Vec<HttpClient>>,
 }
 
 impl RootState {
-    pub fn new(deployment: &Deployment) -> Result<Self> {
+    pub(crate) fn new(deployment: &Deployment) -> Result<Self> {
         let update = RootUpdate { chain: deployment.root_chain.clone(), operators: deployment.operators.clone() };
         let state = Self {
-            verifier: ManifestVerifier::new(deployment.table_id, deployment.publisher_key).accept_retired_keys(),
+            verifier: ManifestVerifier::new(deployment.table_id, deployment.publisher_key).accept_retirement_manifest(),
             revocations: Revocations::default(),
             serial: Gauge::default(),
             file: Mutex::default(),
             update: Mutex::new((update.clone(), false)),
+            sources: Mutex::default(),
         };
         // A deployment file may give other addresses than the signed ones. The node then passes on only later updates.
         let is_signed_list = update.verify(&state.verifier.get_root()).is_ok();
@@ -53,7 +57,7 @@ impl RootState {
     }
 
     /// Adopts the update in the file at `path`, if there is one, and writes later updates to it. Blocks.
-    pub fn attach_file(&self, path: PathBuf) -> Result<()> {
+    pub(crate) fn attach_file(&self, path: PathBuf) -> Result<()> {
         let load = || match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             bytes => self.adopt_update(FILE_FORMAT.decode(&bytes?)?),
@@ -65,17 +69,18 @@ impl RootState {
         Ok(())
     }
 
-    pub fn get_chain_after(&self, serial: u64) -> RootChain {
+    pub(crate) fn get_chain_after(&self, serial: u64) -> RootChain {
         if self.verifier.get_root().serial > serial { self.update.lock().0.chain.clone() } else { RootChain::default() }
     }
 
-    pub fn build_router(self: Arc<Self>) -> Router {
+    pub(crate) fn build_router(self: Arc<Self>) -> Router {
         let route = post(exchange_root).layer(DefaultBodyLimit::max(MAX_ROOT_MESSAGE_BYTES));
         Router::new().route(ROOT_PATH, route).with_state(self)
     }
 
     /// Adopts every newer document that `source` learns. Never returns.
-    pub async fn follow_source(self: Arc<Self>, source: HttpClient) {
+    pub(crate) async fn follow_source(self: Arc<Self>, source: HttpClient) {
+        self.sources.lock().push(source.clone());
         loop {
             if let Err(error) = self.clone().poll_source(&source).await {
                 tracing::debug!(
@@ -86,6 +91,13 @@ impl RootState {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Polls every source now. Returns when all have replied or failed, or after [`REFRESH_TIMEOUT`].
+    pub async fn refresh(self: Arc<Self>) {
+        let sources = self.sources.lock().clone();
+        let polls = sources.iter().map(|source| self.clone().poll_source(source));
+        let _ = timeout(REFRESH_TIMEOUT, join_all(polls)).await;
     }
 
     async fn poll_source(self: Arc<Self>, source: &HttpClient) -> Result<()> {

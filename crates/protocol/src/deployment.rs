@@ -95,7 +95,7 @@ impl ClientConfig {
 impl Deployment {
     /// Returns a node's verifier, for the documents in this file. A running node's may know newer ones.
     pub fn create_verifier(&self) -> ManifestVerifier {
-        self.to_client_config(None).create_verifier().accept_retired_keys()
+        self.to_client_config(None).create_verifier().accept_retirement_manifest()
     }
 
     /// Returns the newest document of `root_chain`.

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::{Result, ensure};
-use tpir_node::{Node, PeerIdentity};
+use anyhow::{Context, Result, ensure};
+use tpir_node::{Node, PeerIdentity, RootState};
 use tpir_protocol::edit::ReplicaStatus;
 use tpir_replication::{DraftFollower, Source, SourceStatus};
 use tpir_store::{Store, locate_high_water_mark};
-use tpir_table::ManifestSigner;
+use tpir_table::{ManifestSigner, VerifiedManifest};
 
 use crate::catch_up::Sources;
 use crate::config::Config;
@@ -21,6 +21,7 @@ use crate::session::Leadership;
 
 pub(crate) struct Replica {
     pub config: Config,
+    root: Arc<RootState>,
     pub table: LocalTable,
     pub sources: Arc<Sources>,
     pub member: Arc<Member>,
@@ -65,6 +66,7 @@ impl Replica {
         });
         Ok(Self {
             config,
+            root: node.get_root_state(),
             drafts: DraftFollower::new(table.store.clone()),
             signer,
             table,
@@ -76,6 +78,22 @@ impl Replica {
             recovery_override: Arc::default(),
             metrics: Metrics::register(node),
         })
+    }
+
+    /// Fails if `manifest`, on which a leader would sign, may be a forgery with a retired key.
+    ///
+    /// The replica may have copied it before it learned of the retirement, so it asks for the root document first.
+    pub async fn check_manifest_origin(&self, manifest: &VerifiedManifest) -> Result<()> {
+        if self.member.get_committed_position() == Some(manifest.into()) {
+            return Ok(());
+        }
+        self.root.clone().refresh().await;
+        self.table
+            .store
+            .get_verifier()
+            .verify(manifest.signed())
+            .map(drop)
+            .context("the stored table may be forged; see \"If versions were forged\" in the runbook")
     }
 
     /// Completes when `version` is acknowledged.

@@ -21,11 +21,11 @@ use tpir_node::PeerIdentity;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::replication::{
     ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DRAFT_PATH, DraftOrder, DraftRequest, EVIDENCE_PATH,
-    EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{decode, encode};
 use tpir_store::{SnapshotExport, Store, StoreError, View};
-use tpir_table::{Acknowledgment, ManifestSigner};
+use tpir_table::{Acknowledgment, ManifestSigner, ManifestVerifier};
 
 use crate::http::{MAX_REQUEST_BYTES, RouteError, create_table_body};
 use crate::receipts::{Receipt, Receipts, TokenClock};
@@ -225,16 +225,19 @@ async fn serve_versions(
     let view = source.0.store.get_view()?;
     run_blocking(move || {
         let _guard = guard;
-        Ok(encode(&read_versions(&view, after)?))
+        Ok(encode(&read_versions(&view, after, source.0.store.get_verifier())?))
     })
     .await
 }
 
-fn read_versions(view: &View, after: Position) -> Result<VersionsReply, StoreError> {
+fn read_versions(view: &View, after: Position, verifier: &ManifestVerifier) -> Result<VersionsReply, StoreError> {
     if after.version >= view.get_position().version {
         return Ok(VersionsReply::Versions(Vec::new()));
     }
-    Ok(match view.read_versions_after(after, VERSIONS_BATCH_BYTES)? {
+    // No node accepts a retired key's versions, which it cannot tell from forgeries.
+    let is_acceptable =
+        |versions: &Vec<EncodedVersion>| !versions.iter().any(|version| verifier.has_retired_key(&version.manifest));
+    Ok(match view.read_versions_after(after, VERSIONS_BATCH_BYTES)?.filter(is_acceptable) {
         Some(versions) => VersionsReply::Versions(versions),
         None => VersionsReply::SnapshotRequired { head: view.get_manifest().signed().clone() },
     })

@@ -93,6 +93,8 @@ impl Feed {
         draft: &mut DraftSlot,
         warnings: &mut WarningLog,
     ) -> Result<()> {
+        // The mirror would wait for a forged version that this server reports.
+        self.loader.verifier.check_retirement(writer.newest.manifest.signed())?;
         let sent_at = Timestamp::now();
         let reply = match self.poll_mirror(writer, draft.get_loaded_hash()).await {
             Ok(reply) => reply,

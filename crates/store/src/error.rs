@@ -29,8 +29,8 @@ pub enum StoreError {
     InvalidSnapshot(String),
     #[error("the snapshot needs {required_bytes} bytes, but the data directory has {free_bytes} bytes free")]
     InsufficientSpace { required_bytes: u64, free_bytes: u64 },
-    /// The outcome of a write is unknown, so the store accepts no more. The process must restart.
-    #[error("the store stopped after a failed write: {0}")]
+    /// The outcome of a write is unknown, or the table may be forged, so the store accepts no more. The process must restart.
+    #[error("the store stopped after {0}")]
     Failed(String),
     #[error("disk access failed: {0}")]
     Io(io::Error),

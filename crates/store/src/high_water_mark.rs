@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tpir_table::{Acknowledgment, ManifestVerifier, SignedManifest, VerifiedManifest};
+use tpir_table::{Acknowledgment, ManifestVerifier, SignedManifest, TableError, VerifiedManifest};
 
 use crate::checksum::{decode_checked, encode_checked};
 use crate::data_directory::sync_directory;
@@ -41,7 +41,7 @@ pub(crate) struct Content {
     pub is_complete: bool,
 }
 
-/// Follows the manifest in a slot. Release 0.1.0 writes none, and ignores it.
+/// Follows the manifest in a slot. Release 0.2.0 writes none, and ignores it.
 #[derive(Default, Serialize, Deserialize)]
 struct Trailer {
     sequence_number: u64,
@@ -66,6 +66,11 @@ impl HighWaterMark {
         let (file, bytes) = read_locked_file(path, data_directory).map_err(|error| create_error(error.to_string()))?;
         let slots = bytes.chunks(SLOT_BYTES).enumerate();
         let slots = slots.filter_map(|(slot_index, slot)| Some((slot_index, decode_slot(slot)?)));
+        // The owner disowns a version by retiring its key at another.
+        let is_disowned = |signed: &SignedManifest| {
+            matches!(verifier.check_retirement(signed), Err(TableError::UnauthorizedSigningKey { .. }))
+        };
+        let slots = slots.filter(|(_, (manifest, _))| !manifest.as_ref().is_some_and(is_disowned));
         let newest_slot = slots.max_by_key(|(_, (manifest, trailer))| {
             (manifest.as_ref().map(SignedManifest::get_claimed_version), trailer.sequence_number)
         });
@@ -75,7 +80,7 @@ impl HighWaterMark {
             }
             return Ok(Self { file, next_slot: Mutex::default(), content: Mutex::default() });
         };
-        let manifest = manifest.map(|manifest| verifier.verify(&manifest)).transpose();
+        let manifest = manifest.map(|manifest| verifier.verify_stored(&manifest)).transpose();
         let manifest = manifest.map_err(|error| create_error(error.to_string()))?;
         let is_complete = trailer.identity.map_or(Ok(false), |identity| identity.describes(&file))?;
         if trailer.identity.is_some() && !is_complete {

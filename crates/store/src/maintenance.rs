@@ -47,6 +47,7 @@ impl Drop for MaintenanceThread {
 fn run_maintenance(shared: &Shared, stop_receiver: &mpsc::Receiver<()>) {
     let (mut compacted_at, mut scrubbed_at, mut scrub_count) = (Instant::now(), Instant::now(), 0);
     while stop_receiver.recv_timeout(TICK_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+        stop_if_disowned(shared);
         if let Ok(true) = compact_segment(shared, |plan| plan.is_due(compacted_at.elapsed())) {
             compacted_at = Instant::now();
         }
@@ -57,6 +58,17 @@ fn run_maintenance(shared: &Shared, stop_receiver: &mpsc::Receiver<()>) {
             let _ = view.detect_damage(|| segment.map_or(Ok(()), |segment| segment.verify_checksums()));
             (scrubbed_at, scrub_count) = (Instant::now(), scrub_count + 1);
         }
+    }
+}
+
+/// Stops the store if a new root document rules out its head. The next opening sets the table and its mark aside.
+fn stop_if_disowned(shared: &Shared) {
+    if let Ok(view) = shared.head.get_view()
+        && let Err(error) = shared.verifier.check_retirement(view.get_manifest().signed())
+    {
+        shared.failure.send_replace(Some(format!(
+            "a retirement: {error}; restart the node, which then copies the genuine table"
+        )));
     }
 }
 

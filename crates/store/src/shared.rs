@@ -75,8 +75,9 @@ impl Shared {
         }
         action().map_err(|error| match error {
             StoreError::Io(error) => {
-                self.failure.send_replace(Some(error.to_string()));
-                StoreError::Failed(error.to_string())
+                let reason = format!("a failed write: {error}");
+                self.failure.send_replace(Some(reason.clone()));
+                StoreError::Failed(reason)
             }
             other => other,
         })
@@ -121,7 +122,7 @@ impl Shared {
         let path = self.directory.get_draft_path()?;
         let open_draft = |current: View| {
             let verify_manifest =
-                |signed: &_| self.verifier.verify_draft(signed).or_else(|_| self.verifier.verify(signed));
+                |signed: &_| self.verifier.verify_draft(signed).or_else(|_| self.verifier.verify_stored(signed));
             let (view, _) = open_table(path.clone(), Log::open(&path)?, None, verify_manifest)?;
             let state = verify_table(&view)?;
             if view.get_manifest().is_draft {
@@ -135,7 +136,13 @@ impl Shared {
         };
         if path.try_exists()? {
             match self.head.get_view().and_then(open_draft) {
-                Err(StoreError::Damaged(_) | StoreError::NoTable) => self.directory.remove_draft()?,
+                Err(
+                    StoreError::Damaged(_)
+                    | StoreError::NoTable
+                    | StoreError::Invalid(
+                        TableError::UnauthorizedSigningKey { .. } | TableError::WrongManifestKind { .. },
+                    ),
+                ) => self.directory.remove_draft()?,
                 result => result?,
             }
         }
@@ -163,8 +170,9 @@ impl Shared {
         log: Log,
         get_state: impl FnOnce(&View) -> Result<TableState>,
     ) -> Result<()> {
-        let (view, entry_sizes) =
-            open_table(path, log, Some(Arc::downgrade(&self.head) as Weak<_>), |signed| self.verifier.verify(signed))?;
+        let (view, entry_sizes) = open_table(path, log, Some(Arc::downgrade(&self.head) as Weak<_>), |signed| {
+            self.verifier.verify_stored(signed)
+        })?;
         *writer = Some(Writer { state: get_state(&view)?, entry_sizes });
         if self.high_water_mark.get().is_some_and(|mark| mark.get_content().manifest.is_some()) {
             self.raise_high_water_mark(view.get_manifest())?;

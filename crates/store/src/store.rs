@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tpir_table::{
-    Acknowledgment, Hash, ManifestVerifier, MatrixState, PerMatrix, TableChange, TableState, Transition,
+    Acknowledgment, Hash, ManifestVerifier, MatrixState, PerMatrix, TableChange, TableError, TableState, Transition,
     VerifiedManifest, VersionRecord,
 };
 
@@ -47,9 +47,14 @@ impl Store {
         });
         if let Some(table_path) = shared.directory.find_current_table()? {
             match Log::open(&table_path)
-                .and_then(|log| shared.load_table(shared.writer.lock(), table_path, log, verify_table))
+                .and_then(|log| shared.load_table(shared.writer.lock(), table_path.clone(), log, verify_table))
             {
                 Err(StoreError::Damaged(reason)) => shared.head.record_damage(&reason),
+                // The owner has disowned this version by retiring its key at another.
+                Err(StoreError::Invalid(error @ TableError::UnauthorizedSigningKey { .. })) => {
+                    shared.directory.keep_table(&table_path)?;
+                    shared.head.record_damage(&error.to_string());
+                }
                 result => result?,
             }
         }

@@ -21,6 +21,12 @@ pub struct RootDocument {
     pub operator_hashes: Vec<Hash>,
     /// The hashes of the public keys of revoked node certificates.
     pub revoked_node_keys: Vec<Hash>,
+    /// The hash of the manifest at which the keys were retired. Its version is their `last_version`.
+    ///
+    /// It follows the other fields in the signed bytes, where release 0.2.0 ignores it, and is no part of
+    /// [`Self::compute_hash`]. Documents of that release have none.
+    #[serde(skip)]
+    pub retirement_hash: Option<Hash>,
 }
 
 /// The versions that one key may sign.
@@ -29,7 +35,7 @@ pub struct Delegation {
     pub key: PublisherKey,
     pub first_version: u64,
     pub last_version: u64,
-    /// Readers reject a retired key. Nodes accept it within its range, since they store and copy old versions.
+    /// Readers reject a retired key. For nodes, see [`crate::ManifestVerifier::accept_retirement_manifest`].
     pub is_retired: bool,
 }
 
@@ -48,6 +54,7 @@ impl RootDocument {
             delegations: vec![Delegation { key, first_version: 0, last_version: u64::MAX, is_retired: false }],
             operator_hashes: Vec::new(),
             revoked_node_keys: Vec::new(),
+            retirement_hash: None,
         }
     }
 
@@ -96,7 +103,7 @@ impl RootChain {
     pub fn append(&self, document: &RootDocument, previous_root: &SigningKey, root: &SigningKey) -> Self {
         // A document that its own root key signed twice changed no root key, so no reader needs it any more.
         let changes_root = |signed: &&ByteBuf| split_document(signed).is_ok_and(|(_, _, [old, new])| old != new);
-        let message = [MAGIC, &serialize(document)].concat();
+        let message = [MAGIC, &serialize(document), document.retirement_hash.as_slice().as_flattened()].concat();
         let signatures = [previous_root, root].map(|key| key.sign(&message).to_bytes());
         let signed = [&message, signatures.as_flattened()].concat();
         Self(self.0.iter().filter(changes_root).cloned().chain([signed.into()]).collect())
@@ -113,7 +120,8 @@ type Signatures = [[u8; SIGNATURE_LENGTH]; 2];
 fn split_document(signed: &[u8]) -> Result<(RootDocument, &[u8], &Signatures), TableError> {
     let split = || {
         let (message, signatures) = signed.split_at_checked(signed.len().checked_sub(size_of::<Signatures>())?)?;
-        let document = postcard::from_bytes(message.strip_prefix(MAGIC)?).ok()?;
+        let (document, extension) = postcard::take_from_bytes(message.strip_prefix(MAGIC)?).ok()?;
+        let document = RootDocument { retirement_hash: extension.first_chunk().copied(), ..document };
         Some((document, message, signatures.as_chunks().0.try_into().ok()?))
     };
     split().ok_or(TableError::InvalidRootChain("a document is malformed"))

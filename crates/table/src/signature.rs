@@ -34,7 +34,7 @@ struct Verified {
 pub struct ManifestVerifier {
     root: Arc<RwLock<Arc<RootDocument>>>,
     first_root_key: PublisherKey,
-    accepts_retired_keys: bool,
+    accepts_retirement_manifest: bool,
 }
 
 #[derive(Clone)]
@@ -47,6 +47,11 @@ impl SignedManifest {
     /// Returns the version number that the bytes state, or zero if they are malformed. Anybody can forge it.
     pub fn get_claimed_version(&self) -> u64 {
         Manifest::read_version(&self.0).unwrap_or(0)
+    }
+
+    /// Returns the public key that the bytes name as their signer.
+    pub fn get_claimed_key(&self) -> Option<&[u8; PUBLIC_KEY_LENGTH]> {
+        self.0.split_last_chunk::<SIGNATURE_LENGTH>()?.0.last_chunk()
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -93,12 +98,19 @@ impl ManifestVerifier {
     /// Trusts `publisher_key` alone, until [`Self::update_root`] delegates from it.
     pub fn new(table_id: TableId, publisher_key: PublisherKey) -> Self {
         let root = RootDocument::from_single_key(table_id, publisher_key);
-        Self { root: Arc::new(RwLock::new(root.into())), first_root_key: publisher_key, accepts_retired_keys: false }
+        Self {
+            root: Arc::new(RwLock::new(root.into())),
+            first_root_key: publisher_key,
+            accepts_retirement_manifest: false,
+        }
     }
 
-    /// Returns the verifier of a node, which stores and copies old versions. A reader must not use it.
-    pub fn accept_retired_keys(self) -> Self {
-        Self { accepts_retired_keys: true, ..self }
+    /// Returns the verifier of a node. A reader must not use it.
+    ///
+    /// With a retired key's signature, it accepts only the manifest of [`RootDocument::retirement_hash`]. The thief of
+    /// such a key can sign any version number, so only the hash chain from an accepted manifest shows what is genuine.
+    pub fn accept_retirement_manifest(self) -> Self {
+        Self { accepts_retirement_manifest: true, ..self }
     }
 
     /// The configured key, which also signed every version of format 1.
@@ -118,15 +130,39 @@ impl ManifestVerifier {
 
     /// Accepts a version of the table, and no draft.
     pub fn verify(&self, signed: &SignedManifest) -> Result<VerifiedManifest, TableError> {
-        self.verify_kind(signed, false)
+        self.verify_kind(signed, false, false)
     }
 
     /// Accepts a draft of the table, and no version.
     pub fn verify_draft(&self, signed: &SignedManifest) -> Result<VerifiedManifest, TableError> {
-        self.verify_kind(signed, true)
+        self.verify_kind(signed, true, false)
     }
 
-    fn verify_kind(&self, signed: &SignedManifest, is_draft: bool) -> Result<VerifiedManifest, TableError> {
+    /// Like [`Self::verify`] for a node's own disk, where a version before the retirement may have a retired key.
+    ///
+    /// That may be a forgery that the node accepted earlier. It is harmless as a base for genuine versions, which do
+    /// not continue a forgery, and no other node or reader accepts it. Nothing may be signed on top of it unchecked.
+    pub fn verify_stored(&self, signed: &SignedManifest) -> Result<VerifiedManifest, TableError> {
+        self.verify_kind(signed, false, true)
+    }
+
+    /// Fails if a retirement since the verification of `signed` makes [`Self::verify_stored`] reject it.
+    pub fn check_retirement(&self, signed: &SignedManifest) -> Result<(), TableError> {
+        if self.has_retired_key(signed) { self.verify_stored(signed).map(drop) } else { Ok(()) }
+    }
+
+    /// Returns whether `signed` names a retired key. Checks no signature.
+    pub fn has_retired_key(&self, signed: &SignedManifest) -> bool {
+        let is_signer = |key: PublisherKey| signed.get_claimed_key() == Some(&key.to_bytes());
+        self.get_root().delegations.iter().any(|delegation| delegation.is_retired && is_signer(delegation.key))
+    }
+
+    fn verify_kind(
+        &self,
+        signed: &SignedManifest,
+        is_draft: bool,
+        is_stored: bool,
+    ) -> Result<VerifiedManifest, TableError> {
         let (message, signature) = split_suffix::<SIGNATURE_LENGTH>(&signed.0)?;
         let (manifest_bytes, signing_key) = split_suffix::<PUBLIC_KEY_LENGTH>(message)?;
         let root = self.get_root();
@@ -138,15 +174,19 @@ impl ManifestVerifier {
         if manifest.table_id != root.table_id {
             return Err(TableError::WrongTable { expected: root.table_id, actual: manifest.table_id });
         }
+        let manifest = VerifiedManifest::new(manifest, signed.clone());
+        let is_retirement_manifest = self.accepts_retirement_manifest && root.retirement_hash == Some(manifest.hash());
+        let may_be_ancestor =
+            is_stored && (root.retirement_hash.is_none() || manifest.version < delegation.last_version);
         if !(delegation.first_version..=delegation.last_version).contains(&manifest.version)
-            || delegation.is_retired && !self.accepts_retired_keys
+            || delegation.is_retired && !is_retirement_manifest && !may_be_ancestor
         {
             return Err(TableError::UnauthorizedSigningKey { version: manifest.version });
         }
         if manifest.is_draft != is_draft {
             return Err(TableError::WrongManifestKind { is_draft: manifest.is_draft });
         }
-        Ok(VerifiedManifest::new(manifest, signed.clone()))
+        Ok(manifest)
     }
 }
 

@@ -1,14 +1,20 @@
 //! `tpir owner`: the owner's keys, the deployment file and the root document.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
-use tpir_deploy::{RootSigner, create_owner, file_names, publish_root, update_deployment};
+use anyhow::{Context, Result, ensure};
+use tpir_deploy::{
+    RootSigner, create_owner, fetch_retirement_position, file_names, publish_root, read_retirement_position,
+    update_deployment,
+};
 use tpir_pir::MAX_FAULT_COUNT;
 use tpir_protocol::deployment::OperatorDescriptor;
+use tpir_protocol::replication::Position;
 
 use crate::output::print_table;
+use crate::runtime::block_on;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -32,13 +38,25 @@ pub enum Arguments {
     },
     /// Replace signing.key with a new key. The old one stays valid until it is retired.
     RotateSigningKey(RootArguments),
-    /// Make readers reject every signing key but the newest.
+    /// Make readers and nodes reject every signing key but the newest.
     RetireSigningKeys {
         #[command(flatten)]
         root: RootArguments,
-        /// The table's version after the last publisher got the newest key; see `tpir status`.
-        #[arg(long, value_name = "VERSION")]
-        last_version: u64,
+        /// The last genuine manifest, from `tpir owner find-manifest`. By default, the operators are asked for it.
+        #[arg(long = "manifest", value_name = "VERSION:HASH", value_parser = parse_position)]
+        position: Option<Position>,
+        /// Name no manifest, as release 0.2.0 did.
+        #[arg(long, value_name = "VERSION", hide = true, conflicts_with = "position")]
+        last_version: Option<u64>,
+    },
+    /// Print the newest manifest of the newest signing key, for `retire-signing-keys --manifest`. Needs no secret key.
+    FindManifest {
+        /// The directory with deployment.toml.
+        #[arg(long = "keys", value_name = "DIR")]
+        key_directory: PathBuf,
+        /// Print the manifest in this stopped publisher's data directory instead, whichever key signed it.
+        #[arg(long, value_name = "DIR")]
+        data_directory: Option<PathBuf>,
     },
     /// Hand over to a new root key.
     RotateRootKey {
@@ -103,6 +121,15 @@ impl DescriptorArguments {
     }
 }
 
+fn format_position(position: Position) -> String {
+    format!("{}:{}", position.version, hex::encode(position.manifest_hash))
+}
+
+fn parse_position(text: &str) -> Result<Position> {
+    let (version, hash) = text.split_once(':').context("expected the output of `tpir owner find-manifest`")?;
+    Ok(Position { version: version.parse()?, manifest_hash: hex::FromHex::from_hex(hash)? })
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments {
         Arguments::Init { publishers, key_directory, descriptors } => {
@@ -118,8 +145,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             root.sign_change(|signer| update_deployment(signer, descriptors.load_descriptors()?))?;
         }
         Arguments::RotateSigningKey(root) => root.sign_change(RootSigner::rotate_signing_key)?,
-        Arguments::RetireSigningKeys { root, last_version } => {
-            root.sign_change(|signer| signer.retire_signing_keys(last_version))?;
+        Arguments::RetireSigningKeys { root, last_version: Some(last_version), .. } => {
+            root.sign_change(|signer| signer.retire_signing_keys_at_version(last_version))?;
+        }
+        Arguments::RetireSigningKeys { root, position, .. } => root.sign_change(|signer| {
+            let position = position.map_or_else(|| block_on(fetch_retirement_position(&root.key_directory)), Ok)?;
+            eprintln!("Retiring the older keys at manifest {}.", format_position(position));
+            signer.retire_signing_keys(position)
+        })?,
+        Arguments::FindManifest { key_directory, data_directory } => {
+            let position = match data_directory {
+                Some(data_directory) => read_retirement_position(&key_directory, &data_directory)?,
+                None => block_on(fetch_retirement_position(&key_directory))?,
+            };
+            writeln!(std::io::stdout(), "{}", format_position(position))?;
         }
         Arguments::RotateRootKey { root, new_root_key } => {
             root.sign_change(|signer| signer.rotate_root_key(&new_root_key))?
@@ -128,7 +167,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             root.sign_change(|signer| signer.revoke_certificate(&certificate_file))?;
         }
         Arguments::Publish { key_directory, is_forced } => {
-            let publication = crate::runtime::block_on(publish_root(&key_directory, is_forced))?;
+            let publication = block_on(publish_root(&key_directory, is_forced))?;
             let rows = publication.nodes.iter().map(|(address, result)| {
                 [
                     address.clone(),

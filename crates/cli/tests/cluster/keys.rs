@@ -17,7 +17,7 @@ use crate::fixture::{Fixture, get_metrics_address};
 use crate::load::run_under_load;
 use crate::scan_client::ScanClient;
 
-fn wait_for_root_serial(fixture: &Fixture, serial: u32) {
+pub fn wait_for_root_serial(fixture: &Fixture, serial: u32) {
     for process in fixture.list_processes() {
         wait_until("the node has the root document", || {
             fetch_metric(get_metrics_address(&process), "tpir_root_serial") == Some(serial.into())
@@ -25,7 +25,7 @@ fn wait_for_root_serial(fixture: &Fixture, serial: u32) {
     }
 }
 
-fn load_deployment(fixture: &Fixture) -> Deployment {
+pub fn load_deployment(fixture: &Fixture) -> Deployment {
     tpir_net::load_toml(&fixture.get_path("keys/owner/deployment.toml")).unwrap()
 }
 
@@ -37,10 +37,8 @@ pub fn replace_signing_key(fixture: &Fixture, root_key_file: &str) {
         fixture.stop_processes(Signal::TERM, |process| process.name == publisher.name);
         fixture.start_cluster("");
     }
-    let version = fixture.put_value("rotated", b"value");
-    fixture.run_command(&format!(
-        "owner retire-signing-keys --keys keys/owner --root-key {root_key_file} --last-version {version}"
-    ));
+    fixture.get_value("rotated", fixture.put_value("rotated", b"value"));
+    fixture.run_command(&format!("owner retire-signing-keys --keys keys/owner --root-key {root_key_file}"));
     wait_until("every operator serves a version of the new key", || {
         fixture.create_command("owner publish --keys keys/owner").output().unwrap().status.success()
     });
@@ -78,47 +76,6 @@ fn signing_and_root_keys_rotate_under_load_without_a_refusal() {
 }
 
 #[test]
-fn mirrors_that_hold_forged_versions_return_to_the_publishers_table() {
-    let fixture = Fixture::with_synthetic_cluster("");
-    let last_version = fixture.put_value("dosage", b"genuine");
-    let processes = fixture.list_processes();
-    let publishers = || processes.iter().filter(|process| process.role == Role::Publisher);
-    let get_copy_path = |name: &str| fixture.get_path(&format!("{name}-genuine"));
-    // The replicas' directories stand in for the thief, and their copies for the real publishers.
-    fixture.stop_processes(Signal::TERM, |process| process.role == Role::Publisher);
-    publishers().for_each(|publisher| copy_directory(&publisher.directory, &get_copy_path(&publisher.name)));
-    for _ in 0..3 {
-        fixture.start_cluster("");
-        assert_eq!(fixture.get_value("dosage", fixture.put_value("dosage", b"forged")), b"forged");
-        fixture.stop_processes(Signal::KILL, |process| process.role == Role::Publisher);
-    }
-    fixture.run_command("cluster down --dir .");
-
-    fixture.run_command("owner rotate-signing-key --keys keys/owner");
-    fixture.run_command(&format!("owner retire-signing-keys --keys keys/owner --last-version {last_version}"));
-    for process in &processes {
-        let directory = &process.directory;
-        if process.role == Role::Publisher {
-            fs::remove_dir_all(directory).unwrap();
-            fs::rename(get_copy_path(&process.name), directory).unwrap();
-            fs::copy(fixture.get_path("keys/owner/signing.key"), directory.join("signing.key")).unwrap();
-        } else if process.role == Role::Mirror {
-            fs::remove_dir_all(directory.join("data")).unwrap();
-            fs::remove_file(directory.join("data.high-water-mark")).unwrap();
-            fixture.run_command(&format!("node init mirror --config {}/config.toml", process.name));
-        }
-        fs::copy(fixture.get_path("keys/owner/deployment.toml"), directory.join("deployment.toml")).unwrap();
-    }
-    fs::copy(fixture.get_path("keys/owner/client.toml"), fixture.get_path("client.toml")).unwrap();
-    fixture.start_cluster("");
-    let version = fixture.put_value("other", b"");
-    // The forged versions have raised this reader's floor above the genuine table.
-    fixture.assert_exit_code("get dosage --config client.toml --timeout 1", 3);
-    fs::remove_file(fixture.get_path("client.floor")).unwrap();
-    assert_eq!(fixture.get_value("dosage", version), b"genuine");
-}
-
-#[test]
 fn a_node_refuses_a_chain_without_its_earlier_change_of_root_key() {
     let fixture = Fixture::with_synthetic_cluster("");
     fixture.run_command("owner rotate-root-key --keys keys/owner --new-root-key new.key");
@@ -143,8 +100,12 @@ fn a_node_refuses_a_chain_without_its_earlier_change_of_root_key() {
 #[test]
 fn a_key_is_not_retired_while_an_operator_serves_its_version() {
     let fixture = Fixture::with_synthetic_cluster("");
-    fixture.assert_usage_error("owner retire-signing-keys --keys keys/owner --last-version 9", "rotate-signing-key");
+    fixture.assert_usage_error("owner retire-signing-keys --keys keys/owner", "rotate-signing-key");
     fixture.run_command("owner rotate-signing-key --keys keys/owner");
+    fixture.assert_usage_error(
+        "owner retire-signing-keys --keys keys/owner",
+        "no operator serves a version of the newest",
+    );
     fixture.run_command("owner retire-signing-keys --keys keys/owner --last-version 1000");
     fixture.assert_usage_error("owner publish --keys keys/owner", "readers would reject");
     fixture.get_value("key-0", 0);

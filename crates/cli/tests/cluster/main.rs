@@ -17,6 +17,7 @@ mod privacy;
 mod probe;
 mod recovery;
 mod relayout;
+mod retirement;
 mod root_readers;
 mod runbook;
 mod scan;

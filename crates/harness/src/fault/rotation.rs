@@ -52,10 +52,10 @@ pub async fn rotate_keys(cluster: &TestCluster, revoked_nodes: &[&NodeProcess], 
         install_signing_key(cluster, publisher, serial).await?;
         sleep(step_delay).await;
     }
-    let arguments = ["put", "harness/rotation", "--value", &serial.to_string(), "--json"];
+    let arguments = ["put", "harness/rotation", "--value", &serial.to_string()];
     let editor_config_file = cluster.layout.directory.join(EDITOR_CONFIG);
-    let reply: serde_json::Value = serde_json::from_str(&cluster.run_command(&arguments, &editor_config_file).await?)?;
-    run_owner_command(cluster, &["retire-signing-keys", "--last-version", &reply["version"].to_string()]).await?;
+    cluster.run_command(&arguments, &editor_config_file).await?;
+    retry_step(|| run_owner_command(cluster, &["retire-signing-keys"])).await?;
     let serial = publish_root(cluster).await?;
 
     for node in &cluster.nodes {

@@ -72,7 +72,9 @@ async fn run_session(
     }
     replica.member.catch_up_with_commit().await;
     let continuation = compare_with_mirrors(replica, is_failover).await?;
-    let head = replica.table.store.get_view()?.get_position();
+    let manifest = replica.table.store.get_view()?.get_manifest().clone();
+    replica.check_manifest_origin(&manifest).await?;
+    let head = Position::from(&manifest);
     let guard = replica.leadership.begin_session(raft.clone(), leader_id);
     tracing::info!(version = head.version, "accepting edits");
 

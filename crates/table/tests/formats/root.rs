@@ -25,21 +25,45 @@ fn create_verifier() -> ManifestVerifier {
     ManifestVerifier::new(TABLE_ID, (&create_key(1)).into())
 }
 
+fn sign_version(seed: u8, version: u64, request_count: u64) -> VerifiedManifest {
+    let manifest = Manifest { version, request_count, ..create_table(0).state.manifest().clone() };
+    ManifestSigner::new(create_key(seed)).sign(manifest).unwrap()
+}
+
 fn is_accepted(verifier: &ManifestVerifier, seed: u8, version: u64) -> bool {
-    let manifest = Manifest { version, ..create_table(0).state.manifest().clone() };
-    verifier.verify(ManifestSigner::new(create_key(seed)).sign(manifest).unwrap().signed()).is_ok()
+    verifier.verify(sign_version(seed, version, 0).signed()).is_ok()
 }
 
 #[test]
-fn a_key_signs_only_its_range_and_a_retired_one_only_for_nodes() {
+fn a_key_signs_only_its_range_and_a_key_retired_without_a_hash_signs_nothing() {
     let reader = create_verifier();
-    let node = reader.clone().accept_retired_keys();
+    let node = reader.clone().accept_retirement_manifest();
     assert!(is_accepted(&reader, 1, 5) && !is_accepted(&reader, 11, 5));
     let document = create_document(1, 1, &[(10, 1, 9, true), (11, 5, 20, false)]);
     assert_eq!(reader.update_root(&append(&RootChain::default(), &document, [1, 1])), Ok(true));
     assert_eq!([4, 5, 20, 21].map(|version| is_accepted(&reader, 11, version)), [false, true, true, false]);
-    assert_eq!([9, 10].map(|version| is_accepted(&node, 10, version)), [true, false]);
+    assert!((1..12).all(|version| !is_accepted(&node, 10, version)));
+    assert_eq!([9, 10].map(|version| node.verify_stored(sign_version(10, version, 0).signed()).is_ok()), [true, false]);
     assert!(!is_accepted(&reader, 10, 9) && !is_accepted(&node, 1, 5));
+}
+
+#[test]
+fn nodes_accept_a_retired_key_only_for_the_retirement_manifest_or_an_earlier_stored_one() {
+    let reader = create_verifier();
+    let node = reader.clone().accept_retirement_manifest();
+    let unbound = create_document(1, 1, &[(10, 1, 9, true), (11, 1, u64::MAX, false)]);
+    let document = RootDocument { retirement_hash: Some(sign_version(10, 9, 0).hash()), ..unbound.clone() };
+    reader.update_root(&append(&RootChain::default(), &document, [1, 1])).unwrap();
+    assert_eq!(*node.get_root(), document);
+    for (version, request_count, expected) in
+        [(8, 0, [false, true]), (9, 0, [true, true]), (9, 1, [false, false]), (10, 0, [false, false])]
+    {
+        let manifest = sign_version(10, version, request_count);
+        assert_eq!([node.verify(manifest.signed()).is_ok(), node.verify_stored(manifest.signed()).is_ok()], expected);
+        assert!(reader.verify(manifest.signed()).is_err());
+    }
+    // Release 0.2.0 must compute the same hash, which confirmations and `tpir owner publish` compare.
+    assert_eq!(document.compute_hash(), unbound.compute_hash());
 }
 
 #[test]
@@ -76,7 +100,8 @@ fn only_the_current_root_key_signs_the_next_document() {
 
 #[test]
 fn no_changed_byte_of_a_chain_is_adopted() {
-    let chain = append(&RootChain::default(), &create_document(1, 2, &[(10, 1, 9, false)]), [1, 2]);
+    let document = RootDocument { retirement_hash: Some([7; 32]), ..create_document(1, 2, &[(10, 1, 9, true)]) };
+    let chain = append(&RootChain::default(), &document, [1, 2]);
     assert_eq!(serde_json::from_value::<RootChain>(serde_json::to_value(&chain).unwrap()).unwrap(), chain);
     let bytes = postcard::to_stdvec(&chain).unwrap();
     for index in 0..bytes.len() {
