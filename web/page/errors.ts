@@ -10,6 +10,7 @@ const REFUSAL_MESSAGES: Record<RefusalCode, MessageName> = {
   unverifiable: "errorUnverifiable",
   no_common_version: "errorNoCommonVersion",
   timed_out: "errorTimedOut",
+  decoding_timed_out: "errorTimedOut",
   floor_storage: "errorFloorStorage",
   outdated_config: "errorOutdatedConfig",
 };

@@ -33,6 +33,8 @@ async function runAction<T>(
   startProgress(action.kind);
   try {
     const result = await request(await pendingClient, {
+      // Only the reader's next action follows a result, and a repeated lookup would show more than the delay does.
+      acceptsLateResult: true,
       onProgress: ({ receivedByteCount }) => currentAction === action && updateProgress(receivedByteCount),
     });
     if (currentAction === action) showResult(result);

@@ -14,6 +14,7 @@ import { WorkerError, type WorkerPair } from "./worker-pair.js";
 /** Frees the state of a client that was dropped without `close`. Its connections end at their idle timeout. */
 const cleanupRegistry = new FinalizationRegistry<{ workers: WorkerPair; clientId: number }>(({ workers, clientId }) => {
   workers.floorStores.delete(clientId);
+  workers.outdatedConfigListeners.delete(clientId);
   workers.network.callMethod("removeClient", clientId).catch(() => {});
 });
 
@@ -32,11 +33,12 @@ export class Client {
 
   /** @internal */
   static async open(workers: WorkerPair, config: ClientConfig, options: ClientOptions): Promise<Client> {
-    const { timeoutMs, floorStore } = options;
+    const { timeoutMs, floorStore, onOutdatedConfig = warnOfOutdatedConfig } = options;
     if (timeoutMs !== undefined && !(Number.isFinite(timeoutMs) && timeoutMs > 0)) {
       throw new RangeError(`timeoutMs must be a positive number, got ${timeoutMs}`);
     }
     const client = new Client(workers, workers.allocateId());
+    workers.outdatedConfigListeners.set(client.#clientId, onOutdatedConfig);
     if (floorStore) workers.floorStores.set(client.#clientId, floorStore);
     const floorLocation = floorStore ? "application" : floorStore === null ? "memory" : "platform";
     try {
@@ -61,21 +63,31 @@ export class Client {
   }
 
   /** Privately fetches the record with `key`. Rejects with a {@link RefusalError} if no result verifies. */
-  async get(key: string, { minVersion = 0n, onProgress }: GetOptions = {}): Promise<LookupResult> {
+  async get(key: string, { minVersion = 0n, onProgress, acceptsLateResult }: GetOptions = {}): Promise<LookupResult> {
     validateString("key", key);
     if (typeof minVersion !== "bigint" || BigInt.asUintN(64, minVersion) !== minVersion) {
       throw new RangeError(`minVersion must be an unsigned 64-bit bigint, got ${minVersion}`);
     }
     return this.#runOperation(onProgress, (operationId) =>
-      this.#workers.network.callMethod("getRecord", this.#clientId, operationId, key, minVersion),
+      this.#workers.network.callMethod("getRecord", this.#clientId, key, minVersion, {
+        operationId,
+        acceptsLateResult,
+      }),
     );
   }
 
   /** Privately searches the table. The number and timing of its lookups do not depend on `term`. */
-  async search(term: string, { onProgress, preparesGet = false }: SearchOptions = {}): Promise<SearchResults> {
+  async search(
+    term: string,
+    { onProgress, acceptsLateResult, preparesGet }: SearchOptions = {},
+  ): Promise<SearchResults> {
     validateString("term", term);
     return this.#runOperation(onProgress, (operationId) =>
-      this.#workers.network.callMethod("searchTitles", this.#clientId, operationId, term, preparesGet),
+      this.#workers.network.callMethod("searchTitles", this.#clientId, term, {
+        operationId,
+        acceptsLateResult,
+        preparesGet,
+      }),
     );
   }
 
@@ -105,6 +117,10 @@ export class Client {
       }
     }
   }
+}
+
+function warnOfOutdatedConfig(message: string): void {
+  console.warn(`tpir: ${message}`);
 }
 
 function validateString(parameterName: string, value: unknown): void {

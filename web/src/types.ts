@@ -43,6 +43,11 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** Replaces the platform's store. With `null`, versions may go backwards after a restart or in another tab. */
   floorStore?: FloorStore | null;
+  /**
+   * Called once if the operators have changed in a way that this client cannot follow. Lookups may still succeed, with
+   * fewer operators to spare. The default prints `message` with `console.warn`.
+   */
+  onOutdatedConfig?: (message: string) => void;
 }
 
 export interface Progress {
@@ -55,6 +60,11 @@ export type Operation = "search" | "get";
 export interface OperationOptions {
   /** Called at most ten times a second while replies arrive. */
   onProgress?: (progress: Progress) => void;
+  /**
+   * Waits for a record or a ranking that has missed its deadline, instead of refusing with `decoding_timed_out`. Set it
+   * only if a person reads the result before any further request: the time of the result depends on the key.
+   */
+  acceptsLateResult?: boolean;
 }
 
 export interface SearchOptions extends OperationOptions {
@@ -93,6 +103,7 @@ export type RefusalCode =
   | "unverifiable"
   | "no_common_version"
   | "timed_out"
+  | "decoding_timed_out"
   | "floor_storage"
   | "outdated_config";
 
@@ -103,7 +114,7 @@ export class RefusalError extends Error {
   constructor(
     readonly code: RefusalCode,
     message: string,
-    /** For `overloaded`: the time after which another attempt may succeed. */
+    /** If the operators are busy or unreachable: the time after which another attempt may succeed. */
     readonly retryAfterMs?: number,
   ) {
     super(message);

@@ -20,6 +20,8 @@ export class WorkerPair {
   readonly network: RpcChannel<NetworkService>;
   /** The stores that the application supplied, by client id. */
   readonly floorStores = new Map<number, FloorStore>();
+  /** By client id. */
+  readonly outdatedConfigListeners = new Map<number, (message: string) => void>();
   /** By operation id. */
   readonly progressListeners = new Map<number, (progress: Progress) => void>();
   hasFailed = false;
@@ -40,6 +42,7 @@ export class WorkerPair {
       addRootRecord: async (clientId, record) => getStore(clientId).addRootRecord?.(record),
       readRootRecords: async (clientId) => getStore(clientId).readRootRecords?.() ?? [],
       reportProgress: (operationId, progress) => this.progressListeners.get(operationId)?.(progress),
+      reportOutdatedConfig: (clientId, message) => this.outdatedConfigListeners.get(clientId)?.(message),
     };
     this.network = new RpcChannel(application.port1, service);
     this.#port = application.port1;

@@ -4,9 +4,11 @@ import assert from "node:assert/strict";
 import { readdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type ClientConfig, type ClientOptions, createClient, loadConfig, type RootRecord } from "tpir-client/node";
 import { runTpir, servePage, TestCluster } from "./support/cluster.js";
 import { describeInBrowsers } from "./support/deployment.js";
+import { waitUntil } from "./support/server.js";
 
 let cluster: TestCluster;
 let config: ClientConfig;
@@ -74,6 +76,46 @@ describe("the Node.js client with an old configuration", () => {
       for (let count = 0; count < 40; count++) await client.get("binary");
     };
     await assert.rejects(repeatLookups(), { code: "unavailable", message: /operators 1, 2, 3 / });
+  });
+});
+
+describe("the Node.js client after two operators have been replaced", () => {
+  before(async () => {
+    await startCluster();
+    await publishNewOperators(6, 7);
+  });
+  after(() => cluster?.destroy());
+
+  test("reports the outdated configuration once, and counts both operators as gone", async (context) => {
+    const messages: string[] = [];
+    const client = await createClient(config, { onOutdatedConfig: (message) => void messages.push(message) });
+    context.after(() => client.close());
+    for (let count = 0; count < 3; count++) assert.equal((await client.get("binary")).status, "found");
+    await waitUntil(() => messages.length > 0);
+    assert.equal(messages.length, 1);
+    assert.match(messages[0] ?? "", /configuration is outdated/);
+    // The former operators 6 and 7 still serve, and either would complete a quorum.
+    await cluster.killOperators(1);
+    await assert.rejects(client.get("binary"), { code: "outdated_config" });
+    await assert.rejects(getWithNewClient({ onOutdatedConfig: () => {} }), { code: "outdated_config" });
+  });
+
+  test("prepares nothing before the stored root documents have loaded", async (context) => {
+    const events: string[] = [];
+    const floorStore = {
+      raiseVersion: async (version: bigint) => version,
+      addRootRecord: async () => void events.push("added"),
+      readRootRecords: async () => {
+        await sleep(1000);
+        events.push("loaded");
+        return [];
+      },
+    };
+    const client = await createClient(config, { floorStore });
+    context.after(() => client.close());
+    await client.prepare();
+    await waitUntil(() => events.length > 1);
+    assert.deepEqual(events, ["loaded", "added"]);
   });
 });
 

@@ -17,6 +17,7 @@ import { waitUntil } from "./support/server.js";
 
 /** The close interval, less a margin for the delivery of the result. */
 const MIN_CLOSE_DELAY_MS = 245;
+const ACCEPTS_LATE_RESULT = { acceptsLateResult: true };
 
 let cluster: TestCluster;
 let config: ClientConfig;
@@ -30,10 +31,11 @@ function startServices(context: TestContext, decoder = new DecoderService()) {
     createFloorStore: () => null,
     createTransport: () => ({
       usesBrowserUrls: false,
-      async *postRequest(...parameters: Parameters<Http2Transport["postRequest"]>) {
+      async postRequest(...parameters: Parameters<Http2Transport["postRequest"]>) {
         if (parameters[0].path.endsWith("/query")) record.queryTimes.push(performance.now());
-        yield* transport.postRequest(...parameters);
+        const reply = await transport.postRequest(...parameters);
         record.lastReplyTime = performance.now();
+        return reply;
       },
       close() {
         record.closeTime = performance.now();
@@ -78,47 +80,77 @@ describe("the client's traffic", () => {
     const decodeRecord = context.mock.method(decoder, "decodeRecord", () => new Promise(() => {}));
     const { network } = startServices(context, decoder);
     for (const [index, key] of ["binary", "absent"].entries()) {
-      void network.getRecord(1, undefined, key, 0n);
+      void network.getRecord(1, key, 0n, ACCEPTS_LATE_RESULT);
       await waitUntil(() => decodeRecord.mock.callCount() > index);
     }
   });
 
-  test("prepares the decoder once, for an absent key too, before the first record's delay starts", async (context) => {
+  test("refuses a record at the deadline while the decoder is blocked, unless a late result is accepted", async (context) => {
     const decoder = new DecoderService();
-    const events: string[] = [];
     const decodeRecord = decoder.decodeRecord.bind(decoder);
-    context.mock.method(decoder, "prepareDecoder", async () => {
-      await sleep(50);
-      events.push("prepared");
-    });
-    decoder.decodeRecord = (row) => {
-      events.push("decoded");
-      return decodeRecord(row);
-    };
+    let releaseDecoder = (): void => {};
+    const release = new Promise<void>((resolve) => (releaseDecoder = resolve));
+    context.mock.method(decoder, "decodeRecord", (row: Uint8Array) => release.then(() => decodeRecord(row)));
     const { network } = startServices(context, decoder);
-    for (const key of ["absent", "binary"]) await network.getRecord(1, undefined, key, 0n);
-    assert.deepEqual(events, ["prepared", "decoded", "decoded"]);
+    const lateLookup = network.getRecord(1, "binary", 0n, ACCEPTS_LATE_RESULT);
+    for (const key of ["binary", "absent"]) {
+      await assert.rejects(network.getRecord(1, key, 0n), { code: "decoding_timed_out" });
+    }
+    await network.closeClient(1);
+    releaseDecoder();
+    assert.equal((await lateLookup).status, "found");
   });
 
-  test("waits for the round delay of a slow device after every round, also the last", async (context) => {
+  test("starts a record's deadline only after the work that is the same for every key", async (context) => {
+    const decoder = new DecoderService();
+    const decodeRecord = decoder.decodeRecord.bind(decoder);
+    let preparation = Promise.resolve();
+    context.mock.method(decoder, "prepareDecoder", () => (preparation = sleep(300)));
+    context.mock.method(decoder, "decodeRecord", (row: Uint8Array) => {
+      const result = decodeRecord(row);
+      return preparation.then(() => result);
+    });
+    const { network } = startServices(context, decoder);
+    assert.equal((await network.getRecord(1, "binary", 0n)).status, "found");
+  });
+
+  test("has dummy queries on time, and ends in a refusal, if the keys are late", async (context) => {
+    const decoder = new DecoderService();
+    const chooseKeys = context.mock.method(decoder, "chooseKeys", () => new Promise(() => {}));
+    const { network, record } = startServices(context, decoder);
+    await assert.rejects(network.searchTitles(1, "kidney", ACCEPTS_LATE_RESULT), { code: "decoding_timed_out" });
+    assert.ok(record.queryTimes.length >= 4 * 5);
+    assert.equal(chooseKeys.mock.callCount(), 1);
+  });
+
+  test("ends at the deadline if the ranking is late", async (context) => {
+    const decoder = new DecoderService();
+    context.mock.method(decoder, "rankTitles", () => new Promise(() => {}));
+    const { network } = startServices(context, decoder);
+    await assert.rejects(network.searchTitles(1, "kidney"), { code: "decoding_timed_out" });
+    await network.closeClient(1);
+  });
+
+  test("gives a slow device a longer deadline before and after a search's lookups", async (context) => {
     const workloadMs = 100;
     const decoder = new DecoderService();
     const handoverTimes: number[] = [];
-    const [startSearch, advanceSearch] = [decoder.startSearch.bind(decoder), decoder.advanceSearch.bind(decoder)];
-    decoder.startSearch = (...parameters) => {
-      let readingCount = 0;
-      const clock = context.mock.method(performance, "now", () => workloadMs * readingCount++);
-      const roundDelayMs = startSearch(...parameters);
-      clock.mock.restore();
-      assert.ok(roundDelayMs > 4 * workloadMs);
-      return roundDelayMs;
-    };
-    decoder.advanceSearch = (...parameters) => {
-      handoverTimes.push(performance.now());
-      return advanceSearch(...parameters);
-    };
+    // Each run of the reference workload reads the clock twice, from the module.
+    const readClock = performance.now.bind(performance);
+    let readingCount = 0;
+    context.mock.method(performance, "now", () =>
+      new Error().stack?.includes("__wbg_now") ? workloadMs * readingCount++ : readClock(),
+    );
+    for (const name of ["chooseKeys", "rankTitles"] as const) {
+      const method = decoder[name].bind(decoder);
+      context.mock.method(decoder, name, async (...parameters: Parameters<DecoderService["rankTitles"]>) => {
+        handoverTimes.push(performance.now());
+        await sleep(2 * workloadMs);
+        return method(...parameters);
+      });
+    }
     const { network, record } = startServices(context, decoder);
-    assert.equal((await network.searchTitles(1, undefined, "kidney")).hits.length, 1);
+    assert.equal((await network.searchTitles(1, "kidney")).hits.length, 1);
     const [planningTime = NaN, rankingTime = NaN, ...laterTimes] = handoverTimes;
     assert.deepEqual(laterTimes, []);
     assert.ok((record.queryTimes[0] ?? NaN) - planningTime > 4 * workloadMs);
@@ -127,7 +159,7 @@ describe("the client's traffic", () => {
 
   test("ends one close interval or more after the last reply", async (context) => {
     const { network, record } = startServices(context);
-    await network.getRecord(1, undefined, "binary", 0n);
+    await network.getRecord(1, "binary", 0n, ACCEPTS_LATE_RESULT);
     await network.closeClient(1);
     assert.ok(record.closeTime - record.lastReplyTime >= MIN_CLOSE_DELAY_MS);
   });
@@ -146,7 +178,7 @@ describe("the client's traffic", () => {
   test("uses a new seed from the platform for each lookup, and no other randomness if that fails", async (context) => {
     const { network, record } = startServices(context);
     const generator = context.mock.method(crypto, "getRandomValues");
-    for (let index = 0; index < 3; index++) await network.getRecord(1, undefined, "binary", 0n);
+    for (let index = 0; index < 3; index++) await network.getRecord(1, "binary", 0n, ACCEPTS_LATE_RESULT);
     const seeds = generator.mock.calls.map((call) => Buffer.from(call.arguments[0] as Uint8Array));
     assert.deepEqual(
       seeds.map((seed) => seed.length),
@@ -154,7 +186,7 @@ describe("the client's traffic", () => {
     );
     const queryCount = record.queryTimes.length;
     generator.mock.mockImplementation(() => assert.fail("the generator is unavailable"));
-    await assert.rejects(network.getRecord(1, undefined, "binary", 0n));
+    await assert.rejects(network.getRecord(1, "binary", 0n, ACCEPTS_LATE_RESULT));
     assert.equal(record.queryTimes.length, queryCount);
   });
 });

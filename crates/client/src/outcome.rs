@@ -81,6 +81,9 @@ pub enum RefusalReason {
     NoCommonVersion { min_version: u64 },
     #[error("five correct answers did not arrive before the timeout")]
     TimedOut,
+    /// Work that depends on the key or term missed its deadline. The traffic was the same as for a success.
+    #[error("this device did not finish decoding before the deadline that hides the key")]
+    DecodingTimedOut,
     /// Only a lookup with a [`crate::sans_io::VersionPin`] ends this way.
     #[error("the pinned version is no longer served")]
     VersionExpired,
@@ -101,6 +104,7 @@ impl RefusalReason {
             Self::Unverifiable => "unverifiable",
             Self::NoCommonVersion { .. } => "no_common_version",
             Self::TimedOut => "timed_out",
+            Self::DecodingTimedOut => "decoding_timed_out",
             Self::VersionExpired => "version_expired",
             Self::FloorStorage(_) => "floor_storage",
             Self::OutdatedConfig(_) => "outdated_config",

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
-use tpir_client::{ClientError, ClientOptions, NetError, Transport, Trust};
+use tpir_client::{ClientError, ClientOptions, NetError, Transport, TransportReply, Trust};
 use tpir_pir::{OperatorId, OperatorSet};
 use tpir_protocol::decode;
 use tpir_protocol::lookup::{
@@ -55,7 +55,7 @@ impl Transport for RecordingTransport {
         path: &'a str,
         request: Bytes,
         max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         Box::pin(async move {
             let has_queried = self.has_queried.fetch_or(path == QUERY_PATH, Ordering::Relaxed);
             let is_excluded =
@@ -73,7 +73,8 @@ impl Transport for RecordingTransport {
                 reply,
                 latency: started_at.elapsed(),
             });
-            result
+            // Advice would steer the reader away from the planned quorum.
+            result.map(|body| TransportReply { body, advice: None })
         })
     }
 

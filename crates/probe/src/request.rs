@@ -25,7 +25,7 @@ pub(crate) async fn post_with_timeout(
     max_reply_bytes: usize,
 ) -> Result<Bytes, NetError> {
     let reply = timeout(REQUEST_TIMEOUT, transport.post(operator, address, path, request, max_reply_bytes)).await;
-    reply.map_err(|_| NetError::Transport(format!("no reply within {REQUEST_TIMEOUT:?}")))?
+    Ok(reply.map_err(|_| NetError::Transport(format!("no reply within {REQUEST_TIMEOUT:?}")))??.body)
 }
 
 /// Returns the answer in the reply to a query. The error of a refusal is a [`tpir_protocol::lookup::Refusal`].

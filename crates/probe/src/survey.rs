@@ -100,8 +100,8 @@ impl Probe {
         // Serial zero makes the endpoint show its own chain, however old.
         let body = tpir_protocol::encode(&HeadRequest { root_serial: 0 });
         let request = transport.post(operator, address, HEAD_PATH, body.into(), MAX_HEAD_REPLY_BYTES);
-        let body = timeout(HEAD_TIMEOUT, request).await.with_context(|| format!("no reply from {address}"))??;
-        let HeadReply { status, root_chain, endpoints } = tpir_protocol::decode(&body)?;
+        let reply = timeout(HEAD_TIMEOUT, request).await.with_context(|| format!("no reply from {address}"))??;
+        let HeadReply { status, root_chain, endpoints } = tpir_protocol::decode(&reply.body)?;
         let first_root = RootDocument::from_single_key(self.config.table_id, self.config.publisher_key);
         let root = self.verifier.update_root(&root_chain).and_then(|_| first_root.verify_successor(&root_chain));
         let root_serial =

@@ -5,14 +5,14 @@ use serde_bytes::Bytes;
 use tpir_client::sans_io::FetchedRow;
 use wasm_bindgen::prelude::*;
 
-use crate::convert_to_js;
+use crate::{Refusal, convert_to_js};
 
 #[wasm_bindgen(typescript_custom_section)]
 const DECODED_RECORD_TYPE: &str = r#"
 export type DecodedRecord =
   | { status: "found"; version: bigint; title: string | undefined; value: Uint8Array<ArrayBuffer> }
   | { status: "not_found"; version: bigint }
-  | { status: "refused"; code: string; message: string };
+  | { status: "refused"; refusal: Refusal };
 "#;
 
 #[derive(Serialize)]
@@ -20,7 +20,7 @@ export type DecodedRecord =
 enum DecodedRecord<'a> {
     Found { version: u64, title: Option<&'a str>, value: &'a Bytes },
     NotFound { version: u64 },
-    Refused { code: &'a str, message: String },
+    Refused { refusal: Refusal },
 }
 
 /// Unpacks the dictionary of `row`, and makes the host compile [`decode_record`]. Nothing here depends on the key.
@@ -38,9 +38,7 @@ pub fn decode_record(row: &[u8]) -> Result<JsValue, JsValue> {
                 DecodedRecord::Found { version, title: record.title.as_deref(), value: Bytes::new(&record.value) }
             }))
         }
-        Err(refusal) => {
-            convert_to_js(&DecodedRecord::Refused { code: refusal.reason.get_code(), message: refusal.to_string() })
-        }
+        Err(refusal) => convert_to_js(&DecodedRecord::Refused { refusal: refusal.into() }),
     }
 }
 

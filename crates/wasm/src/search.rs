@@ -1,31 +1,29 @@
-//! Bindings of [`TitleSearch`].
+//! Bindings of [`sans_io::TitleSearch`].
 
 use std::time::Duration;
 
 use serde::Serialize;
 use serde_bytes::ByteBuf;
 use tpir_client::SearchError;
-use tpir_client::sans_io::{FIRST_SEARCH_KEYS, TitleSearch};
+use tpir_client::sans_io;
 use tpir_search::measure_round_delay;
 use wasm_bindgen::prelude::*;
 
-use crate::convert_to_js;
 use crate::record::parse_row;
+use crate::{Refusal, convert_to_js};
 
 #[wasm_bindgen(typescript_custom_section)]
-const SEARCH_STEP_TYPE: &str = r#"
-export type SearchStep =
-  | { kind: "continue"; keys: Uint8Array[] }
+const RANKING_TYPE: &str = r#"
+export type Ranking =
   | { kind: "done"; results: { hits: { key: string; title: string }[]; isExhaustive: boolean; isApproximate: boolean } }
-  | { kind: "refused"; code: string; message: string };
+  | { kind: "refused"; refusal: Refusal };
 "#;
 
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "camelCase")]
-enum SearchStep<'a> {
-    Continue { keys: Vec<ByteBuf> },
+enum Ranking {
     Done { results: SearchResults },
-    Refused { code: &'a str, message: String },
+    Refused { refusal: Refusal },
 }
 
 #[derive(Serialize)]
@@ -48,52 +46,41 @@ extern "C" {
     fn get_time_ms() -> f64;
 }
 
-#[wasm_bindgen]
-pub struct Search {
-    term: String,
-    /// `None` before the first round has ended.
-    search: Option<TitleSearch>,
+#[wasm_bindgen(js_name = measureRoundDelayMs)]
+pub fn measure_round_delay_ms() -> u32 {
+    measure_round_delay(|| Duration::from_secs_f64(get_time_ms() / 1000.0)).as_millis() as u32
 }
 
 #[wasm_bindgen]
-impl Search {
+pub struct TitleSearch(sans_io::TitleSearch);
+
+#[wasm_bindgen]
+impl TitleSearch {
     #[wasm_bindgen(constructor)]
-    pub fn new(term: &str) -> Self {
-        Self { term: term.into(), search: None }
+    pub fn new(public_page: &[u8]) -> Result<TitleSearch, JsError> {
+        Ok(Self(sans_io::TitleSearch::new(parse_row(public_page)?)?))
     }
 
-    #[wasm_bindgen(js_name = measureRoundDelayMs)]
-    pub fn measure_round_delay_ms() -> u32 {
-        measure_round_delay(|| Duration::from_secs_f64(get_time_ms() / 1000.0)).as_millis() as u32
+    /// Consumes the search.
+    #[wasm_bindgen(js_name = chooseKeys)]
+    pub fn choose_keys(self, term: &str) -> Vec<u8> {
+        self.0.choose_keys(term).to_bytes()
     }
 
-    /// Returns the keys of the first round, which are the same for every term.
-    #[wasm_bindgen(js_name = listFirstKeys, unchecked_return_type = "Uint8Array[]")]
-    pub fn list_first_keys() -> Result<JsValue, JsValue> {
-        convert_to_js(&Vec::from_iter(FIRST_SEARCH_KEYS.map(ByteBuf::from)))
-    }
-
-    /// Consumes the fetched row of each key of the round, in order.
-    #[wasm_bindgen(unchecked_return_type = "SearchStep")]
-    pub fn advance(
-        &mut self,
+    /// Consumes the search.
+    #[wasm_bindgen(js_name = rankTitles, unchecked_return_type = "Ranking")]
+    pub fn rank_titles(
+        self,
+        term: &str,
         #[wasm_bindgen(unchecked_param_type = "Uint8Array[]")] rows: JsValue,
     ) -> Result<JsValue, JsValue> {
         let rows: Vec<ByteBuf> = serde_wasm_bindgen::from_value(rows)?;
         let rows = rows.iter().map(|row| parse_row(row)).collect::<Result<Vec<_>, _>>()?;
-        let step = match self.search.take() {
-            None => TitleSearch::new(&self.term, rows).map(|search| SearchStep::Continue {
-                keys: self.search.insert(search).list_keys().into_iter().map(ByteBuf::from).collect(),
-            }),
-            Some(search) => search.rank_titles(rows).map(|results| SearchStep::Done { results: results.into() }),
-        };
-        match step {
-            Ok(step) => convert_to_js(&step),
-            Err(SearchError::Refused(refusal)) => {
-                convert_to_js(&SearchStep::Refused { code: refusal.reason.get_code(), message: refusal.to_string() })
-            }
-            Err(error) => Err(JsError::from(error).into()),
-        }
+        convert_to_js(&match self.0.rank_titles(term, rows) {
+            Ok(results) => Ranking::Done { results: results.into() },
+            Err(SearchError::Refused(refusal)) => Ranking::Refused { refusal: refusal.into() },
+            Err(error) => return Err(JsError::from(error).into()),
+        })
     }
 }
 

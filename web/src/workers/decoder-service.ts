@@ -1,39 +1,42 @@
 // The decoder worker: all work whose duration depends on a key or a term. It makes no request.
 
-import { decodeRecord, prepareDecoder, Search, type SearchStep } from "../../wasm/tpir_wasm.js";
-import { type LookupResult, type RefusalCode, RefusalError } from "../types.js";
+import { decodeRecord, prepareDecoder, TitleSearch } from "../../wasm/tpir_wasm.js";
+import { createRefusalError } from "../rpc.js";
+import type { LookupResult, SearchResults } from "../types.js";
 
 export class DecoderService {
-  readonly #searches = new Map<number, Search>();
+  readonly #searches = new Map<number, TitleSearch>();
 
-  /** Does the part of the first `decodeRecord` that is slow, and the same for every key. */
+  /** Does the part of `decodeRecord` that is slow the first time, and the same for every key. */
   prepareDecoder(row: Uint8Array): void {
     prepareDecoder(row);
   }
 
   decodeRecord(row: Uint8Array): LookupResult {
     const decoded = decodeRecord(row);
-    if (decoded.status === "refused") throw new RefusalError(decoded.code as RefusalCode, decoded.message);
+    if (decoded.status === "refused") throw createRefusalError(decoded.refusal);
     return decoded;
   }
 
-  /** Returns the time that hides one call of `advanceSearch` on this device. */
-  startSearch(searchId: number, term: string): number {
-    const roundDelayMs = Search.measureRoundDelayMs();
-    this.#searches.set(searchId, new Search(term));
-    return roundDelayMs;
+  /** Decodes the vocabulary for one call of `chooseKeys` or `rankTitles`. */
+  prepareSearch(searchId: number, publicPage: Uint8Array): void {
+    this.#searches.set(searchId, new TitleSearch(publicPage));
   }
 
-  advanceSearch(searchId: number, rows: Uint8Array[]): Exclude<SearchStep, { kind: "refused" }> {
+  chooseKeys(searchId: number, term: string): Uint8Array {
+    return this.#takeSearch(searchId).chooseKeys(term);
+  }
+
+  rankTitles(searchId: number, term: string, rows: Uint8Array[]): SearchResults {
+    const ranking = this.#takeSearch(searchId).rankTitles(term, rows);
+    if (ranking.kind === "refused") throw createRefusalError(ranking.refusal);
+    return ranking.results;
+  }
+
+  #takeSearch(searchId: number): TitleSearch {
     const search = this.#searches.get(searchId);
-    if (!search) throw new Error(`search ${searchId} has not started`);
-    const step = search.advance(rows);
-    if (step.kind === "refused") throw new RefusalError(step.code as RefusalCode, step.message);
-    return step;
-  }
-
-  removeSearch(searchId: number): void {
-    this.#searches.get(searchId)?.free();
+    if (!search) throw new Error(`search ${searchId} has not been prepared`);
     this.#searches.delete(searchId);
+    return search;
   }
 }

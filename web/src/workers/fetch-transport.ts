@@ -1,11 +1,11 @@
 // The browser's transport.
 
-import type { OperatorRequest, Transport } from "./transport.js";
+import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, type Transport } from "./transport.js";
 
 export class FetchTransport implements Transport {
   readonly usesBrowserUrls = true;
 
-  async *postRequest(request: OperatorRequest, signal: AbortSignal): AsyncIterable<Uint8Array> {
+  async postRequest(request: OperatorRequest, signal: AbortSignal): Promise<OperatorReply> {
     // A POST of bytes without a Content-Type or any other custom header needs no CORS preflight.
     const response = await fetch(request.endpoint + request.path, {
       method: "POST",
@@ -18,9 +18,12 @@ export class FetchTransport implements Transport {
       signal,
     });
     if (response.status !== 200 || !response.body) throw new Error(`HTTP status ${response.status}`);
-    const reader = response.body.getReader();
-    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-      yield chunk.value;
-    }
+    return { advice: response.headers.get(ADVICE_HEADER) ?? undefined, chunks: readChunks(response.body) };
   }
+}
+
+/** Safari's streams are not iterable. */
+async function* readChunks(stream: ReadableStream<Uint8Array>): AsyncIterable<Uint8Array> {
+  const reader = stream.getReader();
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) yield chunk.value;
 }

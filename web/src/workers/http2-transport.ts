@@ -1,9 +1,9 @@
 // The Node.js transport: HTTP/2 over TLS 1.3, trusting only each operator's own CA.
 
 import { X509Certificate } from "node:crypto";
-import { type ClientHttp2Session, connect } from "node:http2";
+import { type ClientHttp2Session, connect, type IncomingHttpHeaders, type IncomingHttpStatusHeader } from "node:http2";
 import { checkServerIdentity } from "node:tls";
-import type { OperatorRequest, Transport, Trust } from "./transport.js";
+import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, type Transport, type Trust } from "./transport.js";
 
 /** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-net` crate. */
 const SERVER_NAME = "tpir.invalid";
@@ -27,19 +27,19 @@ export class Http2Transport implements Transport {
   /** Oldest first. A session is authenticated as one operator, and never used for another at the same address. */
   #connections: Connection[] = [];
 
-  async *postRequest(request: OperatorRequest, signal: AbortSignal, trust: Trust): AsyncIterable<Uint8Array> {
+  async postRequest(request: OperatorRequest, signal: AbortSignal, trust: Trust): Promise<OperatorReply> {
     const session = this.#getSession(request, trust);
     // After a timeout the connection may be half open, so later requests use a new one.
     signal.addEventListener("abort", () => (session.connecting ? session.destroy() : session.close()));
     const stream = session.request({ ":method": "POST", ":path": request.path }, { signal });
-    const status = await new Promise<number | undefined>((resolve, reject) => {
-      stream.on("response", (headers) => resolve(headers[":status"]));
+    const headers = await new Promise<IncomingHttpHeaders & IncomingHttpStatusHeader>((resolve, reject) => {
+      stream.on("response", resolve);
       stream.on("error", reject);
       stream.on("close", () => reject(new Error("the stream closed without a response")));
       stream.end(request.body);
     });
-    if (status !== 200) throw new Error(`HTTP status ${status}`);
-    yield* stream;
+    if (headers[":status"] !== 200) throw new Error(`HTTP status ${headers[":status"]}`);
+    return { advice: headers[ADVICE_HEADER]?.toString(), chunks: stream };
   }
 
   close(): void {

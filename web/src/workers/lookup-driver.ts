@@ -1,9 +1,10 @@
 // Drives the WebAssembly state machine, which makes every decision, with a platform's network, clock and storage.
 
-import { type Lookup, type OutgoingRequest, type Preparation, Session, type VersionPin } from "../../wasm/tpir_wasm.js";
-import { type ClientConfig, type FloorStore, type Operation, type RefusalCode, RefusalError } from "../types.js";
+import { type Exchange, type ExchangeEvent, type Planner, type PlannerStep, Session } from "../../wasm/tpir_wasm.js";
+import { createRefusalError } from "../rpc.js";
+import type { ClientConfig, FloorStore, Operation } from "../types.js";
 import { StoredState } from "./stored-state.js";
-import { clampTimeout, sleep } from "./timers.js";
+import { clampTimeout, sleep, spinUntil, TIMER_ERROR_MS } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
 
 /**
@@ -11,21 +12,26 @@ import { sendRequest, type Transport } from "./transport.js";
  * work that the application does with a result before it calls `close` or exits.
  */
 const CLOSE_INTERVAL_MS = 250;
-/** A timer fires up to this much late, by an amount that depends on when the application last sent a message. */
-const TIMER_ERROR_MS = 2;
 
 /** Receives the length of each chunk of a reply. */
 export type ReportBytes = (byteCount: number) => void;
+
+/** Performs a step that depends on a key. Returns the operation's result, or `undefined` if the planner continues. */
+export type RunDecoderStep<T> = (
+  step: Extract<PlannerStep, { kind: "findRecord" | "chooseKeys" | "rankTitles" }>,
+  planner: Planner,
+) => Promise<T | undefined>;
 
 /** The network state of one client. */
 export class LookupDriver {
   readonly #session: Session;
   readonly #transport: Transport;
   readonly #storedState: StoredState;
-  readonly #timeoutMs: number | undefined;
+  readonly #abortControllers = new Map<Exchange, AbortController>();
+  /** Absent once it has been called. */
+  #reportOutdatedConfig: ((message: string) => void) | undefined;
   /** Lookups, searches, and the requests that outlive them. */
   readonly #pendingTasks = new Set<Promise<unknown>>();
-  #decodingDelayMs = 0;
   #lastTaskEndMs: number | undefined;
   #pendingCloseTime: Promise<void> | undefined;
 
@@ -35,33 +41,74 @@ export class LookupDriver {
     timeoutMs: number | undefined,
     transport: Transport,
     createFloorStore: () => FloorStore | null,
+    reportOutdatedConfig: (message: string) => void,
   ) {
-    this.#session = new Session(config, transport.usesBrowserUrls);
+    this.#session = new Session(config, transport.usesBrowserUrls, timeoutMs);
     this.#transport = transport;
     this.#storedState = new StoredState(this.#session, createFloorStore());
-    this.#timeoutMs = timeoutMs;
+    this.#reportOutdatedConfig = reportOutdatedConfig;
   }
 
   async prepare(operation?: Operation): Promise<void> {
-    const preparation = this.#session.startPreparation(operation, performance.now());
-    await Promise.all(preparation.takeRequests().map((request) => this.#runRequest(preparation, request)));
-    preparation.free();
+    try {
+      await this.#storedState.loadState();
+    } catch {
+      // The next lookup reports the error.
+      return;
+    }
+    const exchanges = this.#session.startPreparation(operation, performance.now());
+    await Promise.all(exchanges.map(async (exchange) => (await this.#runExchange(exchange)).free()));
   }
 
-  /** Returns the verified row of `key`, serialized for the decoder worker. */
-  async fetchRow(key: Uint8Array, minVersion: bigint, reportBytes: ReportBytes): Promise<Uint8Array> {
+  /** Runs the planner that `startPlanner` returns, until `runDecoderStep` has a result. */
+  async runPlanner<T>(
+    startPlanner: (session: Session) => Planner,
+    reportBytes: ReportBytes,
+    runDecoderStep: RunDecoderStep<T>,
+  ): Promise<T> {
     await this.#storedState.loadState();
-    return this.#runLookup(this.#session.startLookup(key, minVersion, this.#timeoutMs, performance.now()), reportBytes);
-  }
-
-  async fetchPinnedRow(key: Uint8Array, pin: VersionPin, reportBytes: ReportBytes): Promise<Uint8Array> {
-    await this.#storedState.loadState();
-    return this.#runLookup(this.#session.startPinnedLookup(key, pin, this.#timeoutMs, performance.now()), reportBytes);
-  }
-
-  /** The longest that the sizes of any row so far call for. A delay that shrank could reorder results. */
-  get decodingDelayMs(): number {
-    return this.#decodingDelayMs;
+    const planner = startPlanner(this.#session);
+    const requests: Promise<void>[] = [];
+    let notifyReply: (() => void) | undefined;
+    let isDone = false;
+    const handleEvent = (event: ExchangeEvent): void => {
+      if (isDone) event.free();
+      else planner.handleEvent(event);
+      notifyReply?.();
+    };
+    try {
+      for (;;) {
+        const step = planner.poll(performance.now());
+        switch (step.kind) {
+          case "send":
+            requests.push(this.#runExchange(planner.takeExchange(), reportBytes).then(handleEvent));
+            break;
+          case "wait":
+            await new Promise<void>((resolve) => {
+              const timer = setTimeout(resolve, clampTimeout(Math.ceil(step.untilMs - performance.now())));
+              notifyReply = () => {
+                clearTimeout(timer);
+                resolve();
+              };
+            });
+            break;
+          case "persistFloor":
+            await this.#storedState.persistFloor(step.version);
+            break;
+          case "refuse":
+            throw createRefusalError(step.refusal);
+          default: {
+            const result = await runDecoderStep(step, planner);
+            if (result !== undefined) return result;
+          }
+        }
+      }
+    } finally {
+      // Replies that arrive later still update the session.
+      isDone = true;
+      this.trackTask(Promise.all(requests)).catch(() => {});
+      planner.free();
+    }
   }
 
   trackTask<T>(task: Promise<T>): Promise<T> {
@@ -94,53 +141,31 @@ export class LookupDriver {
       const closeMs = endMs + CLOSE_INTERVAL_MS * (1 + Math.floor((performance.now() - endMs) / CLOSE_INTERVAL_MS));
       await sleep(closeMs - TIMER_ERROR_MS - performance.now());
       if (this.#pendingTasks.size > 0 || this.#lastTaskEndMs !== endMs) continue;
-      while (performance.now() < closeMs);
+      spinUntil(closeMs);
       return;
     }
   }
 
-  async #runRequest(owner: Lookup | Preparation, request: OutgoingRequest, reportBytes?: ReportBytes): Promise<void> {
-    const body = await sendRequest(this.#transport, this.#session, request, (byteCount) => {
-      owner.handleProgress(request.requestIndex, performance.now());
-      reportBytes?.(byteCount);
-    });
-    owner.handleReply(request.requestIndex, body, performance.now());
+  async #runExchange(exchange: Exchange, reportBytes?: ReportBytes): Promise<ExchangeEvent> {
+    const controller = new AbortController();
+    this.#abortControllers.set(exchange, controller);
+    const body = await sendRequest(this.#transport, this.#session, exchange, controller, reportBytes);
+    this.#abortControllers.delete(exchange);
+    const event = exchange.finish(body, performance.now());
     // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
     const saving = this.#storedState.startSavingRootRecord();
     if (saving) this.trackTask(saving).catch(() => {});
+    if (this.#session.getTrustRevision() > 0) this.#applyTrust();
+    return event;
   }
 
-  async #runLookup(lookup: Lookup, reportBytes: ReportBytes): Promise<Uint8Array> {
-    const requests: Promise<void>[] = [];
-    let notifyReply: (() => void) | undefined;
-    try {
-      for (;;) {
-        const step = lookup.poll(performance.now());
-        switch (step.kind) {
-          case "send":
-            requests.push(this.#runRequest(lookup, step.request, reportBytes).then(() => notifyReply?.()));
-            break;
-          case "wait":
-            await new Promise<void>((resolve) => {
-              const timer = setTimeout(resolve, clampTimeout(Math.ceil(step.untilMs - performance.now())));
-              notifyReply = () => {
-                clearTimeout(timer);
-                resolve();
-              };
-            });
-            break;
-          case "persistFloor":
-            await this.#storedState.persistFloor(step.version);
-            break;
-          case "fetched":
-            this.#decodingDelayMs = Math.max(this.#decodingDelayMs, step.decodingDelayMs);
-            return step.row;
-          case "refused":
-            throw new RefusalError(step.code as RefusalCode, step.message);
-        }
-      }
-    } finally {
-      void this.trackTask(Promise.all(requests).finally(() => lookup.free()));
+  #applyTrust(): void {
+    for (const [exchange, controller] of this.#abortControllers) {
+      if (!exchange.isPermitted()) controller.abort();
     }
+    const message = this.#session.getOutdatedConfigMessage();
+    if (message === undefined) return;
+    this.#reportOutdatedConfig?.(message);
+    this.#reportOutdatedConfig = undefined;
   }
 }

@@ -1,26 +1,23 @@
-// The network worker: runs each client's operations, and hands verified rows to the decoder worker.
-//
-// It collects the decoder's output a fixed time after it handed over the rows. The next round, and
-// whatever the application does with a result, therefore start at a time that does not show how long decoding took.
+// The network worker: runs each client's operations, and hands their key-dependent steps to the decoder worker.
 
-import { Search, VersionPin } from "../../wasm/tpir_wasm.js";
-import { RpcChannel } from "../rpc.js";
-import {
-  type ClientConfig,
-  type FloorStore,
-  type LookupResult,
-  type Operation,
-  type Progress,
-  RefusalError,
-  type RootRecord,
-  type SearchResults,
+import { getDecodingTimeoutRefusal, measureRoundDelayMs } from "../../wasm/tpir_wasm.js";
+import { createRefusalError, RpcChannel } from "../rpc.js";
+import type {
+  ClientConfig,
+  FloorStore,
+  LookupResult,
+  Operation,
+  Progress,
+  RootRecord,
+  SearchResults,
 } from "../types.js";
+import { DecoderQueue, type JobOutcome } from "./decoder-queue.js";
 import type { DecoderService } from "./decoder-service.js";
 import { LookupDriver, type ReportBytes } from "./lookup-driver.js";
 import type { Transport } from "./transport.js";
 
-/** Hides the decoding of one small record, which takes microseconds after `prepareDecoder`. */
-const RECORD_DELAY_MS = 5;
+/** Decoding a small record takes microseconds after `prepareDecoder`, but one preemption can take 10 ms. */
+const RECORD_TIMEOUT_MS = 15;
 const PROGRESS_INTERVAL_MS = 100;
 
 /** The methods that the network worker calls on the application's thread. */
@@ -29,6 +26,7 @@ export interface ApplicationService {
   addRootRecord(clientId: number, record: RootRecord): Promise<void>;
   readRootRecords(clientId: number): Promise<RootRecord[]>;
   reportProgress(operationId: number, progress: Progress): void;
+  reportOutdatedConfig(clientId: number, message: string): void;
 }
 
 export interface Platform {
@@ -42,12 +40,19 @@ export interface ClientSettings {
   floorLocation: "platform" | "application" | "memory";
 }
 
+export interface OperationSettings {
+  /** Present if the application listens for progress. */
+  operationId?: number | undefined;
+  acceptsLateResult?: boolean | undefined;
+  preparesGet?: boolean | undefined;
+}
+
 export class NetworkService {
   readonly #platform: Platform;
   readonly #application: RpcChannel<ApplicationService>;
   readonly #decoder: RpcChannel<DecoderService>;
   readonly #drivers = new Map<number, LookupDriver>();
-  readonly #decoderPreparations = new WeakMap<LookupDriver, Promise<void>>();
+  readonly #decoderQueue = new DecoderQueue();
   #lastSearchId = 0;
 
   constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort) {
@@ -66,8 +71,12 @@ export class NetworkService {
         readRootRecords: () => this.#application.callMethod("readRootRecords", clientId),
       };
     };
+    const reportOutdatedConfig = (message: string): void => {
+      // An error in the application's listener does not fail a lookup.
+      this.#application.callMethod("reportOutdatedConfig", clientId, message).catch(() => {});
+    };
     const transport = this.#platform.createTransport();
-    this.#drivers.set(clientId, new LookupDriver(config, timeoutMs, transport, createFloorStore));
+    this.#drivers.set(clientId, new LookupDriver(config, timeoutMs, transport, createFloorStore, reportOutdatedConfig));
   }
 
   removeClient(clientId: number): void {
@@ -88,79 +97,58 @@ export class NetworkService {
     return driver.trackTask(driver.prepare(operation));
   }
 
-  getRecord(clientId: number, operationId: number | undefined, key: string, minVersion: bigint): Promise<LookupResult> {
-    const driver = this.#getDriver(clientId);
-    const keyBytes = new TextEncoder().encode(key);
-    const pendingRow = driver.fetchRow(keyBytes, minVersion, this.#createProgressReporter(operationId));
-    return driver.trackTask(pendingRow.then((row) => this.#decodeRecord(driver, row)));
-  }
-
-  searchTitles(
+  getRecord(
     clientId: number,
-    operationId: number | undefined,
-    term: string,
-    preparesGet = false,
-  ): Promise<SearchResults> {
+    key: string,
+    minVersion: bigint,
+    settings: OperationSettings = {},
+  ): Promise<LookupResult> {
     const driver = this.#getDriver(clientId);
-    return driver.trackTask(this.#runSearch(driver, term, preparesGet, this.#createProgressReporter(operationId)));
+    const lookup = driver.runPlanner(
+      (session) => session.startLookup(new TextEncoder().encode(key), minVersion, performance.now()),
+      this.#createProgressReporter(settings.operationId),
+      async (step, planner) => {
+        if (step.kind !== "findRecord") throw new Error(`a lookup has no step ${step.kind}`);
+        const outcome = await this.#decoderQueue.runJob({
+          delayMs: (settings.acceptsLateResult ? 0 : RECORD_TIMEOUT_MS) + step.decodingDelayMs,
+          prepare: () => this.#decoder.callMethod("prepareDecoder", step.row),
+          run: () => this.#decoder.callMethod("decodeRecord", step.row),
+        });
+        return planner.repeatIfOvertaken(step.version) ? undefined : outcome;
+      },
+    );
+    return driver.trackTask(lookup).then((outcome) => takeResult(outcome, settings));
   }
 
-  /** The preparation, the timers and the decoder all finish in order, so results keep the order of their versions. */
-  async #decodeRecord(driver: LookupDriver, row: Uint8Array): Promise<LookupResult> {
-    const preparation = this.#decoderPreparations.get(driver) ?? this.#decoder.callMethod("prepareDecoder", row);
-    this.#decoderPreparations.set(driver, preparation);
-    await preparation;
-    return this.#decoder.callMethodWithDelay(RECORD_DELAY_MS + driver.decodingDelayMs, "decodeRecord", row);
-  }
-
-  /** Restarts the search whenever its version expires. The pin bounds the restarts. */
-  async #runSearch(
-    driver: LookupDriver,
-    term: string,
-    preparesGet: boolean,
-    reportBytes: ReportBytes,
-  ): Promise<SearchResults> {
-    const pin = new VersionPin();
-    try {
-      for (; ; pin.renew()) {
-        const results = await this.#runRounds(driver, term, preparesGet, pin, reportBytes);
-        if (results) return results;
-      }
-    } finally {
-      pin.free();
-    }
-  }
-
-  /** Returns `undefined` if the pinned version expired. */
-  async #runRounds(
-    driver: LookupDriver,
-    term: string,
-    preparesGet: boolean,
-    pin: VersionPin,
-    reportBytes: ReportBytes,
-  ): Promise<SearchResults | undefined> {
-    const searchId = ++this.#lastSearchId;
-    const pendingDelayMs = this.#decoder.callMethod("startSearch", searchId, term);
-    // A refusal of the first round can precede the `await` of this promise.
-    pendingDelayMs.catch(() => {});
-    try {
-      for (let keys = Search.listFirstKeys(), isLastRound = false; ; isLastRound = true) {
-        const outcomes = await Promise.allSettled(keys.map((key) => driver.fetchPinnedRow(key, pin, reportBytes)));
-        const errors: unknown[] = outcomes.flatMap((outcome) =>
-          outcome.status === "rejected" ? [outcome.reason] : [],
+  searchTitles(clientId: number, term: string, settings: OperationSettings = {}): Promise<SearchResults> {
+    const driver = this.#getDriver(clientId);
+    let roundDelayMs: number | undefined;
+    const runJob = <T>(publicPage: Uint8Array, run: (searchId: number) => Promise<T>): Promise<JobOutcome<T>> => {
+      const searchId = ++this.#lastSearchId;
+      // On this thread, because the decoder may be busy with a late job. The workload is the same for every term.
+      roundDelayMs ??= measureRoundDelayMs();
+      const prepare = (): Promise<void> => this.#decoder.callMethod("prepareSearch", searchId, publicPage);
+      return this.#decoderQueue.runJob({ delayMs: roundDelayMs, prepare, run: () => run(searchId) });
+    };
+    const search = driver.runPlanner(
+      (session) => session.startSearch(performance.now()),
+      this.#createProgressReporter(settings.operationId),
+      async (step, planner) => {
+        if (step.kind === "findRecord") throw new Error(`a search has no step ${step.kind}`);
+        if (step.kind === "rankTitles") {
+          // The next call of `get` reports any error of its preparation.
+          if (settings.preparesGet) driver.trackTask(driver.prepare("get")).catch(() => {});
+          return runJob(step.publicPage, (id) => this.#decoder.callMethod("rankTitles", id, term, step.rows));
+        }
+        const { isLate, output } = await runJob(step.publicPage, (id) =>
+          this.#decoder.callMethod("chooseKeys", id, term),
         );
-        if (errors.some(isVersionExpiry)) return undefined;
-        if (errors.length > 0) throw errors[0];
-        const rows = outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? [outcome.value] : []));
-        // The next call of `get` reports any error of its preparation.
-        if (isLastRound && preparesGet) driver.trackTask(driver.prepare("get")).catch(() => {});
-        const step = await this.#decoder.callMethodWithDelay(await pendingDelayMs, "advanceSearch", searchId, rows);
-        if (step.kind === "done") return step.results;
-        keys = step.keys;
-      }
-    } finally {
-      void this.#decoder.callMethod("removeSearch", searchId);
-    }
+        // The ranking reports a malformed page.
+        planner.handleKeys(await (isLate ? undefined : output.catch(() => undefined)), performance.now());
+        return undefined;
+      },
+    );
+    return driver.trackTask(search).then((outcome) => takeResult(outcome, settings));
   }
 
   #createProgressReporter(operationId: number | undefined): ReportBytes {
@@ -182,6 +170,7 @@ export class NetworkService {
   }
 }
 
-function isVersionExpiry(error: unknown): boolean {
-  return error instanceof RefusalError && (error.code as string) === "version_expired";
+function takeResult<T>({ isLate, output }: JobOutcome<T>, { acceptsLateResult }: OperationSettings): Promise<T> {
+  if (isLate && !acceptsLateResult) throw createRefusalError(getDecodingTimeoutRefusal());
+  return output;
 }

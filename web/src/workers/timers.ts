@@ -1,3 +1,6 @@
+/** A timer fires up to this much late, by an amount that depends on when the thread last received a message. */
+export const TIMER_ERROR_MS = 2;
+
 export function sleep(durationMs: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, clampTimeout(durationMs)));
 }
@@ -5,4 +8,9 @@ export function sleep(durationMs: number): Promise<void> {
 /** `setTimeout` fires at once if its duration exceeds 31 bits. */
 export function clampTimeout(durationMs: number): number {
   return Math.min(Math.max(0, durationMs), 2 ** 31 - 1);
+}
+
+/** Follows a timer that was set {@link TIMER_ERROR_MS} early, and removes its error. */
+export function spinUntil(timeMs: number): void {
+  while (performance.now() < timeMs);
 }

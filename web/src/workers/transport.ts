@@ -1,6 +1,16 @@
 // What the client needs from a platform's network.
 
+import type { Exchange } from "../../wasm/tpir_wasm.js";
 import { clampTimeout } from "./timers.js";
+
+/** `ADVICE_HEADER` in the `tpir-protocol` crate. */
+export const ADVICE_HEADER = "tpir-advice";
+
+export interface OperatorReply {
+  /** The value of {@link ADVICE_HEADER}. */
+  advice: string | undefined;
+  chunks: AsyncIterable<Uint8Array>;
+}
 
 export interface OperatorRequest {
   /** 1 to 7. */
@@ -21,42 +31,38 @@ export interface Transport {
   /** Whether `endpoint` comes from an operator's `browser_urls` instead of its `endpoints`. */
   readonly usesBrowserUrls: boolean;
 
-  /** Posts `request` and yields the chunks of a reply with status 200. Throws on any other outcome. */
-  postRequest(request: OperatorRequest, signal: AbortSignal, trust: Trust): AsyncIterable<Uint8Array>;
+  /** Posts `request` and returns a reply with status 200. Throws on any other outcome. */
+  postRequest(request: OperatorRequest, signal: AbortSignal, trust: Trust): Promise<OperatorReply>;
 
   close?(): void;
 }
 
-export interface RequestLimits {
-  maxReplyBytes: number;
-  /** The longest time without a byte of the reply. */
-  idleTimeoutMs: number;
-  timeoutMs: number;
-}
-
-/** Returns the body of the reply, or `undefined` if the request fails or exceeds one of its limits. */
+/** Returns the body of the reply, or `undefined` if the request fails, exceeds a limit or is aborted by `controller`. */
 export async function sendRequest(
   transport: Transport,
   trust: Trust,
-  request: OperatorRequest & RequestLimits,
-  handleChunk: (byteCount: number) => void,
+  exchange: Exchange,
+  controller: AbortController,
+  handleChunk?: (byteCount: number) => void,
 ): Promise<Uint8Array | undefined> {
-  const controller = new AbortController();
-  const deadlineMs = performance.now() + request.timeoutMs;
+  if (!exchange.isPermitted()) return undefined;
+  const request = exchange.getRequest();
   const startTimer = (): ReturnType<typeof setTimeout> =>
-    setTimeout(() => controller.abort(), clampTimeout(Math.min(request.idleTimeoutMs, deadlineMs - performance.now())));
+    setTimeout(() => controller.abort(), clampTimeout(exchange.getDeadlineMs() - performance.now()));
   let timer = startTimer();
   try {
+    const { advice, chunks } = await transport.postRequest(request, controller.signal, trust);
+    if (advice !== undefined) exchange.recordAdvice(advice, performance.now());
     const body = new Uint8Array(request.maxReplyBytes);
     let length = 0;
-    for await (const chunk of transport.postRequest(request, controller.signal, trust)) {
-      if (chunk.length === 0) continue;
+    for await (const chunk of chunks) {
       // Throws a RangeError once the reply exceeds maxReplyBytes.
       body.set(chunk, length);
       length += chunk.length;
+      exchange.recordBytes(chunk.length, performance.now());
       clearTimeout(timer);
       timer = startTimer();
-      handleChunk(chunk.length);
+      handleChunk?.(chunk.length);
     }
     return body.subarray(0, length);
   } catch {

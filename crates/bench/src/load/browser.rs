@@ -19,9 +19,9 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_rustls::TlsConnector;
-use tpir_client::{Transport, Trust};
+use tpir_client::{Transport, TransportReply, Trust};
 use tpir_net::tls::{get_crypto_provider, parse_authority};
-use tpir_net::{HttpClient, NetError, TlsClientConfig, Traffic, read_body};
+use tpir_net::{HttpClient, NetError, TlsClientConfig, Traffic};
 use tpir_pir::OperatorId;
 use tpir_protocol::browser_url::validate_browser_urls;
 use tpir_protocol::deployment::ClientConfig;
@@ -162,13 +162,13 @@ impl Transport for BrowserTransport {
         path: &'a str,
         body: Bytes,
         max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         Box::pin(async move {
             let server = (self.profile.servers_by_url.get(endpoint))
                 .ok_or_else(|| NetError::InvalidRequest(format!("{endpoint} is not a listed browser URL")))?;
             let mut request = Request::post(format!("{}{path}", server.path_prefix)).body(body)?;
             *request.headers_mut() = self.profile.headers.clone();
-            read_body(self.get_http_client(operator, server).send_checked(request).await?, max_reply_bytes).await
+            TransportReply::fetch(&self.get_http_client(operator, server), request, max_reply_bytes).await
         })
     }
 

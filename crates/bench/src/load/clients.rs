@@ -51,7 +51,9 @@ impl Connector {
         if let Some(wrap_transport) = &self.wrapper {
             transport = wrap_transport(transport);
         }
-        let options = ClientOptions { endpoint_policy, lookup_timeout: self.options.lookup_timeout, ..options };
+        // Thousands of readers share these cores, which would miss deadlines that one reader's device meets.
+        let (lookup_timeout, accepts_late_results) = (self.options.lookup_timeout, true);
+        let options = ClientOptions { endpoint_policy, lookup_timeout, accepts_late_results, ..options };
         Ok(self.factory.create_client(transport, options)?)
     }
 }

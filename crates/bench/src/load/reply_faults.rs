@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tpir_client::{Transport, Trust};
+use tpir_client::{Transport, TransportReply, Trust};
 use tpir_net::NetError;
 use tpir_pir::OperatorId;
 use tpir_protocol::lookup::{QUERY_PATH, QueryOutcome, QueryReply};
@@ -26,7 +26,7 @@ impl Transport for FaultyTransport {
         path: &'a str,
         body: Bytes,
         max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         let LoadOptions { fault_intervals, stall_share, stall_duration, corrupt_operators, .. } = &*self.options;
         let reply = self.inner.post(operator, endpoint, path, body, max_reply_bytes);
         let now_us = self.clock.get_time_us();
@@ -39,7 +39,11 @@ impl Transport for FaultyTransport {
                 tokio::time::sleep(*stall_duration).await;
             }
             let is_corrupted = path == QUERY_PATH && corrupt_operators.contains(&operator);
-            Ok(if is_corrupted { modify_answer(reply, flip_random_bit) } else { reply })
+            Ok(if is_corrupted {
+                TransportReply { body: modify_answer(reply.body, flip_random_bit), ..reply }
+            } else {
+                reply
+            })
         })
     }
 

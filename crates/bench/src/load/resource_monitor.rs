@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use tokio_util::sync::CancellationToken;
-use tpir_client::{Transport, Trust};
+use tpir_client::{Transport, TransportReply, Trust};
 use tpir_net::NetError;
 use tpir_pir::OperatorId;
 
@@ -66,7 +66,7 @@ impl Transport for MonitoredTransport {
         path: &'a str,
         body: Bytes,
         max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         let reply = self.inner.post(operator, endpoint, path, body, max_reply_bytes);
         Box::pin(reply.inspect_err(|error| self.monitor.record_error(error)))
     }

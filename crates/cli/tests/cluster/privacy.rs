@@ -31,7 +31,7 @@ async fn share_reaches_no_other_operator_and_no_trace_log_or_metric() {
         let operator = config.operators[expected_operator_index].id;
         transport.post(operator, &config.operators[0].endpoints[0], path, body, MAX_REPLY_BYTES)
     };
-    let head: HeadReply = decode(&post_to_first_operator(0, HEAD_PATH, Bytes::new()).await.unwrap()).unwrap();
+    let head: HeadReply = decode(&post_to_first_operator(0, HEAD_PATH, Bytes::new()).await.unwrap().body).unwrap();
     let manifest = config.create_verifier().verify(&head.status.range.unwrap().newest.unwrap()).unwrap();
     let encode_query = |extra_bytes| {
         let share = &vec![MARKER_BYTE; manifest.matrices.records.geometry.share_bytes() + extra_bytes];

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tpir_client::{NetError, Transport, Trust};
+use tpir_client::{NetError, Transport, TransportReply, Trust};
 use tpir_pir::{BLOCK_BYTES, OperatorId, SPAN_BYTES, add_row, compute_reference_answer, compute_reference_mask_answer};
 use tpir_probe::{Fault, Probe, Report};
 use tpir_protocol::lookup::{
@@ -31,10 +31,10 @@ impl Transport for FaultyTransport {
         path: &'a str,
         body: Bytes,
         max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         Box::pin(async move {
             let reply = self.0.post(operator, endpoint, path, body.clone(), max_reply_bytes).await?;
-            self.1(operator, endpoint, path, &body, reply)
+            Ok(TransportReply { body: self.1(operator, endpoint, path, &body, reply.body)?, ..reply })
         })
     }
 

@@ -1,35 +1,38 @@
 //! The asynchronous client.
 
+use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use super::floor_file::FloorFile;
 use super::root_directory::RootDirectory;
-use super::worker::run_off_thread;
-use super::{ClientError, ClientFactory, ClientOptions, Transport};
-use crate::sans_io::{Event, Floor, Lookup, LookupOptions, Request, Session, Step};
+use super::worker::{run_before_deadline, run_with_margin};
+use super::{ClientError, ClientFactory, ClientOptions, Transport, TransportReply};
+use crate::sans_io::{Exchange, ExchangeEvent, Floor, Planner, PlannerStep, Reader, Request, Session};
 use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason};
 
-/// [`Client::get`] returns this long after the row has verified, plus [`FetchedRow::compute_decoding_delay`].
-const FIND_RECORD_DELAY: Duration = Duration::from_millis(1);
+/// The time that [`Client::get`] allows for decoding a record, besides [`FetchedRow::compute_decoding_delay`]. Decoding
+/// takes microseconds, but one preemption can take 10 ms.
+const DECODING_TIMEOUT: Duration = Duration::from_millis(20);
+/// Replaces [`DECODING_TIMEOUT`] under [`ClientOptions::accepts_late_results`].
+const DECODING_MARGIN: Duration = Duration::from_millis(1);
 /// Progress is first checked after this long, and then at intervals of an eighth of the request's age.
 const FIRST_PROGRESS_CHECK_DELAY: Duration = Duration::from_millis(160);
 const MAX_PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// Fewer bytes are no progress: a server that withholds its reply still acknowledges a ping each second.
-const MIN_PROGRESS_BYTES: u64 = 1024;
 
 /// A reader of one table. Clones share the connections and the floor. Lookups run inside a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
-    floor: Floor,
+    pub(super) reader: Reader,
     floor_file: Option<FloorFile>,
+    pub(super) accepts_late_results: bool,
 }
 
 struct Shared {
@@ -38,7 +41,6 @@ struct Shared {
     /// The session's trust revision that `transport` has received.
     transport_revision: watch::Sender<u32>,
     root_directory: Option<RootDirectory>,
-    lookup_timeout: Duration,
     lookup_permits: Semaphore,
     clock_origin: Instant,
     request_tasks: TaskTracker,
@@ -68,30 +70,30 @@ impl Client {
         // A closed tracker still accepts tasks; closing only lets `wait` return when there are none.
         let request_tasks = TaskTracker::new();
         request_tasks.close();
-        let lookup_timeout = options.lookup_timeout;
+        let (floor, timeout) = (Floor::new(floor), options.lookup_timeout);
+        let reader = Reader { session: session.clone(), floor, timeout, generate_seed };
         let lookup_permits = Semaphore::new(options.max_concurrent_lookups.get().min(Semaphore::MAX_PERMITS));
         let shared = Shared {
             session,
             transport,
             transport_revision: watch::Sender::new(0),
             root_directory,
-            lookup_timeout,
             lookup_permits,
             clock_origin: Instant::now(),
             request_tasks,
         };
-        Self { shared: Arc::new(shared), floor: Floor::new(floor), floor_file }
+        Self { shared: Arc::new(shared), reader, floor_file, accepts_late_results: options.accepts_late_results }
     }
 
     /// Returns a separate logical client, with its own in-memory floor of 0, that shares this one's connections
     /// and knowledge of versions.
     pub fn fork(&self) -> Self {
-        Self { shared: self.shared.clone(), floor: Floor::default(), floor_file: None }
+        Self { reader: Reader { floor: Floor::default(), ..self.reader.clone() }, floor_file: None, ..self.clone() }
     }
 
     /// Returns the version below which this client returns no result.
     pub fn get_floor(&self) -> u64 {
-        self.floor.get()
+        self.reader.floor.get()
     }
 
     /// Returns whether the operators have changed in a way that this client cannot follow. Lookups may still
@@ -102,67 +104,74 @@ impl Client {
 
     /// Privately fetches the record with `key`. Requests already sent complete even if the future is dropped.
     ///
-    /// It parses the row on another thread and returns after a delay that is the same for every key, so the time of the caller's next request
-    /// or close does not show how long that took.
+    /// It decodes the record on another thread and returns at a deadline that is the same for every key, so the time of
+    /// the caller's next request or close does not show how long that took. A later record is refused with
+    /// [`RefusalReason::DecodingTimedOut`].
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Outcome, Refusal> {
         self.get_with_min_version(key, 0).await
     }
 
     /// Like [`Self::get`], but waits until five operators serve `min_version` or a later version.
     pub async fn get_with_min_version(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<Outcome, Refusal> {
-        let mut lookup = self.create_lookup(key.as_ref(), min_version);
+        let mut planner = self.reader.start_lookup(key.as_ref(), min_version, None, self.get_time());
         loop {
-            let row = self.run_lookup(&mut lookup).await?;
-            let version = row.version();
-            // Concurrent lookups at higher versions hold their results meanwhile, so a repetition is rare.
-            let _registration = self.floor.register_lookup(version);
-            let delay = FIND_RECORD_DELAY + row.compute_decoding_delay();
-            let result = run_off_thread(delay, move || row.find_record()).await;
-            if self.floor.get() <= version {
-                return result;
+            let row = self.run_lookup(&mut planner).await?;
+            let (version, attempt_count) = (row.version(), row.attempt_count());
+            let delay = row.compute_decoding_delay();
+            let result = if self.accepts_late_results {
+                Some(run_with_margin(DECODING_MARGIN + delay, || row.find_record()).await)
+            } else {
+                run_before_deadline(DECODING_TIMEOUT + delay, || row.prepare_decoder(), FetchedRow::find_record).await
+            };
+            if !planner.repeat_if_overtaken(version) {
+                return result.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, attempt_count))?;
             }
-            lookup.repeat_above_floor();
         }
     }
 
     /// Performs the network phase of [`Self::get_with_min_version`], and leaves the parsing of the row to the caller.
     pub async fn fetch_row(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<FetchedRow, Refusal> {
-        self.run_lookup(&mut self.create_lookup(key.as_ref(), min_version)).await
+        self.run_lookup(&mut self.reader.start_lookup(key.as_ref(), min_version, None, self.get_time())).await
     }
 
-    pub(super) fn create_lookup(&self, key: &[u8], min_version: u64) -> Lookup {
-        let Shared { session, clock_origin, lookup_timeout, .. } = &*self.shared;
-        let mut seed = [0; 32];
-        getrandom::fill(&mut seed).expect("the operating system's random generator is available");
-        let options = LookupOptions { min_version, timeout: *lookup_timeout };
-        Lookup::new(session.clone(), self.floor.clone(), key, options, seed, clock_origin.elapsed())
+    pub(super) fn get_time(&self) -> Duration {
+        self.shared.clock_origin.elapsed()
     }
 
-    pub(super) async fn run_lookup(&self, lookup: &mut Lookup) -> Result<FetchedRow, Refusal> {
-        let Shared { clock_origin, lookup_permits, .. } = &*self.shared;
+    pub(super) async fn run_lookup(&self, planner: &mut Planner) -> Result<FetchedRow, Refusal> {
+        match self.run_planner(planner).await? {
+            PlannerStep::FindRecord(row) => Ok(row),
+            _ => unreachable!("a lookup has no other key-dependent step"),
+        }
+    }
+
+    /// Performs the steps of `planner` up to the next one that depends on a key, and returns that one.
+    pub(super) async fn run_planner(&self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
+        let Shared { clock_origin, lookup_permits, request_tasks, .. } = &*self.shared;
         // Without a permit the deadline has passed, so the first poll refuses the lookup.
-        let _permit = timeout(lookup.deadline().saturating_sub(clock_origin.elapsed()), lookup_permits.acquire()).await;
+        let _permit = timeout(planner.get_deadline().saturating_sub(self.get_time()), lookup_permits.acquire()).await;
         let (event_sender, mut events) = mpsc::unbounded_channel();
         loop {
-            match lookup.poll(clock_origin.elapsed()) {
-                Step::Send(request) => {
-                    self.shared.request_tasks.spawn(self.shared.clone().run_request(request, event_sender.clone()));
+            match planner.poll(self.get_time()) {
+                PlannerStep::Send(exchange) => {
+                    request_tasks.spawn(self.shared.clone().run_exchange(exchange, event_sender.clone()));
                 }
-                Step::WaitUntil(time) => {
+                PlannerStep::WaitUntil(time) => {
                     let mut next_event = timeout_at(*clock_origin + time, events.recv()).await.ok().flatten();
                     while let Some(event) = next_event {
-                        lookup.handle_event(event);
+                        planner.handle_event(event);
                         next_event = events.try_recv().ok();
                     }
                 }
-                Step::PersistFloor(version) => {
-                    let attempt_count = lookup.attempt_count();
+                PlannerStep::PersistFloor(version) => {
+                    let attempt_count = planner.get_attempt_count();
                     let refuse = |message| Refusal::new(RefusalReason::FloorStorage(message), attempt_count);
                     self.shared.save_root_record().await.map_err(refuse)?;
                     let Some(floor_file) = &self.floor_file else { continue };
-                    self.floor.raise(floor_file.raise_version(version).await.map_err(refuse)?);
+                    self.reader.floor.raise(floor_file.raise_version(version).await.map_err(refuse)?);
                 }
-                Step::Done(result) => return result,
+                PlannerStep::Refuse(refusal) => return Err(refusal),
+                step => return Ok(step),
             }
         }
     }
@@ -174,17 +183,13 @@ impl Client {
 }
 
 impl Shared {
-    async fn run_request(self: Arc<Self>, request: Request, event_sender: mpsc::UnboundedSender<Event>) {
-        let Request { operator, endpoint, path, .. } = &request;
+    async fn run_exchange(self: Arc<Self>, mut exchange: Exchange, event_sender: mpsc::UnboundedSender<ExchangeEvent>) {
         self.update_transport();
-        let result = tokio::select! {
-            biased;
-            () = self.wait_until_forbidden(&request) => Err(NetError::Transport("a root document removed the operator".into())),
-            result = self.await_reply(&request) => result,
-        };
+        let result = self.await_reply(&mut exchange).await;
+        let Request { operator, endpoint, path, .. } = exchange.get_request();
         let result = result.inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
         // The receiver is gone once the lookup has ended; the session still uses the reply's status.
-        _ = event_sender.send(self.session.handle_reply(request.context, result.ok(), self.clock_origin.elapsed()));
+        _ = event_sender.send(exchange.finish(result.ok(), self.clock_origin.elapsed()));
         self.update_transport();
         // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
         _ = self.save_root_record().await;
@@ -193,7 +198,7 @@ impl Shared {
     fn update_transport(&self) {
         self.transport_revision.send_if_modified(|transport_revision| {
             let revision = self.session.get_trust_revision();
-            let has_changed = std::mem::replace(transport_revision, revision) != revision;
+            let has_changed = mem::replace(transport_revision, revision) != revision;
             if has_changed {
                 self.transport.update_trust(&self.session.get_trust());
             }
@@ -201,40 +206,43 @@ impl Shared {
         });
     }
 
-    async fn wait_until_forbidden(&self, request: &Request) {
-        let mut revisions = self.transport_revision.subscribe();
-        while self.session.is_request_permitted(&request.context) {
-            revisions.changed().await.expect("`self` holds the sender");
-        }
-    }
-
     async fn save_root_record(&self) -> Result<(), String> {
         let Some(directory) = &self.root_directory else { return Ok(()) };
         directory.save_record(&self.session).await
     }
 
-    async fn await_reply(&self, request: &Request) -> Result<Bytes, NetError> {
-        let &Request { operator, ref endpoint, path, max_reply_bytes, idle_timeout, .. } = request;
-        let sent_at = Instant::now();
-        let (mut progress_at, mut progress_bytes) = (sent_at, self.transport.count_received_bytes(operator, endpoint));
-        let mut reply = self.transport.post(operator, endpoint, path, request.body.clone(), max_reply_bytes);
+    async fn await_reply(&self, exchange: &mut Exchange) -> Result<Bytes, NetError> {
+        let &Request { operator, ref endpoint, path, ref body, max_reply_bytes, .. } = exchange.get_request();
+        let (endpoint, sent_at) = (endpoint.clone(), Instant::now());
+        let mut revisions = self.transport_revision.subscribe();
+        let mut received_bytes = self.transport.count_received_bytes(operator, &endpoint);
+        let mut reply = self.transport.post(operator, &endpoint, path, body.clone(), max_reply_bytes);
         let mut check_interval = FIRST_PROGRESS_CHECK_DELAY;
-        loop {
-            if let Ok(result) = timeout(check_interval, &mut reply).await {
-                return result;
+        while exchange.is_permitted() {
+            tokio::select! {
+                biased;
+                _ = revisions.changed() => continue,
+                result = &mut reply => {
+                    let TransportReply { body, advice } = result?;
+                    advice.inspect(|header| exchange.record_advice(header, self.clock_origin.elapsed()));
+                    return Ok(body);
+                }
+                () = sleep(check_interval) => check_interval = MAX_PROGRESS_CHECK_INTERVAL.min(sent_at.elapsed() / 8),
             }
-            check_interval = MAX_PROGRESS_CHECK_INTERVAL.min(sent_at.elapsed() / 8);
-            let received_bytes = self.transport.count_received_bytes(operator, endpoint);
-            if received_bytes.abs_diff(progress_bytes) >= MIN_PROGRESS_BYTES {
-                (progress_at, progress_bytes) = (Instant::now(), received_bytes);
-                self.session.handle_progress(&request.context, self.clock_origin.elapsed());
-            }
-            if progress_at.elapsed() >= idle_timeout {
-                return Err(NetError::Transport(format!("no progress for {idle_timeout:?}")));
-            }
-            if sent_at.elapsed() >= request.timeout {
-                return Err(NetError::Transport(format!("no complete reply within {:?}", request.timeout)));
+            let previous_bytes =
+                mem::replace(&mut received_bytes, self.transport.count_received_bytes(operator, &endpoint));
+            let now = self.clock_origin.elapsed();
+            exchange.record_bytes(received_bytes.abs_diff(previous_bytes), now);
+            if now >= exchange.get_deadline() {
+                return Err(NetError::Transport(format!("no complete reply within {:?}", sent_at.elapsed())));
             }
         }
+        Err(NetError::Transport("a root document has removed the operator".into()))
     }
+}
+
+fn generate_seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).expect("the operating system's random generator is available");
+    seed
 }

@@ -39,6 +39,10 @@ pub struct ClientOptions {
     /// Bounds the lookups that a client, with its clones and forks, runs at once. The default is 1,024. Further ones
     /// wait in order of arrival, without shares or requests, and the wait counts towards `lookup_timeout`.
     pub max_concurrent_lookups: NonZeroUsize,
+    /// Waits for a record or a ranking that has missed its deadline, instead of refusing with `decoding_timed_out`,
+    /// and returns records 19 ms sooner. The time of such a result depends on the key, so this is off by default. Turn it on if a person reads each
+    /// result before any further request, or if no request waits for a result. See `journal/key-dependent-work.md`.
+    pub accepts_late_results: bool,
 }
 
 impl Default for ClientOptions {
@@ -49,6 +53,7 @@ impl Default for ClientOptions {
             lookup_timeout,
             floor_file: None,
             max_concurrent_lookups: DEFAULT_MAX_CONCURRENT_LOOKUPS,
+            accepts_late_results: false,
         }
     }
 }

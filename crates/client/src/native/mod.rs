@@ -13,4 +13,4 @@ pub use client::Client;
 pub use factory::{ClientError, ClientFactory, ClientOptions};
 pub use pinned_reader::PinnedReader;
 pub use search::FetchedSearch;
-pub use transport::{HttpTransport, Transport};
+pub use transport::{HttpTransport, Transport, TransportReply};

@@ -14,9 +14,10 @@ pub struct PinnedReader {
 impl PinnedReader {
     /// Fetches the row of each of `keys` concurrently. Every lookup runs to its end, even if another is refused.
     pub async fn fetch_rows(&self, keys: &[impl AsRef<[u8]>]) -> Result<Vec<FetchedRow>, Refusal> {
-        let lookups: Vec<_> =
-            keys.iter().map(|key| self.client.create_lookup(key.as_ref(), 0).with_pin(self.pin.clone())).collect();
-        let results = join_all(lookups.into_iter().map(async |mut lookup| self.client.run_lookup(&mut lookup).await));
+        let Self { client, pin } = self;
+        let start_lookup = |key: &[u8]| client.reader.start_lookup(key, 0, Some(pin.clone()), client.get_time());
+        let planners: Vec<_> = keys.iter().map(|key| start_lookup(key.as_ref())).collect();
+        let results = join_all(planners.into_iter().map(async |mut planner| client.run_lookup(&mut planner).await));
         results.await.into_iter().collect()
     }
 }

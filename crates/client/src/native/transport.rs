@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use tpir_net::{HttpClient, NetError, Revocations, TlsClientConfig, Traffic};
+use tpir_net::{HttpClient, NetError, Revocations, TlsClientConfig, Traffic, read_body};
 use tpir_pir::OperatorId;
+use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::MAX_ENDPOINT_COUNT;
 
 use crate::Trust;
@@ -15,9 +16,38 @@ use crate::Trust;
 /// A connection that has been unused for this long closes when the client next contacts its operator.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A reply with a 2xx status.
+#[derive(Clone, Debug)]
+pub struct TransportReply {
+    pub body: Bytes,
+    /// The value of [`ADVICE_HEADER`].
+    pub advice: Option<String>,
+}
+
+impl TransportReply {
+    /// Sends `request`. Any other status than 2xx is [`NetError::Status`].
+    pub async fn fetch(
+        client: &HttpClient,
+        request: http::Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> Result<Self, NetError> {
+        let response = client.send(request).await?;
+        let status = response.status();
+        let advice = response.headers().get(ADVICE_HEADER).and_then(|value| value.to_str().ok()).map(str::to_owned);
+        let body = read_body(response.into_body(), max_reply_bytes).await;
+        if !status.is_success() {
+            return Err(NetError::Status {
+                status,
+                message: String::from_utf8_lossy(&body.unwrap_or_default()).into(),
+            });
+        }
+        Ok(Self { body: body?, advice })
+    }
+}
+
 /// Sends requests for a [`crate::Client`], which applies the timeouts.
 pub trait Transport: Send + Sync {
-    /// Posts `body` and returns the body of a successful reply. An implementation authenticates the server as
+    /// Posts `body` and returns a successful reply. An implementation authenticates the server as
     /// `operator` before it sends `body`, and fails a reply longer than `max_reply_bytes`.
     fn post<'a>(
         &'a self,
@@ -26,7 +56,7 @@ pub trait Transport: Send + Sync {
         path: &'a str,
         body: Bytes,
         max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>>;
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>>;
 
     /// Returns the number of bytes received from `endpoint` so far, unfinished replies included. While it grows, the
     /// client does not time out requests as idle. A wrapper should forward it, since the default never grows.
@@ -93,8 +123,11 @@ impl Transport for HttpTransport {
         path: &'a str,
         body: Bytes,
         max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
-        Box::pin(async move { self.get_http_client(operator, endpoint).post(path, body, max_reply_bytes).await })
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        Box::pin(async move {
+            let request = http::Request::post(path).body(body)?;
+            TransportReply::fetch(&self.get_http_client(operator, endpoint), request, max_reply_bytes).await
+        })
     }
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {

@@ -1,26 +1,101 @@
-//! Key-dependent work, kept off the threads that serve connections.
+//! Key-dependent work, kept off the threads that serve connections and under a hard deadline.
 
+use std::thread;
 use std::time::Duration;
 
-use tokio::task::{JoinError, spawn_blocking};
-use tokio::time::sleep;
+use tokio::sync::oneshot;
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::task::{JoinError, JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep};
 
-/// Starts `work` on the blocking pool, and returns its output no earlier than `min_duration` from now.
+/// The deadline allows for this many preemptions of the work.
+const PREEMPTION_COUNT: u32 = 4;
+/// Bounds the effect of a suspended process on the deadline.
+const MAX_PREEMPTION_DURATION: Duration = Duration::from_millis(250);
+
+/// Runs `prepare`, which must not depend on a key, and then `work` on the blocking pool. Returns `None` if `work` is late.
 ///
-/// Work that ends in time wakes no task, so nothing on the caller's thread depends on its duration.
-pub(super) fn run_off_thread<T: Send + 'static>(
+/// It returns after `timeout`, however long `work` takes. The wait grows only with what precedes `work`: a slow start,
+/// and competition for the core. The end of `work` wakes no task, so nothing on the caller's thread depends on it.
+pub(super) async fn run_before_deadline<P, T: Send + 'static>(
+    timeout: Duration,
+    prepare: impl FnOnce() -> P + Send + 'static,
+    work: impl FnOnce(P) -> T + Send + 'static,
+) -> Option<T> {
+    let (start_sender, mut start_receiver) = oneshot::channel();
+    let task = spawn_blocking(move || {
+        let prepared = prepare();
+        // On a contended core this takes as long as a preemption would, and `work` then has a new time slice.
+        let yielded_at = Instant::now();
+        thread::yield_now();
+        _ = start_sender.send(yielded_at.elapsed());
+        work(prepared)
+    });
+    // Awaiting the receiver would let this thread preempt the work as it begins.
+    let preemption_duration = loop {
+        sleep(timeout / 2).await;
+        match start_receiver.try_recv() {
+            Err(TryRecvError::Empty) => {}
+            result => break result.unwrap_or_default(),
+        }
+    };
+    sleep(timeout / 2 + PREEMPTION_COUNT * preemption_duration.min(MAX_PREEMPTION_DURATION)).await;
+    if task.is_finished() { Some(join_task(task).await) } else { None }
+}
+
+/// Runs `work` on the blocking pool, and returns its output after `min_duration` or, if it is late, when it ends.
+pub(super) async fn run_with_margin<T: Send + 'static>(
     min_duration: Duration,
     work: impl FnOnce() -> T + Send + 'static,
-) -> impl Future<Output = T> {
-    let delay = sleep(min_duration);
+) -> T {
     let task = spawn_blocking(work);
-    async move {
-        delay.await;
-        match task.await.map_err(JoinError::try_into_panic) {
-            Ok(output) => output,
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            // The runtime is shutting down, and drops this future next.
-            Err(Err(_)) => std::future::pending().await,
+    sleep(min_duration).await;
+    join_task(task).await
+}
+
+pub(super) async fn join_task<T>(task: JoinHandle<T>) -> T {
+    match task.await.map_err(JoinError::try_into_panic) {
+        Ok(output) => output,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and drops this future next.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::sync::mpsc;
+
+    use tokio::time::advance;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(20);
+
+    #[tokio::test(start_paused = true)]
+    async fn work_that_is_in_time_returns_at_the_deadline() {
+        let started_at = Instant::now();
+        assert_eq!(run_before_deadline(TIMEOUT, || 1, |value| value + 1).await, Some(2));
+        assert_eq!(started_at.elapsed(), TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_preparation_postpones_the_deadline_and_slow_work_does_not() {
+        let ((prepare_sender, prepare_receiver), (work_sender, work_receiver)) =
+            (mpsc::channel::<()>(), mpsc::channel::<()>());
+        let (begin_sender, begin_receiver) = mpsc::channel();
+        let work = move |_| (begin_sender.send(()), work_receiver.recv());
+        let mut deadline = pin!(run_before_deadline(TIMEOUT, move || prepare_receiver.recv(), work));
+        for _ in 0..5 {
+            assert!(futures::poll!(&mut deadline).is_pending());
+            advance(TIMEOUT / 2).await;
         }
+        drop(prepare_sender);
+        begin_receiver.recv().unwrap();
+        assert!(futures::poll!(&mut deadline).is_pending());
+        advance(TIMEOUT / 2).await;
+        assert!(matches!(futures::poll!(&mut deadline), std::task::Poll::Ready(None)));
+        drop(work_sender);
     }
 }

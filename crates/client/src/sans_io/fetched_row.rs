@@ -58,6 +58,19 @@ impl FetchedRow {
         Duration::from_millis(byte_count / DECODED_BYTES_PER_MILLISECOND)
     }
 
+    /// Unpacks the dictionary, which is the same work for every key. [`Self::find_record`] reports any error.
+    #[must_use]
+    pub fn prepare_decoder(self) -> Self {
+        if let Content::Row(_, dictionary) = &self.content {
+            _ = dictionary.prepare_decoder();
+        }
+        self
+    }
+
+    pub(super) fn has_same_public_page(&self, other: &Self) -> bool {
+        matches!((&self.content, &other.content), (Content::PublicPage(left), Content::PublicPage(right)) if left == right)
+    }
+
     /// Finds the requested key in the row and decompresses its record. The running time depends on the key, so do not
     /// call this on a thread that serves connections, and let no request or close wait for it.
     ///

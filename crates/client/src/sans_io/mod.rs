@@ -1,6 +1,6 @@
 //! The lookup protocol as a state machine.
 //!
-//! A driver owns the network, the clock and the storage. It calls [`Lookup::poll`] and performs each [`Step`].
+//! A driver owns the network, the clock and the storage. It calls [`Planner::poll`] and performs each [`PlannerStep`].
 //! Every `now` is the time since one fixed origin on a monotonic clock, the same for all users of a [`Session`].
 //!
 //! The key is read only to locate its row, and the row index only to generate shares and to verify. Every
@@ -10,6 +10,7 @@
 mod attempt;
 mod config;
 mod endpoints;
+mod exchange;
 mod fetched_row;
 mod floor;
 mod heads;
@@ -20,6 +21,7 @@ mod metadata_fetch;
 mod operator_list;
 mod operators;
 mod pending_download;
+mod planner;
 mod preparation;
 mod replies;
 mod request;
@@ -36,12 +38,14 @@ mod version_pin;
 
 pub use config::InvalidConfig;
 pub use endpoints::EndpointPolicy;
+pub use exchange::{Exchange, ExchangeEvent};
 pub use fetched_row::{FetchedRow, PUBLIC_PAGE_KEY};
 pub use floor::Floor;
 pub use lookup::{Lookup, LookupOptions, Step};
+pub use planner::{Planner, PlannerStep, Reader};
 pub use request::{Event, Request, RequestContext};
 pub use root_record::{DamagedRootRecord, RootRecord};
 pub use session::Session;
-pub use title_search::{FIRST_SEARCH_KEYS, SearchError, TitleSearch};
+pub use title_search::{SearchError, SearchKeys, TitleSearch};
 pub use trust::Trust;
 pub use version_pin::VersionPin;

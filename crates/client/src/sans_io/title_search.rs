@@ -1,9 +1,10 @@
-//! A search over fetched rows.
+//! The two steps of a search that read the term. Neither runs on a thread that serves connections.
 
+use tpir_protocol::{decode, encode};
 use tpir_search::{IndexError, Search, SearchResults, Vocabulary};
 
-use super::{FetchedRow, PUBLIC_PAGE_KEY};
-use crate::Refusal;
+use super::FetchedRow;
+use crate::{Refusal, RefusalReason};
 
 /// A search that ended without results.
 #[derive(Debug, thiserror::Error)]
@@ -14,38 +15,48 @@ pub enum SearchError {
     Index(#[from] IndexError),
 }
 
-/// The keys of a search's first round, which sends no query.
-pub const FIRST_SEARCH_KEYS: [[u8; 1]; 1] = [PUBLIC_PAGE_KEY];
+/// The keys that a search looks up. They depend on the term, so they are opaque.
+#[derive(Clone)]
+pub struct SearchKeys(pub(super) Vec<Vec<u8>>);
 
-/// A search whose lookups are chosen. Under one [`super::VersionPin`], the driver fetches [`FIRST_SEARCH_KEYS`] for
-/// [`Self::new`], and then [`Self::list_keys`] for [`Self::rank_titles`].
-///
-/// `new` and `rank_titles` take a time that depends on the term. They must run off the I/O thread, and the driver must
-/// continue [`tpir_search::measure_round_delay`] after it started either.
+/// The decoded public page of one version. The timeout of both steps is [`tpir_search::measure_round_delay`].
 pub struct TitleSearch {
     vocabulary: Vocabulary,
-    search: Search,
 }
 
 impl TitleSearch {
-    /// Whether it fails does not depend on `term`.
-    pub fn new(term: &str, first_rows: Vec<FetchedRow>) -> Result<Self, SearchError> {
-        let public_page = find_values(first_rows)?.pop().flatten().unwrap_or_default();
-        let vocabulary = Vocabulary::decode(&public_page)?;
-        Ok(Self { search: Search::new(term, &vocabulary), vocabulary })
+    /// This work is the same for every term, so it precedes the timeout.
+    pub fn new(public_page: FetchedRow) -> Result<Self, SearchError> {
+        Ok(Self { vocabulary: Vocabulary::decode(&find_value(public_page)?.unwrap_or_default())? })
     }
 
-    /// Returns the keys of the private round. All must be looked up, duplicates included.
-    pub fn list_keys(&self) -> Vec<Vec<u8>> {
-        self.search.list_keys()
+    pub fn choose_keys(&self, term: &str) -> SearchKeys {
+        SearchKeys(Search::new(term, &self.vocabulary).list_keys())
     }
 
-    /// Consumes the row of each of [`Self::list_keys`], in order.
-    pub fn rank_titles(self, rows: Vec<FetchedRow>) -> Result<SearchResults, SearchError> {
-        Ok(self.search.rank_results(&find_values(rows)?, &self.vocabulary)?)
+    /// Fails with [`RefusalReason::DecodingTimedOut`] if `rows` answer dummy queries instead of the keys of `term`.
+    pub fn rank_titles(&self, term: &str, rows: Vec<FetchedRow>) -> Result<SearchResults, SearchError> {
+        let search = Search::new(term, &self.vocabulary);
+        if !rows.iter().map(|row| &row.key).eq(&search.list_keys()) {
+            return Err(Refusal::new(RefusalReason::DecodingTimedOut, 0).into());
+        }
+        let values = rows.into_iter().map(find_value).collect::<Result<Vec<_>, _>>()?;
+        Ok(search.rank_results(&values, &self.vocabulary)?)
     }
 }
 
-fn find_values(rows: Vec<FetchedRow>) -> Result<Vec<Option<Vec<u8>>>, Refusal> {
-    rows.into_iter().map(|row| Ok(row.find_record()?.into_record().map(|record| record.value))).collect()
+impl SearchKeys {
+    /// Serialises the keys for a thread that shares no memory with this one, such as a Web Worker.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&self.0)
+    }
+
+    /// Restores the output of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        decode(bytes).ok().map(Self)
+    }
+}
+
+fn find_value(row: FetchedRow) -> Result<Option<Vec<u8>>, Refusal> {
+    Ok(row.find_record()?.into_record().map(|record| record.value))
 }

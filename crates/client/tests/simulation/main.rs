@@ -16,6 +16,7 @@ mod native;
 mod ordering;
 #[cfg(feature = "native")]
 mod pinning;
+mod planner;
 mod preparation;
 mod privacy;
 #[cfg(feature = "native")]

@@ -40,7 +40,7 @@ async fn lookups_beyond_the_bound_wait_without_traffic_until_their_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn delay_after_the_last_answer_follows_the_value_limit_and_not_the_key() {
-    for (table, expected_delay_ms) in [(Table::Untitled, 1), (Table::WithHighValueLimit, 21)] {
+    for (table, expected_delay_ms) in [(Table::Untitled, 20), (Table::WithHighValueLimit, 40)] {
         for key in ["key-7", "absent"] {
             let transport =
                 SimulatedTransport::new(move |request| Server { table, ..Server::default() }.handle_request(request));

@@ -100,7 +100,7 @@ async fn results_are_returned_a_fixed_time_after_the_last_answer() {
         START_TIME + transport.get_age() - request.time - QUERY_LATENCY
     };
     client.get("absent").await.unwrap();
-    assert_eq!(get_time_since_last_answer(), Duration::from_millis(1));
+    assert_eq!(get_time_since_last_answer(), Duration::from_millis(20));
     client.search("zzzz").await.unwrap();
     let delay_ms = get_time_since_last_answer().as_millis();
     assert!(delay_ms > 0 && delay_ms % 25 == 0, "{delay_ms}");

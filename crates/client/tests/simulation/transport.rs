@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use tpir_client::{Client, ClientError, ClientFactory, ClientOptions, NetError, Transport, Trust};
+use tpir_client::{Client, ClientError, ClientFactory, ClientOptions, NetError, Transport, TransportReply, Trust};
 use tpir_pir::{OperatorId, QUORUM_SIZE};
 
 use crate::driver::{Response, START_TIME, SentRequest};
@@ -82,7 +82,7 @@ impl Transport for SimulatedTransport {
         path: &'a str,
         body: Bytes,
         _max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         Box::pin(async move {
             let time = START_TIME + self.get_age();
             let request = SentRequest { time, operator, endpoint: endpoint.into(), path: path.into(), body };
@@ -90,7 +90,8 @@ impl Transport for SimulatedTransport {
             self.sent_requests.lock().push(request.clone());
             sleep(response.delay).await;
             self.completed_requests.lock().push(request);
-            response.body.map(Bytes::from).ok_or(NetError::Transport("connection refused".into()))
+            let body = response.body.ok_or(NetError::Transport("connection refused".into()))?.into();
+            Ok(TransportReply { body, advice: None })
         })
     }
 

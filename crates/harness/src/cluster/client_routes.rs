@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tpir_bench::load::TransportWrapper;
-use tpir_client::{Transport, Trust};
+use tpir_client::{Transport, TransportReply, Trust};
 use tpir_net::NetError;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::decode;
@@ -65,7 +65,7 @@ impl Transport for RoutedTransport {
         path: &'a str,
         body: Bytes,
         max_reply_bytes: usize,
-    ) -> BoxFuture<'a, Result<Bytes, NetError>> {
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         if path == QUERY_PATH {
             let request = decode(&body).expect("the client sends well-formed queries");
             self.routes.share_log.lock().record_query(operator, &request);

@@ -1,0 +1,221 @@
+//! The order of the lookups in one operation, and of the key-dependent work between them.
+//!
+//! A planner never sees a search term. It passes keys to [`Lookup::new`] without reading them, and its steps are the
+//! same whether or not key-dependent work has met its deadline.
+
+use std::mem;
+use std::time::Duration;
+
+use tpir_search::LOOKUP_COUNT;
+use tpir_table::INDEX_KEY_PREFIX;
+
+use super::floor::Registration;
+use super::{
+    Exchange, ExchangeEvent, FetchedRow, Floor, Lookup, LookupOptions, PUBLIC_PAGE_KEY, SearchKeys, Session, Step,
+    VersionPin,
+};
+use crate::{Refusal, RefusalReason};
+
+/// Stands in for keys that were not chosen in time. Operators cannot tell it from any other key of the index matrix.
+const DUMMY_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0];
+
+/// What all operations of one logical client share.
+#[derive(Clone)]
+pub struct Reader {
+    pub session: Session,
+    pub floor: Floor,
+    /// See [`LookupOptions::timeout`]. It applies to each lookup of a search.
+    pub timeout: Duration,
+    /// Called for each lookup. It must read the operating system's generator: see [`Lookup::new`].
+    pub generate_seed: fn() -> [u8; 32],
+}
+
+/// What the driver does before it polls again.
+///
+/// The last three steps run key-dependent work on another thread, under a hard deadline: the driver continues when the
+/// timeout has elapsed, never earlier and never later, and reports late work as [`RefusalReason::DecodingTimedOut`].
+pub enum PlannerStep {
+    /// Start the request without waiting for it.
+    Send(Exchange),
+    /// Wait until this time or until the next event, whichever is first.
+    WaitUntil(Duration),
+    /// See [`Step::PersistFloor`].
+    PersistFloor(u64),
+    /// The operation has ended.
+    Refuse(Refusal),
+    /// Call [`FetchedRow::find_record`]. Return its result, unless [`Planner::repeat_if_overtaken`] resumes the lookup.
+    FindRecord(FetchedRow),
+    /// Call [`super::TitleSearch::choose_keys`], and then [`Planner::handle_keys`].
+    ChooseKeys { public_page: FetchedRow },
+    /// Call [`super::TitleSearch::rank_titles`]. The operation has ended.
+    RankTitles { public_page: FetchedRow, rows: Vec<FetchedRow> },
+}
+
+/// One lookup or search in progress.
+pub struct Planner {
+    reader: Reader,
+    round_kind: RoundKind,
+    /// The lookups of the current round.
+    lookups: Vec<(Lookup, LookupState)>,
+    pin: VersionPin,
+    /// The keys for each public page so far. Restarts reuse them, so liars cannot make the device repeat the choice.
+    choices: Vec<(FetchedRow, Vec<Vec<u8>>)>,
+}
+
+enum RoundKind {
+    /// While the record is decoded, the registration makes concurrent lookups at higher versions hold their results.
+    Record(Option<Registration>),
+    PublicPage,
+    /// Holds the public page.
+    Lists(FetchedRow),
+}
+
+enum LookupState {
+    Running,
+    /// The round stores its floor once, when no lookup has a request to send meanwhile.
+    AwaitingStorage(u64),
+    Done(Result<FetchedRow, Refusal>),
+}
+
+impl Reader {
+    /// With a `pin`, the lookup reads that version, and the caller repeats its group if the version expires.
+    pub fn start_lookup(&self, key: &[u8], min_version: u64, pin: Option<VersionPin>, now: Duration) -> Planner {
+        let lookup = self.create_lookup(key, min_version, now);
+        let lookup = if let Some(pin) = pin { lookup.with_pin(pin) } else { lookup };
+        self.create_planner(RoundKind::Record(None), vec![(lookup, LookupState::Running)])
+    }
+
+    pub fn start_search(&self, now: Duration) -> Planner {
+        let mut planner = self.create_planner(RoundKind::PublicPage, Vec::new());
+        planner.start_round(&[PUBLIC_PAGE_KEY], now);
+        planner
+    }
+
+    fn create_planner(&self, round_kind: RoundKind, lookups: Vec<(Lookup, LookupState)>) -> Planner {
+        Planner { reader: self.clone(), round_kind, lookups, pin: VersionPin::default(), choices: Vec::new() }
+    }
+
+    fn create_lookup(&self, key: &[u8], min_version: u64, now: Duration) -> Lookup {
+        let options = LookupOptions { min_version, timeout: self.timeout };
+        Lookup::new(self.session.clone(), self.floor.clone(), key, options, (self.generate_seed)(), now)
+    }
+}
+
+impl Planner {
+    /// Advances the operation and returns the driver's next step.
+    pub fn poll(&mut self, now: Duration) -> PlannerStep {
+        loop {
+            if let Some(step) = self.poll_round(now).or_else(|| self.finish_round(now)) {
+                return step;
+            }
+        }
+    }
+
+    /// Records the reply to one of this operation's requests. Poll afterwards.
+    pub fn handle_event(&mut self, ExchangeEvent { lookup_index, event }: ExchangeEvent) {
+        if let Some((lookup, _)) = self.lookups.get_mut(lookup_index) {
+            lookup.handle_event(event);
+        }
+    }
+
+    /// Answers [`PlannerStep::ChooseKeys`]. With `None`, the search sends dummy queries, and its ranking fails.
+    pub fn handle_keys(&mut self, keys: Option<SearchKeys>, now: Duration) {
+        let RoundKind::Lists(public_page) = &self.round_kind else { return };
+        let keys = keys.map_or_else(|| vec![DUMMY_KEY.to_vec(); LOOKUP_COUNT], |keys| keys.0);
+        self.choices.push((public_page.clone(), keys.clone()));
+        self.start_round(&keys, now);
+    }
+
+    /// Follows [`PlannerStep::FindRecord`]. If the floor has meanwhile passed the row's `version`, resumes the lookup
+    /// and returns `true`.
+    pub fn repeat_if_overtaken(&mut self, version: u64) -> bool {
+        let RoundKind::Record(registration) = &mut self.round_kind else { return false };
+        let is_overtaken = self.reader.floor.get() > version;
+        if is_overtaken {
+            *registration = None;
+            self.lookups.iter_mut().for_each(|(lookup, _)| lookup.repeat_above_floor());
+        }
+        is_overtaken
+    }
+
+    /// Returns the time at which the current round is refused.
+    pub fn get_deadline(&self) -> Duration {
+        self.lookups.iter().map(|(lookup, _)| lookup.deadline()).min().unwrap_or_default()
+    }
+
+    /// Returns the highest [`Lookup::attempt_count`] of the current round.
+    pub fn get_attempt_count(&self) -> u32 {
+        self.lookups.iter().map(|(lookup, _)| lookup.attempt_count()).max().unwrap_or(0)
+    }
+
+    fn start_round(&mut self, keys: &[impl AsRef<[u8]>], now: Duration) {
+        let lookups = keys.iter().map(|key| self.reader.create_lookup(key.as_ref(), 0, now).with_pin(self.pin.clone()));
+        self.lookups = lookups.map(|lookup| (lookup, LookupState::Running)).collect();
+    }
+
+    /// Returns `None` once every lookup of the round is done. Each runs to its end, even if another is refused.
+    fn poll_round(&mut self, now: Duration) -> Option<PlannerStep> {
+        let mut wake_time: Option<Duration> = None;
+        for (index, (lookup, state)) in self.lookups.iter_mut().enumerate() {
+            if !matches!(state, LookupState::Running) {
+                continue;
+            }
+            match lookup.poll(now) {
+                Step::Send(request) => {
+                    let exchange = Exchange::new(self.reader.session.clone(), request, now);
+                    return Some(PlannerStep::Send(exchange.with_lookup_index(index)));
+                }
+                Step::WaitUntil(time) => wake_time = Some(wake_time.map_or(time, |other| other.min(time))),
+                Step::PersistFloor(version) => *state = LookupState::AwaitingStorage(version),
+                Step::Done(result) => *state = LookupState::Done(result),
+            }
+        }
+        wake_time.map(PlannerStep::WaitUntil).or_else(|| {
+            let versions = self.lookups.iter_mut().filter_map(|(_, state)| {
+                let LookupState::AwaitingStorage(version) = *state else { return None };
+                *state = LookupState::Running;
+                Some(version)
+            });
+            versions.max().map(PlannerStep::PersistFloor)
+        })
+    }
+
+    /// Returns `None` if another round follows.
+    fn finish_round(&mut self, now: Duration) -> Option<PlannerStep> {
+        let (mut rows, mut refusals) = (Vec::new(), Vec::new());
+        for (_, state) in &mut self.lookups {
+            match mem::replace(state, LookupState::Running) {
+                LookupState::Done(Ok(row)) => rows.push(row),
+                LookupState::Done(Err(refusal)) => refusals.push(refusal),
+                LookupState::Running | LookupState::AwaitingStorage(_) => unreachable!("the round has ended"),
+            }
+        }
+        let is_expiry = |refusal: &Refusal| refusal.reason == RefusalReason::VersionExpired;
+        if let Some(refusal) = refusals.into_iter().min_by_key(is_expiry) {
+            if !is_expiry(&refusal) || matches!(self.round_kind, RoundKind::Record(_)) {
+                return Some(PlannerStep::Refuse(refusal));
+            }
+            (self.round_kind, self.pin) = (RoundKind::PublicPage, self.pin.renew());
+            self.start_round(&[PUBLIC_PAGE_KEY], now);
+            return None;
+        }
+        match &mut self.round_kind {
+            RoundKind::Record(registration) => {
+                let row = rows.remove(0);
+                *registration = Some(self.reader.floor.register_lookup(row.version));
+                Some(PlannerStep::FindRecord(row))
+            }
+            RoundKind::PublicPage => {
+                let public_page = rows.remove(0);
+                self.round_kind = RoundKind::Lists(public_page.clone());
+                let Some((_, keys)) = self.choices.iter().find(|(page, _)| page.has_same_public_page(&public_page))
+                else {
+                    return Some(PlannerStep::ChooseKeys { public_page });
+                };
+                self.start_round(&keys.clone(), now);
+                None
+            }
+            RoundKind::Lists(public_page) => Some(PlannerStep::RankTitles { public_page: public_page.clone(), rows }),
+        }
+    }
+}

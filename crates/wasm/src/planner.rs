@@ -1,0 +1,98 @@
+//! Bindings of [`sans_io::Planner`].
+
+use serde::Serialize;
+use serde_bytes::ByteBuf;
+use tpir_client::FetchedRow;
+use tpir_client::sans_io::{self, SearchKeys};
+use wasm_bindgen::prelude::*;
+
+use crate::exchange::{Exchange, ExchangeEvent};
+use crate::{Refusal, convert_to_js, convert_to_milliseconds, parse_milliseconds};
+
+#[wasm_bindgen(typescript_custom_section)]
+const PLANNER_STEP_TYPE: &str = r#"
+export type PlannerStep =
+  | { kind: "send" }
+  | { kind: "wait"; untilMs: number }
+  | { kind: "persistFloor"; version: bigint }
+  | { kind: "refuse"; refusal: Refusal }
+  | { kind: "findRecord"; row: Uint8Array; version: bigint; decodingDelayMs: number }
+  | { kind: "chooseKeys"; publicPage: Uint8Array }
+  | { kind: "rankTitles"; publicPage: Uint8Array; rows: Uint8Array[] };
+"#;
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "camelCase", rename_all_fields = "camelCase")]
+enum PlannerStep {
+    Send,
+    Wait { until_ms: f64 },
+    PersistFloor { version: u64 },
+    Refuse { refusal: Refusal },
+    FindRecord { row: ByteBuf, version: u64, decoding_delay_ms: f64 },
+    ChooseKeys { public_page: ByteBuf },
+    RankTitles { public_page: ByteBuf, rows: Vec<ByteBuf> },
+}
+
+#[wasm_bindgen]
+pub struct Planner {
+    inner: sans_io::Planner,
+    unsent_exchange: Option<sans_io::Exchange>,
+}
+
+impl From<sans_io::Planner> for Planner {
+    fn from(inner: sans_io::Planner) -> Self {
+        Self { inner, unsent_exchange: None }
+    }
+}
+
+#[wasm_bindgen]
+impl Planner {
+    #[wasm_bindgen(unchecked_return_type = "PlannerStep")]
+    pub fn poll(&mut self, now_ms: f64) -> Result<JsValue, JsValue> {
+        use sans_io::PlannerStep as Step;
+        let encode_row = |row: &FetchedRow| ByteBuf::from(row.to_bytes());
+        convert_to_js(&match self.inner.poll(parse_milliseconds(now_ms)?) {
+            Step::Send(exchange) => {
+                self.unsent_exchange = Some(exchange);
+                PlannerStep::Send
+            }
+            Step::WaitUntil(time) => PlannerStep::Wait { until_ms: convert_to_milliseconds(time) },
+            Step::PersistFloor(version) => PlannerStep::PersistFloor { version },
+            Step::Refuse(refusal) => PlannerStep::Refuse { refusal: refusal.into() },
+            Step::FindRecord(row) => PlannerStep::FindRecord {
+                row: encode_row(&row),
+                version: row.version(),
+                decoding_delay_ms: convert_to_milliseconds(row.compute_decoding_delay()),
+            },
+            Step::ChooseKeys { public_page } => PlannerStep::ChooseKeys { public_page: encode_row(&public_page) },
+            Step::RankTitles { public_page, rows } => PlannerStep::RankTitles {
+                public_page: encode_row(&public_page),
+                rows: rows.iter().map(encode_row).collect(),
+            },
+        })
+    }
+
+    /// Returns the exchange of the `send` step that `poll` has just returned.
+    #[wasm_bindgen(js_name = takeExchange)]
+    pub fn take_exchange(&mut self) -> Result<Exchange, JsError> {
+        self.unsent_exchange.take().map(Exchange).ok_or_else(|| JsError::new("the latest step is not `send`"))
+    }
+
+    /// Consumes `event`.
+    #[wasm_bindgen(js_name = handleEvent)]
+    pub fn handle_event(&mut self, event: ExchangeEvent) {
+        self.inner.handle_event(event.0);
+    }
+
+    /// `keys` is absent if the decoder was late.
+    #[wasm_bindgen(js_name = handleKeys)]
+    pub fn handle_keys(&mut self, keys: Option<Vec<u8>>, now_ms: f64) -> Result<(), JsError> {
+        self.inner.handle_keys(keys.as_deref().and_then(SearchKeys::from_bytes), parse_milliseconds(now_ms)?);
+        Ok(())
+    }
+
+    #[wasm_bindgen(js_name = repeatIfOvertaken)]
+    pub fn repeat_if_overtaken(&mut self, version: u64) -> bool {
+        self.inner.repeat_if_overtaken(version)
+    }
+}

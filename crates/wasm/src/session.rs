@@ -1,0 +1,110 @@
+//! Bindings of [`Reader`] and its [`sans_io::Session`].
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tpir_client::sans_io::{self, Floor, LookupOptions, Reader};
+use tpir_client::{ClientConfig, EndpointPolicy, MatrixId, OUTDATED_CONFIG_MESSAGE};
+use wasm_bindgen::prelude::*;
+
+use crate::exchange::Exchange;
+use crate::planner::Planner;
+use crate::{convert_to_js, parse_milliseconds};
+
+/// A [`sans_io::RootRecord`].
+#[derive(Serialize, Deserialize)]
+struct RootRecord {
+    name: String,
+    bytes: ByteBuf,
+}
+
+/// The state that one client's lookups share.
+#[wasm_bindgen]
+pub struct Session(Reader);
+
+#[wasm_bindgen]
+impl Session {
+    #[wasm_bindgen(constructor)]
+    pub fn new(config: JsValue, uses_browser_urls: bool, timeout_ms: Option<f64>) -> Result<Session, JsValue> {
+        let config: ClientConfig = serde_wasm_bindgen::from_value(config)?;
+        let policy = if uses_browser_urls { EndpointPolicy::Browser } else { EndpointPolicy::Sticky };
+        let session = sans_io::Session::new(&config, policy).map_err(JsError::from)?;
+        let timeout = timeout_ms.map_or(Ok(LookupOptions::default().timeout), parse_milliseconds)?;
+        Ok(Self(Reader { session, floor: Floor::default(), timeout, generate_seed }))
+    }
+
+    #[wasm_bindgen(js_name = raiseFloor)]
+    pub fn raise_floor(&self, version: u64) {
+        self.0.floor.raise(version);
+    }
+
+    #[wasm_bindgen(js_name = getTrustRevision)]
+    pub fn get_trust_revision(&self) -> u32 {
+        self.0.session.get_trust_revision()
+    }
+
+    #[wasm_bindgen(js_name = exportRootRecord, unchecked_return_type = "{ name: string; bytes: Uint8Array }")]
+    pub fn export_root_record(&self) -> Result<JsValue, JsValue> {
+        let sans_io::RootRecord { name, bytes } = self.0.session.export_root_record();
+        convert_to_js(&RootRecord { name, bytes: bytes.into() })
+    }
+
+    #[wasm_bindgen(js_name = importRootRecords)]
+    pub fn import_root_records(
+        &self,
+        #[wasm_bindgen(unchecked_param_type = "{ name: string; bytes: Uint8Array }[]")] records: JsValue,
+    ) -> Result<(), JsValue> {
+        let records: Vec<RootRecord> = serde_wasm_bindgen::from_value(records)?;
+        let convert_record = |RootRecord { name, bytes }| sans_io::RootRecord { name, bytes: bytes.into_vec() };
+        let records = Vec::from_iter(records.into_iter().map(convert_record));
+        Ok(self.0.session.import_root_records(&records).map_err(JsError::from)?)
+    }
+
+    /// Returns the CA that now authenticates the operator with id `operator`.
+    #[wasm_bindgen(js_name = getCaCertificatePem)]
+    pub fn get_ca_certificate_pem(&self, operator: u8) -> Option<String> {
+        let trust = self.0.session.get_trust();
+        Some(trust.operators.iter().find(|descriptor| descriptor.id.get() == operator)?.ca_certificate_pem.clone())
+    }
+
+    #[wasm_bindgen(js_name = isKeyRevoked)]
+    pub fn is_key_revoked(&self, public_key: &[u8]) -> bool {
+        self.0.session.get_trust().is_key_revoked(public_key)
+    }
+
+    /// Returns what to tell the user if the operators have changed in a way that this session does not follow.
+    #[wasm_bindgen(js_name = getOutdatedConfigMessage)]
+    pub fn get_outdated_config_message(&self) -> Option<String> {
+        self.0.session.is_config_outdated().then(|| OUTDATED_CONFIG_MESSAGE.into())
+    }
+
+    /// `operation` is `"search"`, `"get"`, or absent for both.
+    #[wasm_bindgen(js_name = startPreparation)]
+    pub fn start_preparation(&self, operation: Option<String>, now_ms: f64) -> Result<Vec<Exchange>, JsError> {
+        let matrices: &[MatrixId] = match operation.as_deref() {
+            None => &[MatrixId::Index, MatrixId::Records],
+            Some("search") => &[MatrixId::Index],
+            Some("get") => &[MatrixId::Records],
+            Some(_) => return Err(JsError::new(r#"operation must be "search", "get" or absent"#)),
+        };
+        let (session, now) = (&self.0.session, parse_milliseconds(now_ms)?);
+        let requests = session.prepare(matrices, generate_seed(), now).into_iter();
+        Ok(requests.map(|request| Exchange(sans_io::Exchange::new(session.clone(), request, now))).collect())
+    }
+
+    #[wasm_bindgen(js_name = startLookup)]
+    pub fn start_lookup(&self, key: &[u8], min_version: u64, now_ms: f64) -> Result<Planner, JsError> {
+        Ok(self.0.start_lookup(key, min_version, None, parse_milliseconds(now_ms)?).into())
+    }
+
+    #[wasm_bindgen(js_name = startSearch)]
+    pub fn start_search(&self, now_ms: f64) -> Result<Planner, JsError> {
+        Ok(self.0.start_search(parse_milliseconds(now_ms)?).into())
+    }
+}
+
+/// The module keeps no generator between lookups: each seed comes from `crypto.getRandomValues`.
+fn generate_seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).expect_throw("crypto.getRandomValues failed");
+    seed
+}

@@ -1,0 +1,82 @@
+// The hard deadline on the decoder worker's jobs. The network worker continues at the deadline, finished or not.
+
+import { sleep, spinUntil, TIMER_ERROR_MS } from "./timers.js";
+
+/** Allows for the messages to and from the decoder worker, and for its garbage collection. */
+const MESSAGE_DELAY_MS = 10;
+/** Bounds the effect of a suspended process on the deadline. */
+const MAX_EXTENSION_INTERVAL_COUNT = 8;
+
+export interface Job<T> {
+  /** The time that `run` may take. It does not depend on a key. */
+  delayMs: number;
+  /** Starts the work that is the same for every key. */
+  prepare(): Promise<void>;
+  /** Starts the work that depends on a key. */
+  run(): Promise<T>;
+}
+
+export interface JobOutcome<T> {
+  isLate: boolean;
+  /** Has settled unless `isLate`. */
+  output: Promise<T>;
+}
+
+/**
+ * The decoder has one thread, so a job behind another would start at a time that depends on the other's key. Jobs that
+ * arrive before the current deadline therefore wait for it, and then run as one batch with one deadline.
+ */
+export class DecoderQueue {
+  #queue: { job: Job<unknown>; resolve(outcome: JobOutcome<unknown>): void }[] = [];
+  #isRunning = false;
+  /** Includes late ones. */
+  #unfinishedJobCount = 0;
+
+  runJob<T>(job: Job<T>): Promise<JobOutcome<T>> {
+    return new Promise((resolve) => {
+      this.#queue.push({ job, resolve: (outcome) => resolve(outcome as JobOutcome<T>) });
+      if (!this.#isRunning) void this.#runBatches();
+    });
+  }
+
+  async #runBatches(): Promise<void> {
+    this.#isRunning = true;
+    while (this.#queue.length > 0) {
+      const batch = this.#queue.splice(0);
+      const intervalMs = batch.reduce((sum, { job }) => sum + job.delayMs, MESSAGE_DELAY_MS) / 2;
+      // Behind a late job, the end of the preparation would show that job's duration.
+      let hasBegun = this.#unfinishedJobCount > 0;
+      const preparations = batch.map(({ job }) => job.prepare());
+      void Promise.allSettled(preparations).then(() => (hasBegun = true));
+      const outcomes = batch.map(({ job }, index) => this.#trackOutput(preparations[index], job.run()));
+      await waitForDeadline(intervalMs, () => hasBegun);
+      for (const [index, outcome] of outcomes.entries()) batch[index]?.resolve({ ...outcome });
+    }
+    this.#isRunning = false;
+  }
+
+  #trackOutput<T>(preparation: Promise<void> | undefined, run: Promise<T>): JobOutcome<T> {
+    const outcome = { isLate: true, output: Promise.all([preparation, run]).then(([, output]) => output) };
+    this.#unfinishedJobCount++;
+    void Promise.allSettled([run, outcome.output]).then(() => {
+      outcome.isLate = false;
+      this.#unfinishedJobCount--;
+    });
+    return outcome;
+  }
+}
+
+/**
+ * Waits for whole intervals until the work has begun, and then for as many again: a decoder that is slow to begin is
+ * likely to be preempted.
+ */
+async function waitForDeadline(intervalMs: number, hasBegun: () => boolean): Promise<void> {
+  const startMs = performance.now();
+  do await sleep(intervalMs);
+  while (!hasBegun());
+  // The decoder's reply shifts this thread's timers, so the end is a whole number of intervals after the start.
+  const intervalCount = Math.max(1, Math.round((performance.now() - startMs) / intervalMs));
+  const deadlineMs = startMs + intervalMs * (intervalCount + Math.min(intervalCount, MAX_EXTENSION_INTERVAL_COUNT));
+  await sleep(deadlineMs - TIMER_ERROR_MS - performance.now());
+  spinUntil(deadlineMs);
+}
