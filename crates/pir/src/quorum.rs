@@ -9,6 +9,12 @@ use crate::{OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quorum([OperatorId; QUORUM_SIZE]);
 
+impl From<Quorum> for OperatorSet {
+    fn from(quorum: Quorum) -> Self {
+        quorum.0.into_iter().collect()
+    }
+}
+
 impl Quorum {
     /// Returns `None` unless `operators` has five members.
     pub fn new(operators: OperatorSet) -> Option<Self> {

@@ -4,6 +4,7 @@
 //! request gets status 200, refusals included; a malformed one gets a 4xx status and a plain-text reason.
 
 use serde::{Deserialize, Serialize};
+use tpir_pir::OperatorId;
 use tpir_table::{Blob, Dictionary, DirectoryDiff, Hash, MatrixId, PackedDirectory, RootChain, SignedManifest};
 
 /// [`HeadRequest`], or an empty body if no root chain is needed. Answered with [`HeadReply`].
@@ -12,6 +13,8 @@ pub const HEAD_PATH: &str = "/v1/head";
 pub const METADATA_PATH: &str = "/v1/metadata";
 /// [`QueryRequest`], answered with [`QueryReply`].
 pub const QUERY_PATH: &str = "/v1/query";
+/// [`Report`], answered with `()`.
+pub const REPORT_PATH: &str = "/v1/report";
 
 /// Upper bound on the bytes of a request or reply other than its share, answer or metadata.
 pub const MAX_ENVELOPE_BYTES: usize = SignedManifest::MAX_BYTES + 256;
@@ -140,6 +143,13 @@ pub enum QueryOutcome<'a> {
     /// The Merkle path, then the row; see [`QueryKind`].
     Answer(#[serde(with = "serde_bytes")] &'a [u8]),
     Refused(Refusal),
+}
+
+/// Sent after a full query has verified where a quorum query did not.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Report {
+    /// The members of that quorum, at most two, whose answers to the full query were wrong or missing.
+    pub suspects: Vec<OperatorId>,
 }
 
 /// Why a scan server did not answer. The order of the variants is part of the wire format.

@@ -1,19 +1,20 @@
-//! One sharing of a query. This is the only module that handles the secret row index.
+//! One sharing of a query, its round of requests, and what to do about a member that has failed or is late.
+//!
+//! A resend is the identical mask to the same operator, so it reveals nothing and costs one scan instead of five.
 
-use rand::rngs::StdRng;
-use tpir_pir::{
-    OperatorId, OperatorSet, QUORUM_SIZE, Quorum, Share, combine_mask_answers, decode_answers, generate_masks,
-    generate_shares,
-};
+use std::time::Duration;
+
+use tpir_pir::{OperatorId, OperatorSet, QUORUM_SIZE, Quorum};
 use tpir_protocol::encode;
 use tpir_protocol::lookup::{QueryKind, QueryRequest};
-use tpir_table::{VerifiedRow, verify_half, verify_row};
 
 use super::metadata_cache::Snapshot;
+use super::operators::Operators;
 use super::request::RequestKind;
-use super::round::Round;
+use super::round::{Action, Round, RoundState};
+use super::secret_query::{SecretQuery, Sharing};
 
-/// Which query an attempt sends. It is chosen without the key.
+/// Which query an attempt sends.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Plan {
     Quorum(Quorum),
@@ -24,80 +25,102 @@ pub(super) struct Attempt {
     pub(super) snapshot: Snapshot,
     pub(super) plan: Plan,
     pub(super) round: Round,
-    priority: u8,
-    row_index: u32,
-    /// Each operator only ever receives its own, however often it is sent.
-    shares: Vec<(OperatorId, Share)>,
+    sharing: Sharing,
     rejected_quorums: Vec<Quorum>,
 }
 
+impl Plan {
+    pub(super) fn get_quorum(self) -> Option<Quorum> {
+        if let Self::Quorum(quorum) = self { Some(quorum) } else { None }
+    }
+
+    pub(super) fn list_members(self) -> OperatorSet {
+        self.get_quorum().map_or(OperatorSet::ALL, OperatorSet::from)
+    }
+}
+
 impl Attempt {
-    /// Shares the query for `key` with new randomness. `round` has no members yet.
-    pub(super) fn new(
-        snapshot: Snapshot,
-        key: &[u8],
-        plan: Plan,
-        priority: u8,
-        round: Round,
-        rng: &mut StdRng,
-    ) -> Self {
-        let (row_index, group_count) = (snapshot.metadata.directory.locate(key), snapshot.geometry().group_count);
-        let shares = match plan {
-            Plan::Quorum(quorum) => {
-                quorum.members().into_iter().zip(generate_masks(quorum, group_count, row_index, rng)).collect()
-            }
-            Plan::Full { .. } => OperatorId::all().zip(generate_shares(group_count, row_index, rng)).collect(),
-        };
-        Self { snapshot, plan, round, priority, row_index, shares, rejected_quorums: Vec::new() }
+    /// `round` has no members yet.
+    pub(super) fn new(snapshot: Snapshot, plan: Plan, round: Round, sharing: Sharing) -> Self {
+        Self { snapshot, plan, round, sharing, rejected_quorums: Vec::new() }
     }
 
     pub(super) fn version(&self) -> u64 {
         self.snapshot.manifest.version
     }
 
-    pub(super) fn list_members(&self) -> OperatorSet {
-        self.shares.iter().map(|&(operator, _)| operator).collect()
-    }
-
-    /// Returns the kind and the body of the request to `member`.
-    pub(super) fn encode_request(&self, member: OperatorId, is_resend: bool) -> (RequestKind, Vec<u8>) {
-        let (_, share) = self.shares.iter().find(|(operator, _)| *operator == member).expect("a member has a share");
-        let Snapshot { manifest, matrix, .. } = &self.snapshot;
+    /// Returns the kind and the body of the next request to `member`.
+    pub(super) fn encode_request(&self, member: OperatorId, priority: u8) -> (RequestKind, Vec<u8>) {
+        let (Snapshot { manifest, matrix, .. }, geometry) = (&self.snapshot, self.snapshot.geometry());
+        let is_resend = self.round.list_members().contains(member);
         let (kind, answer_bytes) = match self.plan {
-            Plan::Quorum(_) => (QueryKind::Quorum { is_resend }, self.snapshot.geometry().answer_bytes()),
-            Plan::Full { is_fallback } => {
-                (QueryKind::Full { is_fallback }, self.snapshot.geometry().full_answer_bytes())
-            }
+            Plan::Quorum(_) => (QueryKind::Quorum { is_resend }, geometry.answer_bytes()),
+            Plan::Full { is_fallback } => (QueryKind::Full { is_fallback }, geometry.full_answer_bytes()),
         };
-        let (priority, version, manifest_hash) = (self.priority, manifest.version, manifest.hash());
-        let request = QueryRequest { priority, version, manifest_hash, matrix: *matrix, kind, share: share.as_bytes() };
-        (RequestKind::Query { manifest: manifest.clone(), answer_bytes, is_resend }, encode(&request))
+        let (version, manifest_hash, share) = (manifest.version, manifest.hash(), self.sharing.get_share(member));
+        let request = QueryRequest { priority, version, manifest_hash, matrix: *matrix, kind, share };
+        (RequestKind::Query { manifest: manifest.clone(), answer_bytes }, encode(&request))
     }
 
-    /// Decodes each untried quorum of the answers so far, and returns the first that verifies, with its row.
-    /// Begins with `likely_quorum`.
-    pub(super) fn find_verified_row(&mut self, likely_quorum: Option<Quorum>) -> Option<(Quorum, VerifiedRow)> {
-        if self.round.count_successes() < QUORUM_SIZE {
+    /// Returns the first untried quorum of the answers so far that verifies, beginning with `likely_quorum`.
+    pub(super) fn find_verified_quorum(
+        &mut self,
+        query: &mut SecretQuery,
+        likely_quorum: Option<Quorum>,
+    ) -> Option<Quorum> {
+        if self.round.list_successes().len() < QUORUM_SIZE {
             return None;
         }
-        let Snapshot { manifest, matrix, .. } = &self.snapshot;
-        for quorum in likely_quorum.into_iter().chain(Quorum::all()) {
-            let answers = quorum.members().map(|operator| self.round.get_answer(operator));
-            if answers.iter().any(Option::is_none) || self.rejected_quorums.contains(&quorum) {
-                continue;
-            }
-            let answers = answers.map(Option::unwrap_or_default);
-            let row = match self.plan {
-                Plan::Quorum(_) => verify_row(manifest, *matrix, self.row_index, combine_mask_answers(answers)),
-                Plan::Full { .. } => {
-                    verify_half(manifest, *matrix, self.row_index, &decode_answers(quorum, answers, self.row_index))
-                }
-            };
-            if let Some(row) = row {
-                return Some((quorum, row));
-            }
-            self.rejected_quorums.push(quorum);
+        likely_quorum.into_iter().chain(Quorum::all()).find(|&quorum| self.verify_quorum(query, quorum))
+    }
+
+    /// Returns whether the answer of `operator` verifies in place of a member of `verified_quorum`.
+    pub(super) fn has_correct_answer(
+        &mut self,
+        query: &mut SecretQuery,
+        verified_quorum: Quorum,
+        operator: OperatorId,
+    ) -> bool {
+        let members = verified_quorum.members().into_iter().skip(1).chain([operator]).collect();
+        Quorum::new(members).is_some_and(|quorum| self.verify_quorum(query, quorum))
+    }
+
+    fn verify_quorum(&mut self, query: &mut SecretQuery, quorum: Quorum) -> bool {
+        let answers = quorum.members().map(|operator| self.round.get_answer(operator));
+        if answers.iter().any(Option::is_none) || self.rejected_quorums.contains(&quorum) {
+            return false;
         }
-        None
+        let answers = answers.map(Option::unwrap_or_default);
+        let is_verified = query.verify_answers(&self.sharing, &self.snapshot, quorum, answers);
+        self.rejected_quorums.extend((!is_verified).then_some(quorum));
+        is_verified
+    }
+
+    /// Decides the next step of a quorum query. Another quorum would be chosen from the `usable` operators. After
+    /// [`Action::End`] this attempt still completes the lookup if its answers arrive first.
+    pub(super) fn choose_action(&self, operators: &Operators, usable: OperatorSet, now: Duration) -> Action {
+        let round = &self.round;
+        let (failed, pending) = (round.list_failed(), round.list_pending());
+        // A connection that the server has just closed fails once.
+        if !failed.is_empty() && round.list_refusers().is_empty() && (failed & round.list_resent()).is_empty() {
+            return Action::Send(failed);
+        }
+        let stalls_at = match round.evaluate_progress(operators, None, now) {
+            RoundState::OnTime { until } => return Action::WaitUntil(until),
+            RoundState::Failed => return Action::End,
+            RoundState::Late { stalls_at } => stalls_at,
+        };
+        let may_answer_resend = |operator| match round.get_member(operator) {
+            Some(member) if member.resend_count > 0 => operators.is_active_since(operator, member.sent_at),
+            _ => !operators.seems_paused(operator, now),
+        };
+        let has_alternative = (usable - pending).len() >= QUORUM_SIZE;
+        if round.can_resend() && (!has_alternative || pending.iter().all(may_answer_resend)) {
+            Action::Send(pending)
+        } else if has_alternative {
+            Action::End
+        } else {
+            Action::WaitUntil(stalls_at)
+        }
     }
 }

@@ -6,115 +6,70 @@
 use std::time::Duration;
 
 use rand::rngs::StdRng;
-use tpir_pir::OperatorSet;
+use tpir_pir::{MAX_FAULT_COUNT, OperatorSet, QUORUM_SIZE};
 
 use super::request::{MIN_IDLE_TIMEOUT, Request};
-use super::resend::MAX_RESEND_COUNT;
-use super::round::Round;
+use super::round::{Action, Purpose, Round, RoundState};
 use super::session::SessionState;
 
-/// If most of the chosen endpoints are silent, there is no latency to adapt to. Others are tried after this long.
-const MIN_HEAD_TIMEOUT: Duration = Duration::from_millis(2500);
-/// After the fifth of seven heads, the last two get as long again, within these bounds. Their ranges let the client
-/// choose a version that all seven serve.
-const MIN_HEAD_GRACE: Duration = Duration::from_millis(2);
-const MAX_HEAD_GRACE: Duration = Duration::from_millis(25);
-/// A head is late after 1.5 times the latency of the third head, and at least this much after it.
-const MIN_LATE_MARGIN: Duration = Duration::from_millis(10);
-/// The other two operators are asked when a head is late, or after this long if there is no third head.
-const MAX_EXTENSION_DELAY: Duration = Duration::from_secs(1);
+/// The latency to expect while fewer than three heads have arrived. Other endpoints are tried after three times this.
+const DEFAULT_HEAD_LATENCY: Duration = Duration::from_millis(800);
 
-pub(super) struct HeadRound {
-    pub(super) round: Round,
-    /// When the round was extended to the other two operators.
-    extended_at: Option<Duration>,
-}
-
-impl HeadRound {
-    /// Starts a round for a lookup of age `lookup_age`, and adds its requests to `outbox`.
-    pub(super) fn start(
-        session: &mut SessionState,
+impl SessionState {
+    /// Starts a round for a lookup of age `lookup_age`, and returns it with its requests.
+    pub(super) fn start_head_round(
+        &mut self,
         asks_all: bool,
         lookup_age: Duration,
-        outbox: &mut impl Extend<Request>,
         rng: &mut StdRng,
         now: Duration,
-    ) -> Self {
-        let mut round = Round::new(session.allocate_round_id(), now);
+    ) -> (Round, Vec<Request>) {
+        let mut round = Round::new(self.allocate_round_id(), Purpose::Heads, now);
         // Later rounds wait as long as the lookup has run, so that a slow link does not restart them forever.
-        round.idle_timeout = lookup_age.clamp(MIN_HEAD_TIMEOUT, MIN_IDLE_TIMEOUT);
-        let usable = session.operators.list_usable(&session.statuses, now);
-        let quorum = session.operators.choose_quorum(usable, &session.statuses, rng, now);
-        let quorum = quorum.filter(|_| !asks_all && !session.is_busy());
-        let operators = quorum.map_or(OperatorSet::ALL, |quorum| quorum.members().into_iter().collect());
-        let mut heads = Self { round, extended_at: None };
-        heads.add_operators(operators, session, outbox, rng, now);
-        heads
+        round.idle_timeout = lookup_age.clamp(3 * DEFAULT_HEAD_LATENCY, MIN_IDLE_TIMEOUT);
+        let quorum = self.operators.choose_quorum(self.operators.list_usable(now), |_| (), rng, now);
+        let members = quorum.filter(|_| !asks_all && !self.is_busy()).map_or(OperatorSet::ALL, OperatorSet::from);
+        let requests = self.extend_head_round(&mut round, members, rng, now);
+        (round, requests)
     }
 
-    /// Returns the time until which to wait, or `None` if the round has ended.
-    pub(super) fn poll(
+    pub(super) fn extend_head_round(
         &mut self,
-        session: &mut SessionState,
-        outbox: &mut impl Extend<Request>,
-        rng: &mut StdRng,
-        now: Duration,
-    ) -> Option<Duration> {
-        let (started_at, others) = (self.round.started_at(), OperatorSet::ALL - self.round.list_members());
-        if !others.is_empty() {
-            if self.round.get_quorum_latency().is_none() {
-                let delay = self.round.get_typical_latency().map_or(MAX_EXTENSION_DELAY, compute_late_delay);
-                if self.round.can_progress() && now < started_at + delay {
-                    return Some(started_at + delay);
-                }
-            } else if !self.round.list_members().iter().any(|member| session.statuses.is_feed_stalled(member, now)) {
-                return None;
-            }
-            self.extended_at = Some(now);
-            self.add_operators(others, session, outbox, rng, now);
-        }
-        let mut resend_time = self.get_resend_time();
-        if resend_time.is_some_and(|time| now >= time) {
-            self.add_operators(self.round.list_pending(), session, outbox, rng, now);
-            resend_time = self.get_resend_time();
-        }
-        let deadline = match self.round.get_quorum_latency() {
-            Some(latency) => match self.extended_at {
-                None => started_at + latency + latency.clamp(MIN_HEAD_GRACE, MAX_HEAD_GRACE),
-                // Five have replied, but one of them would hold the lookup at an old version.
-                Some(extended_at) if extended_at >= started_at + latency => {
-                    extended_at + 2 * latency.max(MIN_LATE_MARGIN)
-                }
-                Some(_) => now,
-            },
-            None => self.round.compute_stall_deadline(&session.statuses),
-        };
-        (self.round.can_progress() && now < deadline).then_some(resend_time.map_or(deadline, |time| time.min(deadline)))
-    }
-
-    /// Returns when to repeat the outstanding requests, if the round still needs some of them.
-    fn get_resend_time(&self) -> Option<Duration> {
-        let latency = self.round.get_typical_latency().filter(|_| self.round.get_quorum_latency().is_none())?;
-        let members = || self.round.list_pending().iter().filter_map(|operator| self.round.get_member(operator));
-        let sent_at = members().map(|member| member.sent_at).max()?.max(self.extended_at.unwrap_or_default());
-        let can_resend = self.round.can_progress() && members().all(|member| member.resend_count < MAX_RESEND_COUNT);
-        can_resend.then(|| sent_at + compute_late_delay(latency))
-    }
-
-    fn add_operators(
-        &mut self,
+        round: &mut Round,
         operators: OperatorSet,
-        session: &mut SessionState,
-        outbox: &mut impl Extend<Request>,
         rng: &mut StdRng,
         now: Duration,
-    ) {
-        let requests = session.create_head_requests(operators, self.round.id(), rng, now);
-        requests.iter().for_each(|request| self.round.add_request(request));
-        outbox.extend(requests);
+    ) -> Vec<Request> {
+        let requests = self.create_head_requests(operators, round.id(), rng, now);
+        requests.iter().for_each(|request| round.add_request(request));
+        requests
     }
-}
 
-fn compute_late_delay(typical_latency: Duration) -> Duration {
-    typical_latency + MIN_LATE_MARGIN.max(typical_latency / 2)
+    /// `undesirable` are the operators that the lookup would rather not query.
+    pub(super) fn choose_head_action(&self, round: &Round, undesirable: OperatorSet, now: Duration) -> Action {
+        let (successes, spares) = (round.list_successes(), OperatorSet::ALL - round.list_members());
+        let state = round.evaluate_progress(&self.operators, Some(DEFAULT_HEAD_LATENCY), now);
+        if successes.len() >= QUORUM_SIZE {
+            // A stalled feed would hold the lookup at an old version.
+            let undesirable = undesirable | successes.filter(|id| self.statuses.is_feed_stalled(id, now));
+            // The other heads let the client choose a version that all seven serve.
+            return match state {
+                _ if !spares.is_empty() && !(undesirable & successes).is_empty() => Action::Send(spares),
+                RoundState::OnTime { until } if round.list_resent().is_empty() => Action::WaitUntil(until),
+                _ => Action::End,
+            };
+        }
+        // Without a third head, the link or the client is as likely to be slow as the operators.
+        let can_resend = round.can_resend() && round.get_typical_latency().is_some();
+        let repeated = if can_resend { round.list_pending() } else { OperatorSet::default() };
+        match state {
+            RoundState::OnTime { until } => Action::WaitUntil(until),
+            RoundState::Late { stalls_at } if (spares | repeated).is_empty() => Action::WaitUntil(stalls_at),
+            // A resend needs no new connection, so it comes first.
+            RoundState::Late { .. } if !repeated.is_empty() && round.list_resent().is_empty() => Action::Send(repeated),
+            RoundState::Late { .. } => Action::Send(spares | repeated),
+            RoundState::Failed if spares.is_empty() || round.list_failed().len() > MAX_FAULT_COUNT => Action::End,
+            RoundState::Failed => Action::Send(spares),
+        }
+    }
 }

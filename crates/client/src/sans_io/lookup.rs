@@ -10,15 +10,15 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tpir_table::{INDEX_KEY_PREFIX, MatrixId, VerifiedManifest, validate_key};
+use tpir_table::{MatrixId, VerifiedManifest};
 
 use super::attempt::Attempt;
-use super::fetched_row::{Content, FetchedRow};
+use super::fetched_row::FetchedRow;
 use super::floor::{Floor, Registration};
-use super::heads::HeadRound;
-use super::metadata_fetch::MetadataFetch;
 use super::request::{Event, Request};
-use super::retry::RetryPolicy;
+use super::retry::{RetryPolicy, draw_backoff};
+use super::round::Round;
+use super::secret_query::{SecretQuery, Target};
 use super::session::Session;
 use super::version_choice::Candidates;
 use super::version_pin::VersionPin;
@@ -61,12 +61,13 @@ pub enum Step {
     Done(Result<FetchedRow, Refusal>),
 }
 
-/// One lookup in progress. It has no `Debug`, because it holds the key.
+/// One lookup in progress. Only its `SecretQuery` knows the key.
 pub struct Lookup {
     session: Session,
     floor: Floor,
-    key: Vec<u8>,
+    query: SecretQuery,
     matrix: MatrixId,
+    is_public_page: bool,
     min_version: u64,
     pin: Option<VersionPin>,
     /// Whether the driver must read the stored floor before the lookup starts.
@@ -74,11 +75,10 @@ pub struct Lookup {
     started_at: Duration,
     deadline: Duration,
     rng: StdRng,
-    priority: u8,
     phase: Phase,
     outbox: VecDeque<Request>,
     candidates: Candidates,
-    metadata_fetch: MetadataFetch,
+    metadata_round: Option<Round>,
     retry_policy: RetryPolicy,
     /// Attempts that can still succeed. A retry does not abandon the earlier ones.
     attempts: Vec<Attempt>,
@@ -88,15 +88,13 @@ pub struct Lookup {
     lacks_common_version: bool,
     /// Only the first head round of a lookup may leave operators out.
     needs_all_heads: bool,
-    /// The manifest of the row that awaits its return.
-    accepted_manifest: Option<VerifiedManifest>,
     /// The session's revision at which this lookup last checked its manifests.
     trust_revision: u32,
 }
 
 enum Phase {
     ChoosingVersion,
-    AwaitingHeads(Box<HeadRound>),
+    AwaitingHeads(Box<Round>),
     AwaitingMetadata(VerifiedManifest),
     AwaitingAnswers {
         round_id: u64,
@@ -107,10 +105,10 @@ enum Phase {
     },
     /// A verified result waits for concurrent lookups that raising the floor would force to repeat.
     Holding {
-        row: FetchedRow,
+        manifest: VerifiedManifest,
         until: Duration,
     },
-    Persisting(FetchedRow),
+    Persisting(VerifiedManifest),
     Refused(RefusalReason),
 }
 
@@ -118,7 +116,7 @@ enum Phase {
 type Transition = (Phase, Option<Step>);
 
 impl Lookup {
-    /// A `key` that starts with [`INDEX_KEY_PREFIX`] is read from the index matrix, which operators can tell.
+    /// A `key` that starts with [`tpir_table::INDEX_KEY_PREFIX`] is read from the index matrix, which operators can tell.
     ///
     /// `seed` must come from the operating system's generator. One in the process's memory repeats its output after
     /// a `fork`, and an operator that sees two lookups with the same seed learns both rows.
@@ -131,28 +129,32 @@ impl Lookup {
         now: Duration,
     ) -> Self {
         let mut rng = StdRng::from_seed(seed);
+        let (query, target) = SecretQuery::new(key);
         Self {
             session,
             floor,
-            key: key.to_vec(),
-            matrix: if key.first() == Some(&INDEX_KEY_PREFIX) { MatrixId::Index } else { MatrixId::Records },
+            query,
+            matrix: if let Target::Row(matrix) = target { matrix } else { MatrixId::Index },
+            is_public_page: target == Target::PublicPage,
             min_version: options.min_version,
             pin: None,
             needs_stored_floor: false,
             started_at: now,
             deadline: now.saturating_add(options.timeout),
-            priority: rng.random(),
-            phase: validate_key(key).map_or(Phase::Refused(RefusalReason::InvalidKey), |()| Phase::ChoosingVersion),
+            phase: if target == Target::InvalidKey {
+                Phase::Refused(RefusalReason::InvalidKey)
+            } else {
+                Phase::ChoosingVersion
+            },
             outbox: VecDeque::new(),
             candidates: Candidates::default(),
-            metadata_fetch: MetadataFetch::default(),
+            metadata_round: None,
             retry_policy: RetryPolicy::new(&mut rng),
             attempts: Vec::new(),
             attempt_count: 0,
             registration: None,
             lacks_common_version: false,
             needs_all_heads: false,
-            accepted_manifest: None,
             trust_revision: 0,
             rng,
         }
@@ -160,9 +162,9 @@ impl Lookup {
 
     /// Makes this lookup read the version of `pin`. Call it before the first poll.
     #[must_use]
-    pub fn with_pin(self, pin: VersionPin) -> Self {
-        let (candidates, priority) = pin.add_lookup(self.priority, self.started_at);
-        Self { candidates, priority, needs_stored_floor: !pin.has_floor(), pin: Some(pin), ..self }
+    pub fn with_pin(mut self, pin: VersionPin) -> Self {
+        (self.candidates, self.retry_policy.priority) = pin.add_lookup(self.retry_policy.priority, self.started_at);
+        Self { needs_stored_floor: !pin.has_floor(), pin: Some(pin), ..self }
     }
 
     /// The time at which the lookup is refused if no row has verified.
@@ -182,11 +184,12 @@ impl Lookup {
 
     /// Records the reply to one of this lookup's requests. Poll afterwards.
     pub fn handle_event(&mut self, event: Event) {
-        let head_round = if let Phase::AwaitingHeads(heads) = &mut self.phase { Some(&mut heads.round) } else { None };
-        let mut rounds = self.attempts.iter_mut().map(|attempt| &mut attempt.round).chain(head_round);
-        match rounds.find(|round| round.id() == event.round_id) {
-            Some(round) => round.handle_event(event),
-            None => self.metadata_fetch.handle_event(&event),
+        let head_round = if let Phase::AwaitingHeads(round) = &mut self.phase { Some(&mut **round) } else { None };
+        let rounds = self.attempts.iter_mut().map(|attempt| &mut attempt.round);
+        if let Some(round) =
+            rounds.chain(head_round).chain(&mut self.metadata_round).find(|round| round.id() == event.round_id)
+        {
+            round.handle_event(event);
         }
     }
 
@@ -228,32 +231,30 @@ impl Lookup {
         }
         Ok(match phase {
             Phase::BackingOff { until, .. } if now < until => (phase, Some(Step::WaitUntil(until))),
-            Phase::BackingOff { needs_heads, .. }
-                if needs_heads || self.retry_policy.take_probe(&self.session.lock(), now) =>
-            {
+            Phase::BackingOff { needs_heads: true, .. } => {
                 self.needs_all_heads = true;
                 (self.start_head_round(now), None)
             }
             Phase::ChoosingVersion | Phase::BackingOff { .. } => {
                 (self.choose_version(now)?.unwrap_or_else(|| self.start_head_round(now)), None)
             }
-            Phase::AwaitingHeads(heads) => self.await_heads(heads, now)?,
+            Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
             Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
             Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
             // One operator may have sent the page. A floor that five have not reached would stop every lookup.
-            Phase::Holding { row: row @ FetchedRow { content: Content::PublicPage(_), .. }, .. } => {
-                self.finish(Ok(row))
-            }
-            Phase::Holding { ref row, until } if now < until && self.floor.would_overtake_lookup(row.version) => {
+            Phase::Holding { manifest, .. } if self.is_public_page => self.finish_with_row(&manifest),
+            Phase::Holding { ref manifest, until }
+                if now < until && self.floor.would_overtake_lookup(manifest.version) =>
+            {
                 (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
             }
-            Phase::Holding { row, .. } => {
-                let step = Step::PersistFloor(row.version);
-                (Phase::Persisting(row), Some(step))
+            Phase::Holding { manifest, .. } => {
+                let step = Step::PersistFloor(manifest.version);
+                (Phase::Persisting(manifest), Some(step))
             }
-            Phase::Persisting(row) => {
-                let is_overtaken = self.floor.raise(row.version) > row.version && self.pin.is_none();
-                if is_overtaken { self.restart_above_floor() } else { self.finish(Ok(row)) }
+            Phase::Persisting(manifest) => {
+                let is_overtaken = self.floor.raise(manifest.version) > manifest.version && self.pin.is_none();
+                if is_overtaken { self.restart_above_floor() } else { self.finish_with_row(&manifest) }
             }
             Phase::Refused(reason) => {
                 let reason = self.session.lock().explain_refusal(reason);
@@ -297,27 +298,17 @@ impl Lookup {
     }
 
     /// Returns the holding phase, unless a concurrent lookup has pinned another version than that of `manifest`.
-    fn accept_content(
-        &mut self,
-        manifest: &VerifiedManifest,
-        content: Content,
-        latency: Duration,
-        now: Duration,
-    ) -> Phase {
+    fn accept_content(&mut self, manifest: VerifiedManifest, latency: Duration, now: Duration) -> Phase {
         self.attempts.clear();
-        if self.pin.as_ref().is_some_and(|pin| !pin.try_pin(manifest, latency, &self.candidates)) {
+        if self.pin.as_ref().is_some_and(|pin| !pin.try_pin(&manifest, latency, &self.candidates)) {
             return Phase::ChoosingVersion;
         }
         self.register_version(manifest.version);
-        self.accepted_manifest = Some(manifest.clone());
-        let row = FetchedRow {
-            version: manifest.version,
-            attempt_count: self.attempt_count,
-            max_value_bytes: manifest.max_value_bytes,
-            key: self.key.clone(),
-            content,
-        };
-        Phase::Holding { row, until: self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR)) }
+        Phase::Holding { manifest, until: self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR)) }
+    }
+
+    fn start_backoff(&mut self, needs_heads: bool, now: Duration) -> Phase {
+        Phase::BackingOff { until: now + draw_backoff(self.get_age(now), &mut self.rng), needs_heads }
     }
 
     /// Repeats a lookup that the floor has overtaken, or whose version is no longer trusted.
@@ -325,6 +316,11 @@ impl Lookup {
         self.registration = None;
         self.candidates = Candidates::default();
         (Phase::ChoosingVersion, None)
+    }
+
+    fn finish_with_row(&mut self, manifest: &VerifiedManifest) -> Transition {
+        let row = self.query.take_row(manifest, self.attempt_count);
+        self.finish(Ok(row))
     }
 
     fn finish(&mut self, result: Result<FetchedRow, Refusal>) -> Transition {

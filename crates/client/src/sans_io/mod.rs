@@ -3,8 +3,8 @@
 //! A driver owns the network, the clock and the storage. It calls [`Planner::poll`] and performs each [`PlannerStep`].
 //! Every `now` is the time since one fixed origin on a monotonic clock, the same for all users of a [`Session`].
 //!
-//! The key is read only to locate its row, and the row index only to generate shares and to verify. Every
-//! decision about the network is made from reply kinds, statuses, time, and whether some quorum verified.
+//! Only `secret_query` can read the key, the row index and the row. Every decision about the network is made from reply
+//! kinds, statuses, advice, time, and whether some quorum verified.
 //! A lookup ends with a [`FetchedRow`], in which the driver finds the key off its I/O thread.
 
 mod attempt;
@@ -20,15 +20,14 @@ mod metadata_cache;
 mod metadata_fetch;
 mod operator_list;
 mod operators;
-mod pending_download;
 mod planner;
 mod preparation;
 mod replies;
 mod request;
-mod resend;
 mod retry;
 mod root_record;
 mod round;
+mod secret_query;
 mod session;
 mod statuses;
 mod title_search;

@@ -1,123 +1,265 @@
-//! The choice of five operators. Wrong answers never affect it.
+//! The one table of the operators' health, and the choice of five of them.
 
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tpir_pir::{OperatorId, OperatorSet, QUORUM_SIZE, Quorum};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, Quorum};
+use tpir_protocol::advice::Advice;
 
-use super::endpoints::{EndpointPool, STALL_MARGIN};
-use super::statuses::Statuses;
+use super::endpoints::{EndpointPool, Health, STALL_MARGIN};
+use super::request::{Reply, RequestContext, RequestKind};
+use super::statuses::MAX_STATUS_AGE;
 
-/// An operator that spoils an attempt is avoided for this long. The time doubles until it answers a query again.
+/// Requests that are sent within this time of each other count as concurrent.
+const CONCURRENCY_MARGIN: Duration = Duration::from_millis(20);
+/// An operator that fails an attempt is avoided for this long. The time doubles until it answers a query again.
 const MIN_AVOIDANCE_DURATION: Duration = Duration::from_millis(250);
 const MAX_AVOIDANCE_DURATION: Duration = Duration::from_secs(16);
-/// An operator that sends nothing at all seems paused once others have answered requests sent this much later.
-const PAUSE_MARGIN: Duration = Duration::from_millis(20);
+/// Bounds the time that a liar gains by advising a long delay.
+const MAX_EXCESS_DELAY: Duration = Duration::from_millis(400);
 
 pub(super) struct Operators {
     /// Indexed by [`OperatorId::index`].
     operators: Vec<Operator>,
-    /// Those that have been sent a request.
-    pub(super) contacted: OperatorSet,
     /// Those that the newest root document has removed or may have removed. They count as down.
     pub(super) excluded: OperatorSet,
 }
 
 struct Operator {
     endpoints: EndpointPool,
+    activity: Activity,
+}
+
+#[derive(Default)]
+struct Activity {
+    is_contacted: bool,
+    /// When the latest of the answered requests was sent.
+    answered_request_at: Option<Duration>,
+    replied_at: Option<Duration>,
+    /// When bytes of an unfinished reply last arrived.
+    transfer_at: Option<Duration>,
+    head_latency: Option<Duration>,
+    /// The failures since the last reply, of which concurrent ones count once, and the time of the latest.
+    failures: (u32, Duration),
+    advice: Option<(Advice, Duration)>,
     avoided_until: Duration,
     avoidance_duration: Duration,
 }
 
-impl Operator {
-    fn new(endpoints: EndpointPool) -> Self {
-        Self { endpoints, avoided_until: Duration::ZERO, avoidance_duration: MIN_AVOIDANCE_DURATION }
-    }
-}
-
 impl Operators {
     pub(super) fn new(pools: Vec<EndpointPool>) -> Self {
-        Self {
-            operators: pools.into_iter().map(Operator::new).collect(),
-            contacted: OperatorSet::default(),
-            excluded: OperatorSet::default(),
-        }
+        let operators = pools.into_iter().map(|endpoints| Operator { endpoints, activity: Activity::default() });
+        Self { operators: operators.collect(), excluded: OperatorSet::default() }
     }
 
-    /// Gives `operator` new endpoints, and forgets the failures of the old ones.
+    /// Gives `operator` new endpoints, and forgets all that the old ones did.
     pub(super) fn reset_operator(&mut self, operator: OperatorId, endpoints: EndpointPool) {
-        self.operators[operator.index()] = Operator::new(endpoints);
+        self.operators[operator.index()] = Operator { endpoints, activity: Activity::default() };
     }
 
     pub(super) fn get_endpoints(&mut self, operator: OperatorId) -> &mut EndpointPool {
         &mut self.operators[operator.index()].endpoints
     }
 
+    fn get_activity(&self, operator: OperatorId) -> &Activity {
+        &self.operators[operator.index()].activity
+    }
+
+    fn get_activity_mut(&mut self, operator: OperatorId) -> &mut Activity {
+        &mut self.operators[operator.index()].activity
+    }
+
+    pub(super) fn record_request(&mut self, operator: OperatorId) {
+        self.get_activity_mut(operator).is_contacted = true;
+    }
+
+    pub(super) fn record_transfer(&mut self, operator: OperatorId, now: Duration) {
+        self.get_activity_mut(operator).transfer_at = Some(now);
+    }
+
+    pub(super) fn record_advice(&mut self, operator: OperatorId, advice: Advice, now: Duration) {
+        self.get_activity_mut(operator).advice = Some((advice, now));
+    }
+
+    /// `health` is `None` if the reply says nothing about its endpoint.
+    pub(super) fn record_reply(
+        &mut self,
+        context: &RequestContext,
+        reply: &Reply,
+        health: Option<Health>,
+        now: Duration,
+    ) {
+        let Operator { endpoints, activity } = &mut self.operators[context.operator.index()];
+        endpoints.record_reply(&context.endpoint, health, context.sent_at, now);
+        if let Reply::Failed = reply {
+            let (failure_count, failed_at) = activity.failures;
+            let is_new = failure_count == 0 || context.sent_at >= failed_at + CONCURRENCY_MARGIN;
+            if health.is_some() && is_new && activity.answered_request_at <= Some(context.sent_at) {
+                activity.failures = (failure_count.saturating_add(1), now);
+            }
+            return;
+        }
+        (activity.failures, activity.replied_at) = (Default::default(), Some(now));
+        activity.answered_request_at = activity.answered_request_at.max(health.map(|_| context.sent_at));
+        match (&context.kind, reply) {
+            (RequestKind::Head, _) => activity.head_latency = Some(now.saturating_sub(context.sent_at)),
+            (RequestKind::Query { .. }, Reply::Success(_)) if context.sent_at >= activity.avoided_until => {
+                activity.avoidance_duration = Duration::ZERO;
+            }
+            _ => {}
+        }
+    }
+
+    /// Records that `operator` refused, failed or was late in a round that started at `started_at`.
+    pub(super) fn record_fault(&mut self, operator: OperatorId, started_at: Duration, now: Duration) {
+        let activity = self.get_activity_mut(operator);
+        if started_at >= activity.avoided_until {
+            let duration = (2 * activity.avoidance_duration).clamp(MIN_AVOIDANCE_DURATION, MAX_AVOIDANCE_DURATION);
+            (activity.avoided_until, activity.avoidance_duration) = (now + duration, duration);
+        }
+    }
+
+    pub(super) fn list_contacted(&self) -> OperatorSet {
+        OperatorSet::ALL.filter(|operator| self.get_activity(operator).is_contacted)
+    }
+
+    /// Returns the operators that have ever sent a status.
+    pub(super) fn list_known(&self) -> OperatorSet {
+        OperatorSet::ALL.filter(|operator| self.get_activity(operator).answered_request_at.is_some())
+    }
+
     /// Returns the operators whose every endpoint has failed.
-    pub(super) fn list_down(&self) -> OperatorSet {
+    pub(super) fn list_unreachable(&self) -> OperatorSet {
         OperatorSet::ALL.filter(|operator| !self.operators[operator.index()].endpoints.has_live_endpoint())
             | self.excluded
     }
 
-    /// Records that `operator` refused, failed or was late in a quorum query sent at `sent_at`.
-    pub(super) fn record_spoiled_attempt(&mut self, operator: OperatorId, sent_at: Duration, now: Duration) {
-        let operator = &mut self.operators[operator.index()];
-        if sent_at >= operator.avoided_until {
-            operator.avoided_until = now + operator.avoidance_duration;
-            operator.avoidance_duration = MAX_AVOIDANCE_DURATION.min(2 * operator.avoidance_duration);
-        }
+    /// Returns the unreachable operators that have recently failed again, so did not merely close a connection.
+    pub(super) fn list_down(&self, now: Duration) -> OperatorSet {
+        let has_failed_again = |(failure_count, failed_at)| failure_count > 1 && now < failed_at + MAX_STATUS_AGE;
+        self.list_unreachable().filter(|operator| has_failed_again(self.get_activity(operator).failures))
+            | self.excluded
     }
 
-    pub(super) fn record_answer(&mut self, operator: OperatorId, sent_at: Duration) {
-        let operator = &mut self.operators[operator.index()];
-        if sent_at >= operator.avoided_until {
-            operator.avoidance_duration = MIN_AVOIDANCE_DURATION;
-        }
+    /// Returns the time from which a failed request would show that an unreachable operator is down.
+    pub(super) fn get_confirmation_time(&self, now: Duration) -> Duration {
+        let unconfirmed = self.list_unreachable() - self.list_down(now);
+        unconfirmed.iter().map(|id| self.get_activity(id).failures.1 + CONCURRENCY_MARGIN).fold(now, Duration::max)
     }
 
-    /// A busy server, unlike a paused one, keeps answering earlier requests.
-    pub(super) fn seems_paused(&self, operator: OperatorId, statuses: &Statuses, now: Duration) -> bool {
-        let waiting_limit = statuses.get_progress_time().saturating_sub(PAUSE_MARGIN);
-        !self.operators[operator.index()].endpoints.is_available(now, waiting_limit)
-    }
-
-    /// Returns the operators that are not known to be down or silent.
-    pub(super) fn list_usable(&self, statuses: &Statuses, now: Duration) -> OperatorSet {
-        let progress_time = statuses.get_progress_time();
+    /// Returns the operators that are not known to be unreachable or silent.
+    pub(super) fn list_usable(&self, now: Duration) -> OperatorSet {
+        let (progress_time, known) = (self.get_progress_time(), self.list_known());
         (OperatorSet::ALL - self.excluded).filter(|operator| {
-            let margin = if statuses.has_replied(operator) { STALL_MARGIN } else { Duration::ZERO };
+            let margin = if known.contains(operator) { STALL_MARGIN } else { Duration::ZERO };
             self.operators[operator.index()].endpoints.is_available(now, progress_time.saturating_sub(margin))
         })
     }
 
-    /// Returns five random `candidates`, or `None` if there are fewer. It prefers operators that it has used before,
-    /// whose connections are open. It never prefers the fastest, which would put a fast liar in every quorum.
-    pub(super) fn choose_quorum(
+    /// Returns the operators that have advised a `min_priority` above `priority` within `max_age`.
+    pub(super) fn list_shedding(&self, priority: u8, max_age: Duration, now: Duration) -> OperatorSet {
+        OperatorSet::ALL.filter(|operator| priority < self.get_advice(operator, max_age, now).min_priority)
+    }
+
+    /// Returns the operators that three others, so one honest one, suspect of wrong answers.
+    pub(super) fn list_suspects(&self, now: Duration) -> OperatorSet {
+        let accuses = |accuser, suspect| self.get_advice(accuser, MAX_STATUS_AGE, now).suspects.contains(suspect);
+        OperatorSet::ALL.filter(|suspect| OperatorSet::ALL.filter(|id| accuses(id, suspect)).len() > MAX_FAULT_COUNT)
+    }
+
+    fn get_advice(&self, operator: OperatorId, max_age: Duration, now: Duration) -> Advice {
+        let advice = self.get_activity(operator).advice.filter(|&(_, received_at)| now < received_at + max_age);
+        advice.unwrap_or_default().0
+    }
+
+    /// A busy server, unlike a paused one, keeps answering earlier requests.
+    pub(super) fn seems_paused(&self, operator: OperatorId, now: Duration) -> bool {
+        let waiting_limit = self.get_progress_time().saturating_sub(CONCURRENCY_MARGIN);
+        !self.operators[operator.index()].endpoints.is_available(now, waiting_limit)
+    }
+
+    /// Returns zero unless `operator` has had a fault since it last answered a query.
+    pub(super) fn get_avoidance_duration(&self, operator: OperatorId) -> Duration {
+        self.get_activity(operator).avoidance_duration
+    }
+
+    fn is_avoided(&self, operator: OperatorId, now: Duration) -> bool {
+        now < self.get_activity(operator).avoided_until || self.seems_paused(operator, now)
+    }
+
+    pub(super) fn is_active_since(&self, operator: OperatorId, time: Duration) -> bool {
+        self.get_activity(operator).replied_at > Some(time)
+    }
+
+    /// Returns whether bytes of an unfinished reply from `operator` have arrived recently.
+    pub(super) fn is_transferring(&self, operator: OperatorId, now: Duration) -> bool {
+        self.get_activity(operator).transfer_at.is_some_and(|time| now < time + MAX_STATUS_AGE)
+    }
+
+    /// Returns when something last arrived from any of `members` that has answered no request sent after `sent_at`.
+    /// A connection on which later requests complete is not what delays an earlier one.
+    pub(super) fn get_backlog_activity_time(&self, members: OperatorSet, sent_at: Duration) -> Duration {
+        let activities = members.iter().map(|operator| self.get_activity(operator));
+        let backlogged =
+            activities.filter(|activity| activity.answered_request_at < Some(sent_at + CONCURRENCY_MARGIN));
+        backlogged.filter_map(|activity| activity.replied_at.max(activity.transfer_at)).max().unwrap_or_default()
+    }
+
+    /// Returns how much longer than the third fastest of `members` the slowest of `pending` says that a query takes.
+    pub(super) fn estimate_excess_delay(&self, pending: OperatorSet, members: OperatorSet, now: Duration) -> Duration {
+        let get_delay = |operator| self.get_advice(operator, MAX_STATUS_AGE, now).delay;
+        let typical_delay = select_third_lowest(|operator| members.contains(operator).then(|| get_delay(operator)));
+        let max_delay = pending.iter().map(get_delay).max().unwrap_or_default();
+        max_delay.saturating_sub(typical_delay.unwrap_or_default()).min(MAX_EXCESS_DELAY)
+    }
+
+    /// Returns the third-lowest head latency, which two liars cannot move outside the honest operators' range.
+    pub(super) fn estimate_head_latency(&self) -> Option<Duration> {
+        select_third_lowest(|operator| self.get_activity(operator).head_latency)
+    }
+
+    /// Returns the latest time since which three operators, so one honest one, have sent part of a reply.
+    pub(super) fn get_transfer_time(&self) -> Duration {
+        select_third_latest(|operator| self.get_activity(operator).transfer_at)
+    }
+
+    /// Returns the latest time such that three operators, so one honest one, have answered a request sent since.
+    pub(super) fn get_progress_time(&self) -> Duration {
+        select_third_latest(|operator| self.get_activity(operator).answered_request_at)
+    }
+
+    /// Returns five random `candidates`, or `None` if there are fewer. It takes those with the lowest `get_penalty`, and
+    /// then those whose connections are open. It never prefers the fastest, which would put a fast liar in every quorum.
+    pub(super) fn choose_quorum<P: Ord>(
         &self,
         candidates: OperatorSet,
-        statuses: &Statuses,
+        get_penalty: impl Fn(OperatorId) -> P,
         rng: &mut StdRng,
         now: Duration,
     ) -> Option<Quorum> {
-        let mut ranked: Vec<_> = (candidates.iter())
-            .map(|operator| {
-                let is_avoided =
-                    now < self.operators[operator.index()].avoided_until || self.seems_paused(operator, statuses, now);
-                let is_stale = statuses.get_range(operator, now).is_none();
-                (
-                    (
-                        !statuses.has_replied(operator),
-                        !self.contacted.contains(operator),
-                        is_avoided,
-                        is_stale,
-                        rng.random::<u32>(),
-                    ),
-                    operator,
-                )
-            })
-            .collect();
+        let mut ranked = Vec::from_iter(candidates.iter().map(|operator| {
+            let Activity { answered_request_at, is_contacted, replied_at, .. } = *self.get_activity(operator);
+            let is_stale = replied_at.is_none_or(|time| now >= time + MAX_STATUS_AGE);
+            let health = (answered_request_at.is_none(), !is_contacted, self.is_avoided(operator, now), is_stale);
+            (get_penalty(operator), health, rng.random::<u32>(), operator)
+        }));
         ranked.sort_unstable();
-        Quorum::new(ranked.into_iter().take(QUORUM_SIZE).map(|(_, operator)| operator).collect())
+        Quorum::new(ranked.into_iter().take(QUORUM_SIZE).map(|(.., operator)| operator).collect())
     }
+}
+
+fn sort_values(get_value: impl Fn(OperatorId) -> Option<Duration>) -> [Option<Duration>; OPERATOR_COUNT] {
+    let mut values = [None; OPERATOR_COUNT];
+    OperatorId::all().for_each(|operator| values[operator.index()] = get_value(operator));
+    values.sort_unstable();
+    values
+}
+
+fn select_third_lowest(get_value: impl Fn(OperatorId) -> Option<Duration>) -> Option<Duration> {
+    sort_values(get_value).into_iter().flatten().nth(MAX_FAULT_COUNT)
+}
+
+fn select_third_latest(get_time: impl Fn(OperatorId) -> Option<Duration>) -> Duration {
+    sort_values(get_time)[OPERATOR_COUNT - 1 - MAX_FAULT_COUNT].unwrap_or_default()
 }

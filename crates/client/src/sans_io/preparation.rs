@@ -7,9 +7,7 @@ use rand::rngs::StdRng;
 use tpir_pir::{OperatorSet, QUORUM_SIZE};
 use tpir_table::MatrixId;
 
-use super::heads::HeadRound;
 use super::lookup::LookupOptions;
-use super::metadata_fetch::MetadataFetch;
 use super::request::Request;
 use super::session::Session;
 
@@ -28,11 +26,11 @@ impl Session {
         let mut session = self.lock();
         let mut requests = Vec::new();
         if OperatorSet::ALL.filter(|id| session.statuses.get_range(id, now).is_some()).len() < QUORUM_SIZE {
-            HeadRound::start(&mut session, false, Duration::ZERO, &mut requests, rng, now);
+            (_, requests) = session.start_head_round(false, Duration::ZERO, rng, now);
         }
         for &matrix in matrices {
             if session.matrices[matrix].cache.get_latest().is_none() {
-                requests.extend(MetadataFetch::default().create_request(&mut session, matrix, None, timeout, rng, now));
+                requests.extend(session.create_metadata_request(&mut None, matrix, None, timeout, rng, now));
             }
         }
         for request in &mut requests {

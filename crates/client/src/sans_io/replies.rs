@@ -10,6 +10,7 @@ use tpir_protocol::root::RootReply;
 
 use super::endpoints::Health;
 use super::request::{Event, Reply, RequestContext, RequestKind};
+use super::round::Round;
 use super::session::{Session, SessionState};
 use super::statuses::ClaimedRange;
 
@@ -18,65 +19,57 @@ impl Session {
     /// or a status other than 200. The event may be dropped if the lookup has ended.
     pub fn handle_reply(&self, context: RequestContext, body: Option<Bytes>, now: Duration) -> Event {
         let mut state = self.lock();
-        let parsed = body.and_then(|body| state.process_body(&context, &body, now));
+        let parsed = body.and_then(|body| state.process_body(&context, &body));
         let (reply, status) = parsed.unwrap_or((Reply::Failed, None));
         let health = match (&reply, &status) {
-            // A proxy may not forward this route, which says nothing about lookups.
-            _ if matches!(context.kind, RequestKind::Root) => None,
+            // A proxy may not forward these routes, which says nothing about lookups.
+            _ if matches!(context.kind, RequestKind::Root | RequestKind::Report) => None,
             (Reply::Failed, _) => Some(Health::Failed),
             (_, Some(status)) if status.is_draining => Some(Health::Draining),
             (_, Some(_)) => Some(Health::Serving),
             (_, None) => None,
         };
-        state.operators.get_endpoints(context.operator).record_reply(&context.endpoint, health, context.sent_at, now);
+        state.operators.record_reply(&context, &reply, health, now);
         let reports_fallbacks = status.as_ref().is_some_and(|status| status.reports_fallbacks);
         if let Some(range) = status.and_then(|status| resolve_range(status, &context.kind)) {
             state.statuses.record_status(context.operator, range, reports_fallbacks, context.sent_at, now);
         }
         if let RequestKind::Metadata { matrix, .. } = context.kind {
             let is_success = matches!(reply, Reply::Success(_));
-            state.matrices[matrix]
-                .pending_download
-                .take_if(|pending| is_success || pending.round_id == context.round_id);
+            let is_source = |download: &Round| {
+                download.id() == context.round_id && download.list_members().contains(context.operator)
+            };
+            state.matrices[matrix].download.take_if(|download| is_success || is_source(download));
         }
-        if matches!((&context.kind, &reply), (RequestKind::Query { .. }, Reply::Success(_))) {
-            state.operators.record_answer(context.operator, context.sent_at);
-        }
-        let is_resend = matches!(context.kind, RequestKind::Query { is_resend: true, .. });
-        Event { operator: context.operator, round_id: context.round_id, received_at: now, is_resend, reply }
+        Event { operator: context.operator, round_id: context.round_id, received_at: now, reply }
     }
 
     /// Records the [`tpir_protocol::advice::ADVICE_HEADER`] of a reply. Call it before [`Self::handle_reply`].
-    pub fn handle_advice(&self, context: &RequestContext, header: &str, _now: Duration) {
-        self.lock().statuses.advice[context.operator.index()] = Advice::parse_header(header);
+    pub fn handle_advice(&self, context: &RequestContext, header: &str, now: Duration) {
+        self.lock().operators.record_advice(context.operator, Advice::parse_header(header), now);
     }
 
     /// Records that part of the reply to a request has arrived. A lookup then waits longer before it repeats requests.
     pub fn handle_progress(&self, context: &RequestContext, now: Duration) {
-        self.lock().statuses.record_transfer(context.operator, now);
+        self.lock().operators.record_transfer(context.operator, now);
     }
 }
 
 impl SessionState {
     /// Returns `None` if `body` is malformed or does not match the request.
-    fn process_body(
-        &mut self,
-        context: &RequestContext,
-        body: &Bytes,
-        now: Duration,
-    ) -> Option<(Reply, Option<ServerStatus>)> {
+    fn process_body(&mut self, context: &RequestContext, body: &Bytes) -> Option<(Reply, Option<ServerStatus>)> {
         match &context.kind {
             RequestKind::Head => {
                 let HeadReply { status, root_chain, endpoints } = decode(body).ok()?;
                 self.adopt_chain(&root_chain);
                 self.operators.get_endpoints(context.operator).set_advertised(&endpoints);
-                self.statuses.record_head_latency(context.operator, now.saturating_sub(context.sent_at));
                 status
                     .range
                     .as_ref()
                     .is_some_and(|range| range.newest.is_some())
                     .then_some((Reply::Success(Bytes::new()), Some(status)))
             }
+            RequestKind::Report => Some((Reply::Success(Bytes::new()), None)),
             RequestKind::Root => {
                 self.process_root_update(context.operator, decode::<RootReply>(body).ok()?.update?);
                 Some((Reply::Success(Bytes::new()), None))

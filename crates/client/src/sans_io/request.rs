@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
-use tpir_protocol::lookup::{HEAD_PATH, MAX_ENVELOPE_BYTES, MAX_HEAD_REPLY_BYTES, METADATA_PATH, QUERY_PATH, Refusal};
+use tpir_protocol::lookup::{
+    HEAD_PATH, MAX_ENVELOPE_BYTES, MAX_HEAD_REPLY_BYTES, METADATA_PATH, QUERY_PATH, REPORT_PATH, Refusal,
+};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH};
 use tpir_table::{Hash, MAX_BLOB_BYTES, MAX_ROW_COUNT, MatrixId, MatrixMetadata, VerifiedManifest};
 
@@ -51,7 +53,6 @@ pub struct Event {
     pub(super) operator: OperatorId,
     pub(super) round_id: u64,
     pub(super) received_at: Duration,
-    pub(super) is_resend: bool,
     pub(super) reply: Reply,
 }
 
@@ -59,8 +60,9 @@ pub struct Event {
 pub(super) enum RequestKind {
     Head,
     Root,
+    Report,
     Metadata { matrix: MatrixId, manifest_hash: Option<Hash>, base: Option<Arc<MatrixMetadata>> },
-    Query { manifest: VerifiedManifest, answer_bytes: usize, is_resend: bool },
+    Query { manifest: VerifiedManifest, answer_bytes: usize },
 }
 
 pub(super) enum Reply {
@@ -76,6 +78,7 @@ impl Request {
     pub(super) fn new(context: RequestContext, body: Bytes) -> Self {
         let (path, max_reply_bytes) = match context.kind {
             RequestKind::Head => (HEAD_PATH, MAX_HEAD_REPLY_BYTES),
+            RequestKind::Report => (REPORT_PATH, MAX_ENVELOPE_BYTES),
             RequestKind::Root => (ROOT_PATH, MAX_ROOT_MESSAGE_BYTES),
             RequestKind::Metadata { .. } => (METADATA_PATH, MAX_ENVELOPE_BYTES + MAX_METADATA_BYTES),
             RequestKind::Query { answer_bytes, .. } => (QUERY_PATH, MAX_ENVELOPE_BYTES + answer_bytes),

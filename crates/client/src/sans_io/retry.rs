@@ -1,5 +1,5 @@
-//! Which query a lookup sends next, and whether it continues after a failed round. The inputs are reply kinds, time,
-//! and whether the answers verified.
+//! Whether a lookup sends a query at all, which one, and how it continues after a failed round. The inputs are reply
+//! kinds, advice, time, and whether the answers verified.
 
 use std::mem;
 use std::time::Duration;
@@ -9,73 +9,110 @@ use rand::rngs::StdRng;
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 
 use super::attempt::{Attempt, Plan};
-use super::round::Round;
+use super::round::{MIN_LATE_MARGIN, Round};
 use super::session::SessionState;
+use super::statuses::MAX_STATUS_AGE;
 use crate::RefusalReason;
 
-const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
-const BACKOFF_FACTOR: u32 = 3;
+const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// With the backoff above, a lookup tolerates three unreachable operators for about 1.2 s.
+/// Bounds the rounds in which a lookup tries further endpoints of three failing operators.
 const MAX_UNAVAILABLE_ROUND_COUNT: u32 = 6;
-/// Two faulty operators can spoil one quorum each.
-const MAX_QUORUM_FAILURE_COUNT: usize = MAX_FAULT_COUNT + 1;
-/// While operators report fallbacks, one lookup in this many still tries a quorum, so that they see the liars stop.
-const QUORUM_SAMPLE_INTERVAL: u32 = 16;
+/// Older advice sheds no lookup, so that a client learns soon that an overload has ended.
+const MAX_SHEDDING_ADVICE_AGE: Duration = Duration::from_secs(1);
+/// Of 256 lookups, this many still try a quorum while operators report fallbacks, and this many include suspects.
+/// Operators thereby see the liars stop.
+const QUORUM_SAMPLE_COUNT: u8 = 16;
+const SUSPECT_SAMPLE_COUNT: u8 = 2;
 
+pub(super) enum Decision {
+    Query(Plan),
+    /// Heads to all seven must show first which operators are left. They are sent at this time.
+    Probe(Duration),
+    Shed,
+}
+
+#[derive(Default)]
 pub(super) struct RetryPolicy {
-    backoff: Duration,
+    pub(super) priority: u8,
+    sample_number: u8,
     unavailable_round_count: u32,
     quorum_failure_count: usize,
-    /// Operators that have failed, been late or claimed overload in this lookup.
+    /// Operators that have failed, been late or contradicted their claims in this lookup.
     pub(super) excluded: OperatorSet,
     overloaded: OperatorSet,
-    /// The version of the latest attempt that some operators refused, and those operators.
-    version_refusers: (u64, OperatorSet),
-    has_wrong_answer: bool,
+    /// The members of a quorum whose answers did not verify.
+    pub(super) unverified: OperatorSet,
+    has_version_refusal: bool,
+    /// Whether a head round has followed a failed quorum.
     has_probed: bool,
-    /// One more round distinguishes an operator that is down from one that only closed its connection.
-    is_overload_suspected: bool,
-    ignores_fallback_reports: bool,
+    has_probed_for_admission: bool,
 }
 
 impl RetryPolicy {
     pub(super) fn new(rng: &mut StdRng) -> Self {
-        Self {
-            backoff: INITIAL_BACKOFF,
-            unavailable_round_count: 0,
-            quorum_failure_count: 0,
-            excluded: OperatorSet::default(),
-            overloaded: OperatorSet::default(),
-            version_refusers: Default::default(),
-            has_wrong_answer: false,
-            has_probed: false,
-            is_overload_suspected: false,
-            ignores_fallback_reports: rng.random_ratio(1, QUORUM_SAMPLE_INTERVAL),
-        }
+        Self { priority: rng.random(), sample_number: rng.random(), ..Self::default() }
     }
 
-    pub(super) fn choose_plan(&self, session: &SessionState, version: u64, rng: &mut StdRng, now: Duration) -> Plan {
-        let expects_liars = session.statuses.count_fallback_reports(now) > MAX_FAULT_COUNT;
-        let needs_full_query = self.has_wrong_answer
-            || self.quorum_failure_count >= MAX_QUORUM_FAILURE_COUNT
-            || expects_liars && !self.ignores_fallback_reports;
-        let candidates =
-            if needs_full_query { OperatorSet::default() } else { self.list_candidates(session, version, now) };
-        let quorum = session.operators.choose_quorum(candidates, &session.statuses, rng, now);
-        quorum.map_or(Plan::Full { is_fallback: self.has_wrong_answer }, Plan::Quorum)
+    /// A lookup is shed, and sends nothing, if three operators shed it or are down. Two liars alone cannot shed it.
+    pub(super) fn decide_next_step(
+        &mut self,
+        session: &SessionState,
+        version: u64,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> Decision {
+        let operators = &session.operators;
+        let lacks_quorum = |busy: OperatorSet, down| !busy.is_empty() && (busy | down).len() > MAX_FAULT_COUNT;
+        let shedding = operators.list_shedding(self.priority, MAX_STATUS_AGE, now);
+        let recently_shedding = operators.list_shedding(self.priority, MAX_SHEDDING_ADVICE_AGE, now);
+        if lacks_quorum(recently_shedding | self.overloaded, operators.list_down(now)) {
+            return Decision::Shed;
+        }
+        if lacks_quorum(shedding | self.overloaded, operators.list_unreachable())
+            && !mem::replace(&mut self.has_probed_for_admission, true)
+        {
+            return Decision::Probe(operators.get_confirmation_time(now));
+        }
+        let usable = self.list_usable(session, now);
+        // A version that five claims selected may be one that only liars want.
+        let lacks_claims = self.has_version_refusal && operators.list_known() != OperatorSet::ALL;
+        let has_failed = self.quorum_failure_count > 0 && self.unverified.is_empty();
+        if has_failed && !self.has_probed && (lacks_claims || usable.len() < QUORUM_SIZE) {
+            return Decision::Probe(now);
+        }
+
+        let expects_unknown_liars = session.statuses.count_fallback_reports(now) > MAX_FAULT_COUNT
+            && operators.list_suspects(now).is_empty()
+            && self.sample_number >= QUORUM_SAMPLE_COUNT;
+        // Two faulty operators can fail one quorum each.
+        if !self.unverified.is_empty() || self.quorum_failure_count > MAX_FAULT_COUNT || expects_unknown_liars {
+            return Decision::Query(Plan::Full { is_fallback: !self.unverified.is_empty() });
+        }
+        let candidates = usable.filter(|operator| !session.statuses.is_refused_by(operator, version, now));
+        let suspects = self.list_suspects(session, now);
+        let get_penalty = |operator| (suspects.contains(operator), shedding.contains(operator));
+        let quorum = operators.choose_quorum(candidates, get_penalty, rng, now);
+        Decision::Query(quorum.map_or(Plan::Full { is_fallback: false }, Plan::Quorum))
+    }
+
+    pub(super) fn record_head_round(&mut self) {
+        self.has_probed |= self.quorum_failure_count > 0;
+    }
+
+    fn list_suspects(&self, session: &SessionState, now: Duration) -> OperatorSet {
+        session.operators.list_suspects(now).filter(|_| self.sample_number >= SUSPECT_SAMPLE_COUNT)
+    }
+
+    /// Returns the operators that this lookup queries only if it has no others. If it will be shed, there are none.
+    pub(super) fn list_undesirable(&self, session: &SessionState, now: Duration) -> OperatorSet {
+        let shedding = session.operators.list_shedding(self.priority, MAX_STATUS_AGE, now);
+        (shedding | self.list_suspects(session, now)).filter(|_| shedding.len() <= MAX_FAULT_COUNT)
     }
 
     /// Returns the operators that a quorum at some version may include.
     pub(super) fn list_usable(&self, session: &SessionState, now: Duration) -> OperatorSet {
-        session.operators.list_usable(&session.statuses, now) - self.excluded - self.overloaded
-    }
-
-    /// Returns the operators that a quorum at `version` may include.
-    fn list_candidates(&self, session: &SessionState, version: u64, now: Duration) -> OperatorSet {
-        let (refused_version, refusers) = self.version_refusers;
-        let refusers = if refused_version == version { refusers } else { OperatorSet::default() };
-        (self.list_usable(session, now) - refusers).filter(|id| !session.statuses.is_refused_by(id, version, now))
+        session.operators.list_usable(now) - self.excluded - self.overloaded
     }
 
     /// Returns the refusal that ends the lookup at once, given an attempt in which no quorum has verified.
@@ -85,103 +122,69 @@ impl RetryPolicy {
             return Err(RefusalReason::Overloaded);
         }
         // A retry after seven answers would tell the operators nothing but the result of verification.
-        if round.count_successes() == OPERATOR_COUNT {
+        if round.list_successes().len() == OPERATOR_COUNT {
             return Err(RefusalReason::Unverifiable);
         }
         Ok(())
     }
 
-    /// Accounts for an attempt that has failed, and returns whether heads should precede the next one.
-    ///
-    /// Heads detect recovery without making the remaining operators scan for an attempt that cannot succeed.
-    pub(super) fn record_failed_attempt(
+    /// Accounts for a quorum query that has failed, and returns the delay before the next attempt.
+    pub(super) fn record_failed_quorum(
         &mut self,
         attempt: &Attempt,
         session: &mut SessionState,
         now: Duration,
-    ) -> Result<bool, RefusalReason> {
-        let (round, version) = (&attempt.round, attempt.version());
-        let needs_heads = self.record_failed_round(round, session, now)?;
-        if matches!(attempt.plan, Plan::Full { .. }) {
-            return Ok(needs_heads);
-        }
+    ) -> Duration {
+        let round = &attempt.round;
         self.quorum_failure_count += 1;
-        self.has_wrong_answer |= round.count_successes() == QUORUM_SIZE;
-        let late_members = if round.can_progress() { round.list_pending() } else { OperatorSet::default() };
+        if round.list_successes().len() == QUORUM_SIZE {
+            self.unverified = round.list_successes();
+        }
+        let version_refusers = round.list_version_refusers();
+        self.has_version_refusal |= !version_refusers.is_empty();
+        let late_members = round.list_pending().filter(|_| round.can_progress());
         let culprits = round.list_failed() | round.list_overloaded() | late_members;
-        self.excluded |= culprits;
-        let refusers = round.list_version_refusers();
-        let earlier_refusers = Some(self.version_refusers).filter(|&(refused_version, _)| refused_version == version);
-        self.version_refusers = (version, refusers | earlier_refusers.unwrap_or_default().1);
-        for operator in (culprits | refusers).iter() {
-            session.operators.record_spoiled_attempt(operator, round.started_at(), now);
+        self.excluded |=
+            culprits | version_refusers.filter(|id| !session.statuses.is_refused_by(id, attempt.version(), now));
+        for operator in (culprits | version_refusers).iter() {
+            session.operators.record_fault(operator, round.started_at(), now);
         }
-        Ok(needs_heads)
+        // The other members' refusals may be about to arrive.
+        if round.list_refusers().is_empty() { Duration::ZERO } else { MIN_LATE_MARGIN }
     }
 
-    /// Returns whether heads should precede the next attempt, at most once, since a quorum query has failed.
-    pub(super) fn take_probe(&mut self, session: &SessionState, now: Duration) -> bool {
-        if self.has_probed || self.has_wrong_answer || self.quorum_failure_count == 0 {
-            return false;
-        }
-        // A version that five claims selected may be one that only liars want.
-        let lacks_claims =
-            !self.version_refusers.1.is_empty() && !OperatorSet::ALL.iter().all(|id| session.statuses.has_replied(id));
-        self.has_probed = lacks_claims || self.list_usable(session, now).len() < QUORUM_SIZE;
-        self.is_overload_suspected |= self.is_overloaded_without(session.operators.list_down());
-        self.has_probed
-    }
-
-    /// Accounts for any round that has failed. Returns whether three operators are unavailable.
+    /// Accounts for any round that has failed. Returns whether three operators are unavailable, in which case heads
+    /// detect their recovery without making the others scan.
     pub(super) fn record_failed_round(
         &mut self,
         round: &Round,
         session: &mut SessionState,
         now: Duration,
     ) -> Result<bool, RefusalReason> {
-        if now >= round.compute_stall_deadline(&session.statuses) {
+        if now >= round.compute_stall_deadline(&session.operators) {
             session.mark_pending_endpoints_failed(round, now);
         }
-        let failed = round.list_failed();
-        if failed.len() > MAX_FAULT_COUNT {
-            self.unavailable_round_count += 1;
-            if self.unavailable_round_count == MAX_UNAVAILABLE_ROUND_COUNT {
-                // The round has ended at its third failure, so it may not include every unreachable operator.
-                return Err(RefusalReason::Unavailable((failed | session.operators.list_down()).iter().collect()));
-            }
+        let (failed, operators) = (round.list_failed(), &session.operators);
+        if failed.len() <= MAX_FAULT_COUNT {
+            return Ok(false);
         }
-        self.check_overload(round, session)?;
-        Ok(failed.len() > MAX_FAULT_COUNT)
-    }
-
-    /// Refuses the lookup once two rounds have shown three operators to be overloaded or down.
-    pub(super) fn check_overload(&mut self, round: &Round, session: &SessionState) -> Result<(), RefusalReason> {
-        // Two liars may claim overload, so an operator that has another replica to try does not count.
-        let down = session.operators.list_down();
-        if self.is_overload_suspected && self.is_overloaded_without(down & round.list_failed()) {
-            return Err(RefusalReason::Overloaded);
+        self.unavailable_round_count += 1;
+        // Overloaded servers close new connections, so every further round from a new reader adds to their load.
+        let max_round_count = match operators.list_down(now).len() > MAX_FAULT_COUNT {
+            true => 2,
+            false if operators.list_known().is_empty() => MAX_UNAVAILABLE_ROUND_COUNT / 2,
+            false => MAX_UNAVAILABLE_ROUND_COUNT,
+        };
+        if self.unavailable_round_count >= max_round_count {
+            // The round has ended at its third failure, so it may not include every unreachable operator.
+            return Err(RefusalReason::Unavailable((failed | operators.list_unreachable()).iter().collect()));
         }
-        self.is_overload_suspected |= self.is_overloaded_without(down);
-        Ok(())
+        Ok(true)
     }
+}
 
-    fn is_overloaded_without(&self, down: OperatorSet) -> bool {
-        !self.overloaded.is_empty() && (self.overloaded | down).len() > MAX_FAULT_COUNT
-    }
-
-    /// Returns the delay between the failure of `attempt` and the next round.
-    pub(super) fn take_backoff_after(&mut self, attempt: &Attempt) -> Duration {
-        match attempt.plan {
-            Plan::Full { .. } => self.take_backoff(),
-            // The other members' refusals may be about to arrive.
-            Plan::Quorum(_) if !attempt.round.list_refusers().is_empty() => INITIAL_BACKOFF,
-            Plan::Quorum(_) => Duration::ZERO,
-        }
-    }
-
-    /// Returns the delay before the next round and increases the following one.
-    pub(super) fn take_backoff(&mut self) -> Duration {
-        let next_backoff = (self.backoff * BACKOFF_FACTOR).min(MAX_BACKOFF);
-        mem::replace(&mut self.backoff, next_backoff)
-    }
+/// Returns a random delay of up to a third of `lookup_age`. A lookup that waits for an operator thereby ends soon after
+/// that is ready, and the rounds of a long wait are few.
+pub(super) fn draw_backoff(lookup_age: Duration, rng: &mut StdRng) -> Duration {
+    rng.random_range(MIN_BACKOFF..=(lookup_age / 3).clamp(MIN_BACKOFF, MAX_BACKOFF))
 }

@@ -1,24 +1,34 @@
-//! Concurrent requests of one kind to some operators, and the replies so far.
+//! Concurrent requests for heads, metadata or answers, their replies so far, and the one rule for lateness.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 
-use super::request::{Event, Reply, Request};
-use super::statuses::Statuses;
+use super::operators::Operators;
+use super::request::{Event, MIN_IDLE_TIMEOUT, Reply, Request};
 
-/// A round is stalled after this multiple of the latency of its third success, which is an honest operator's or
-/// slower than one. The deadline thereby adapts to slow links and loaded servers.
-pub(super) const STALL_LATENCY_FACTOR: u32 = 4;
+/// Differences of latency below this are noise, from scheduling and from batched I/O.
+pub(super) const MIN_LATE_MARGIN: Duration = Duration::from_millis(10);
+/// No request is awaited for longer than this multiple of its expected latency, so a liar that keeps sending gains little.
+const STALL_LATENCY_FACTOR: u32 = 4;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a version refusal, the outstanding replies may be those of the liars whose claims selected the version.
 const MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL: Duration = Duration::from_millis(100);
+const MAX_RESEND_COUNT: u32 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Heads,
+    Metadata,
+    Answers,
+}
 
 pub(super) struct Round {
     id: u64,
+    purpose: Purpose,
     started_at: Duration,
-    /// The round stalls at the latest when fewer than three operators have made progress for this long.
+    /// The round stalls at the latest when fewer than three operators have sent anything for this long.
     pub(super) idle_timeout: Duration,
     members: [Option<Member>; OPERATOR_COUNT],
     /// In order of arrival.
@@ -30,17 +40,32 @@ pub(super) struct Member {
     pub(super) endpoint: Arc<str>,
     pub(super) sent_at: Duration,
     pub(super) resend_count: u32,
-    /// Whether the operator has refused a resend, which shows that it is running but busy.
-    pub(super) is_busy: bool,
     outstanding_count: u32,
     /// The first success, or else the last reply once no request is outstanding.
     reply: Option<Reply>,
 }
 
+pub(super) enum RoundState {
+    OnTime {
+        until: Duration,
+    },
+    Late {
+        stalls_at: Duration,
+    },
+    /// The outstanding replies are too few, or count as unanswered.
+    Failed,
+}
+
+pub(super) enum Action {
+    WaitUntil(Duration),
+    Send(OperatorSet),
+    End,
+}
+
 impl Round {
-    pub(super) fn new(id: u64, now: Duration) -> Self {
-        let success_latencies = Vec::with_capacity(OPERATOR_COUNT);
-        Self { id, started_at: now, idle_timeout: Duration::ZERO, members: Default::default(), success_latencies }
+    pub(super) fn new(id: u64, purpose: Purpose, now: Duration) -> Self {
+        let (members, success_latencies) = Default::default();
+        Self { id, purpose, started_at: now, idle_timeout: MIN_IDLE_TIMEOUT, members, success_latencies }
     }
 
     pub(super) fn id(&self) -> u64 {
@@ -57,7 +82,7 @@ impl Round {
         let member = &mut self.members[request.operator.index()];
         let (resend_count, outstanding_count) =
             member.as_ref().map_or((0, 1), |member| (member.resend_count + 1, member.outstanding_count + 1));
-        *member = Some(Member { endpoint, sent_at, resend_count, is_busy: false, outstanding_count, reply: None });
+        *member = Some(Member { endpoint, sent_at, resend_count, outstanding_count, reply: None });
     }
 
     pub(super) fn handle_event(&mut self, event: Event) {
@@ -65,19 +90,9 @@ impl Round {
             return;
         };
         member.outstanding_count -= 1;
-        let reply = match event.reply {
-            Reply::Success(_) => {
-                self.success_latencies.push(event.received_at.saturating_sub(self.started_at));
-                return member.reply = Some(event.reply);
-            }
-            // Resends have a budget of their own, so this is not the overload of a first attempt.
-            Reply::Overloaded if event.is_resend => {
-                member.is_busy = true;
-                Reply::Failed
-            }
-            reply => reply,
-        };
-        member.reply = (member.outstanding_count == 0).then_some(reply);
+        let is_success = matches!(event.reply, Reply::Success(_));
+        self.success_latencies.extend(is_success.then(|| event.received_at.saturating_sub(self.started_at)));
+        member.reply = (is_success || member.outstanding_count == 0).then_some(event.reply);
     }
 
     pub(super) fn get_member(&self, operator: OperatorId) -> Option<&Member> {
@@ -91,25 +106,7 @@ impl Round {
         }
     }
 
-    /// Returns the latency of the third success, which two liars cannot make lower than every honest operator's.
-    pub(super) fn get_typical_latency(&self) -> Option<Duration> {
-        self.success_latencies.get(MAX_FAULT_COUNT).copied()
-    }
-
-    /// Returns the latency of the fifth success.
-    pub(super) fn get_quorum_latency(&self) -> Option<Duration> {
-        self.success_latencies.get(QUORUM_SIZE - 1).copied()
-    }
-
-    pub(super) fn get_last_success_time(&self) -> Duration {
-        self.started_at + self.success_latencies.last().copied().unwrap_or_default()
-    }
-
-    pub(super) fn count_successes(&self) -> usize {
-        self.success_latencies.len()
-    }
-
-    pub(super) fn filter_members(&self, predicate: impl Fn(&Member) -> bool) -> OperatorSet {
+    fn filter_members(&self, predicate: impl Fn(&Member) -> bool) -> OperatorSet {
         OperatorSet::ALL.filter(|operator| self.get_member(operator).is_some_and(&predicate))
     }
 
@@ -117,8 +114,16 @@ impl Round {
         self.filter_members(|_| true)
     }
 
+    pub(super) fn list_resent(&self) -> OperatorSet {
+        self.filter_members(|member| member.resend_count > 0)
+    }
+
     pub(super) fn list_pending(&self) -> OperatorSet {
         self.filter_members(|member| member.reply.is_none())
+    }
+
+    pub(super) fn list_successes(&self) -> OperatorSet {
+        self.filter_members(|member| matches!(member.reply, Some(Reply::Success(_))))
     }
 
     pub(super) fn list_failed(&self) -> OperatorSet {
@@ -137,15 +142,59 @@ impl Round {
         self.list_overloaded() | self.list_version_refusers()
     }
 
-    /// Returns whether outstanding replies could still complete a quorum.
+    /// Returns whether outstanding replies could still complete the round.
     pub(super) fn can_progress(&self) -> bool {
-        let pending_count = self.list_pending().len();
-        pending_count > 0 && self.count_successes() + pending_count >= QUORUM_SIZE
+        let required_count = if self.purpose == Purpose::Metadata { 1 } else { QUORUM_SIZE };
+        let pending = self.list_pending();
+        !pending.is_empty() && (self.list_successes() | pending).len() >= required_count
+    }
+
+    pub(super) fn can_resend(&self) -> bool {
+        (self.list_pending() & self.filter_members(|member| member.resend_count >= MAX_RESEND_COUNT)).is_empty()
+    }
+
+    /// Returns the latency of the third success, which two liars cannot make lower than every honest operator's.
+    /// Deadlines thereby adapt to slow links and loaded servers.
+    pub(super) fn get_typical_latency(&self) -> Option<Duration> {
+        self.success_latencies.get(MAX_FAULT_COUNT).copied()
+    }
+
+    /// `default_latency` is what to expect until there is a third success.
+    pub(super) fn evaluate_progress(
+        &self,
+        operators: &Operators,
+        default_latency: Option<Duration>,
+        now: Duration,
+    ) -> RoundState {
+        let stalls_at = self.compute_stall_deadline(operators);
+        let latency = self.get_typical_latency().or(default_latency);
+        match latency.map_or(stalls_at, |latency| self.compute_late_time(operators, latency, now)) {
+            _ if !self.can_progress() || now >= stalls_at => RoundState::Failed,
+            late_at if now < late_at => RoundState::OnTime { until: late_at.min(stalls_at) },
+            _ => RoundState::Late { stalls_at },
+        }
+    }
+
+    /// The outstanding requests are late a fifth of their expected latency after they were due, and after the members
+    /// last sent anything that they may be queued behind. A loaded server or link therefore causes no further request.
+    pub(super) fn compute_late_time(&self, operators: &Operators, latency: Duration, now: Duration) -> Duration {
+        let (members, pending) = (self.list_members(), self.list_pending());
+        let sent_times = pending.iter().filter_map(|operator| Some(self.get_member(operator)?.sent_at));
+        let sent_at = sent_times.max().unwrap_or(self.started_at);
+        let queueing_delay = match self.purpose {
+            Purpose::Answers => operators.estimate_excess_delay(pending, members, now),
+            Purpose::Heads | Purpose::Metadata => Duration::ZERO,
+        };
+        // What follows the last resend costs a whole round.
+        let latency = (latency + queueing_delay) * if self.can_resend() { 1 } else { 2 };
+        let last_success_at = self.started_at + self.success_latencies.last().copied().unwrap_or_default();
+        let active_at = operators.get_backlog_activity_time(members, self.started_at).max(last_success_at);
+        active_at.clamp(sent_at + latency, sent_at + latency * STALL_LATENCY_FACTOR) + MIN_LATE_MARGIN.max(latency / 5)
     }
 
     /// Returns the time after which the outstanding requests count as unanswered.
-    pub(super) fn compute_stall_deadline(&self, statuses: &Statuses) -> Duration {
-        let idle_deadline = self.started_at.max(statuses.get_transfer_time()) + self.idle_timeout;
+    pub(super) fn compute_stall_deadline(&self, operators: &Operators) -> Duration {
+        let idle_deadline = self.started_at.max(operators.get_transfer_time()) + self.idle_timeout;
         let Some(latency) = self.get_typical_latency() else { return idle_deadline };
         let has_refusal = !self.list_version_refusers().is_empty();
         let min_timeout = if has_refusal { MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL } else { MIN_STALL_TIMEOUT };

@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, Quorum};
+use rand::seq::SliceRandom;
+use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, Quorum};
 use tpir_protocol::deployment::ClientConfig;
-use tpir_protocol::lookup::{DirectoryContent, HeadRequest, MetadataUpdate};
+use tpir_protocol::lookup::{DirectoryContent, HeadRequest, MetadataUpdate, Report};
 use tpir_protocol::{decode, encode};
 use tpir_table::{Hash, MatrixId, MatrixMetadata, PerMatrix, VerifiedManifest};
 
@@ -18,7 +19,6 @@ use super::manifests::ManifestCache;
 use super::metadata_cache::{MetadataCache, Snapshot};
 use super::operator_list::OperatorList;
 use super::operators::Operators;
-use super::pending_download::PendingDownload;
 use super::request::{Request, RequestContext, RequestKind};
 use super::round::Round;
 use super::statuses::Statuses;
@@ -43,8 +43,6 @@ pub(super) struct SessionState {
     /// The trust revision at which each operator's descriptor last changed.
     pub(super) operator_revisions: [u32; OPERATOR_COUNT],
     pub(super) matrices: PerMatrix<MatrixKnowledge>,
-    /// The latest metadata sources that were too slow, newest first. Others are preferred.
-    pub(super) slow_sources: [Option<OperatorId>; MAX_FAULT_COUNT],
     pub(super) operators: Operators,
     /// The quorum that verified in the latest full query. It only orders the decoding of the next one.
     pub(super) verified_quorum: Option<Quorum>,
@@ -56,7 +54,8 @@ pub(super) struct SessionState {
 #[derive(Default)]
 pub(super) struct MatrixKnowledge {
     pub(super) cache: MetadataCache,
-    pub(super) pending_download: Option<PendingDownload>,
+    /// The latest metadata request, while it is outstanding.
+    pub(super) download: Option<Round>,
     /// The latest chosen version whose metadata was cached, and the time of that choice.
     pub(super) previous_choice: Option<(Snapshot, Duration)>,
 }
@@ -72,7 +71,6 @@ impl Session {
             trust_revision: 0,
             operator_revisions: Default::default(),
             matrices: PerMatrix::default(),
-            slow_sources: Default::default(),
             operators,
             verified_quorum: None,
             attempt_count: 0,
@@ -125,8 +123,8 @@ impl SessionState {
         rng: &mut StdRng,
         now: Duration,
     ) -> RequestContext {
-        self.operators.contacted |= OperatorSet::from_iter([operator]);
-        let progress_time = self.statuses.get_progress_time();
+        self.operators.record_request(operator);
+        let progress_time = self.operators.get_progress_time();
         let endpoint =
             self.operators.get_endpoints(operator).choose_endpoint(avoided_endpoint, now, progress_time, rng);
         RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision: self.trust_revision }
@@ -141,7 +139,26 @@ impl SessionState {
     ) -> Vec<Request> {
         self.next_refresh_at = now + HEAD_REFRESH_INTERVAL;
         let body = self.encode_head_request();
-        let contexts = operators.iter().map(|id| self.create_context(id, None, round_id, RequestKind::Head, rng, now));
+        // The first to reply are queried, so a fixed order would load the operators unevenly.
+        let mut operators = Vec::from_iter(operators.iter());
+        operators.shuffle(rng);
+        let contexts =
+            operators.into_iter().map(|id| self.create_context(id, None, round_id, RequestKind::Head, rng, now));
+        contexts.map(|context| Request::new(context, body.clone())).collect()
+    }
+
+    /// Returns the requests that tell `recipients` of `suspects`. No lookup waits for the replies.
+    pub(super) fn create_reports(
+        &mut self,
+        recipients: OperatorSet,
+        suspects: OperatorSet,
+        rng: &mut StdRng,
+        now: Duration,
+    ) -> Vec<Request> {
+        let (round_id, body) =
+            (self.allocate_round_id(), Bytes::from(encode(&Report { suspects: suspects.iter().collect() })));
+        let contexts =
+            recipients.iter().map(|id| self.create_context(id, None, round_id, RequestKind::Report, rng, now));
         contexts.map(|context| Request::new(context, body.clone())).collect()
     }
 
@@ -152,15 +169,14 @@ impl SessionState {
     /// Counts an attempt, and returns a busy client's periodic head requests if they are due. No lookup waits for them.
     pub(super) fn record_attempt(&mut self, rng: &mut StdRng, now: Duration) -> Vec<Request> {
         self.attempt_count += 1;
-        if !self.is_busy() || now < self.next_refresh_at && self.operators.contacted == OperatorSet::ALL {
+        if !self.is_busy() || now < self.next_refresh_at && self.operators.list_contacted() == OperatorSet::ALL {
             return Vec::new();
         }
         let round_id = self.allocate_round_id();
         let mut requests = self.create_head_requests(OperatorSet::ALL, round_id, rng, now);
+        let progress_time = self.operators.get_progress_time();
         for operator in OperatorId::all() {
-            for endpoint in
-                self.operators.get_endpoints(operator).choose_probe_targets(self.statuses.get_progress_time())
-            {
+            for endpoint in self.operators.get_endpoints(operator).choose_probe_targets(progress_time) {
                 let (kind, trust_revision) = (RequestKind::Head, self.trust_revision);
                 let context = RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision };
                 requests.push(Request::new(context, self.encode_head_request()));

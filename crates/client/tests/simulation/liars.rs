@@ -246,7 +246,7 @@ fn wrong_answers_cause_one_full_query() {
         let result = completion.result.map(|outcome| outcome.attempt_count());
         let expected = if liar_count <= 2 { Ok(2) } else { Err((RefusalReason::Unverifiable, 2)) };
         assert_eq!(result.map_err(|refusal| (refusal.reason, refusal.attempt_count)), expected);
-        let last_kind = simulation.requests.last().unwrap().get_query_kind();
+        let last_kind = simulation.requests.iter().rev().find_map(SentRequest::get_query_kind);
         assert_eq!(last_kind, Some(QueryKind::Full { is_fallback: true }));
     }
 }

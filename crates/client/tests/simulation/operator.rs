@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tpir_protocol::lookup::{
     DirectoryContent, Endpoint, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataRequest, MetadataUpdate,
-    QUERY_PATH, QueryOutcome, QueryReply, Refusal, ServedRange, ServerStatus,
+    QUERY_PATH, QueryOutcome, QueryReply, REPORT_PATH, Refusal, ServedRange, ServerStatus,
 };
 use tpir_protocol::{decode, encode};
 use tpir_table::Hash;
@@ -77,6 +77,7 @@ impl Server {
                     (QUERY_LATENCY, encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) }))
                 }
             }
+            REPORT_PATH => (ROUND_TRIP, encode(&())),
             path => panic!("unknown path {path}"),
         };
         Response { delay, body: Some(body) }

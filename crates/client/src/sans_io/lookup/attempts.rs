@@ -2,70 +2,82 @@
 
 use std::time::Duration;
 
-use tpir_pir::OperatorSet;
+use tpir_pir::{OperatorSet, Quorum};
 
 use super::{Lookup, Phase, Step, Transition};
 use crate::RefusalReason;
 use crate::sans_io::attempt::{Attempt, Plan};
-use crate::sans_io::fetched_row::Content;
 use crate::sans_io::metadata_cache::Snapshot;
-use crate::sans_io::metadata_fetch::MetadataFetch;
 use crate::sans_io::request::Request;
-use crate::sans_io::resend::{self, Action};
-use crate::sans_io::round::Round;
+use crate::sans_io::retry::Decision;
+use crate::sans_io::round::{Action, Purpose, Round};
 
 impl Lookup {
     /// Returns the next phase if some attempt has a quorum that verifies.
     pub(super) fn verify_attempts(&mut self, now: Duration) -> Result<Option<Phase>, RefusalReason> {
         let min_version = self.get_min_version();
         self.attempts.retain(|attempt| attempt.version() >= min_version);
-        for attempt in &mut self.attempts {
-            let is_full = matches!(attempt.plan, Plan::Full { .. });
-            let likely_quorum = if is_full { self.session.lock().verified_quorum } else { None };
-            let Some((quorum, row)) = attempt.find_verified_row(likely_quorum) else { continue };
-            if is_full {
-                self.session.lock().verified_quorum = Some(quorum);
+        for index in 0..self.attempts.len() {
+            let attempt = &mut self.attempts[index];
+            let likely_quorum = attempt.plan.get_quorum().or_else(|| self.session.lock().verified_quorum);
+            let Some(quorum) = attempt.find_verified_quorum(&mut self.query, likely_quorum) else { continue };
+            let attempt = self.attempts.swap_remove(index);
+            let (manifest, latency) =
+                (attempt.snapshot.manifest.clone(), now.saturating_sub(attempt.round.started_at()));
+            if let Plan::Full { .. } = attempt.plan {
+                self.report_suspects(attempt, quorum, now);
             }
-            let (snapshot, latency) = (attempt.snapshot.clone(), now.saturating_sub(attempt.round.started_at()));
-            let content = Content::Row(row, snapshot.metadata.dictionary.clone());
-            return Ok(Some(self.accept_content(&snapshot.manifest, content, latency, now)));
+            return Ok(Some(self.accept_content(manifest, latency, now)));
         }
         self.attempts.iter().try_for_each(|attempt| self.retry_policy.check_final_refusal(&attempt.round))?;
         Ok(None)
     }
 
-    pub(super) fn start_attempt(&mut self, snapshot: Snapshot, now: Duration) -> Phase {
-        self.register_version(snapshot.manifest.version);
+    /// Tells the members of `verified_quorum` which members of the quorum that did not verify are still not cleared.
+    /// Like verification, this depends only on the errors in the answers.
+    fn report_suspects(&mut self, mut attempt: Attempt, verified_quorum: Quorum, now: Duration) {
+        let suspects = (self.retry_policy.unverified - verified_quorum.into())
+            .filter(|operator| !attempt.has_correct_answer(&mut self.query, verified_quorum, operator));
         let mut session = self.session.lock();
-        let plan = self.retry_policy.choose_plan(&session, snapshot.manifest.version, &mut self.rng, now);
+        session.verified_quorum = Some(verified_quorum);
+        if !suspects.is_empty() {
+            self.outbox.extend(session.create_reports(verified_quorum.into(), suspects, &mut self.rng, now));
+        }
+    }
+
+    pub(super) fn start_attempt(&mut self, snapshot: Snapshot, now: Duration) -> Phase {
+        let version = snapshot.manifest.version;
+        self.attempts.retain(|attempt| attempt.round.can_progress());
+        let decision = self.retry_policy.decide_next_step(&self.session.lock(), version, &mut self.rng, now);
+        let plan = match decision {
+            Decision::Query(plan) => plan,
+            Decision::Probe(until) => return Phase::BackingOff { until, needs_heads: true },
+            Decision::Shed if self.attempts.is_empty() => return Phase::Refused(RefusalReason::Overloaded),
+            // An earlier attempt that is only late can still complete the lookup.
+            Decision::Shed => return self.start_backoff(false, now),
+        };
+        self.register_version(version);
+        let mut session = self.session.lock();
         self.outbox.extend(session.record_attempt(&mut self.rng, now));
         let round_id = session.allocate_round_id();
         drop(session);
 
-        let attempt = Attempt::new(snapshot, &self.key, plan, self.priority, Round::new(round_id, now), &mut self.rng);
-        let members = attempt.list_members();
-        self.attempts.retain(|attempt| attempt.round.can_progress());
-        self.attempts.push(attempt);
-        self.send_queries(self.attempts.len() - 1, members, now);
+        let sharing = self.query.create_sharing(&snapshot, plan.get_quorum(), &mut self.rng);
+        self.attempts.push(Attempt::new(snapshot, plan, Round::new(round_id, Purpose::Answers, now), sharing));
+        self.send_queries(self.attempts.len() - 1, plan.list_members(), now);
         self.attempt_count += 1;
-        self.metadata_fetch = MetadataFetch::default();
+        self.metadata_round = None;
         Phase::AwaitingAnswers { round_id }
     }
 
     /// Sends each of `members` its share of an attempt. A resend goes to another replica if there is one.
     fn send_queries(&mut self, attempt_index: usize, members: OperatorSet, now: Duration) {
-        let attempt = &mut self.attempts[attempt_index];
+        let (attempt, mut session) = (&mut self.attempts[attempt_index], self.session.lock());
         for member in members.iter() {
             let previous_endpoint = attempt.round.get_member(member).map(|member| &*member.endpoint);
-            let (kind, body) = attempt.encode_request(member, previous_endpoint.is_some());
-            let context = self.session.lock().create_context(
-                member,
-                previous_endpoint,
-                attempt.round.id(),
-                kind,
-                &mut self.rng,
-                now,
-            );
+            let (kind, body) = attempt.encode_request(member, self.retry_policy.priority);
+            let context =
+                session.create_context(member, previous_endpoint, attempt.round.id(), kind, &mut self.rng, now);
             let request = Request::new(context, body.into());
             attempt.round.idle_timeout = request.idle_timeout;
             attempt.round.add_request(&request);
@@ -80,37 +92,42 @@ impl Lookup {
         let phase = Phase::AwaitingAnswers { round_id };
         match self.choose_action(&self.attempts[index], now)? {
             Action::WaitUntil(time) => Ok((phase, Some(Step::WaitUntil(time)))),
-            Action::Resend(members) => {
+            Action::Send(members) => {
                 self.send_queries(index, members, now);
                 Ok((phase, None))
             }
-            Action::Escalate => {
-                let attempt = &self.attempts[index];
-                let needs_heads = self.retry_policy.record_failed_attempt(attempt, &mut self.session.lock(), now)?;
-                // Only the full query shows that some honest operator does not serve a version.
-                if matches!(attempt.plan, Plan::Full { .. }) {
-                    self.registration = None;
-                    self.candidates.reject_version(&attempt.snapshot.manifest);
-                }
-                let backoff = self.retry_policy.take_backoff_after(attempt);
-                Ok((Phase::BackingOff { until: now + backoff, needs_heads }, None))
-            }
+            Action::End => Ok((self.end_attempt(index, now)?, None)),
         }
+    }
+
+    fn end_attempt(&mut self, attempt_index: usize, now: Duration) -> Result<Phase, RefusalReason> {
+        let attempt = &self.attempts[attempt_index];
+        let needs_heads = self.retry_policy.record_failed_round(&attempt.round, &mut self.session.lock(), now)?;
+        if let Plan::Quorum(_) = attempt.plan {
+            let delay = self.retry_policy.record_failed_quorum(attempt, &mut self.session.lock(), now);
+            return Ok(Phase::BackingOff { until: now + delay, needs_heads });
+        }
+        // Only the full query shows that some honest operator does not serve a version.
+        self.registration = None;
+        // Liars whose errors cancel in a quorum may have raised the floor to a version that only such a quorum serves.
+        self.retry_policy.unverified = OperatorSet::default();
+        self.candidates.reject_version(&attempt.snapshot.manifest);
+        Ok(self.start_backoff(needs_heads, now))
     }
 
     fn choose_action(&self, attempt: &Attempt, now: Duration) -> Result<Action, RefusalReason> {
         let (session, round) = (self.session.lock(), &attempt.round);
         if let Plan::Quorum(_) = attempt.plan {
-            return Ok(resend::choose_action(round, &session, self.retry_policy.list_usable(&session, now), now));
+            return Ok(attempt.choose_action(&session.operators, self.retry_policy.list_usable(&session, now), now));
         }
-        let stall_timeout = round.compute_stall_deadline(&session.statuses) - round.started_at();
+        let stall_timeout = round.compute_stall_deadline(&session.operators) - round.started_at();
         let expiry = (self.pin.as_ref().filter(|_| !round.list_version_refusers().is_empty()))
             .and_then(|pin| Some((pin, pin.compute_expiry_timeout(attempt.version(), stall_timeout)?)));
         let deadline = round.started_at() + expiry.map_or(stall_timeout, |(_, timeout)| timeout);
         match expiry {
             _ if round.can_progress() && now < deadline => Ok(Action::WaitUntil(deadline)),
             Some((pin, _)) => Err(pin.select_expiry_refusal(self.get_timeout(), now)),
-            None => Ok(Action::Escalate),
+            None => Ok(Action::End),
         }
     }
 }

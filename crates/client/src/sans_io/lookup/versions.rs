@@ -3,14 +3,12 @@
 use std::mem;
 use std::time::Duration;
 
-use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
+use tpir_pir::{MAX_FAULT_COUNT, OperatorSet, QUORUM_SIZE};
 use tpir_table::{MatrixId, VerifiedManifest};
 
 use super::{Lookup, Phase, Step, Transition};
 use crate::RefusalReason;
-use crate::sans_io::fetched_row::{Content, PUBLIC_PAGE_KEY};
-use crate::sans_io::heads::HeadRound;
-use crate::sans_io::metadata_fetch::MetadataFetch;
+use crate::sans_io::round::{Action, Round};
 use crate::sans_io::version_pin::VersionPin;
 
 impl Lookup {
@@ -55,42 +53,43 @@ impl Lookup {
     pub(super) fn start_head_round(&mut self, now: Duration) -> Phase {
         let (timeout, age, asks_all) =
             (self.get_timeout(), self.get_age(now), mem::replace(&mut self.needs_all_heads, true));
-        let mut session = self.session.lock();
-        let was_idle = !asks_all && !session.is_busy() && OperatorId::all().any(|id| session.statuses.has_replied(id));
-        let heads = HeadRound::start(&mut session, asks_all, age, &mut self.outbox, &mut self.rng, now);
+        self.retry_policy.record_head_round();
+        let (session, rng) = (&mut *self.session.lock(), &mut self.rng);
+        let was_idle = !asks_all && !session.is_busy() && !session.operators.list_known().is_empty();
+        let (round, requests) = session.start_head_round(asks_all, age, rng, now);
+        self.outbox.extend(requests);
         // Saves a new or idle client one round trip: this metadata is the chosen version's, or a small diff from it.
         if session.matrices[self.matrix].cache.get_latest().is_none() || was_idle {
-            self.metadata_fetch = MetadataFetch::default();
-            self.outbox.extend(self.metadata_fetch.create_request(
-                &mut session,
-                self.matrix,
-                None,
-                timeout,
-                &mut self.rng,
-                now,
-            ));
+            self.metadata_round = None;
+            let request =
+                session.create_metadata_request(&mut self.metadata_round, self.matrix, None, timeout, rng, now);
+            self.outbox.extend(request);
         }
-        Phase::AwaitingHeads(Box::new(heads))
+        Phase::AwaitingHeads(Box::new(round))
     }
 
-    pub(super) fn await_heads(
-        &mut self,
-        mut heads: Box<HeadRound>,
-        now: Duration,
-    ) -> Result<Transition, RefusalReason> {
-        if let Some(deadline) = heads.poll(&mut self.session.lock(), &mut self.outbox, &mut self.rng, now) {
-            return Ok((Phase::AwaitingHeads(heads), Some(Step::WaitUntil(deadline))));
+    pub(super) fn await_heads(&mut self, mut round: Box<Round>, now: Duration) -> Result<Transition, RefusalReason> {
+        let (timeout, mut session) = (self.get_timeout(), self.session.lock());
+        if self.metadata_round.is_some() && session.matrices[self.matrix].download.is_some() {
+            let (round, rng) = (&mut self.metadata_round, &mut self.rng);
+            self.outbox.extend(session.create_metadata_request(round, self.matrix, None, timeout, rng, now));
         }
-        let round = &heads.round;
-        self.lacks_common_version = round.count_successes() >= QUORUM_SIZE;
+        match session.choose_head_action(&round, self.retry_policy.list_undesirable(&session, now), now) {
+            Action::WaitUntil(time) => return Ok((Phase::AwaitingHeads(round), Some(Step::WaitUntil(time)))),
+            Action::Send(operators) => {
+                self.outbox.extend(session.extend_head_round(&mut round, operators, &mut self.rng, now));
+                return Ok((Phase::AwaitingHeads(round), None));
+            }
+            Action::End => drop(session),
+        }
+        self.lacks_common_version = round.list_successes().len() >= QUORUM_SIZE;
         if self.lacks_common_version
             && let Some(phase) = self.choose_version(now)?
         {
-            self.retry_policy.check_overload(round, &self.session.lock())?;
             return Ok((phase, None));
         }
-        let needs_heads = self.retry_policy.record_failed_round(round, &mut self.session.lock(), now)?;
-        Ok((Phase::BackingOff { until: now + self.retry_policy.take_backoff(), needs_heads }, None))
+        let needs_heads = self.retry_policy.record_failed_round(&round, &mut self.session.lock(), now)?;
+        Ok((self.start_backoff(needs_heads, now), None))
     }
 
     pub(super) fn await_metadata(
@@ -105,26 +104,21 @@ impl Lookup {
         let mut session = self.session.lock();
         let mut snapshot = session.select_snapshot(self.matrix, &manifest, now);
         if snapshot.is_none() {
-            if self.metadata_fetch.has_failed() {
-                let is_refused = mem::take(&mut self.metadata_fetch).has_version_refusal;
+            // The metadata that arrived was another version's.
+            self.metadata_round.take_if(|round| !round.list_successes().is_empty());
+            // So many operators have failed that five cannot be serving the version.
+            let has_failed = |round: &mut Round| (round.list_members() - round.list_pending()).len() > MAX_FAULT_COUNT;
+            if let Some(round) = self.metadata_round.take_if(has_failed) {
+                drop(session);
+                let is_refused = !round.list_version_refusers().is_empty();
                 if let Some(pin) = self.pin.as_ref().filter(|pin| is_refused && pin.get_manifest().is_some()) {
                     return Err(pin.select_expiry_refusal(timeout, now));
                 }
                 self.candidates.reject_version(&manifest);
-                return Ok((
-                    Phase::BackingOff { until: now + self.retry_policy.take_backoff(), needs_heads: true },
-                    None,
-                ));
+                return Ok((self.start_backoff(true, now), None));
             }
-            let request = self.metadata_fetch.create_request(
-                &mut session,
-                self.matrix,
-                Some(&manifest),
-                timeout,
-                &mut self.rng,
-                now,
-            );
-            self.outbox.extend(request);
+            let (round, rng) = (&mut self.metadata_round, &mut self.rng);
+            self.outbox.extend(session.create_metadata_request(round, self.matrix, Some(&manifest), timeout, rng, now));
             // The previous choice may be the version that a pinned group has just given up.
             if self.attempt_count == 0 && self.pin.is_none() {
                 snapshot = session.find_fallback(self.matrix, manifest.version, min_version, now);
@@ -133,9 +127,9 @@ impl Lookup {
         let snapshot = snapshot.filter(|_| !session.awaits_descriptors());
         drop(session);
         Ok(match snapshot {
-            Some(snapshot) if self.matrix == MatrixId::Index && self.key == PUBLIC_PAGE_KEY => {
-                let content = Content::PublicPage(snapshot.metadata.public_page.clone());
-                (self.accept_content(&snapshot.manifest, content, Duration::ZERO, now), None)
+            Some(snapshot) if self.is_public_page => {
+                self.query.accept_public_page(&snapshot);
+                (self.accept_content(snapshot.manifest, Duration::ZERO, now), None)
             }
             Some(snapshot) => (self.start_attempt(snapshot, now), None),
             None => (Phase::AwaitingMetadata(manifest), Some(Step::WaitUntil(self.compute_recheck_time(now)))),
@@ -150,8 +144,9 @@ impl Lookup {
         }
         self.attempts.retain(|attempt| session.verifier.is_trusted(&attempt.snapshot.manifest));
         let manifest = match &phase {
-            Phase::AwaitingMetadata(manifest) => Some(manifest),
-            Phase::Holding { .. } | Phase::Persisting(_) => self.accepted_manifest.as_ref(),
+            Phase::AwaitingMetadata(manifest) | Phase::Holding { manifest, .. } | Phase::Persisting(manifest) => {
+                Some(manifest)
+            }
             _ => None,
         };
         let is_trusted = manifest.is_none_or(|manifest| session.verifier.is_trusted(manifest));
