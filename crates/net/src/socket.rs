@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::round_trip::{RoundTrip, read_round_trip};
+
 const BUFFER_BYTES: usize = 64 << 10;
 const MAX_POOLED_BUFFER_COUNT: usize = 16;
 /// A write of up to this size, such as an acknowledgment, is often followed by a message from another task.
@@ -107,6 +109,11 @@ impl SocketDriver {
             result
         })
         .await
+    }
+
+    /// Returns `None` where the operating system does not report it.
+    pub fn read_round_trip(&self) -> Option<RoundTrip> {
+        read_round_trip(&self.0.lock().stream)
     }
 
     pub(crate) fn get_received_bytes(&self) -> u64 {

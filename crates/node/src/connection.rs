@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::{Method, Request, StatusCode, header};
+use axum::http::{HeaderName, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
@@ -17,6 +17,8 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 use tower_http::cors::{Any, CorsLayer};
 use tower_http::timeout::TimeoutBody;
+use tpir_net::SocketDriver;
+use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::QUERY_PATH;
 
 use crate::activity::{ConnectionActivity, TrackedBody};
@@ -24,6 +26,7 @@ use crate::buffer_budget::ConnectionUsage;
 use crate::certificates::ClientKind;
 use crate::client_policy::ClientPolicies;
 use crate::connection_table::ConnectionSlot;
+use crate::gate::{GatePass, GateRank};
 use crate::monitoring::ConnectionMetrics;
 use crate::{Limits, PeerIdentity};
 
@@ -62,6 +65,7 @@ impl HttpService {
             .allow_origin(Any)
             .allow_methods([Method::GET, Method::POST])
             .allow_headers([header::CONTENT_TYPE])
+            .expose_headers([HeaderName::from_static(ADVICE_HEADER)])
             .max_age(PREFLIGHT_MAX_AGE);
         Self {
             browser_router: router.clone().layer(cors).with_state(()),
@@ -86,11 +90,18 @@ impl HttpService {
     }
 
     /// Returns when the connection has closed. On shutdown, eviction or idle timeout, open requests complete first.
-    /// `slot` is `None` for a node.
-    pub async fn serve_connection<S>(&self, stream: S, kind: ClientKind, slot: Option<ConnectionSlot>) -> CloseReason
+    /// `client` is `None` for a node.
+    pub async fn serve_connection<S>(
+        &self,
+        stream: S,
+        socket: &SocketDriver,
+        kind: ClientKind,
+        client: Option<(ConnectionSlot, GatePass)>,
+    ) -> CloseReason
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
+        let (slot, pass) = client.unzip();
         let (router, peer) = match kind {
             ClientKind::Peer(peer) => (&self.router, peer),
             ClientKind::Native => (&self.router, PeerIdentity::Anonymous),
@@ -107,6 +118,7 @@ impl HttpService {
         let eviction_token = usage.as_ref().map(|usage| usage.eviction_token.clone()).unwrap_or_default();
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(peer);
+            request.extensions_mut().insert(pass.as_ref().map_or(GateRank(None), |pass| pass.record_request(socket)));
             let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
             let open_request = (!is_trusted).then(|| activity.start_request(ends_lookup));
             let response = handle_request(router.clone(), request, usage.clone(), self.read_timeout);

@@ -1,20 +1,22 @@
 //! The metrics registry and the `/metrics`, `/healthz` and `/readyz` endpoints.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
 
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
-use crate::PeerIdentity;
+use crate::{LoadController, PeerIdentity};
 
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -24,6 +26,8 @@ pub(crate) struct Monitoring {
     pub registry: RwLock<Registry>,
     pub readiness_check: RwLock<Option<ReadinessCheck>>,
     pub connection_metrics: ConnectionMetrics,
+    pub load_controller: Arc<Mutex<LoadController>>,
+    admitted_fraction: Gauge<f64, AtomicU64>,
     ready: Gauge,
     drain_token: CancellationToken,
 }
@@ -54,7 +58,11 @@ impl Monitoring {
         registry.register("ready", "1 if /readyz succeeds, otherwise 0", ready.clone());
         registry.register("connections_open", "Open incoming connections", open);
         registry.register("connections_accepted", "Incoming TCP connections", accepted);
-        registry.register("connections_rejected", "Connections closed because of a connection limit", rejected);
+        registry.register(
+            "connections_rejected",
+            "Connections closed because of overload or a connection limit",
+            rejected,
+        );
         registry.register("connections_evicted", "Idle connections closed to admit new ones", evicted);
         registry.register("slow_clients_evicted", "Slow connections closed to free buffers or slots", slow_evictions);
         registry.register(
@@ -63,7 +71,19 @@ impl Monitoring {
             write_timeouts,
         );
         registry.register("tls_handshake_failures", "TLS handshakes that failed or timed out", handshake_failures);
-        Self { registry: registry.into(), readiness_check: None.into(), connection_metrics, ready, drain_token }
+        let admitted_fraction = Gauge::default();
+        registry.register("admitted_ratio", "Share of new lookups and connections admitted", admitted_fraction.clone());
+        let load_controller =
+            Arc::new(Mutex::new(LoadController::new(LoadController::DEFAULT_MAX_DELAY, Instant::now())));
+        Self {
+            registry: registry.into(),
+            readiness_check: None.into(),
+            connection_metrics,
+            load_controller,
+            admitted_fraction,
+            ready,
+            drain_token,
+        }
     }
 
     pub fn create_router(self: Arc<Self>) -> Router {
@@ -85,6 +105,7 @@ async fn get_readiness(State(monitoring): State<Arc<Monitoring>>) -> impl IntoRe
 
 async fn get_metrics(State(monitoring): State<Arc<Monitoring>>) -> Result<impl IntoResponse, StatusCode> {
     monitoring.ready.set(monitoring.is_ready().into());
+    monitoring.admitted_fraction.set(monitoring.load_controller.lock().get_admitted_fraction(Instant::now()));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &monitoring.registry.read())
         .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;

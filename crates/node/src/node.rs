@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::Router;
+use parking_lot::Mutex;
 use prometheus_client::registry::{Metric, Registry};
 use tokio_util::sync::CancellationToken;
 use tpir_net::{HttpClient, Identity, TlsClientConfig};
@@ -18,7 +19,7 @@ use crate::connection::HttpService;
 use crate::monitoring::Monitoring;
 use crate::root_state::RootState;
 use crate::server::{Server, Transport, bind_listener};
-use crate::{NodeConfig, PeerIdentity, logging, signals};
+use crate::{LoadController, NodeConfig, PeerIdentity, logging, signals};
 
 /// How long open requests may take to complete after the listener has closed.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -98,10 +99,10 @@ impl Node {
         let Shared { config, certificates, monitoring, shutdown_token, .. } = &*self.0;
         let _cancel_on_exit = shutdown_token.clone().drop_guard();
         let router = router.merge(self.0.root.clone().build_router());
-        let metrics = monitoring.connection_metrics.clone();
+        let metrics = &monitoring.connection_metrics;
         let service =
-            HttpService::new(router, certificates.own_identity, &config.limits, &metrics, shutdown_token.clone());
-        let server = Arc::new(Server::new(service, certificates.clone(), metrics, &config.limits));
+            HttpService::new(router, certificates.own_identity, &config.limits, metrics, shutdown_token.clone());
+        let server = Arc::new(Server::new(service, certificates.clone(), monitoring, &config.limits));
         let plaintext_listener = config.plaintext_listen.map(|address| (address, Transport::Plaintext));
         for (address, transport) in std::iter::once((config.listen, Transport::Tls)).chain(plaintext_listener) {
             let accept_loop = server.clone().accept_connections(bind_listener(address)?, transport);
@@ -156,6 +157,11 @@ impl Node {
     /// Unlike a clone of the node, it may be part of the state that the readiness check holds.
     pub fn get_root_state(&self) -> Arc<RootState> {
         self.0.root.clone()
+    }
+
+    /// Decides which new connections are admitted. A role that has queues of its own reports them to it.
+    pub fn load_controller(&self) -> &Arc<Mutex<LoadController>> {
+        &self.0.monitoring.load_controller
     }
 
     pub fn identity(&self) -> &Identity {

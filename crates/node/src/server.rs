@@ -3,21 +3,21 @@
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
-use tpir_net::BufferedSocket;
+use tpir_net::{BufferedSocket, SocketDriver};
 
 use crate::Limits;
 use crate::certificates::{Certificates, ClientKind};
 use crate::connection::{CloseReason, HttpService};
 use crate::connection_table::{ConnectionSlot, ConnectionTable};
-use crate::handshake_gate::HandshakeGate;
-use crate::monitoring::ConnectionMetrics;
+use crate::gate::{Gate, GatePass};
+use crate::monitoring::{ConnectionMetrics, Monitoring};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
@@ -61,29 +61,29 @@ pub(crate) struct Server {
     certificates: Arc<Certificates>,
     metrics: ConnectionMetrics,
     anonymous_connections: Arc<ConnectionTable>,
-    handshake_gate: HandshakeGate,
+    gate: Gate,
     reserved_permits: Arc<Semaphore>,
     /// Bounds the sockets of unauthenticated clients, including those that have lost their slot and are about to close.
     socket_permits: Arc<Semaphore>,
 }
 
 enum Admission {
-    AnyClient(ConnectionSlot),
-    PeerOnly { _permit: OwnedSemaphorePermit },
+    AnyClient(ConnectionSlot, GatePass),
+    PeerOnly(OwnedSemaphorePermit),
 }
 
 impl Server {
     pub fn new(
         service: HttpService,
         certificates: Arc<Certificates>,
-        metrics: ConnectionMetrics,
+        monitoring: &Monitoring,
         limits: &Limits,
     ) -> Self {
-        let max_connections = compute_max_connections(limits);
+        let (max_connections, metrics) = (compute_max_connections(limits), monitoring.connection_metrics.clone());
         Self {
             connection_tasks: TaskTracker::new(),
             anonymous_connections: ConnectionTable::new(max_connections, metrics.evicted.clone()),
-            handshake_gate: HandshakeGate::new(Instant::now()),
+            gate: Gate::new(monitoring.load_controller.clone()),
             reserved_permits: Arc::new(Semaphore::new(RESERVED_PEER_HANDSHAKES)),
             socket_permits: Arc::new(Semaphore::new(max_connections + RESERVED_PEER_HANDSHAKES)),
             service,
@@ -135,11 +135,11 @@ impl Server {
         if self.anonymous_connections.is_short_of_slots() {
             self.service.evict_slow_anonymous_connections(now);
         }
-        let is_admitted = self.handshake_gate.is_admitted(now, SystemTime::now());
-        match (is_admitted.then(|| self.anonymous_connections.admit_connection(now)).flatten(), transport) {
-            (Some(slot), _) => Some(Admission::AnyClient(slot)),
+        let admit_client = |pass| Some(Admission::AnyClient(self.anonymous_connections.admit_connection(now)?, pass));
+        match (self.gate.admit_connection(now).and_then(admit_client), transport) {
+            (Some(admission), _) => Some(admission),
             (None, Transport::Tls) => {
-                Some(Admission::PeerOnly { _permit: self.reserved_permits.clone().try_acquire_owned().ok()? })
+                Some(Admission::PeerOnly(self.reserved_permits.clone().try_acquire_owned().ok()?))
             }
             (None, Transport::Plaintext) => None,
         }
@@ -154,34 +154,36 @@ impl Server {
         socket_permit: &mut Option<OwnedSemaphorePermit>,
     ) -> Result<CloseReason> {
         let (socket, driver) = BufferedSocket::new(stream)?;
-        driver.run_connection(pin!(self.handle_connection(socket, transport, admission, socket_permit))).await
+        driver.run_connection(pin!(self.handle_connection(socket, &driver, transport, admission, socket_permit))).await
     }
 
     async fn handle_connection(
         &self,
         socket: BufferedSocket,
+        driver: &SocketDriver,
         transport: Transport,
         admission: Admission,
         socket_permit: &mut Option<OwnedSemaphorePermit>,
     ) -> Result<CloseReason> {
+        let (mut client, peer_permit) = match admission {
+            Admission::AnyClient(slot, pass) => (Some((slot, pass)), None),
+            Admission::PeerOnly(permit) => (None, Some(permit)),
+        };
         if let Transport::Plaintext = transport {
-            return Ok(self.service.serve_connection(socket, ClientKind::Browser, admission.into_slot()).await);
+            return Ok(self.service.serve_connection(socket, driver, ClientKind::Browser, client).await);
         }
-        let accepted_at = Instant::now();
-        if let Admission::AnyClient(_) = admission {
-            self.handshake_gate.wait_for_turn().await;
-        }
-        let handshake = self.certificates.accept_tls(socket, matches!(admission, Admission::PeerOnly { .. }));
+        let peers_only = match &client {
+            Some((_, pass)) => !self.gate.wait_for_turn(pass).await,
+            None => true,
+        };
+        let handshake = self.certificates.accept_tls(socket, peers_only);
         let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? else {
             return Ok(CloseReason::Rejected);
         };
-        let mut slot = admission.into_slot();
-        if slot.is_some() {
-            self.handshake_gate.record_handshake(accepted_at, Instant::now());
-        }
+        drop(peer_permit);
         let mut revocation = None;
         if let ClientKind::Peer(_) = kind {
-            (slot, *socket_permit) = (None, None);
+            (client, *socket_permit) = (None, None);
             revocation = Some(self.certificates.watch_revocation(&stream)?);
         }
         // Each of hyper's states would otherwise have room for the 1 KiB stream.
@@ -189,16 +191,7 @@ impl Server {
         Ok(tokio::select! {
             biased;
             Some(()) = futures::future::OptionFuture::from(revocation) => CloseReason::Rejected,
-            reason = self.service.serve_connection(stream, kind, slot) => reason,
+            reason = self.service.serve_connection(stream, driver, kind, client) => reason,
         })
-    }
-}
-
-impl Admission {
-    fn into_slot(self) -> Option<ConnectionSlot> {
-        match self {
-            Self::AnyClient(slot) => Some(slot),
-            Self::PeerOnly { .. } => None,
-        }
     }
 }

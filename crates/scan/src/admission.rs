@@ -1,7 +1,4 @@
-//! Load shedding by the lookup's priority, so that operators under equal load refuse the same lookups.
-//!
-//! The load is one delay: the time that the admitted queries need in the scan, plus the time that finished answers
-//! wait for an I/O thread and the network. Nothing here reads a clock.
+//! What a scan server tells the load controller, its hard limits, and the advice that it publishes. It reads no clock.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -9,39 +6,32 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tpir_engine::CountGuard;
-use tpir_node::{DelayMeter, compute_admitted_fraction};
-use tpir_protocol::lookup::{QueryKind, Refusal};
+use tpir_node::{DelayMeter, GateRank, LoadController, convert_priority_to_rank};
+use tpir_protocol::lookup::Refusal;
 
-use crate::resend_budget::ResendBudget;
-
-/// The target duration of a pass is `max_delay` divided by this.
-const PASSES_PER_MAX_DELAY: u32 = 5;
-/// A resend that would wait longer than this beyond a paced pass only lengthens the queue that made it late.
-const MAX_RESEND_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// Shedding by priority starts at this fraction of the memory limit, so that the limit itself is rarely reached.
 const MEMORY_SHED_FRACTION: f64 = 0.4;
+/// The weight of one answer in the mean time that queries spend in the server.
+const QUERY_DURATION_WEIGHT: f64 = 1.0 / 16.0;
 
 pub(crate) struct Admission {
-    max_delay: Duration,
+    pub controller: Arc<Mutex<LoadController>>,
     max_memory_bytes: usize,
     reserved_bytes: Arc<AtomicUsize>,
     write_delay: Mutex<DelayMeter>,
-    resend_budget: Mutex<ResendBudget>,
+    query_duration: Mutex<Duration>,
 }
 
 impl Admission {
-    pub fn new(max_delay: Duration, max_memory_bytes: usize, now: Instant) -> Self {
+    pub fn new(controller: Arc<Mutex<LoadController>>, max_memory_bytes: usize, now: Instant) -> Self {
+        let (reserved_bytes, query_duration) = Default::default();
         Self {
-            max_delay,
+            controller,
             max_memory_bytes,
-            reserved_bytes: Arc::default(),
+            reserved_bytes,
             write_delay: Mutex::new(DelayMeter::new(now)),
-            resend_budget: Mutex::new(ResendBudget::new(now)),
+            query_duration,
         }
-    }
-
-    pub fn get_target_pass_duration(&self) -> Duration {
-        self.max_delay / PASSES_PER_MAX_DELAY
     }
 
     /// Enforces the hard limit on the memory of the queries in progress. One query is admitted whatever its size.
@@ -51,31 +41,37 @@ impl Admission {
         is_within_limit.then_some(guard).ok_or(Refusal::Overloaded)
     }
 
+    /// Decides on a query that would wait for `delay` at the slowest of its shards. The published priority is not
+    /// enforced: a client that has read an earlier one has already sent its masks to four other operators.
+    pub fn admit_query(&self, priority: u8, gate_rank: GateRank, delay: Duration, now: Instant) -> Result<(), Refusal> {
+        let memory_load =
+            self.reserved_bytes.load(Relaxed) as f64 / self.max_memory_bytes as f64 / MEMORY_SHED_FRACTION;
+        let mut controller = self.controller.lock();
+        controller.record_query(gate_rank.0.unwrap_or(convert_priority_to_rank(priority)), delay, now);
+        controller.is_within_hard_limit(priority, delay, memory_load).then_some(()).ok_or(Refusal::Overloaded)
+    }
+
+    /// Records that a query has its answer after `duration`.
+    pub fn record_answer(&self, duration: Duration, now: Instant) {
+        self.controller.lock().record_answer(now);
+        let mut mean = self.query_duration.lock();
+        *mean = mean.mul_f64(1.0 - QUERY_DURATION_WEIGHT) + duration.mul_f64(QUERY_DURATION_WEIGHT);
+    }
+
     /// Records that an answer which was ready at `ready_at` has been written to its socket.
     pub fn record_write(&self, ready_at: Instant, now: Instant) {
         self.write_delay.lock().record_sample(now - ready_at, now);
     }
 
     pub fn get_write_delay(&self, now: Instant) -> Duration {
-        self.write_delay.lock().get_delay(now)
+        self.write_delay.lock().get_min_sample(now).unwrap_or_default()
     }
 
-    /// Decides on a query that would wait for `delay` at the slowest of its shards.
-    pub fn admit_query(&self, priority: u8, kind: QueryKind, delay: Duration, now: Instant) -> Result<(), Refusal> {
-        let memory_load =
-            self.reserved_bytes.load(Relaxed) as f64 / self.max_memory_bytes as f64 / MEMORY_SHED_FRACTION;
-        let admitted_fraction = compute_admitted_fraction(delay.div_duration_f64(self.max_delay).max(memory_load));
-        if f64::from(u8::MAX - priority) >= 256.0 * admitted_fraction {
-            return Err(Refusal::Overloaded);
-        }
-        let mut resend_budget = self.resend_budget.lock();
-        if kind != (QueryKind::Quorum { is_resend: true }) {
-            resend_budget.record_first_attempt();
-        } else if delay > self.get_target_pass_duration() + MAX_RESEND_QUEUE_DELAY || !resend_budget.try_take_token(now)
-        {
-            return Err(Refusal::Overloaded);
-        }
-        Ok(())
+    /// Returns the `min_priority` and the delay to publish to a client.
+    pub fn get_advice(&self, gate_rank: GateRank, now: Instant) -> (u8, Duration) {
+        let mut controller = self.controller.lock();
+        let min_priority = if gate_rank.0.is_some() { 0 } else { controller.get_min_priority(now) };
+        (min_priority, controller.get_delay(now).max(*self.query_duration.lock()))
     }
 }
 
@@ -83,34 +79,14 @@ impl Admission {
 mod tests {
     use super::*;
 
-    const KIND: QueryKind = QueryKind::Quorum { is_resend: false };
-
-    fn find_lowest_admitted_priority(admission: &Admission, delay_ms: u64) -> Option<u8> {
-        let (delay, now) = (Duration::from_millis(delay_ms), Instant::now());
-        (0..=u8::MAX).find(|&priority| admission.admit_query(priority, KIND, delay, now).is_ok())
-    }
-
-    #[test]
-    fn the_lowest_priorities_are_shed_as_the_delay_grows() {
-        let admission = Admission::new(Duration::from_millis(400), 1000, Instant::now());
-        for (delay_ms, expected) in [(0, 0), (400, 0), (800, 192), (1600, 240)] {
-            assert_eq!(find_lowest_admitted_priority(&admission, delay_ms), Some(expected));
-        }
-    }
-
-    #[test]
-    fn a_server_with_a_queue_refuses_resends() {
-        let (admission, now) = (Admission::new(Duration::from_millis(400), 1000, Instant::now()), Instant::now());
-        let resend =
-            |ms| admission.admit_query(u8::MAX, QueryKind::Quorum { is_resend: true }, Duration::from_millis(ms), now);
-        assert_eq!([resend(130), resend(131)], [Ok(()), Err(Refusal::Overloaded)]);
-    }
-
     #[test]
     fn memory_sheds_by_priority_before_it_refuses_every_query() {
-        let admission = Admission::new(Duration::from_millis(400), 1000, Instant::now());
+        let now = Instant::now();
+        let controller = LoadController::new(LoadController::DEFAULT_MAX_DELAY, now);
+        let admission = Admission::new(Arc::new(Mutex::new(controller)), 1000, now);
         let reservation = admission.reserve_memory(800).unwrap();
-        assert_eq!(find_lowest_admitted_priority(&admission, 0), Some(192));
+        let is_admitted = |&priority: &u8| admission.admit_query(priority, GateRank(None), Duration::ZERO, now).is_ok();
+        assert_eq!((0..=u8::MAX).find(is_admitted), Some(192));
         assert!(admission.reserve_memory(201).is_err() && admission.reserve_memory(200).is_ok());
         drop(reservation);
         assert!(admission.reserve_memory(5000).is_ok());

@@ -36,8 +36,7 @@ pub struct ScanSettings {
     pub core_share: Option<f64>,
     /// Name of the scan kernel. Default: the fastest that the CPU supports.
     pub kernel: Option<String>,
-    /// Queries are shed by priority once the admitted ones need more than this much time in the scan and on their way
-    /// to the network. Under load, a pass takes at least a fifth of it.
+    /// The delay in all of the server's queues above which it refuses queries. From 60% of it, clients are told to send less.
     pub max_backlog_ms: NonZeroU32,
     /// Bounds the shares and answers of the queries in progress.
     pub max_query_memory_mib: NonZeroU32,

@@ -1,8 +1,8 @@
-//! Decides when a server reports that many lookups fall back to the full query.
+//! Decides when a server reports that many lookups fall back to the full query, and whom readers blame.
 
 use std::time::Instant;
 
-use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::lookup::QueryKind;
 
 use crate::rate::RateMeter;
@@ -11,16 +11,25 @@ use crate::rate::RateMeter;
 const REPORTED_FALLBACK_FRACTION: f64 = 0.25;
 /// Fewer fallbacks per second than this cost too little to matter, and are too few to estimate a fraction.
 const MIN_FALLBACK_RATE: f64 = 1.0;
+/// Below the 0.55% of lookups that still try a suspect and then report it, so a liar stays listed while it lies.
+const SUSPECT_REPORT_FRACTION: f64 = 0.002;
+/// A second suspect needs this fraction of the first one's reports, since an honest answer that is late is reported too.
+const SECOND_SUSPECT_FRACTION: f64 = 1.0 / 3.0;
 
 /// Full queries that are no fallback are not counted, so the estimate holds while most clients start with one.
 pub(crate) struct FallbackMonitor {
     quorum_rate: RateMeter,
     fallback_rate: RateMeter,
+    report_rates: [RateMeter; OPERATOR_COUNT],
 }
 
 impl FallbackMonitor {
     pub fn new(now: Instant) -> Self {
-        Self { quorum_rate: RateMeter::new(now), fallback_rate: RateMeter::new(now) }
+        Self {
+            quorum_rate: RateMeter::new(now),
+            fallback_rate: RateMeter::new(now),
+            report_rates: std::array::from_fn(|_| RateMeter::new(now)),
+        }
     }
 
     pub fn record_query(&mut self, kind: QueryKind, now: Instant) {
@@ -29,6 +38,21 @@ impl FallbackMonitor {
             QueryKind::Full { is_fallback: true } => self.fallback_rate.record_event(now),
             _ => {}
         }
+    }
+
+    pub fn record_report(&mut self, suspects: OperatorSet, now: Instant) {
+        suspects.iter().for_each(|suspect| self.report_rates[suspect.index()].record_event(now));
+    }
+
+    /// Returns the one or two operators that readers report most, if they report them often.
+    pub fn list_suspects(&self, now: Instant) -> OperatorSet {
+        let rates = self.report_rates.each_ref().map(|meter| meter.get_rate(now));
+        let min_rate = (rates.into_iter().fold(0.0, f64::max) * SECOND_SUSPECT_FRACTION)
+            .max(SUSPECT_REPORT_FRACTION * self.quorum_rate.get_rate(now))
+            .max(MIN_FALLBACK_RATE);
+        let mut suspects = Vec::from_iter(OperatorId::all().filter(|operator| rates[operator.index()] > min_rate));
+        suspects.sort_by(|left, right| rates[right.index()].total_cmp(&rates[left.index()]));
+        suspects.into_iter().take(MAX_FAULT_COUNT).collect()
     }
 
     pub fn has_many_fallbacks(&self, now: Instant) -> bool {
@@ -43,6 +67,24 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn the_two_most_reported_operators_are_suspects_until_the_reports_end() {
+        let mut now = Instant::now();
+        let mut monitor = FallbackMonitor::new(now);
+        for (report_counts, expected) in
+            [([9, 0, 1], vec![1]), ([9, 5, 6], vec![1, 3]), ([1, 1, 0], vec![1, 2]), ([0; 3], vec![])]
+        {
+            for _ in 0..300 {
+                now += Duration::from_millis(100);
+                (0..200).for_each(|_| monitor.record_query(QueryKind::Quorum { is_resend: false }, now));
+                for (operator, count) in OperatorId::all().zip(report_counts) {
+                    (0..count).for_each(|_| monitor.record_report(OperatorSet::from_iter([operator]), now));
+                }
+            }
+            assert_eq!(Vec::from_iter(monitor.list_suspects(now).iter().map(OperatorId::get)), expected);
+        }
+    }
 
     #[test]
     fn the_report_follows_the_fraction_of_quorum_queries_that_fall_back() {

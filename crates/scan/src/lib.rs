@@ -18,7 +18,6 @@ mod membership;
 mod metrics;
 mod query;
 mod rate;
-mod resend_budget;
 mod routes;
 mod server;
 mod version;

@@ -12,11 +12,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::Deserialize;
 use tpir_net::{NetError, read_body};
-use tpir_node::PeerIdentity;
-use tpir_pir::{SPAN_BYTES, SPAN_GROUP_COUNT};
+use tpir_node::{GateRank, PeerIdentity};
+use tpir_pir::{MAX_FAULT_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
+use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::{
     HEAD_PATH, HeadReply, HeadRequest, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest, QUERY_PATH,
-    QueryOutcome, QueryReply, QueryRequest, Refusal, ServerStatus,
+    QueryOutcome, QueryReply, QueryRequest, REPORT_PATH, Refusal, Report, ServerStatus,
 };
 use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
 use tpir_protocol::{decode, encode};
@@ -32,6 +33,8 @@ const MAX_PEER_REQUEST_BYTES: usize = MAX_BATCH_QUERY_COUNT * MAX_QUERY_BYTES;
 
 /// A status and its plain-text reason.
 type Rejection = (StatusCode, String);
+/// A body with its [`ADVICE_HEADER`].
+type AdvisedReply = ([(&'static str, String); 1], Bytes);
 type Outcome = Result<Bytes, Refusal>;
 
 /// An encoded answer. The connection drops it once it is written, which admission then records.
@@ -58,6 +61,7 @@ pub(crate) fn create_router(dispatcher: Arc<Dispatcher>) -> Router {
         .route(QUERY_PATH, post(handle_query))
         .route(HEAD_PATH, post(handle_head))
         .route(METADATA_PATH, post(handle_metadata))
+        .route(REPORT_PATH, post(handle_report))
         .route(HEARTBEAT_PATH, post(handle_heartbeat))
         .route(FORWARD_PATH, post(handle_forward))
         .with_state(dispatcher)
@@ -71,13 +75,31 @@ pub(crate) fn get_status(dispatcher: &Dispatcher, known_hash: Option<&Hash>) -> 
     ServerStatus { range: range.filter(|_| dispatcher.has_every_shard()), is_draining, reports_fallbacks }
 }
 
-async fn handle_head(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
+fn add_advice(dispatcher: &Dispatcher, gate_rank: GateRank, body: Bytes) -> AdvisedReply {
+    ([(ADVICE_HEADER, dispatcher.get_advice(gate_rank).to_string())], body)
+}
+
+async fn handle_head(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(gate_rank): Extension<GateRank>,
+    body: Body,
+) -> Result<AdvisedReply, Rejection> {
     let body = read_request(body, MAX_ENVELOPE_BYTES).await?;
     let root_serial = if body.is_empty() { u64::MAX } else { decode_request::<HeadRequest>(&body)?.root_serial };
     // The status is read first, so that the chain is new enough to verify its manifest.
     let status = get_status(&dispatcher, None);
     let root_chain = dispatcher.membership.node.get_root_chain_after(root_serial);
-    Ok(encode(&HeadReply { status, root_chain, endpoints: dispatcher.membership.list_endpoints() }))
+    let reply = HeadReply { status, root_chain, endpoints: dispatcher.membership.list_endpoints() };
+    Ok(add_advice(&dispatcher, gate_rank, encode(&reply).into()))
+}
+
+async fn handle_report(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
+    let Report { suspects } = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
+    if suspects.len() > MAX_FAULT_COUNT {
+        return Err((StatusCode::BAD_REQUEST, format!("a report names at most {MAX_FAULT_COUNT} suspects")));
+    }
+    dispatcher.fallback_monitor.lock().record_report(suspects.into_iter().collect(), Instant::now());
+    Ok(encode(&()))
 }
 
 async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
@@ -92,21 +114,27 @@ async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) 
     Ok(encode(&reply.unwrap_or(Err(Refusal::Unavailable))))
 }
 
-async fn handle_query(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Bytes, Rejection> {
+async fn handle_query(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(gate_rank): Extension<GateRank>,
+    body: Body,
+) -> Result<AdvisedReply, Rejection> {
     let body = read_request(body, MAX_QUERY_BYTES).await?;
     let request: QueryRequest = decode_request(&body)?;
     let received_at = Instant::now();
-    let compute_answer = async |query| dispatcher.compute_answer(&query, request.priority).await;
+    let compute_answer = async |query| dispatcher.compute_answer(&query, request.priority, gate_rank).await;
     let outcome = serve_query(&dispatcher, &request, &body, compute_answer).await?;
     dispatcher.metrics.count_query(outcome.as_ref().err().copied());
     let status = get_status(&dispatcher, Some(&request.manifest_hash));
     let bytes = encode(&QueryReply { status, outcome: to_wire_outcome(&outcome) });
     if outcome.is_err() {
-        return Ok(bytes.into());
+        return Ok(add_advice(&dispatcher, gate_rank, bytes.into()));
     }
     let ready_at = Instant::now();
     dispatcher.metrics.query_duration.observe((ready_at - received_at).as_secs_f64());
-    Ok(Bytes::from_owner(TimedAnswer { bytes, ready_at, local: dispatcher.local.clone() }))
+    dispatcher.local.admission.record_answer(ready_at - received_at, ready_at);
+    let answer = TimedAnswer { bytes, ready_at, local: dispatcher.local.clone() };
+    Ok(add_advice(&dispatcher, gate_rank, Bytes::from_owner(answer)))
 }
 
 async fn handle_heartbeat(

@@ -10,7 +10,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tpir_engine::{Engine, EngineSettings};
 use tpir_kernel::Kernel;
-use tpir_node::Node;
+use tpir_node::{LoadController, Node};
 use tpir_protocol::deployment::split_address;
 use tpir_protocol::peer::{Heartbeat, ReplicaLoad};
 
@@ -32,6 +32,10 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_BUSY_QUERY_COUNT: i64 = 32;
 /// The rest of `core_share` is for connections, and for the host's other processes.
 const SHARED_HOST_CPU_FRACTION: f64 = 0.5;
+/// The target pass is `max_backlog_ms` divided by these. A stalled reply costs a second pass, so a dedicated host spends
+/// its idle cores on short passes.
+const DEDICATED_HOST_PASS_DIVISOR: u32 = 20;
+const SHARED_HOST_PASS_DIVISOR: u32 = 5;
 const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
 
 /// Runs a scan server until it is told to shut down.
@@ -42,12 +46,9 @@ pub fn run(config: Config) -> Result<()> {
         split_address(address)?;
     }
     let max_delay = Duration::from_millis(scan.max_backlog_ms.get().into());
-    let admission = Admission::new(max_delay, (scan.max_query_memory_mib.get() as usize) << 20, Instant::now());
-    let settings = create_engine_settings(scan, admission.get_target_pass_duration())?;
-    let balance = BalancePolicy::new(settings.target_pass_duration);
-    let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance });
+    let settings = create_engine_settings(scan, max_delay)?;
     let query_gauge = Gauge::default();
-    create_runtime(settings.core_count, query_gauge.clone())?.block_on(serve(config, settings, local, query_gauge))
+    create_runtime(settings.core_count, query_gauge.clone())?.block_on(serve(config, settings, max_delay, query_gauge))
 }
 
 /// With new readers, handshakes can need as much CPU time as the scan, whose threads yield to these.
@@ -62,9 +63,14 @@ fn create_runtime(core_count: f64, query_gauge: Gauge) -> Result<Runtime> {
     builder.worker_threads(thread_count).enable_all().build().context("cannot start the async runtime")
 }
 
-async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>, query_gauge: Gauge) -> Result<()> {
+async fn serve(config: Config, settings: EngineSettings, max_delay: Duration, query_gauge: Gauge) -> Result<()> {
     let scan = config.scan;
     let node = Node::start("scan", &config.node).await?;
+    *node.load_controller().lock() = LoadController::new(max_delay, Instant::now());
+    let max_memory_bytes = (scan.max_query_memory_mib.get() as usize) << 20;
+    let admission = Admission::new(node.load_controller().clone(), max_memory_bytes, Instant::now());
+    let balance = BalancePolicy::new(max_delay / SHARED_HOST_PASS_DIVISOR);
+    let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance });
     let (operator, deployment) = (node.get_operator_id()?, node.deployment());
     let descriptor = deployment.get_operator(operator);
     tracing::info!(kernel = settings.kernel.name(), thread_count = settings.thread_count, "kernel selected");
@@ -115,7 +121,7 @@ async fn serve(config: Config, settings: EngineSettings, local: Arc<LocalShard>,
     node.serve(router).await
 }
 
-fn create_engine_settings(scan: &ScanSettings, target_pass_duration: Duration) -> Result<EngineSettings> {
+fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<EngineSettings> {
     let shard = scan.shard;
     ensure!(shard.is_valid(), "shard.index {} must be less than shard.count {}", shard.index, shard.count);
     if let Some(core_share) = scan.core_share {
@@ -125,6 +131,8 @@ fn create_engine_settings(scan: &ScanSettings, target_pass_duration: Duration) -
     let thread_count: u32 = scan.thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get().try_into()?;
     let core_count = scan.core_share.unwrap_or(f64::INFINITY).min(thread_count.into());
     let max_cpu_fraction = scan.core_share.map_or(1.0, |_| SHARED_HOST_CPU_FRACTION);
+    let target_pass_duration =
+        max_delay / scan.core_share.map_or(DEDICATED_HOST_PASS_DIVISOR, |_| SHARED_HOST_PASS_DIVISOR);
     Ok(EngineSettings { kernel, shard, thread_count, core_count, max_cpu_fraction, target_pass_duration })
 }
 

@@ -1,0 +1,152 @@
+//! The controller against one queue that serves 2,000 queries a second, with clients that act on old fractions.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const QUERIES_PER_MS: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Bottleneck {
+    Scan,
+    Link,
+}
+
+struct Simulation {
+    controller: LoadController,
+    bottleneck: Bottleneck,
+    uses_gate: bool,
+    base_round_trip: Duration,
+    now: Instant,
+    elapsed_ms: u64,
+    /// The fractions that clients have not yet acted on.
+    fractions: VecDeque<f64>,
+    round_trips: VecDeque<(Instant, Duration)>,
+    queue_length: usize,
+    rng: StdRng,
+}
+
+#[derive(Debug, Default)]
+struct Totals {
+    answer_count: usize,
+    shed_count: usize,
+    max_delay: Duration,
+}
+
+impl Simulation {
+    fn new(bottleneck: Bottleneck, uses_gate: bool, lag_ms: usize) -> Self {
+        let now = Instant::now();
+        Self {
+            controller: LoadController::new(LoadController::DEFAULT_MAX_DELAY, now),
+            bottleneck,
+            uses_gate,
+            base_round_trip: Duration::from_millis(20),
+            now,
+            elapsed_ms: 0,
+            fractions: vec![1.0; lag_ms].into(),
+            round_trips: VecDeque::new(),
+            queue_length: 0,
+            rng: StdRng::seed_from_u64(1),
+        }
+    }
+
+    fn run_load(&mut self, load: f64, duration_ms: u64) -> Totals {
+        let mut totals = Totals::default();
+        for _ in 0..duration_ms {
+            (self.now, self.elapsed_ms) = (self.now + Duration::from_millis(1), self.elapsed_ms + 1);
+            self.fractions.push_back(self.controller.get_admitted_fraction(self.now));
+            let fraction = self.fractions.pop_front().unwrap();
+            let delay = Duration::from_millis((self.queue_length / QUERIES_PER_MS) as u64);
+            let link_delay = delay * u32::from(self.bottleneck == Bottleneck::Link);
+            // A round trip is known only when it has ended.
+            self.round_trips.push_back((self.now + link_delay, self.base_round_trip + link_delay));
+            while self.round_trips.get(1).is_some_and(|&(ends_at, _)| ends_at <= self.now) {
+                self.round_trips.pop_front();
+            }
+            for _ in 0..(load * QUERIES_PER_MS as f64 + self.rng.random::<f64>()) as usize {
+                let priority = self.rng.random();
+                let wall_time = SystemTime::UNIX_EPOCH + Duration::from_millis(self.elapsed_ms);
+                let rank = if self.uses_gate {
+                    compute_connection_rank(wall_time)
+                } else {
+                    convert_priority_to_rank(priority)
+                };
+                let is_sent = rank < fraction;
+                if is_sent {
+                    self.controller.record_query(rank, delay - link_delay, self.now);
+                    self.controller.record_round_trip(
+                        self.round_trips[0].1,
+                        (!self.uses_gate).then_some(self.base_round_trip),
+                        self.now,
+                    );
+                }
+                let is_admitted = is_sent && self.controller.is_within_hard_limit(priority, delay - link_delay, 0.0);
+                if is_admitted && self.bottleneck == Bottleneck::Link {
+                    self.controller.record_answer(self.now);
+                }
+                self.queue_length += usize::from(is_admitted);
+                totals.shed_count += usize::from(!is_admitted);
+            }
+            for _ in 0..QUERIES_PER_MS.min(self.queue_length) {
+                (self.queue_length, totals.answer_count) = (self.queue_length - 1, totals.answer_count + 1);
+                if self.bottleneck == Bottleneck::Scan {
+                    self.controller.record_answer(self.now);
+                }
+            }
+            totals.max_delay = totals.max_delay.max(delay);
+        }
+        totals
+    }
+}
+
+#[test]
+fn overload_keeps_the_goodput_and_the_delay_and_shedding_ends_with_it() {
+    let mut failures = Vec::new();
+    for bottleneck in [Bottleneck::Scan, Bottleneck::Link] {
+        for (uses_gate, lag_ms) in [(false, 0), (false, 300), (true, 150), (true, 900)] {
+            for load in [1.2, 3.0] {
+                let mut simulation = Simulation::new(bottleneck, uses_gate, lag_ms);
+                assert_eq!(simulation.run_load(0.8, 2000).shed_count, 0);
+                simulation.run_load(load, 10_000);
+                let overload = simulation.run_load(load, 10_000);
+                simulation.run_load(0.8, 2000 + lag_ms as u64);
+                let recovery = simulation.run_load(0.8, 2000);
+                let summary =
+                    format!("{bottleneck:?}, gate {uses_gate}, lag {lag_ms}, load {load}: {overload:?} {recovery:?}");
+                println!("{summary}");
+                let (min_answer_count, max_delay_ms) = match bottleneck {
+                    Bottleneck::Scan => (18_000, 400 + lag_ms as u128 / 3),
+                    Bottleneck::Link => (17_000, 800),
+                };
+                let is_served =
+                    overload.answer_count >= min_answer_count && overload.max_delay.as_millis() <= max_delay_ms;
+                if !is_served || recovery.shed_count > 0 {
+                    failures.push(summary);
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn clients_that_are_merely_farther_away_are_shed_briefly_if_new_and_otherwise_never() {
+    for (uses_gate, max_shedding_ms) in [(false, 0), (true, 7000)] {
+        let mut simulation = Simulation::new(Bottleneck::Scan, uses_gate, 300);
+        simulation.run_load(0.5, 2000);
+        simulation.base_round_trip = Duration::from_millis(400);
+        simulation.run_load(0.5, max_shedding_ms);
+        assert_eq!(simulation.run_load(0.5, 5000).shed_count, 0);
+    }
+}
+
+#[test]
+fn hard_limit_sheds_the_lowest_priorities_as_the_delay_or_the_load_grows() {
+    let controller = LoadController::new(Duration::from_millis(400), Instant::now());
+    for (delay_ms, load, expected) in [(0, 0.0, 0), (400, 1.0, 0), (800, 0.0, 192), (0, 2.0, 192), (1600, 2.0, 240)] {
+        let is_admitted =
+            |&priority: &u8| controller.is_within_hard_limit(priority, Duration::from_millis(delay_ms), load);
+        assert_eq!((0..=u8::MAX).find(is_admitted), Some(expected));
+    }
+}
