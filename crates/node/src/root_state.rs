@@ -40,6 +40,13 @@ pub struct RootState {
 }
 
 impl RootState {
+    /// Returns the verifier of a stopped node, whose root document is in `root_file` if that exists.
+    pub fn load_verifier(deployment: &Deployment, root_file: PathBuf) -> Result<ManifestVerifier> {
+        let state = Self::new(deployment)?;
+        state.attach_file(root_file)?;
+        Ok(state.verifier)
+    }
+
     pub(crate) fn new(deployment: &Deployment) -> Result<Self> {
         let update = RootUpdate { chain: deployment.root_chain.clone(), operators: deployment.operators.clone() };
         let state = Self {

@@ -12,6 +12,8 @@ use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use tpir_deploy::Role;
+use tpir_node::RootState;
+use tpir_store::Store;
 
 use super::power_loss::mark_files_durable;
 use super::state_files::{list_paths, read_files, read_state_files};
@@ -29,6 +31,8 @@ pub enum DiskFault {
     Old,
     /// Like `Old`, but the copy includes the high-water mark.
     OldMachine,
+    /// Like `OldMachine`, but the mark still passes for the original, as after a rollback of the block device.
+    OldBlocks,
     Empty,
     /// Like `Empty`, but the high-water mark is lost too.
     EmptyMachine,
@@ -53,21 +57,27 @@ pub async fn inject_fault(
     let directory = node.get_data_directory()?;
     node.check_running()?;
     match fault {
-        DiskFault::Old | DiskFault::OldMachine => {
+        DiskFault::Old | DiskFault::OldMachine | DiskFault::OldBlocks => {
             node.stop(Signal::KILL).await?;
             let mut files = block_in_place(|| read_state_files(node))?;
             let root_file = node.get_root_document_file()?;
             files.retain(|(path, _)| match fault {
-                DiskFault::OldMachine => node.layout.role == Role::Mirror || *path != root_file,
-                _ => path.starts_with(directory),
+                DiskFault::Old => path.starts_with(directory),
+                _ => node.layout.role == Role::Mirror || *path != root_file,
             });
             node.start()?;
             sleep(duration).await;
             node.stop(Signal::KILL).await?;
-            if fault == DiskFault::OldMachine {
+            if fault != DiskFault::Old {
                 erase_root_document(node)?;
             }
-            block_in_place(|| replace_files(directory, files).and_then(|()| mark_files_durable(node)))?;
+            block_in_place(|| {
+                replace_files(directory, files)?;
+                if fault == DiskFault::OldBlocks {
+                    complete_high_water_mark(node)?;
+                }
+                mark_files_durable(node)
+            })?;
         }
         DiskFault::Empty | DiskFault::EmptyMachine => {
             erase_disk(node, fault == DiskFault::EmptyMachine).await?;
@@ -114,6 +124,13 @@ async fn erase_disk(node: &NodeProcess, erases_high_water_mark: bool) -> Result<
         node.config.initialize_data_directory()?;
         mark_files_durable(node)
     })
+}
+
+fn complete_high_water_mark(node: &NodeProcess) -> Result<()> {
+    let deployment = tpir_net::load_toml(&node.config.get_node_config().deployment_file)?;
+    let verifier = RootState::load_verifier(&deployment, node.get_root_document_file()?)?;
+    let store = Store::open(node.get_data_directory()?, verifier)?;
+    Ok(store.with_high_water_mark(&node.get_high_water_mark_file()?)?.complete_high_water_mark()?)
 }
 
 /// A mirror must learn the document again. A publisher keeps it, because it cannot start with a newer signing key.

@@ -13,20 +13,20 @@ use crate::random::choose_one;
 
 /// The time from the start of an episode by which service must have resumed, while two operators are still down.
 pub const RECOVERY_DEADLINE: Duration = Duration::from_secs(16);
-const SLOW_LINK_BYTES_PER_SECOND: u32 = 20_000;
+const SLOW_LINK_BYTES_PER_SECOND: [u32; 2] = [2_000, 20_000];
 const PAIR_OUTAGE: Span = Span { start: 0.0, end: 26.0 };
 
 /// Five operators hold a version that is over 60 s old, and something reachable knows better: the publishers, a mirror,
-/// a high-water mark or a scan server.
+/// a high-water mark, the copy of one, or a scan server.
 pub fn add_restored_quorum(builder: &mut Builder, operators: &[OperatorId]) {
     const RESTORE_SECONDS: f64 = 70.0;
     let (pair, others) = operators.split_at(2);
     let (before, after) = (Span { start: 0.0, end: RESTORE_SECONDS }, Span { start: RESTORE_SECONDS - 2.0, end: 82.0 });
     let (restored, intact) = others.split_at(builder.rng.random_range(3..=others.len()));
-    let restores_marks = builder.rng.random();
+    let fault =
+        choose_one(builder.rng, &[DiskFault::Old, DiskFault::OldMachine, DiskFault::OldBlocks, DiskFault::OldBlocks]);
     let restarts_scan_servers = builder.rng.random();
     builder.add_faults(before, builder.list_nodes(pair), Fault::Kill);
-    let fault = if restores_marks { DiskFault::OldMachine } else { DiskFault::Old };
     builder.add_disk_faults(before, list_mirrors(restored), fault);
     if restarts_scan_servers {
         builder.add_faults(
@@ -35,7 +35,11 @@ pub fn add_restored_quorum(builder: &mut Builder, operators: &[OperatorId]) {
             Fault::Kill,
         );
     }
-    let has_local_evidence = !restores_marks || !restarts_scan_servers;
+    if fault == DiskFault::OldMachine && !intact.is_empty() && builder.rng.random() {
+        builder.add_disk_faults(before, list_publishers(), fault);
+        return builder.add_faults(after, list_mirrors(intact), Fault::Pause);
+    }
+    let has_local_evidence = fault != DiskFault::OldBlocks || !restarts_scan_servers;
     if has_local_evidence && builder.rng.random() {
         builder.add_partition(after, &list_mirrors(intact), &list_stateful_nodes());
         return builder.add_faults(after, list_publishers(), Fault::Kill);
@@ -43,7 +47,8 @@ pub fn add_restored_quorum(builder: &mut Builder, operators: &[OperatorId]) {
     // On slow links the five agree with each other long before they have caught up.
     let (sources, targets) =
         ([list_publishers(), list_mirrors(intact)].concat(), list_mirrors(&[pair, restored].concat()));
-    builder.add_fault(after, Fault::Link { sources, targets, effect: Effect::Throttle(SLOW_LINK_BYTES_PER_SECOND) });
+    let effect = Effect::Throttle(choose_one(builder.rng, &SLOW_LINK_BYTES_PER_SECOND));
+    builder.add_fault(after, Fault::Link { sources, targets, effect });
     match builder.rng.random_range(0..3) {
         0 if !intact.is_empty() => builder.add_faults(after, list_publishers(), Fault::Kill),
         1 if !intact.is_empty() => builder.add_disk_faults(after, list_publishers(), DiskFault::EmptyMachine),
