@@ -1,6 +1,7 @@
 //! Stopped mirrors and restored data directories, as a reader sees them.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tpir_testing::files::copy_directory;
@@ -44,11 +45,20 @@ fn publishers_and_mirrors_restored_with_their_marks_wait_for_two_paused_mirrors(
     paused_nodes.iter().flatten().for_each(|node| kill_process(Pid::from_child(&node.0), Signal::STOP).unwrap());
     RESTORED_NODES.map(get_paths).iter().for_each(|[node, backup]| copy_directory(backup, node));
     nodes.extend(start_publishers().into_iter().chain([1, 2, 3, 6, 7].into_iter().flat_map(start_operator)));
-    fixture.assert_exit_code("get a --config client.toml --timeout 15", 3);
+    assert_new_reader_is_refused(&fixture, 15);
     wait_for_missing_operators(&fixture, "operators [4, 5]");
 
     paused_nodes.iter().flatten().for_each(|node| kill_process(Pid::from_child(&node.0), Signal::CONT).unwrap());
     assert_eq!(fixture.get_value("a", fixture.put_value("b", b"1")), b"new");
+}
+
+/// Repeats a lookup for `seconds`. The floor of `client.toml` would refuse an old version by itself.
+fn assert_new_reader_is_refused(fixture: &Fixture, seconds: u64) {
+    fixture.write_file("new-reader.toml", toml::to_string(&fixture.load_client_config()).unwrap());
+    let deadline = Instant::now() + Duration::from_secs(seconds);
+    while Instant::now() < deadline {
+        fixture.assert_exit_code("get a --config new-reader.toml --timeout 3", 3);
+    }
 }
 
 fn wait_for_missing_operators(fixture: &Fixture, expected_text: &str) {
@@ -88,7 +98,7 @@ fn restored_mirrors_refuse_and_empty_publishers_wait_until_the_newer_copies_retu
     };
     [1, 2, 3, 6, 7].into_iter().for_each(&mut start_operator);
     wait_for_missing_operators(&fixture, "operators [4, 5]");
-    fixture.assert_exit_code("get a --config client.toml --timeout 8", 3);
+    assert_new_reader_is_refused(&fixture, 8);
     fixture.assert_usage_error(
         "table recover --config publisher-0/config.toml --accept-loss-after 99999",
         "the leader has version",

@@ -58,6 +58,29 @@ fn wait_for_stall(fixture: &Fixture, version: u64, missing_operators: &[u8], acc
 }
 
 #[test]
+fn five_mirrors_have_stored_the_signed_acknowledgment_when_the_editor_is_answered() {
+    let mut fixture = Fixture::start();
+    (5..7).for_each(|index| fixture.kill_mirror(index));
+    fixture.put_value("a", "1");
+    let version = fixture.put_value("a", "2");
+    // The marks are read at once, since a mirror that runs on would receive the acknowledgment anyway.
+    let get_mark_path = |directory: &Path| directory.with_added_extension("high-water-mark");
+    let configs = &fixture.mirror_configs[..5];
+    let marks = Vec::from_iter(configs.iter().map(|config| fs::read(get_mark_path(&config.data_directory)).unwrap()));
+    for mark in marks {
+        let directory = tempfile::TempDir::new().unwrap();
+        let data_directory = directory.path().join("data");
+        fs::create_dir(&data_directory).unwrap();
+        fs::write(get_mark_path(&data_directory), mark).unwrap();
+        let store = tpir_store::Store::open(&data_directory, fixture.deployment.create_verifier()).unwrap();
+        assert_eq!(
+            store.with_high_water_mark(&get_mark_path(&data_directory)).unwrap().get_acknowledged_version(),
+            version
+        );
+    }
+}
+
+#[test]
 fn edits_resume_with_five_mirrors_of_which_one_has_lost_its_disk() {
     let mut fixture = Fixture::start();
     fixture.wait_until_all_joined();

@@ -111,3 +111,18 @@ fn no_changed_byte_of_a_chain_is_adopted() {
         assert_ne!(create_verifier().update_root(&chain), Ok(true), "byte {index}");
     }
 }
+
+#[test]
+fn acknowledgment_is_bound_to_its_table_and_version_and_ends_with_its_key() {
+    let (verifier, signer) = (create_verifier(), ManifestSigner::new(create_key(1)));
+    let acknowledgment = Acknowledgment::sign(&signer, TABLE_ID, 5);
+    assert_eq!(acknowledgment.verify(&verifier), Ok(()));
+    let mut renumbered = acknowledgment;
+    renumbered.version = 6;
+    for forged in [renumbered, Acknowledgment::sign(&signer, TableId([0xee; 16]), 5)] {
+        assert_eq!(forged.verify(&verifier), Err(TableError::InvalidSignature));
+    }
+    let document = create_document(1, 1, &[(1, 1, 9, true), (11, 1, u64::MAX, false)]);
+    verifier.update_root(&append(&RootChain::default(), &document, [1, 1])).unwrap();
+    assert!(acknowledgment.verify(&verifier).is_err() && !acknowledgment.is_key_current(&verifier));
+}
