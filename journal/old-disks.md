@@ -1,5 +1,7 @@
 # Restored data directories, and recovery that finishes
 
+[signed-acknowledgments.md](signed-acknowledgments.md) has since replaced the two tiers of evidence.
+
 ## Problem
 
 Three reproductions on f65740c:
