@@ -50,6 +50,13 @@ faults. This follows from the threshold of five and is accepted.
 - **Local addresses.** A configuration may name a proxy instead of the signed address. Changes are therefore detected between
   signed hashes, and an unchanged operator keeps its local descriptor.
 
+## A full chain
+
+Each change of root key stays in the chain, and the 139th exceeded its 64 KiB, after which nothing could be signed. Smaller
+documents or a higher limit only move that point, and older clients enforce the limit. The owner now drops the oldest
+documents and moves `publisher_key` forward. A node takes a chain that starts after its own `publisher_key` only if the
+chain is over half the limit, so a stranger still cannot shorten an ordinary one.
+
 ## Not solved
 
 - A former root key can give a rival chain to a client that predates its replacement. TUF has the same limit. In a migrated

@@ -114,6 +114,7 @@ impl RootSigner {
         document.serial += 1;
         document.operator_hashes = deployment.operators.iter().map(OperatorDescriptor::compute_hash).collect();
         deployment.root_chain = deployment.root_chain.append(&document, &root_key, next_root_key);
+        deployment.publisher_key = deployment.root_chain.trim_to_limit().unwrap_or(deployment.publisher_key);
         deployment.verify_root()?;
 
         write_toml(&key_directory.join(DEPLOYMENT), &deployment, FileMode::Public)?;

@@ -37,6 +37,8 @@ pub struct RootState {
     /// With whether its operators are the signed ones.
     update: Mutex<(RootUpdate, bool)>,
     sources: Mutex<Vec<HttpClient>>,
+    /// The newest document of the deployment file.
+    configured: RootDocument,
 }
 
 impl RootState {
@@ -56,6 +58,7 @@ impl RootState {
             file: Mutex::default(),
             update: Mutex::new((update.clone(), false)),
             sources: Mutex::default(),
+            configured: deployment.verify_root().context("cannot use the deployment file's root_chain")?,
         };
         // A deployment file may give other addresses than the signed ones. The node then passes on only later updates.
         let is_signed_list = update.verify(&state.verifier.get_root()).is_ok();
@@ -86,8 +89,12 @@ impl RootState {
     }
 
     /// Adopts every newer document that `source` learns. Never returns.
-    pub(crate) async fn follow_source(self: Arc<Self>, source: HttpClient) {
+    pub(crate) fn follow_source(self: Arc<Self>, source: HttpClient) -> impl Future<Output = ()> {
         self.sources.lock().push(source.clone());
+        self.poll_repeatedly(source)
+    }
+
+    async fn poll_repeatedly(self: Arc<Self>, source: HttpClient) {
         loop {
             if let Err(error) = self.clone().poll_source(&source).await {
                 tracing::debug!(
@@ -120,9 +127,11 @@ impl RootState {
         let Some(document) = update.verify(&self.verifier.get_root())? else { return Ok(()) };
         // Anybody can remove the earlier changes of root key from a chain. Readers and a restart need them.
         let first = RootDocument::from_single_key(document.table_id, self.verifier.get_first_root_key());
+        let starts_at =
+            |start: &RootDocument| start.verify_successor(&update.chain).ok().flatten().as_ref() == Some(&document);
         ensure!(
-            first.verify_successor(&update.chain).ok().flatten().as_ref() == Some(&document),
-            "the root chain does not start at publisher_key"
+            starts_at(&first) || update.chain.may_be_trimmed() && starts_at(&self.configured),
+            "the root chain does not start at publisher_key; install the owner's newest deployment file"
         );
         if let Some(path) = &*file {
             replace_file(path, &FILE_FORMAT.encode(&update))

@@ -29,7 +29,7 @@ pub struct OperatorDescriptor {
 #[serde(deny_unknown_fields)]
 pub struct Deployment {
     pub table_id: TableId,
-    /// The first root key. It signs versions too unless `root_chain` says otherwise.
+    /// The root key from which `root_chain` starts. It signs versions too unless `root_chain` says otherwise.
     pub publisher_key: PublisherKey,
     #[serde(default, skip_serializing_if = "RootChain::is_empty")]
     pub root_chain: RootChain,
@@ -47,7 +47,7 @@ pub struct Deployment {
 #[serde(deny_unknown_fields)]
 pub struct ClientConfig {
     pub table_id: TableId,
-    /// The first root key. It signs versions too unless `root_chain` says otherwise.
+    /// The root key from which `root_chain` starts. It signs versions too unless `root_chain` says otherwise.
     pub publisher_key: PublisherKey,
     #[serde(default, skip_serializing_if = "RootChain::is_empty")]
     pub root_chain: RootChain,

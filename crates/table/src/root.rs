@@ -40,7 +40,7 @@ pub struct Delegation {
 }
 
 /// The documents that changed the root key, then the newest one. Each is followed by the signatures of the previous
-/// root key and of its own. Hexadecimal in text formats.
+/// root key and of its own. The owner drops the oldest ones to stay within [`Self::MAX_BYTES`]. Hexadecimal in text formats.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RootChain(Vec<ByteBuf>);
 
@@ -73,7 +73,7 @@ impl RootDocument {
 
     /// Returns the newest document of `chain` if it is newer than this one, after checking every step towards it.
     pub fn verify_successor(&self, chain: &RootChain) -> Result<Option<Self>, TableError> {
-        if serialize(&chain.0).len() > RootChain::MAX_BYTES {
+        if chain.count_bytes() > RootChain::MAX_BYTES {
             return Err(TableError::InvalidRootChain("it exceeds the size limit"));
         }
         let mut newest = None;
@@ -107,6 +107,36 @@ impl RootChain {
         let signatures = [previous_root, root].map(|key| key.sign(&message).to_bytes());
         let signed = [&message, signatures.as_flattened()].concat();
         Self(self.0.iter().filter(changes_root).cloned().chain([signed.into()]).collect())
+    }
+
+    /// Drops the oldest documents until the chain is within [`Self::MAX_BYTES`]. If it dropped any, returns the root key
+    /// from which the rest starts.
+    pub fn trim_to_limit(&mut self) -> Option<PublisherKey> {
+        let mut first_key = None;
+        while self.count_bytes() > Self::MAX_BYTES && self.0.len() > 1 {
+            first_key = Some(split_document(&self.0.remove(0)).ok()?.0.root_key);
+        }
+        first_key
+    }
+
+    /// Returns whether the chain is so long that [`Self::trim_to_limit`] may have dropped documents.
+    pub fn may_be_trimmed(&self) -> bool {
+        self.count_bytes() > Self::MAX_BYTES / 2
+    }
+
+    /// Returns the documents that are newer than `serial`. They start from the root key of that document.
+    pub fn skip_through(&self, serial: u64) -> Self {
+        let is_newer = |signed: &&ByteBuf| split_document(signed).is_ok_and(|(document, ..)| document.serial > serial);
+        Self(self.0.iter().filter(is_newer).cloned().collect())
+    }
+
+    /// Returns the unverified serial of the last document, or zero.
+    pub fn get_claimed_serial(&self) -> u64 {
+        self.0.last().and_then(|signed| split_document(signed).ok()).map_or(0, |(document, ..)| document.serial)
+    }
+
+    fn count_bytes(&self) -> usize {
+        serialize(&self.0).len()
     }
 
     pub fn is_empty(&self) -> bool {
