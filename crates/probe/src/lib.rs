@@ -8,6 +8,7 @@
 
 mod audit;
 mod metrics;
+mod operators;
 mod reader;
 mod report;
 mod request;
@@ -28,14 +29,16 @@ use crate::request::Route;
 
 pub const DEFAULT_MAX_LATENCY: Duration = Duration::from_secs(1);
 
-type TransportFactory = Box<dyn Fn() -> Arc<dyn Transport> + Send + Sync>;
+type TransportWrapper = Box<dyn Fn(Arc<dyn Transport>) -> Arc<dyn Transport> + Send + Sync>;
 
 pub struct Probe {
+    /// Has the operators of the newest root document whose descriptors the probe has obtained.
     config: ClientConfig,
+    is_config_outdated: bool,
     /// Follows the root documents in head replies, as a reader does.
     verifier: ManifestVerifier,
     factory: ClientFactory,
-    create_transport: TransportFactory,
+    wrap: TransportWrapper,
     max_latency: Duration,
 }
 
@@ -43,12 +46,11 @@ impl Probe {
     /// An endpoint is slow if one request takes longer than `max_latency`, with the handshake if it needs one.
     pub fn new(config: ClientConfig, max_latency: Duration) -> Result<Self, ClientError> {
         let factory = ClientFactory::new(&config)?;
-        let transport_factory = factory.clone();
-        let create_transport: TransportFactory =
-            Box::new(move || Arc::new(transport_factory.create_transport(Arc::default())));
+        let (verifier, wrap) = (config.create_verifier(), Box::new(|transport| transport));
+        let probe = Self { config, is_config_outdated: false, verifier, factory, wrap, max_latency };
         // Rejects a configuration that no reader could use.
-        factory.create_client(create_transport(), Default::default())?;
-        Ok(Self { verifier: config.create_verifier(), config, factory, create_transport, max_latency })
+        probe.factory.create_client(probe.create_transport(), Default::default())?;
+        Ok(probe)
     }
 
     /// Passes each new set of connections through `wrap`.
@@ -57,13 +59,21 @@ impl Probe {
         self,
         wrap: impl Fn(Arc<dyn Transport>) -> Arc<dyn Transport> + Send + Sync + 'static,
     ) -> Self {
-        let create_inner = self.create_transport;
-        Self { create_transport: Box::new(move || wrap(create_inner())), ..self }
+        let wrap_inner = self.wrap;
+        Self { wrap: Box::new(move |transport| wrap(wrap_inner(transport))), ..self }
+    }
+
+    fn create_transport(&self) -> Arc<dyn Transport> {
+        (self.wrap)(Arc::new(self.factory.create_transport(Arc::default())))
     }
 
     /// Checks every configured and advertised endpoint once.
-    pub async fn run_round(&self) -> Result<Report, ClientError> {
+    pub async fn run_round(&mut self) -> Result<Report, ClientError> {
         let mut report = self.survey_endpoints().await;
+        if self.follow_operator_changes(&report).await? {
+            report = self.survey_endpoints().await;
+        }
+        report.is_config_outdated = self.is_config_outdated;
         for (route, excluded) in plan_readers(&report) {
             for matrix in MatrixId::ALL {
                 self.run_reader(&route, excluded, matrix, &mut report).await?;

@@ -27,6 +27,10 @@ pub fn encode_metrics(report: &Report, completed_at: SystemTime) -> String {
         &[],
         report.lookup_refusal.is_some().into(),
     );
+    register_gauge("config_outdated", "1 if the owner has changed operators since the configuration, otherwise 0")(
+        &[],
+        report.is_config_outdated.into(),
+    );
     let set_serving_count = register_gauge("serving_endpoints", "The operator's endpoints that serve a signed version");
     let set_lag = register_gauge("lag_versions", "The operator's distance from the newest version");
     let set_fault = register_gauge("endpoint_fault", "1 if the endpoint has the `fault`, otherwise 0");

@@ -17,6 +17,7 @@ use tpir_protocol::lookup::{
     DirectoryContent, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataRequest, MetadataUpdate, QUERY_PATH,
     QueryKind, QueryReply, QueryRequest, Refusal,
 };
+use tpir_protocol::root::ROOT_PATH;
 use tpir_table::{MatrixId, MatrixMetadata, SignedManifest, VerifiedManifest};
 
 use crate::audit::{Audit, Sample};
@@ -93,7 +94,7 @@ impl Probe {
         report: &mut Report,
     ) -> Result<(), ClientError> {
         let transport = Arc::new(RecordingTransport {
-            inner: (self.create_transport)(),
+            inner: self.create_transport(),
             route: route.clone(),
             excluded,
             has_queried: false.into(),
@@ -112,7 +113,7 @@ impl Probe {
         let samples = self.review_exchanges(&exchanges, route, report);
         // A quorum query that does not verify is followed by the full query.
         if refusal.is_some() || samples.iter().any(|sample| matches!(sample.kind, QueryKind::Full { .. })) {
-            Audit::new(&*(self.create_transport)(), route, report).check_samples(samples).await;
+            Audit::new(&*self.create_transport(), route, report).check_samples(samples).await;
         }
         report.lookup_refusal = report.lookup_refusal.take().or(refusal.map(|refusal| refusal.to_string()));
         Ok(())
@@ -129,7 +130,8 @@ impl Probe {
         let manifests =
             Vec::from_iter(exchanges.iter().filter_map(|exchange| verifier.verify(&exchange.find_manifest()?).ok()));
         let mut samples = Vec::new();
-        for exchange in exchanges {
+        // A reader sends no root request unless the operators changed during the round, and waits for none.
+        for exchange in exchanges.iter().filter(|exchange| exchange.path != ROOT_PATH) {
             let Some(address) = &route[exchange.operator.index()] else { continue };
             let endpoint = report.get_endpoint(exchange.operator, address);
             let result = exchange.reply.as_ref().map_err(|error| anyhow!("{error}")).and_then(|reply| {

@@ -41,6 +41,8 @@ pub struct Report {
     pub newest_version: Option<u64>,
     /// Why readers are refused, or `None` if lookups work.
     pub lookup_refusal: Option<String>,
+    /// The owner has changed operators since the configuration. The report is about the current ones.
+    pub is_config_outdated: bool,
     /// Indexed by [`OperatorId::index`].
     pub operators: Vec<OperatorReport>,
 }

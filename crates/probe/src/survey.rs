@@ -11,7 +11,6 @@ use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{
     HEAD_PATH, HeadReply, HeadRequest, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES,
 };
-use tpir_table::RootDocument;
 
 use crate::{EndpointReport, Fault, OperatorReport, Probe, Report};
 
@@ -29,9 +28,14 @@ struct Head {
 impl Probe {
     /// Returns a report with the head of every configured and advertised endpoint.
     pub(crate) async fn survey_endpoints(&self) -> Report {
-        let transport = (self.create_transport)();
+        let transport = self.create_transport();
         let surveys = self.config.operators.iter().map(|operator| self.survey_operator(&*transport, operator));
-        let mut report = Report { newest_version: None, lookup_refusal: None, operators: join_all(surveys).await };
+        let mut report = Report {
+            newest_version: None,
+            lookup_refusal: None,
+            is_config_outdated: false,
+            operators: join_all(surveys).await,
+        };
         report.raise_newest_version(report.operators.iter().filter_map(|operator| operator.version).max());
         report
     }
@@ -75,7 +79,7 @@ impl Probe {
     /// Gives each endpoint [`MAX_LAG`] to reach the newest version of the survey.
     pub(crate) async fn check_lag(&self, report: &mut Report) {
         let Some(newest_version) = report.newest_version else { return };
-        let (transport, deadline) = ((self.create_transport)(), Instant::now() + MAX_LAG);
+        let (transport, deadline) = (self.create_transport(), Instant::now() + MAX_LAG);
         let check_endpoint = async |operator: OperatorId, endpoint: &mut EndpointReport| {
             let Some(mut version) = endpoint.version else { return };
             while version < newest_version {
@@ -102,10 +106,9 @@ impl Probe {
         let request = transport.post(operator, address, HEAD_PATH, body.into(), MAX_HEAD_REPLY_BYTES);
         let reply = timeout(HEAD_TIMEOUT, request).await.with_context(|| format!("no reply from {address}"))??;
         let HeadReply { status, root_chain, endpoints } = tpir_protocol::decode(&reply.body)?;
-        let first_root = RootDocument::from_single_key(self.config.table_id, self.config.publisher_key);
-        let root = self.verifier.update_root(&root_chain).and_then(|_| first_root.verify_successor(&root_chain));
-        let root_serial =
-            root.with_context(|| format!("{address} sent a bad root chain"))?.map_or(0, |root| root.serial);
+        self.verifier.update_root(&root_chain).with_context(|| format!("{address} sent a bad root chain"))?;
+        // A serial above the verifier's has been verified. An endpoint could replay a lower one anyway.
+        let root_serial = root_chain.get_claimed_serial();
         let range = status.range.with_context(|| format!("{address} is loading, has no lease or lacks a shard"))?;
         let manifest = range.newest.with_context(|| format!("{address} sent no manifest"))?;
         let manifest = self.verifier.verify(&manifest).with_context(|| format!("{address} sent a bad manifest"))?;

@@ -47,7 +47,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { probe, metrics_listen, interval }: Arguments) -> Result<ExitCode> {
-    let probe = probe.create_probe()?;
+    let mut probe = probe.create_probe()?;
     crate::runtime::block_on_threads(2, async {
         let listener =
             TcpListener::bind(metrics_listen).await.with_context(|| format!("cannot listen on {metrics_listen}"))?;

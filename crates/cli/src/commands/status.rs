@@ -30,7 +30,7 @@ pub struct Arguments {
     /// if they would stop with one replica fewer.
     #[arg(long, value_name = "FILE")]
     editor_config: Option<PathBuf>,
-    /// Print {newest_version, lookup_refusal, operators, publishers, edits}.
+    /// Print {newest_version, lookup_refusal, is_config_outdated, operators, publishers, edits}.
     #[arg(long)]
     json: bool,
 }
@@ -70,7 +70,7 @@ struct PublisherStatus {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let probe = arguments.probe.create_probe()?;
     let editor_config = arguments.editor_config.as_deref().map(tpir_net::load_config).transpose()?;
-    let report = crate::runtime::block_on_threads(2, fetch_report(&probe, editor_config))?;
+    let report = crate::runtime::block_on_threads(2, fetch_report(probe, editor_config))?;
     if arguments.json {
         writeln!(stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
@@ -105,7 +105,7 @@ fn assess_edits(publishers: &[PublisherStatus]) -> EditAvailability {
     }
 }
 
-async fn fetch_report(probe: &Probe, editor_config: Option<EditorConfig>) -> Result<Report> {
+async fn fetch_report(mut probe: Probe, editor_config: Option<EditorConfig>) -> Result<Report> {
     let has_editor_config = editor_config.is_some();
     let (lookups, publishers) = tokio::join!(probe.run_round(), fetch_publisher_statuses(editor_config));
     let (mut lookups, publishers) = (lookups?, publishers?);
@@ -179,6 +179,12 @@ fn print_report(report: &Report) -> Result<()> {
                 )?;
             }
         }
+    }
+    if report.lookups.is_config_outdated {
+        writeln!(
+            stdout(),
+            "The configuration is outdated: the owner has changed operators. These are the current ones."
+        )?;
     }
     match &report.lookups.lookup_refusal {
         Some(reason) => writeln!(stdout(), "Lookups are refused: {reason}.")?,

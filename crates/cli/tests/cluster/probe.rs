@@ -49,7 +49,7 @@ fn run_round(
 ) -> Report {
     let alter_reply: Arc<AlterReply> = Arc::new(alter_reply);
     let probe = Probe::new(fixture.load_client_config(), Duration::MAX).unwrap();
-    let probe = probe.wrap_transport(move |inner| Arc::new(FaultyTransport(inner, alter_reply.clone())));
+    let mut probe = probe.wrap_transport(move |inner| Arc::new(FaultyTransport(inner, alter_reply.clone())));
     tokio::runtime::Runtime::new().unwrap().block_on(probe.run_round()).unwrap()
 }
 

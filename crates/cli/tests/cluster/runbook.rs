@@ -128,6 +128,17 @@ fn replaced_operator_serves_with_new_keys() {
         contents.any(|bytes| String::from_utf8_lossy(&bytes).contains(&address))
     });
 
+    // The probe checks the new operator, and accuses nobody.
+    wait_until("the new operator serves", || {
+        let status = fixture.run_json_command("status --config keys/owner/client.toml");
+        status["operators"][3]["serving_endpoint_count"] == 1
+    });
+    let status = fixture.run_json_command("status --config client.toml --max-latency-ms 60000");
+    for operator in status["operators"].as_array().unwrap() {
+        assert_eq!(operator["endpoints"][0]["faults"], serde_json::json!({}), "{status}");
+    }
+    assert!(status["is_config_outdated"] == true && status["operators"][3]["name"] == "new", "{status}");
+
     fixture.kill_operators(&[1, 2]);
     fixture.run_command("get key-0 --config follower.toml");
     let output = fixture.assert_exit_code("get key-0 --config client.toml --timeout 1", 3);
