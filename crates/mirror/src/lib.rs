@@ -13,7 +13,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use tpir_migration::open_mirror_store;
 use tpir_node::Node;
-use tpir_replication::{Evidence, Source, SourceStatus, run_blocking};
+use tpir_replication::{Evidence, Source, SourceStatus, retry_until_key_is_known, run_blocking};
 use tpir_store::{StoreOptions, locate_high_water_mark};
 
 pub use crate::config::Config;
@@ -38,10 +38,11 @@ pub async fn run(config: Config) -> Result<()> {
         (&config.data_directory, StoreOptions { history_version_count: config.history_version_count });
     let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), path)?;
     node.follow_root_durably(&mark_path)?;
-    let open_store = async {
+    let open_store = retry_until_key_is_known(node.get_root_state(), || async {
+        let mark_path = mark_path.clone();
         let (store, archived_data) = open_mirror_store(&config.node, node.verifier(), path, options).await?;
         anyhow::Ok((run_blocking(move || store.with_high_water_mark(&mark_path)).await?, archived_data))
-    };
+    });
     let Some(result) = node.drain_token().run_until_cancelled(Box::pin(open_store)).await else { return Ok(()) };
     let (store, archived_data) = result.with_context(|| format!("cannot open the store in {}", path.display()))?;
     let _retirement = archived_data.map(|data| data.spawn_retirement(store.clone()));

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{Context, Result, ensure};
 use tpir_node::{Node, PeerIdentity, RootState};
 use tpir_protocol::edit::ReplicaStatus;
-use tpir_replication::{DraftFollower, Source, SourceStatus};
+use tpir_replication::{DraftFollower, Source, SourceStatus, retry_until_key_is_known, run_blocking};
 use tpir_store::{Store, locate_high_water_mark};
 use tpir_table::{ManifestSigner, VerifiedManifest};
 
@@ -39,8 +39,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    /// Blocks while the store is verified.
-    pub fn open(node: &Node, config: Config) -> Result<Self> {
+    /// Checks `config`, and opens the store and the signing key once the root document names their keys.
+    pub async fn open(node: &Node, config: Config) -> Result<Self> {
         let (deployment, identity) = (node.deployment(), node.own_identity());
         ensure!(
             identity == PeerIdentity::Owner,
@@ -49,10 +49,23 @@ impl Replica {
         config.validate(deployment)?;
         let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &config.data_directory)?;
         node.follow_root_durably(&mark_path)?;
+        if config.load_signer(node.verifier()).is_err() {
+            node.get_root_state().refresh().await;
+        }
+        let open_store = || {
+            let (path, mark_path, verifier) =
+                (config.data_directory.clone(), mark_path.clone(), node.verifier().clone());
+            run_blocking(move || Ok(Store::open(&path, verifier)?.with_high_water_mark(&mark_path)?))
+        };
+        let (store, node) = (retry_until_key_is_known(node.get_root_state(), open_store).await?, node.clone());
+        run_blocking(move || Self::from_store(&node, config, store)).await
+    }
+
+    /// Blocks while the history and the Raft log are opened.
+    fn from_store(node: &Node, config: Config, store: Store) -> Result<Self> {
         let signer = config.load_signer(node.verifier())?;
-        let store = Store::open(&config.data_directory, node.verifier().clone())?;
         let history = History::open(&config.data_directory, config.history)?;
-        let table = LocalTable::new(store.with_high_water_mark(&mark_path)?, history);
+        let table = LocalTable::new(store, history);
         table.preload_planners();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
         let member = Arc::new(Member::open(&config, node, sources.clone(), signer.clone())?);

@@ -18,12 +18,12 @@ use crate::{api, history, raft};
 /// Runs a replica until SIGTERM, SIGINT or a failed disk write.
 pub async fn run(config: Config) -> Result<()> {
     let node = Node::start("publisher", &config.node).await?;
-    let opening_node = node.clone();
-    let open_replica = move || {
-        let archived_data = ArchivedData::create(&config.data_directory, &opening_node.deployment().create_verifier())?;
-        anyhow::Ok((Arc::new(Replica::open(&opening_node, config)?), archived_data))
+    let (path, verifier) = (config.data_directory.clone(), node.deployment().create_verifier());
+    let archived_data = tokio::task::spawn_blocking(move || ArchivedData::create(&path, &verifier)).await??;
+    let Some(replica) = node.drain_token().run_until_cancelled(Box::pin(Replica::open(&node, config))).await else {
+        return Ok(());
     };
-    let (replica, archived_data) = tokio::task::spawn_blocking(open_replica).await??;
+    let replica = Arc::new(replica?);
     let _retirement = archived_data.map(|data| data.spawn_retirement(replica.table.store.clone()));
     replica.is_table_published.store(find_unpublished_genesis(&replica.table.store).is_none(), Ordering::SeqCst);
     let monitored_replica = replica.clone();

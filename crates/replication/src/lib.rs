@@ -10,6 +10,7 @@ mod lease_withdrawal;
 mod mirror_tally;
 mod receipts;
 mod source;
+mod store_opening;
 
 pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance, store_acknowledgment};
 pub use draft_follower::DraftFollower;
@@ -20,6 +21,7 @@ pub use lease_withdrawal::LeaseWithdrawal;
 pub use mirror_tally::{MirrorTally, PublisherHistory};
 pub use receipts::RECEIPT_LIFETIME;
 pub use source::Source;
+pub use store_opening::retry_until_key_is_known;
 pub use tpir_protocol::replication::{HeadReply, Position, SourceStatus, VersionsReply};
 
 /// Runs `action` on the blocking thread pool. It runs to completion even if the future is dropped.

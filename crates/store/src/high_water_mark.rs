@@ -81,7 +81,10 @@ impl HighWaterMark {
             return Ok(Self { file, next_slot: Mutex::default(), content: Mutex::default() });
         };
         let manifest = manifest.map(|manifest| verifier.verify_stored(&manifest)).transpose();
-        let manifest = manifest.map_err(|error| create_error(error.to_string()))?;
+        let manifest = manifest.map_err(|error| match error {
+            TableError::UnknownSigningKey { .. } => error.into(),
+            _ => create_error(error.to_string()),
+        })?;
         let is_complete = trailer.identity.map_or(Ok(false), |identity| identity.describes(&file))?;
         if trailer.identity.is_some() && !is_complete {
             tracing::warn!(path = %path.display(), "the high-water mark was copied or changed; the disk counts as lost");

@@ -167,7 +167,13 @@ impl ManifestVerifier {
         let (manifest_bytes, signing_key) = split_suffix::<PUBLIC_KEY_LENGTH>(message)?;
         let root = self.get_root();
         let delegation = root.delegations.iter().find(|delegation| delegation.key.to_bytes() == *signing_key);
-        let delegation = delegation.ok_or(TableError::UnknownSigningKey { root_serial: root.serial })?;
+        let delegation = delegation.ok_or_else(|| match Manifest::from_bytes(manifest_bytes) {
+            // A node waits for the document that names the key of its stored table. Another table's has none.
+            Ok(Manifest { table_id, .. }) if is_stored && table_id != root.table_id => {
+                TableError::WrongTable { expected: root.table_id, actual: table_id }
+            }
+            _ => TableError::UnknownSigningKey { root_serial: root.serial },
+        })?;
         delegation.key.verify_signature(message, signature)?;
         let manifest = Manifest::from_bytes(manifest_bytes)?;
         manifest.validate()?;

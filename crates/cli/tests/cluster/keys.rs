@@ -181,3 +181,55 @@ fn a_new_key_may_sign_every_version_whatever_was_retired() {
     let newest = *load_deployment(&fixture).verify_root().unwrap().delegations.last().unwrap();
     assert_eq!((newest.first_version, newest.last_version), (1, u64::MAX));
 }
+
+#[test]
+fn nodes_without_their_root_files_wait_for_the_document_that_names_their_key() {
+    let fixture = Fixture::with_archived_cluster(crate::upgrade::ARCHIVE);
+    let nodes = [("mirror", "mirror-1"), ("publisher", "publisher-0")];
+    let mut children = nodes.map(|(role, name)| {
+        fs::remove_file(fixture.get_path(&format!("{name}/data.high-water-mark.root"))).unwrap();
+        fixture.spawn_node(role, name)
+    });
+    let mut wait_for_message = |message: &str| {
+        for ((_, name), child) in nodes.iter().zip(&mut children) {
+            wait_until(message, || {
+                let log = fixture.read_file(&format!("{name}/node.log"));
+                assert!(child.0.try_wait().unwrap().is_none(), "{log}");
+                log.contains(message)
+            });
+        }
+    };
+    wait_for_message("waiting for a newer root document");
+    let _source = fixture.spawn_node("mirror", "mirror-2");
+    wait_for_message("listening");
+}
+
+#[test]
+fn keys_rotate_after_the_root_chain_has_reached_its_size_limit() {
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--synthetic 10x10 --no-start"));
+    let (key_directory, new_key) = (fixture.get_path("keys/owner"), fixture.get_path("new.key"));
+    let rotate_root_keys = |count: usize| {
+        for _ in 0..count {
+            tpir_deploy::RootSigner::open(&key_directory, None).unwrap().rotate_root_key(&new_key).unwrap();
+            fs::rename(&new_key, key_directory.join("root.key")).unwrap();
+        }
+    };
+    let first_key = load_deployment(&fixture).publisher_key;
+    rotate_root_keys(100);
+    fixture.write_file("client.toml", fixture.read_file("keys/owner/client.toml"));
+    for process in fixture.list_processes() {
+        fs::copy(key_directory.join("deployment.toml"), process.directory.join("deployment.toml")).unwrap();
+    }
+    rotate_root_keys(50);
+    assert_ne!(load_deployment(&fixture).publisher_key, first_key);
+
+    // The nodes and the reader have files from before the oldest documents were dropped. Publishers restart with them.
+    fixture.start_cluster("");
+    fixture.run_command("owner rotate-signing-key --keys keys/owner");
+    replace_signing_key(&fixture, "keys/owner/root.key");
+    for config in ["client.toml", "keys/owner/client.toml"] {
+        assert_eq!(fixture.run_command(&format!("get rotated --config {config}")), b"value");
+        fixture.run_command(&format!("status --config {config}"));
+    }
+}
