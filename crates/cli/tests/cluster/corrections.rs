@@ -65,6 +65,9 @@ fn a_feed_keeps_corrections_and_refuses_conflicts() {
     assert_eq!(export_records(&fixture)["dose"]["value"], "650mg");
     let version = run_editor(&fixture, "import feed.csv --overwrite-corrections")["version"].as_u64().unwrap();
     assert_eq!(fixture.get_value("dose", version), b"550 mg");
+
+    fixture.write_file("correction.csv", "id,text\ndose,650mg\n");
+    fixture.assert_exit_code("import correction.csv --config pharmacy.toml", 3);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::{ApiClient, TableFile};
 pub struct Corrections {
     /// The row is what the correction replaced, so it is out of date.
     pub outdated_rows: Vec<LaterEdit>,
-    /// The row and the record have both changed.
+    /// The row and the record have both changed, or either could be the correction.
     pub conflicts: Vec<LaterEdit>,
     /// The row has a new value for a record that the importing editor corrected.
     pub superseded: Vec<LaterEdit>,
@@ -43,8 +43,13 @@ impl ImportPlan {
             .map(|edit| self.judge_edit(client, file, edit))
             .buffer_unordered(CONCURRENT_KEY_COUNT);
         let mut corrections = Corrections::default();
+        let is_import = |edit: &LaterEdit| edit.origin.as_ref().is_some_and(|origin| origin.import_id.is_some());
         while let Some(verdict) = verdicts.try_next().await? {
             match verdict {
+                // A file with no unchanged row may itself correct that import, so skipping the row is no safer.
+                Some((Verdict::OutdatedRow, edit)) if self.counts.unchanged == 0 && is_import(&edit) => {
+                    corrections.conflicts.push(edit)
+                }
                 Some((Verdict::OutdatedRow, edit)) => corrections.outdated_rows.push(edit),
                 Some((Verdict::Conflict, edit)) => corrections.conflicts.push(edit),
                 Some((Verdict::Superseded, edit)) => corrections.superseded.push(edit),

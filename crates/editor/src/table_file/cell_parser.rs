@@ -7,6 +7,8 @@ use super::line_reader::LineReader;
 use super::{Quoting, decode_text};
 
 const QUOTING_HINT: &str = "pass --quoting none if quotes are ordinary characters, or else --quoting standard";
+/// A line with more text before its first delimiter is prose, and not a row.
+const MAX_LIKELY_KEY_BYTES: usize = 80;
 
 #[derive(Clone, Copy)]
 pub(super) struct Dialect {
@@ -105,10 +107,13 @@ impl CellParser {
             return Ok(());
         }
         let delimiter = char::from(self.dialect.delimiter);
-        // In prose, a space follows a comma or a semicolon.
-        let is_prose = |line: &str| line.split_once(delimiter).is_some_and(|(_, rest)| rest.starts_with(' '));
-        let is_row =
-            |line: &str| line.split(delimiter).count() >= field_count && (self.dialect.has_padding || !is_prose(line));
+        let is_row = |line: &str| {
+            let mut cells = line.split(delimiter);
+            let starts_with_key = cells.next().is_some_and(|cell| cell.len() <= MAX_LIKELY_KEY_BYTES);
+            // In prose, a space follows a comma or a semicolon.
+            let further_cells = cells.filter(|cell| self.dialect.has_padding || !cell.starts_with(' '));
+            starts_with_key && 1 + further_cells.count() >= field_count
+        };
         let mut lines = row.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
         ensure!(
             lines.clone().nth(1).is_none() || !lines.all(is_row),

@@ -142,7 +142,7 @@ fn edits_during_the_build_are_merged_into_the_draft() {
 }
 
 #[test]
-fn nine_titled_edits_a_second_do_not_block_an_automatic_relayout() {
+fn steady_titled_edits_do_not_block_an_automatic_relayout() {
     let fixture = Fixture::start();
     let create_titled = |index: usize| {
         let words = (0..30).map(|word_index| format!("w{} ", (index * 30 + word_index) * 7919 % 20_000));
@@ -152,8 +152,8 @@ fn nine_titled_edits_a_second_do_not_block_an_automatic_relayout() {
     start_scan_servers(&fixture, 7);
     let mut indices = 2000..;
     wait_until("the leader starts a relayout", || {
-        fixture.apply_edits(indices.by_ref().take(3).map(create_titled).collect(), None).unwrap();
-        std::thread::sleep(Duration::from_millis(250));
+        fixture.apply_edits(indices.by_ref().take(10).map(create_titled).collect(), None).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
         get_status(&fixture).job.is_some()
     });
     wait_for_switch(&fixture);

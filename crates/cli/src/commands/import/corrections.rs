@@ -51,8 +51,8 @@ impl CorrectionArguments {
                 kept.extend(conflicts.into_iter().chain(superseded.drain(..)));
             } else if !conflicts.is_empty() {
                 return Err(Refusal(format!(
-                    "{} records were corrected, and their rows have changed too. Nothing was written.\n{}\
-                     Make those rows match the records, or pass --keep-corrections or --overwrite-corrections",
+                    "{} rows conflict with edits that the file may predate. Nothing was written.\n{}\
+                     Pass --keep-corrections to keep those records, or --overwrite-corrections to write the rows",
                     conflicts.len(),
                     format_edits("conflict", &conflicts)
                 ))
