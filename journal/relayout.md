@@ -44,5 +44,24 @@ relaying it out cut an operator's matrices from 6.9 MB to 1.9 MB, although the r
 
 - All downloads come from the leader. Mirrors could serve each other.
 - The old dictionary is not tried as a candidate.
-- A chosen row width is not stored, so an automatic relayout replaces it.
 - The tail could be compressed before the pause, and applied in several versions.
+
+## Relayouts that never came
+
+The policy divided the changed bytes of both matrices by the records' row width, so nine titled edits a second looked
+like an import. It now compares the leaves of the records matrix. That alone would not do for a table whose build takes
+minutes, since the tail then outgrows a switch.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A long tail | Defer its titles: under steady edits every relayout would need another. Merge during the distribution: a node could hold an older draft of the same layout at the switch. | Merge the build's tail into a copy of the draft, before any node has it |
+| An operator stops during an import | Only warn: the titles stay unsearchable for the whole outage | Write the records again without `defer_index`, which indexes them |
+| Overlapping imports | Restart inside the job: again two drafts of one layout | The command repeats the job, which first waits until edits are few |
+
+Release builds on four cores of a shared host, 60,000 text records of 200 bytes, one run each:
+
+| Case | df4192e | Now |
+|---|---|---|
+| One deferred title, 9 titled edits/s | No relayout in 62 s | Indexed after 20 s |
+| An operator is killed during an import of 30,000 titles | Exit 3 after 157 s, not searchable; the next import exits 3 | Exit 0 after 21 s, searchable |
+| Imports of 30,000 and 150,000 titles at once | Exit 3 after 25 s, and 0 after 47 s | Both exit 0 after 51 s |

@@ -1,0 +1,32 @@
+# Imports that meet corrections
+
+## Problem
+
+An import wrote every row that differed. A weekly feed thus undid a correction, and a restore with `--keep-edits-after`
+kept 5000 mg, because it left a corrected record alone even if a bad import had overwritten the correction.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What the feed's row was last time | A state file beside the feed: lost with the host, and absent for a table's first import | The records that the corrections replaced, from the history |
+| What a correction is | Only another credential's edit: a new deployment has one credential, which the feed and its correctors share | Any single edit, and another credential's import. One's own correction yields to a new value. |
+| A correction during the import | A content hash on each operation: a rejection names one key, so many changed keys cost one request each | `if_unedited_since`. After a rejection, one request finds all corrected keys of the batch. |
+| Exports without keywords or ranks | Write both fields on every titled line: built, and two migration tests that compare exports failed, as users' scripts would | A field that no line has is left alone, and counted |
+
+I guessed that another editor's import could be treated like a put. But a file of corrections that puts back the value
+from before a bad feed has the same history as an outdated feed, and was skipped at exit 0. A file with no unchanged row
+is now refused in that case.
+
+The first check for stray quotes in CSV refused the MedQuAD guides saved as CSV, for a line with `1,000 calories`. A line
+now counts as a row only if its first cell is short.
+
+## Measurements
+
+Release builds, 17 processes on four cores of a shared host with a load average near 30. Changing 100,000 values of
+200 bytes took 2.6 to 5.7 s at df4192e and 3.5 to 4.5 s with these checks, in six runs each.
+
+## Left undone
+
+- A correction that has expired from the history is not protected.
+- A feed that catches up with a correction writes nothing, so its next change of that row is reported as a conflict.
