@@ -108,11 +108,10 @@ impl CellParser {
         }
         let delimiter = char::from(self.dialect.delimiter);
         let is_row = |line: &str| {
-            let mut cells = line.split(delimiter);
-            let starts_with_key = cells.next().is_some_and(|cell| cell.len() <= MAX_LIKELY_KEY_BYTES);
             // In prose, a space follows a comma or a semicolon.
-            let further_cells = cells.filter(|cell| self.dialect.has_padding || !cell.starts_with(' '));
-            starts_with_key && 1 + further_cells.count() >= field_count
+            let is_boundary = |&offset: &usize| self.dialect.has_padding || !line[offset + 1..].starts_with(' ');
+            let mut offsets = line.match_indices(delimiter).map(|(offset, _)| offset).filter(is_boundary).peekable();
+            offsets.peek().is_none_or(|&offset| offset <= MAX_LIKELY_KEY_BYTES) && 1 + offsets.count() >= field_count
         };
         let mut lines = row.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
         ensure!(

@@ -51,7 +51,7 @@ fn stray_quotes_do_not_merge_csv_rows() {
 
 #[test]
 fn a_csv_cell_may_hold_lines_of_prose() {
-    let long_line = format!("Diet:\n{}for every 1,000 calories", "Eat fibre. ".repeat(10));
+    let long_line = format!("Diet:\n{}for every 1,000 calories", "Eat, rest. ".repeat(10));
     for value in [&long_line, "Wash, dry, cover.\nThen rest, and drink, often.", "Doses:\n1,000 mg\nat most"] {
         let content = format!("key,value\na,\"{value}\"\n");
         assert_eq!(read_content(".csv", content, &[]).unwrap(), [create_record("a", None, value)]);
