@@ -26,9 +26,9 @@ use crate::buffer_budget::ConnectionUsage;
 use crate::certificates::ClientKind;
 use crate::client_policy::ClientPolicies;
 use crate::connection_table::ConnectionSlot;
-use crate::gate::{GatePass, GateRank};
+use crate::gate::GatePass;
 use crate::monitoring::ConnectionMetrics;
-use crate::{Limits, PeerIdentity};
+use crate::{GateFraction, Limits, PeerIdentity};
 
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(24 * 60 * 60);
 const OPERATOR_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -118,7 +118,9 @@ impl HttpService {
         let eviction_token = usage.as_ref().map(|usage| usage.eviction_token.clone()).unwrap_or_default();
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(peer);
-            request.extensions_mut().insert(pass.as_ref().map_or(GateRank(None), |pass| pass.record_request(socket)));
+            request
+                .extensions_mut()
+                .insert(pass.as_ref().map_or(GateFraction(None), |pass| pass.record_request(socket)));
             let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
             let open_request = (!is_trusted).then(|| activity.start_request(ends_lookup));
             let response = handle_request(router.clone(), request, usage.clone(), self.read_timeout);

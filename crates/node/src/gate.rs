@@ -8,17 +8,13 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tpir_net::SocketDriver;
 
-use crate::load_controller::{LoadController, compute_connection_rank};
+use crate::load_controller::{GateFraction, LoadController};
 
 /// The handshakes that may start between two polls for I/O.
 const MAX_STARTING_COUNT: usize = 32;
 /// Admitting a connection also admits one visit on it, since shedding that would waste the handshake.
 const VISIT_DURATION: Duration = Duration::from_secs(10);
 const MAX_VISIT_REQUEST_COUNT: u32 = 12;
-
-/// A request extension: the rank at which the request's connection was admitted, if that covers this request.
-#[derive(Clone, Copy)]
-pub struct GateRank(pub Option<f64>);
 
 pub(crate) struct Gate {
     controller: Arc<Mutex<LoadController>>,
@@ -28,7 +24,7 @@ pub(crate) struct Gate {
 /// An admitted connection.
 pub(crate) struct GatePass {
     controller: Arc<Mutex<LoadController>>,
-    rank: f64,
+    fraction: f64,
     accepted_at: Instant,
     request_count: AtomicU32,
 }
@@ -39,10 +35,13 @@ impl Gate {
     }
 
     pub fn admit_connection(&self, now: Instant) -> Option<GatePass> {
-        let rank = compute_connection_rank(SystemTime::now());
-        let is_admitted = rank < self.controller.lock().get_admitted_fraction(now);
-        let request_count = AtomicU32::new(0);
-        is_admitted.then(|| GatePass { controller: self.controller.clone(), rank, accepted_at: now, request_count })
+        let fraction = self.controller.lock().admit_connection(SystemTime::now(), now)?;
+        Some(GatePass {
+            controller: self.controller.clone(),
+            fraction,
+            accepted_at: now,
+            request_count: AtomicU32::new(0),
+        })
     }
 
     /// Excess handshakes queue here, so that they delay neither established connections nor the accept loop. Returns
@@ -59,7 +58,7 @@ impl Gate {
 }
 
 impl GatePass {
-    pub fn record_request(&self, socket: &SocketDriver) -> GateRank {
+    pub fn record_request(&self, socket: &SocketDriver) -> GateFraction {
         let now = Instant::now();
         let is_first_visit = now < self.accepted_at + VISIT_DURATION
             && self.request_count.fetch_add(1, Relaxed) < MAX_VISIT_REQUEST_COUNT;
@@ -67,6 +66,6 @@ impl GatePass {
             let own_min = (!is_first_visit).then_some(round_trip.min);
             self.controller.lock().record_round_trip(round_trip.smoothed, own_min, now);
         }
-        GateRank(is_first_visit.then_some(self.rank))
+        GateFraction(is_first_visit.then_some(self.fraction))
     }
 }

@@ -1,7 +1,7 @@
 //! What every server role shares: configuration, TLS listeners, peer authentication, logs, metrics and shutdown.
 //!
 //! A role calls [`Node::start`], builds an `axum::Router` and passes it to [`Node::serve`]. Handlers learn who is
-//! calling from `axum::Extension<PeerIdentity>`.
+//! calling from `axum::Extension<PeerIdentity>`, and how the caller was admitted from `axum::Extension<GateFraction>`.
 
 mod activity;
 mod buffer_budget;
@@ -24,8 +24,7 @@ mod signals;
 
 pub use config::{Limits, LogFormat, NodeConfig};
 pub use delay_meter::DelayMeter;
-pub use gate::GateRank;
-pub use load_controller::{LoadController, compute_connection_rank, convert_priority_to_rank};
+pub use load_controller::{GateFraction, LoadController};
 pub use node::Node;
 pub use peer::{PeerIdentity, PeerVerifier};
 pub use root_state::RootState;

@@ -34,6 +34,10 @@ impl LinkMeter {
         self.delays.record_sample(round_trip.saturating_sub(own_min.unwrap_or(*previous_min.min(current_min))), now);
     }
 
+    pub fn get_base_round_trip(&self) -> Option<Duration> {
+        self.min_round_trips.into_iter().filter(|&round_trip| round_trip != Duration::MAX).min()
+    }
+
     /// While the server `is_shedding`, the link may never be empty, so the base does not rise.
     pub fn estimate_delay(&mut self, is_shedding: bool, drained_delay: Duration, now: Instant) -> Duration {
         let delay = self.delays.get_min_sample(now);

@@ -16,12 +16,12 @@ const TICKS_PER_PERIOD: usize = 10;
 const TICK_DURATION: Duration = GATE_PERIOD.checked_div(TICKS_PER_PERIOD as u32).unwrap();
 /// Rates are averaged over whole periods, so that the gate's bursts do not show in them.
 const RATE_TICK_COUNT: usize = 2 * TICKS_PER_PERIOD;
-/// Shedding starts at the first fraction of `max_delay`, and then holds the delay at the second.
+/// Shedding starts at the first fraction of `max_delay`, and then holds the standing delay at the second.
 const START_DELAY_FRACTION: f64 = 0.6;
-const TARGET_DELAY_FRACTION: f64 = 0.35;
-/// The time in which the controller aims to remove an excess delay. It must exceed two thirds of the time that its
-/// decisions need to take effect, which is three round trips for a new connection.
-const DRAIN_TIME: Duration = Duration::from_millis(500);
+const TARGET_DELAY_FRACTION: f64 = 0.3;
+/// The controller aims to remove an excess delay in this time plus two round trips, which must exceed two thirds of the
+/// time that its decisions need to take effect. That is three round trips for a new connection.
+const MIN_DRAIN_TIME: Duration = Duration::from_millis(450);
 /// Clients act on older fractions, so only ranks below the least of about this long are known to be unshed.
 const FRACTION_MEMORY: Duration = Duration::from_secs(2);
 /// Other operators may admit a little less.
@@ -64,13 +64,17 @@ struct Mean {
     count: u32,
 }
 
+/// The admitted fraction at which a request's connection passed the gate, if that admission covers the request.
+#[derive(Clone, Copy)]
+pub struct GateFraction(pub Option<f64>);
+
 /// Returns the rank of a query with `priority`.
-pub fn convert_priority_to_rank(priority: u8) -> f64 {
+fn convert_priority_to_rank(priority: u8) -> f64 {
     f64::from(u8::MAX - priority) / 256.0
 }
 
 /// Returns the rank of a connection that is accepted at `wall_time`.
-pub fn compute_connection_rank(wall_time: SystemTime) -> f64 {
+fn compute_connection_rank(wall_time: SystemTime) -> f64 {
     let since_epoch = wall_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     (since_epoch.as_micros() % GATE_PERIOD.as_micros()) as f64 / GATE_PERIOD.as_micros() as f64
 }
@@ -92,17 +96,29 @@ impl LoadController {
         }
     }
 
-    /// Records the arrival of a query that was admitted at `rank` and would wait for `delay`.
-    pub fn record_query(&mut self, rank: f64, delay: Duration, now: Instant) {
+    /// Records the arrival of a query that would wait for `delay`.
+    pub fn record_query(
+        &mut self,
+        priority: u8,
+        GateFraction(gate_fraction): GateFraction,
+        delay: Duration,
+        now: Instant,
+    ) {
         self.advance_time(now);
         let max_rank = (self.unshed_rank * UNSHED_RANK_MARGIN * 256.0).ceil() / 256.0;
-        self.current_tick.offered_count += f64::from(rank < max_rank) / max_rank;
+        self.current_tick.offered_count +=
+            gate_fraction.map_or(f64::from(convert_priority_to_rank(priority) < max_rank) / max_rank, f64::recip);
         self.current_tick.query_delay.add_sample(delay);
     }
 
     pub fn record_answer(&mut self, now: Instant) {
         self.advance_time(now);
         self.current_tick.answer_count += 1.0;
+    }
+
+    /// Returns the admitted fraction if a connection that arrives at `wall_time` is within it.
+    pub fn admit_connection(&mut self, wall_time: SystemTime, now: Instant) -> Option<f64> {
+        Some(self.get_admitted_fraction(now)).filter(|&fraction| compute_connection_rank(wall_time) < fraction)
     }
 
     /// Records that a handshake has waited for `delay`, and returns whether it should still start.
@@ -131,8 +147,8 @@ impl LoadController {
     }
 
     /// Returns the lowest priority that clients should send.
-    pub fn get_min_priority(&mut self, now: Instant) -> u8 {
-        (256.0 * (1.0 - self.get_admitted_fraction(now))) as u8
+    pub fn get_min_priority(&mut self, GateFraction(gate_fraction): GateFraction, now: Instant) -> u8 {
+        if gate_fraction.is_some() { 0 } else { (256.0 * (1.0 - self.get_admitted_fraction(now))) as u8 }
     }
 
     /// Returns the recent sum of the delays in all queues.
@@ -158,29 +174,43 @@ impl LoadController {
     /// Admits the rate at which answers leave, corrected for the excess delay, out of the offered rate. Neither rate
     /// depends on when clients learn the fraction, so late feedback only slows the correction.
     fn update_fraction(&mut self) {
-        let compute_delay =
-            |select: fn(&Tick) -> Mean| Mean::merge(self.ticks.iter().take(TICKS_PER_PERIOD).map(select));
-        let queue_delay = compute_delay(|tick| tick.query_delay) + compute_delay(|tick| tick.handshake_delay);
+        let (query_delay, standing_query_delay) = self.summarize_delays(|tick| tick.query_delay.get_value());
+        let (handshake_delay, standing_handshake_delay) =
+            self.summarize_delays(|tick| Some(tick.handshake_delay.get_value().unwrap_or_default()));
         let offered_count: f64 = self.ticks.iter().take(RATE_TICK_COUNT).map(|tick| tick.offered_count).sum();
         let target_delay = self.max_delay.mul_f64(TARGET_DELAY_FRACTION);
         let link_delay = self.link.estimate_delay(self.admitted_fraction < 1.0, target_delay, self.tick_started_at);
-        (self.ticks[0].link_delay, self.delay) = (link_delay, queue_delay + link_delay);
+        (self.ticks[0].link_delay, self.delay) = (link_delay, query_delay + handshake_delay + link_delay);
+        // The gate's own bursts queue even at a server that is idle between them, so only the standing delay counts.
+        let standing_delay = standing_query_delay + standing_handshake_delay + link_delay;
         let answer_count = self.count_delivered_answers();
 
-        self.capacity = match self.delay {
+        self.capacity = match standing_delay {
             delay if delay > target_delay * 2 / 3 => answer_count,
             delay if delay < target_delay / 3 && self.admitted_fraction < 1.0 => {
                 answer_count.max(self.capacity * IDLE_GROWTH)
             }
             _ => answer_count.max(self.capacity),
         };
-        if self.admitted_fraction < 1.0 || self.delay > self.max_delay.mul_f64(START_DELAY_FRACTION) {
-            let correction = ((target_delay.as_secs_f64() - self.delay.as_secs_f64()) / DRAIN_TIME.as_secs_f64()).exp();
+        let has_backlog = self.delay > self.max_delay.mul_f64(START_DELAY_FRACTION);
+        if self.admitted_fraction < 1.0 || has_backlog {
+            let drain_time =
+                MIN_DRAIN_TIME + 2 * self.link.get_base_round_trip().unwrap_or_default().min(self.max_delay);
+            let correction =
+                ((target_delay.as_secs_f64() - standing_delay.as_secs_f64()) / drain_time.as_secs_f64()).exp();
             let fraction = correction * (self.capacity + 1.0) / (offered_count + 1.0);
-            self.admitted_fraction = fraction.clamp(MIN_FRACTION.max(MAX_DECREASE * self.admitted_fraction), 1.0);
+            let max_fraction = if standing_delay > self.max_delay { self.admitted_fraction } else { 1.0 };
+            self.admitted_fraction =
+                fraction.clamp(MIN_FRACTION.max(MAX_DECREASE * self.admitted_fraction), max_fraction);
         }
         let growth = TICK_DURATION.div_duration_f64(FRACTION_MEMORY).exp();
         self.unshed_rank = self.admitted_fraction.min(self.unshed_rank * growth);
+    }
+
+    /// Returns the mean and the least of the last period's delays.
+    fn summarize_delays(&self, get_delay: impl Fn(&Tick) -> Option<Duration> + Copy) -> (Duration, Duration) {
+        let delays = || self.ticks.iter().take(TICKS_PER_PERIOD).filter_map(get_delay);
+        (delays().sum::<Duration>() / delays().count().max(1) as u32, delays().min().unwrap_or_default())
     }
 
     /// Returns the answers that have left the link's queue in the last [`RATE_TICK_COUNT`] ticks.
@@ -197,9 +227,8 @@ impl Mean {
         (self.sum, self.count) = (self.sum + sample, self.count + 1);
     }
 
-    fn merge(parts: impl Iterator<Item = Self>) -> Duration {
-        let (sum, count) = parts.fold((Duration::ZERO, 0), |(sum, count), part| (sum + part.sum, count + part.count));
-        sum / count.max(1)
+    fn get_value(self) -> Option<Duration> {
+        self.sum.checked_div(self.count)
     }
 }
 

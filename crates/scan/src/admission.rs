@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tpir_engine::CountGuard;
-use tpir_node::{DelayMeter, GateRank, LoadController, convert_priority_to_rank};
+use tpir_node::{DelayMeter, GateFraction, LoadController};
 use tpir_protocol::lookup::Refusal;
 
 /// Shedding by priority starts at this fraction of the memory limit, so that the limit itself is rarely reached.
@@ -43,11 +43,17 @@ impl Admission {
 
     /// Decides on a query that would wait for `delay` at the slowest of its shards. The published priority is not
     /// enforced: a client that has read an earlier one has already sent its masks to four other operators.
-    pub fn admit_query(&self, priority: u8, gate_rank: GateRank, delay: Duration, now: Instant) -> Result<(), Refusal> {
+    pub fn admit_query(
+        &self,
+        priority: u8,
+        gate_fraction: GateFraction,
+        delay: Duration,
+        now: Instant,
+    ) -> Result<(), Refusal> {
         let memory_load =
             self.reserved_bytes.load(Relaxed) as f64 / self.max_memory_bytes as f64 / MEMORY_SHED_FRACTION;
         let mut controller = self.controller.lock();
-        controller.record_query(gate_rank.0.unwrap_or(convert_priority_to_rank(priority)), delay, now);
+        controller.record_query(priority, gate_fraction, delay, now);
         controller.is_within_hard_limit(priority, delay, memory_load).then_some(()).ok_or(Refusal::Overloaded)
     }
 
@@ -68,9 +74,9 @@ impl Admission {
     }
 
     /// Returns the `min_priority` and the delay to publish to a client.
-    pub fn get_advice(&self, gate_rank: GateRank, now: Instant) -> (u8, Duration) {
+    pub fn get_advice(&self, gate_fraction: GateFraction, now: Instant) -> (u8, Duration) {
         let mut controller = self.controller.lock();
-        let min_priority = if gate_rank.0.is_some() { 0 } else { controller.get_min_priority(now) };
+        let min_priority = controller.get_min_priority(gate_fraction, now);
         (min_priority, controller.get_delay(now).max(*self.query_duration.lock()))
     }
 }
@@ -85,7 +91,8 @@ mod tests {
         let controller = LoadController::new(LoadController::DEFAULT_MAX_DELAY, now);
         let admission = Admission::new(Arc::new(Mutex::new(controller)), 1000, now);
         let reservation = admission.reserve_memory(800).unwrap();
-        let is_admitted = |&priority: &u8| admission.admit_query(priority, GateRank(None), Duration::ZERO, now).is_ok();
+        let is_admitted =
+            |&priority: &u8| admission.admit_query(priority, GateFraction(None), Duration::ZERO, now).is_ok();
         assert_eq!((0..=u8::MAX).find(is_admitted), Some(192));
         assert!(admission.reserve_memory(201).is_err() && admission.reserve_memory(200).is_ok());
         drop(reservation);

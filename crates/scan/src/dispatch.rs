@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tpir_node::GateRank;
+use tpir_node::GateFraction;
 use tpir_protocol::advice::Advice;
 use tpir_protocol::feed::Shard;
 use tpir_protocol::lookup::Refusal;
@@ -40,13 +40,18 @@ impl Dispatcher {
         self.list_shards().all(|shard| shard == self.shard || has_replica(shard))
     }
 
-    pub fn get_advice(&self, gate_rank: GateRank) -> Advice {
+    pub fn get_advice(&self, gate_fraction: GateFraction) -> Advice {
         let now = Instant::now();
-        let (min_priority, delay) = self.local.admission.get_advice(gate_rank, now);
+        let (min_priority, delay) = self.local.admission.get_advice(gate_fraction, now);
         Advice { min_priority, delay, suspects: self.fallback_monitor.lock().list_suspects(now) }
     }
 
-    pub async fn compute_answer(&self, query: &Query, priority: u8, gate_rank: GateRank) -> Result<Bytes, Refusal> {
+    pub async fn compute_answer(
+        &self,
+        query: &Query,
+        priority: u8,
+        gate_fraction: GateFraction,
+    ) -> Result<Bytes, Refusal> {
         let now = Instant::now();
         self.fallback_monitor.lock().record_query(query.kind, now);
         let (mut part_futures, mut max_delay) = (Vec::with_capacity(self.shard.count as usize), Duration::ZERO);
@@ -55,7 +60,7 @@ impl Dispatcher {
             max_delay = max_delay.max(delay);
             part_futures.push(self.compute_part(shard, peer, query));
         }
-        self.local.admission.admit_query(priority, gate_rank, max_delay, now)?;
+        self.local.admission.admit_query(priority, gate_fraction, max_delay, now)?;
         let _gauge_guard =
             scopeguard::guard(self.metrics.queries_in_progress.inc(), |_| _ = self.metrics.queries_in_progress.dec());
         let mut parts = try_join_all(part_futures).await?;

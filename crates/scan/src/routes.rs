@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::Deserialize;
 use tpir_net::{NetError, read_body};
-use tpir_node::{GateRank, PeerIdentity};
+use tpir_node::{GateFraction, PeerIdentity};
 use tpir_pir::{MAX_FAULT_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::{
@@ -75,13 +75,13 @@ pub(crate) fn get_status(dispatcher: &Dispatcher, known_hash: Option<&Hash>) -> 
     ServerStatus { range: range.filter(|_| dispatcher.has_every_shard()), is_draining, reports_fallbacks }
 }
 
-fn add_advice(dispatcher: &Dispatcher, gate_rank: GateRank, body: Bytes) -> AdvisedReply {
-    ([(ADVICE_HEADER, dispatcher.get_advice(gate_rank).to_string())], body)
+fn add_advice(dispatcher: &Dispatcher, gate_fraction: GateFraction, body: Bytes) -> AdvisedReply {
+    ([(ADVICE_HEADER, dispatcher.get_advice(gate_fraction).to_string())], body)
 }
 
 async fn handle_head(
     State(dispatcher): State<Arc<Dispatcher>>,
-    Extension(gate_rank): Extension<GateRank>,
+    Extension(gate_fraction): Extension<GateFraction>,
     body: Body,
 ) -> Result<AdvisedReply, Rejection> {
     let body = read_request(body, MAX_ENVELOPE_BYTES).await?;
@@ -90,7 +90,7 @@ async fn handle_head(
     let status = get_status(&dispatcher, None);
     let root_chain = dispatcher.membership.node.get_root_chain_after(root_serial);
     let reply = HeadReply { status, root_chain, endpoints: dispatcher.membership.list_endpoints() };
-    Ok(add_advice(&dispatcher, gate_rank, encode(&reply).into()))
+    Ok(add_advice(&dispatcher, gate_fraction, encode(&reply).into()))
 }
 
 async fn handle_report(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
@@ -116,25 +116,25 @@ async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) 
 
 async fn handle_query(
     State(dispatcher): State<Arc<Dispatcher>>,
-    Extension(gate_rank): Extension<GateRank>,
+    Extension(gate_fraction): Extension<GateFraction>,
     body: Body,
 ) -> Result<AdvisedReply, Rejection> {
     let body = read_request(body, MAX_QUERY_BYTES).await?;
     let request: QueryRequest = decode_request(&body)?;
     let received_at = Instant::now();
-    let compute_answer = async |query| dispatcher.compute_answer(&query, request.priority, gate_rank).await;
+    let compute_answer = async |query| dispatcher.compute_answer(&query, request.priority, gate_fraction).await;
     let outcome = serve_query(&dispatcher, &request, &body, compute_answer).await?;
     dispatcher.metrics.count_query(outcome.as_ref().err().copied());
     let status = get_status(&dispatcher, Some(&request.manifest_hash));
     let bytes = encode(&QueryReply { status, outcome: to_wire_outcome(&outcome) });
     if outcome.is_err() {
-        return Ok(add_advice(&dispatcher, gate_rank, bytes.into()));
+        return Ok(add_advice(&dispatcher, gate_fraction, bytes.into()));
     }
     let ready_at = Instant::now();
     dispatcher.metrics.query_duration.observe((ready_at - received_at).as_secs_f64());
     dispatcher.local.admission.record_answer(ready_at - received_at, ready_at);
     let answer = TimedAnswer { bytes, ready_at, local: dispatcher.local.clone() };
-    Ok(add_advice(&dispatcher, gate_rank, Bytes::from_owner(answer)))
+    Ok(add_advice(&dispatcher, gate_fraction, Bytes::from_owner(answer)))
 }
 
 async fn handle_heartbeat(

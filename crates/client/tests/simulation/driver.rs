@@ -7,8 +7,9 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, RequestContext, Session, Step};
-use tpir_client::{EndpointPolicy, FetchedRow, Outcome, Refusal};
+use tpir_client::{ClientConfig, EndpointPolicy, FetchedRow, Outcome, Refusal};
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_protocol::advice::Advice;
 use tpir_protocol::lookup::{QUERY_PATH, QueryKind, QueryRequest};
 use tpir_table::synthetic::generate_key;
 
@@ -25,6 +26,8 @@ pub struct SentRequest {
     pub endpoint: String,
     pub path: String,
     pub body: Bytes,
+    /// Identifies the connection of a [`Reader::Cold`].
+    pub new_reader_id: Option<usize>,
 }
 
 impl SentRequest {
@@ -52,18 +55,19 @@ impl SentRequest {
 pub struct Response {
     pub delay: Duration,
     pub body: Option<Vec<u8>>,
+    pub advice: Option<Advice>,
 }
 
 impl Response {
-    pub const CONNECTION_REFUSED: Self = Self { delay: Duration::from_millis(1), body: None };
-    pub const SILENCE: Self = Self { delay: Duration::MAX, body: None };
+    pub const CONNECTION_REFUSED: Self = Self { delay: Duration::from_millis(1), body: None, advice: None };
+    pub const SILENCE: Self = Self { delay: Duration::MAX, body: None, advice: None };
 
     pub fn with_delay(self, delay: Duration) -> Self {
         Self { delay, ..self }
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Completion {
     pub started_at: Duration,
     pub latency: Duration,
@@ -91,7 +95,7 @@ pub enum Reader {
 enum Action {
     Start { key: String, reader: Reader },
     Wake,
-    Deliver(Session, RequestContext, Option<Bytes>),
+    Deliver(Session, RequestContext, Option<Bytes>, Option<Advice>),
 }
 
 struct RunningLookup {
@@ -104,6 +108,8 @@ struct RunningLookup {
 }
 
 pub struct Simulation<'a> {
+    /// That of the cold readers.
+    pub config: ClientConfig,
     pub session: Session,
     pub floor: Floor,
     pub options: LookupOptions,
@@ -122,6 +128,7 @@ pub struct Simulation<'a> {
 impl<'a> Simulation<'a> {
     pub fn new(seed: u64, respond: impl FnMut(&SentRequest) -> Response + 'a) -> Self {
         Self {
+            config: create_config(),
             session: Session::new(&create_config(), EndpointPolicy::Sticky).unwrap(),
             floor: Floor::default(),
             options: LookupOptions::default(),
@@ -157,13 +164,16 @@ impl<'a> Simulation<'a> {
         completions
     }
 
-    /// Like [`Self::run_lookups`], with Poisson arrivals at `rate` per second.
-    pub fn run_poisson_lookups(&mut self, rate: f64, duration_seconds: f64, reader: Reader) -> Vec<Completion> {
-        let mut seconds = 0.0;
-        while seconds < duration_seconds {
-            let key = generate_key(self.rng.random_range(0..RECORD_COUNT * 5 / 4));
-            self.schedule_lookup(self.now + Duration::from_secs_f64(seconds), key, reader);
-            seconds -= (1.0 - self.rng.random::<f64>()).ln() / rate;
+    /// Like [`Self::run_lookups`], with Poisson arrivals. Each of `stages` is a rate per second and its duration in seconds.
+    pub fn run_poisson_lookups(&mut self, stages: &[(f64, f64)], reader: Reader) -> Vec<Completion> {
+        let (mut seconds, mut end_seconds) = (0.0, 0.0);
+        for &(rate, duration_seconds) in stages {
+            end_seconds += duration_seconds;
+            while seconds < end_seconds {
+                let key = generate_key(self.rng.random_range(0..RECORD_COUNT * 5 / 4));
+                self.schedule_lookup(self.now + Duration::from_secs_f64(seconds), key, reader);
+                seconds -= (1.0 - self.rng.random::<f64>()).ln() / rate;
+            }
         }
         let completions = self.run_until_complete();
         assert!(!self.has_repeated_share());
@@ -203,9 +213,7 @@ impl<'a> Simulation<'a> {
             match action {
                 Action::Start { key, reader } => {
                     let (session, floor) = match reader {
-                        Reader::Cold => {
-                            (Session::new(&create_config(), EndpointPolicy::Sticky).unwrap(), Floor::default())
-                        }
+                        Reader::Cold => (Session::new(&self.config, EndpointPolicy::Sticky).unwrap(), Floor::default()),
                         Reader::Warm => (self.session.clone(), Floor::default()),
                         Reader::Same => (self.session.clone(), self.floor.clone()),
                     };
@@ -216,7 +224,8 @@ impl<'a> Simulation<'a> {
                         RunningLookup { lookup, session, reader, key, started_at: now, wake_at: None },
                     );
                 }
-                Action::Deliver(session, context, body) => {
+                Action::Deliver(session, context, body, advice) => {
+                    advice.inspect(|advice| session.handle_advice(&context, &advice.to_string(), now));
                     let event = session.handle_reply(context, body, now);
                     self.lookups.entry(lookup_id).and_modify(|running| running.lookup.handle_event(event));
                 }
@@ -237,7 +246,7 @@ impl<'a> Simulation<'a> {
         let mut running = self.lookups.remove(&lookup_id)?;
         loop {
             match running.lookup.poll(self.now) {
-                Step::Send(request) => self.send_request(lookup_id, running.session.clone(), request),
+                Step::Send(request) => self.send_request(lookup_id, &running, request),
                 Step::PersistFloor(_) => {}
                 Step::WaitUntil(time) => {
                     assert!(time > self.now, "the lookup would busy-loop");
@@ -264,12 +273,20 @@ impl<'a> Simulation<'a> {
         }
     }
 
-    fn send_request(&mut self, lookup_id: usize, session: Session, request: Request) {
+    fn send_request(&mut self, lookup_id: usize, running: &RunningLookup, request: Request) {
+        let (session, new_reader_id) = (running.session.clone(), (running.reader == Reader::Cold).then_some(lookup_id));
         let Request { operator, endpoint, path, body, max_reply_bytes, idle_timeout: timeout, context, .. } = request;
-        let sent = SentRequest { time: self.now, operator, endpoint: endpoint.to_string(), path: path.into(), body };
-        let Response { delay, body } = (self.respond)(&sent);
+        let sent = SentRequest {
+            time: self.now,
+            operator,
+            endpoint: endpoint.to_string(),
+            path: path.into(),
+            body,
+            new_reader_id,
+        };
+        let Response { delay, body, advice } = (self.respond)(&sent);
         let body = body.filter(|body| delay <= timeout && body.len() <= max_reply_bytes).map(Bytes::from);
-        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(session, context, body));
+        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(session, context, body, advice));
         self.requests.push(sent);
     }
 }

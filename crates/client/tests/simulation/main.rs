@@ -1,6 +1,7 @@
 //! The real client against simulated operators, on a virtual clock. Every run of `driver` is a function of its
 //! seed. The tests of the tokio driver draw from the operating system.
 
+mod cluster;
 mod driver;
 mod operator;
 mod table;

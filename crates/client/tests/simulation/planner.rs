@@ -30,7 +30,14 @@ fn run_search(term: &str, is_late: bool, respond: impl Fn(&SentRequest) -> Respo
                 let request = exchange.get_request();
                 let (operator, endpoint, body) = (request.operator, request.endpoint.to_string(), request.body.clone());
                 trace.push((now, endpoint.clone(), request.path, body.len()));
-                let response = respond(&SentRequest { time: now, operator, endpoint, path: request.path.into(), body });
+                let response = respond(&SentRequest {
+                    time: now,
+                    operator,
+                    endpoint,
+                    path: request.path.into(),
+                    body,
+                    new_reader_id: None,
+                });
                 let time = now + response.delay;
                 replies
                     .insert(replies.partition_point(|(other, _, _)| *other <= time), (time, exchange, response.body));

@@ -15,7 +15,14 @@ fn run_preparation(simulation: &mut Simulation, respond: impl Fn(&SentRequest) -
     simulation.now += ROUND_TRIP;
     let run_request = |request: tpir_client::sans_io::Request| {
         let (operator, endpoint) = (request.operator, request.endpoint.to_string());
-        let sent = SentRequest { time, operator, endpoint, path: request.path.into(), body: request.body };
+        let sent = SentRequest {
+            time,
+            operator,
+            endpoint,
+            path: request.path.into(),
+            body: request.body,
+            new_reader_id: None,
+        };
         simulation.session.handle_reply(request.context, respond(&sent).body.map(Into::into), simulation.now);
         request.path
     };

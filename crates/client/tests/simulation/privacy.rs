@@ -41,7 +41,7 @@ fn list_test_keys() -> Vec<String> {
 fn capture_trace(requests: &[SentRequest]) -> Trace {
     let describe_request = |request: &SentRequest| {
         let share_bytes = request.decode_query().map_or(0, |query| query.share.len());
-        let SentRequest { time, operator, endpoint, path, body } = request.clone();
+        let SentRequest { time, operator, endpoint, path, body, .. } = request.clone();
         (time, operator.get(), endpoint, path, body.len(), body[..body.len() - share_bytes].to_vec())
     };
     requests.iter().map(describe_request).collect()

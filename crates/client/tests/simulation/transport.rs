@@ -85,7 +85,8 @@ impl Transport for SimulatedTransport {
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         Box::pin(async move {
             let time = START_TIME + self.get_age();
-            let request = SentRequest { time, operator, endpoint: endpoint.into(), path: path.into(), body };
+            let request =
+                SentRequest { time, operator, endpoint: endpoint.into(), path: path.into(), body, new_reader_id: None };
             let response = (self.respond.lock())(&request);
             self.sent_requests.lock().push(request.clone());
             sleep(response.delay).await;

@@ -41,7 +41,7 @@ impl Simulation {
             controller: LoadController::new(LoadController::DEFAULT_MAX_DELAY, now),
             bottleneck,
             uses_gate,
-            base_round_trip: Duration::from_millis(20),
+            base_round_trip: Duration::from_millis(lag_ms as u64 / if uses_gate { 3 } else { 1 }),
             now,
             elapsed_ms: 0,
             fractions: vec![1.0; lag_ms].into(),
@@ -74,7 +74,12 @@ impl Simulation {
                 };
                 let is_sent = rank < fraction;
                 if is_sent {
-                    self.controller.record_query(rank, delay - link_delay, self.now);
+                    self.controller.record_query(
+                        priority,
+                        GateFraction(self.uses_gate.then_some(fraction)),
+                        delay - link_delay,
+                        self.now,
+                    );
                     self.controller.record_round_trip(
                         self.round_trips[0].1,
                         (!self.uses_gate).then_some(self.base_round_trip),
@@ -117,7 +122,7 @@ fn overload_keeps_the_goodput_and_the_delay_and_shedding_ends_with_it() {
                 println!("{summary}");
                 let (min_answer_count, max_delay_ms) = match bottleneck {
                     Bottleneck::Scan => (18_000, 400 + lag_ms as u128 / 3),
-                    Bottleneck::Link => (17_000, 800),
+                    Bottleneck::Link => (17_000, 700 + lag_ms as u128 / 3),
                 };
                 let is_served =
                     overload.answer_count >= min_answer_count && overload.max_delay.as_millis() <= max_delay_ms;
@@ -132,10 +137,10 @@ fn overload_keeps_the_goodput_and_the_delay_and_shedding_ends_with_it() {
 
 #[test]
 fn clients_that_are_merely_farther_away_are_shed_briefly_if_new_and_otherwise_never() {
-    for (uses_gate, max_shedding_ms) in [(false, 0), (true, 7000)] {
+    for (uses_gate, max_shedding_ms) in [(false, 0), (true, 8000)] {
         let mut simulation = Simulation::new(Bottleneck::Scan, uses_gate, 300);
         simulation.run_load(0.5, 2000);
-        simulation.base_round_trip = Duration::from_millis(400);
+        simulation.base_round_trip = Duration::from_millis(500);
         simulation.run_load(0.5, max_shedding_ms);
         assert_eq!(simulation.run_load(0.5, 5000).shed_count, 0);
     }
