@@ -90,6 +90,7 @@ impl Operators {
         health: Option<Health>,
         now: Duration,
     ) {
+        let progress_time = self.get_progress_time();
         let Operator { endpoints, activity } = &mut self.operators[context.operator.index()];
         endpoints.record_reply(&context.endpoint, health, context.sent_at, now);
         if let Reply::Failed = reply {
@@ -101,6 +102,10 @@ impl Operators {
             return;
         }
         (activity.failures, activity.replied_at) = (Default::default(), Some(now));
+        // An operator that has resumed after a pause is avoided for as long as it answers its backlog.
+        if activity.answered_request_at.max(Some(context.sent_at)) < progress_time.checked_sub(STALL_MARGIN) {
+            activity.avoided_until = activity.avoided_until.max(now + CONCURRENCY_MARGIN);
+        }
         activity.answered_request_at = activity.answered_request_at.max(health.map(|_| context.sent_at));
         match (&context.kind, reply) {
             (RequestKind::Head, _) => activity.head_latency = Some(now.saturating_sub(context.sent_at)),
