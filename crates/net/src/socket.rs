@@ -111,6 +111,12 @@ impl SocketDriver {
         .await
     }
 
+    /// Makes the socket close with one packet, and without a time-wait state. Unsent bytes are then lost.
+    pub fn reset_on_close(&self) {
+        // A failure only costs the packets of an orderly close.
+        _ = self.0.lock().stream.set_zero_linger();
+    }
+
     /// Returns `None` where the operating system does not report it.
     pub fn read_round_trip(&self) -> Option<RoundTrip> {
         read_round_trip(&self.0.lock().stream)

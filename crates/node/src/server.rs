@@ -178,6 +178,7 @@ impl Server {
         };
         let handshake = self.certificates.accept_tls(socket, peers_only);
         let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? else {
+            driver.reset_on_close();
             return Ok(CloseReason::Rejected);
         };
         drop(peer_permit);

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use tpir_pir::{MAX_FAULT_COUNT, OperatorSet, QUORUM_SIZE};
 
 use super::request::{MIN_IDLE_TIMEOUT, Request};
-use super::round::{Action, Purpose, Round, RoundState};
+use super::round::{Action, MIN_LATE_MARGIN, Purpose, Round, RoundState};
 use super::session::SessionState;
 
 /// The latency to expect while fewer than three heads have arrived. Other endpoints are tried after three times this.
@@ -62,8 +62,13 @@ impl SessionState {
         // Without a third head, the link or the client is as likely to be slow as the operators.
         let can_resend = round.can_resend() && round.get_typical_latency().is_some();
         let repeated = if can_resend { round.list_pending() } else { OperatorSet::default() };
+        // Operators that shed a connection do so at the same moment, and then the other two would as well.
+        let failures_end_at = self.operators.get_last_failure_time(round.list_failed()) + MIN_LATE_MARGIN;
         match state {
             RoundState::OnTime { until } => Action::WaitUntil(until),
+            RoundState::Failed if now < failures_end_at && !round.list_pending().is_empty() => {
+                Action::WaitUntil(failures_end_at)
+            }
             RoundState::Late { stalls_at } if (spares | repeated).is_empty() => Action::WaitUntil(stalls_at),
             // A resend needs no new connection, so it comes first.
             RoundState::Late { .. } if !repeated.is_empty() && round.list_resent().is_empty() => Action::Send(repeated),

@@ -140,17 +140,23 @@ impl Operators {
             | self.excluded
     }
 
-    /// Returns the unreachable operators that have recently failed again, so did not merely close a connection.
+    /// Returns the unreachable operators that have recently failed a new connection, so did not merely close an old one.
     pub(super) fn list_down(&self, now: Duration) -> OperatorSet {
-        let has_failed_again = |(failure_count, failed_at)| failure_count > 1 && now < failed_at + MAX_STATUS_AGE;
-        self.list_unreachable().filter(|operator| has_failed_again(self.get_activity(operator).failures))
-            | self.excluded
+        let has_failed_to_connect = |operator| {
+            let Activity { failures: (failure_count, failed_at), replied_at, .. } = *self.get_activity(operator);
+            failure_count > u32::from(replied_at.is_some()) && now < failed_at + MAX_STATUS_AGE
+        };
+        self.list_unreachable().filter(has_failed_to_connect) | self.excluded
+    }
+
+    pub(super) fn get_last_failure_time(&self, operators: OperatorSet) -> Duration {
+        operators.iter().map(|operator| self.get_activity(operator).failures.1).max().unwrap_or_default()
     }
 
     /// Returns the time from which a failed request would show that an unreachable operator is down.
     pub(super) fn get_confirmation_time(&self, now: Duration) -> Duration {
         let unconfirmed = self.list_unreachable() - self.list_down(now);
-        unconfirmed.iter().map(|id| self.get_activity(id).failures.1 + CONCURRENCY_MARGIN).fold(now, Duration::max)
+        now.max(self.get_last_failure_time(unconfirmed) + CONCURRENCY_MARGIN)
     }
 
     /// Returns the operators that are not known to be unreachable or silent.

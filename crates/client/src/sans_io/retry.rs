@@ -170,12 +170,9 @@ impl RetryPolicy {
         }
         self.unavailable_round_count += 1;
         // Overloaded servers close new connections, so every further round from a new reader adds to their load.
-        let max_round_count = match operators.list_down(now).len() > MAX_FAULT_COUNT {
-            true => 2,
-            false if operators.list_known().is_empty() => MAX_UNAVAILABLE_ROUND_COUNT / 2,
-            false => MAX_UNAVAILABLE_ROUND_COUNT,
-        };
-        if self.unavailable_round_count >= max_round_count {
+        let is_shut_out = operators.list_known().is_empty() && failed.len() >= QUORUM_SIZE;
+        let max_round_count = if is_shut_out { 2 } else { MAX_UNAVAILABLE_ROUND_COUNT };
+        if operators.list_down(now).len() > MAX_FAULT_COUNT || self.unavailable_round_count >= max_round_count {
             // The round has ended at its third failure, so it may not include every unreachable operator.
             return Err(RefusalReason::Unavailable((failed | operators.list_unreachable()).iter().collect()));
         }

@@ -7,10 +7,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
 use tpir_pir::{OperatorId, OperatorSet, Quorum};
-use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH, Refusal};
+use tpir_protocol::advice::Advice;
+use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH, REPORT_PATH, Refusal, Report};
 
 use crate::driver::{Response, START_TIME, SentRequest, Simulation};
-use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
+use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, alter_answer, respond_honestly};
 use crate::table::get_version_at;
 
 #[test]
@@ -225,4 +226,60 @@ fn invalid_key_is_refused_without_traffic() {
         assert_eq!(simulation.run_lookup(&key).result.unwrap_err().reason, RefusalReason::InvalidKey);
     }
     assert!(simulation.requests.is_empty());
+}
+
+#[test]
+fn new_reader_whose_connections_are_all_shed_opens_five_and_is_told_when_to_retry() {
+    let get_retry_after = |seed| {
+        let mut simulation = Simulation::new(seed, |_| Response::CONNECTION_REFUSED);
+        let refusal = simulation.run_lookup("key-1").result.unwrap_err();
+        assert_eq!(simulation.count_requests(HEAD_PATH), 5);
+        refusal.retry_after.unwrap()
+    };
+    assert_eq!((0..20).map(get_retry_after).collect::<HashSet<_>>().len(), 20);
+}
+
+#[test]
+fn three_operators_that_shed_or_are_down_stop_a_lookup_before_any_query_and_two_do_not() {
+    for (shedding_count, dead_count, expected_range) in [(2, 0, 0..=0), (7, 0, 195..=200), (1, 2, 195..=200)] {
+        let is_shed = |&seed: &u64| {
+            let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
+                id if id <= dead_count => Response::CONNECTION_REFUSED,
+                id => {
+                    let min_priority = if id <= dead_count + shedding_count { u8::MAX } else { 0 };
+                    Response { advice: Some(Advice { min_priority, ..Advice::default() }), ..respond_honestly(request) }
+                }
+            });
+            let Err(refusal) = simulation.run_lookup("key-1").result else { return false };
+            assert_eq!((refusal.reason, simulation.count_requests(QUERY_PATH)), (RefusalReason::Overloaded, 0));
+            true
+        };
+        let shed_count = (0..200).filter(is_shed).count();
+        assert!(expected_range.contains(&shed_count), "shedding_count {shedding_count}: {shed_count}");
+    }
+}
+
+#[test]
+fn readers_report_liars_and_avoid_those_that_three_operators_name() {
+    let liars = OperatorSet::from_iter(OperatorId::all().take(2));
+    for (accuser_count, expected_range) in [(2, 180..=199), (5, 0..=6)] {
+        let has_reported = |&seed: &u64| {
+            let mut simulation = Simulation::new(seed, |request| match request.operator.index() {
+                index @ 0..2 => alter_answer(request, respond_honestly(request), |answer| answer[index] ^= 1),
+                index => {
+                    let advice = (index < 2 + accuser_count).then_some(Advice { suspects: liars, ..Advice::default() });
+                    Response { advice, ..respond_honestly(request) }
+                }
+            });
+            let attempt_count = simulation.run_lookup("key-1").get_outcome().attempt_count();
+            for request in simulation.requests.iter().filter(|request| request.path == REPORT_PATH) {
+                let Report { suspects } = tpir_protocol::decode(&request.body).unwrap();
+                assert!(!suspects.is_empty() && suspects.iter().all(|&suspect| liars.contains(suspect)));
+            }
+            assert_eq!(simulation.count_requests(REPORT_PATH), 5 * (attempt_count as usize - 1));
+            attempt_count > 1
+        };
+        let report_count = (0..200).filter(has_reported).count();
+        assert!(expected_range.contains(&report_count), "accuser_count {accuser_count}: {report_count}");
+    }
 }
