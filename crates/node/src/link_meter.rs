@@ -4,38 +4,35 @@ use std::time::{Duration, Instant};
 
 use crate::delay_meter::DelayMeter;
 
-/// The round trip of an empty link is the least of the last one or two such periods.
-const BASE_PERIOD: Duration = Duration::from_secs(10);
+/// The time constant of the base, which is long so that one nearby client barely moves it.
+const BASE_MEMORY: Duration = Duration::from_secs(10);
 /// Shedding would have drained a queue in this time, so the clients are farther away and the base is measured again.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(4);
 
 pub(crate) struct LinkMeter {
     delays: DelayMeter,
-    /// The least round trips of this period and of the previous one.
-    min_round_trips: [Duration; 2],
-    period_started_at: Instant,
+    round_trips: DelayMeter,
+    /// The usual round trip of the nearest client.
+    base_round_trip: Option<Duration>,
+    updated_at: Instant,
     drained_at: Instant,
 }
 
 impl LinkMeter {
     pub fn new(now: Instant) -> Self {
-        Self {
-            delays: DelayMeter::new(now),
-            min_round_trips: [Duration::MAX; 2],
-            period_started_at: now,
-            drained_at: now,
-        }
+        let (delays, round_trips) = (DelayMeter::new(now), DelayMeter::new(now));
+        Self { delays, round_trips, base_round_trip: None, updated_at: now, drained_at: now }
     }
 
     /// `own_min` is the least round trip of the same connection, unless that may have opened behind the queue.
     pub fn record_round_trip(&mut self, round_trip: Duration, own_min: Option<Duration>, now: Instant) {
-        let [current_min, previous_min] = &mut self.min_round_trips;
-        *current_min = round_trip.min(*current_min);
-        self.delays.record_sample(round_trip.saturating_sub(own_min.unwrap_or(*previous_min.min(current_min))), now);
+        self.round_trips.record_sample(round_trip, now);
+        self.delays
+            .record_sample(round_trip.saturating_sub(own_min.or(self.base_round_trip).unwrap_or(round_trip)), now);
     }
 
     pub fn get_base_round_trip(&self) -> Option<Duration> {
-        self.min_round_trips.into_iter().filter(|&round_trip| round_trip != Duration::MAX).min()
+        self.base_round_trip
     }
 
     /// While the server `is_shedding`, the link may never be empty, so the base does not rise.
@@ -46,8 +43,11 @@ impl LinkMeter {
         } else if now >= self.drained_at + MAX_DRAIN_TIME {
             *self = Self::new(now);
         }
-        if !is_shedding && now >= self.period_started_at + BASE_PERIOD {
-            (self.min_round_trips, self.period_started_at) = ([Duration::MAX, self.min_round_trips[0]], now);
+        let weight = (now - std::mem::replace(&mut self.updated_at, now)).div_duration_f64(BASE_MEMORY).min(1.0);
+        if let Some(round_trip) = self.round_trips.get_min_sample(now) {
+            let base = self.base_round_trip.unwrap_or(round_trip);
+            let sample = if is_shedding { round_trip.min(base) } else { round_trip };
+            self.base_round_trip = Some(base.mul_f64(1.0 - weight) + sample.mul_f64(weight));
         }
         delay.unwrap_or_default()
     }

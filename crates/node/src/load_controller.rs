@@ -19,7 +19,7 @@ const RATE_TICK_COUNT: usize = 2 * TICKS_PER_PERIOD;
 /// Shedding starts at the first fraction of `max_delay`, and then holds the standing delay at the second.
 const START_DELAY_FRACTION: f64 = 0.6;
 const TARGET_DELAY_FRACTION: f64 = 0.3;
-/// The controller aims to remove an excess delay in this time plus two round trips, which must exceed two thirds of the
+/// The controller aims to remove an excess delay in this time plus three round trips, which must exceed the
 /// time that its decisions need to take effect. That is three round trips for a new connection.
 const MIN_DRAIN_TIME: Duration = Duration::from_millis(450);
 /// Clients act on older fractions, so only ranks below the least of about this long are known to be unshed.
@@ -195,7 +195,7 @@ impl LoadController {
         let has_backlog = self.delay > self.max_delay.mul_f64(START_DELAY_FRACTION);
         if self.admitted_fraction < 1.0 || has_backlog {
             let drain_time =
-                MIN_DRAIN_TIME + 2 * self.link.get_base_round_trip().unwrap_or_default().min(self.max_delay);
+                MIN_DRAIN_TIME + 3 * self.link.get_base_round_trip().unwrap_or_default().min(self.max_delay);
             let correction =
                 ((target_delay.as_secs_f64() - standing_delay.as_secs_f64()) / drain_time.as_secs_f64()).exp();
             let fraction = correction * (self.capacity + 1.0) / (offered_count + 1.0);

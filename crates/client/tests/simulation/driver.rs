@@ -235,7 +235,11 @@ impl<'a> Simulation<'a> {
             let first_request_index = self.requests.len();
             completions.extend(self.poll_lookup(lookup_id));
             // An attempt omits the operators that a root document has removed.
-            if self.session.get_trust_revision() == 0 {
+            let is_unchanged = self.session.get_trust_revision() == 0 || {
+                let configured_hashes = self.config.operators.iter().map(|operator| operator.compute_hash());
+                configured_hashes.eq(self.session.get_trust().root.operator_hashes.iter().copied())
+            };
+            if is_unchanged {
                 assert_attempts_are_complete(&self.requests[first_request_index..]);
             }
         }

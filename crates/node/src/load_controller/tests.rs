@@ -147,6 +147,15 @@ fn clients_that_are_merely_farther_away_are_shed_briefly_if_new_and_otherwise_ne
 }
 
 #[test]
+fn nearby_client_that_leaves_causes_no_shedding_of_distant_ones() {
+    let mut simulation = Simulation::new(Bottleneck::Scan, true, 900);
+    for _ in 0..20 {
+        assert_eq!(simulation.run_load(0.5, 1000).shed_count, 0);
+        simulation.controller.record_round_trip(Duration::ZERO, None, simulation.now);
+    }
+}
+
+#[test]
 fn hard_limit_sheds_the_lowest_priorities_as_the_delay_or_the_load_grows() {
     let controller = LoadController::new(Duration::from_millis(400), Instant::now());
     for (delay_ms, load, expected) in [(0, 0.0, 0), (400, 1.0, 0), (800, 0.0, 192), (0, 2.0, 192), (1600, 2.0, 240)] {
