@@ -134,7 +134,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: The endpoint is down, failing, lagging or slow in most probe rounds.
+          summary: The endpoint is down, failing, lagging or slow, or its certificate is expiring, in most probe rounds.
 
       - alert: TpirProbeStalled
         expr: time() - tpir_probe_completion_timestamp_seconds > 600

@@ -250,7 +250,7 @@ tests:
         exp_alerts:
           - exp_labels: { operator: faulty, fault: lagging, severity: warning }
             exp_annotations:
-              summary: The endpoint is down, failing, lagging or slow in most probe rounds.
+              summary: The endpoint is down, failing, lagging or slow, or its certificate is expiring, in most probe rounds.
 
   - interval: 1m
     input_series:

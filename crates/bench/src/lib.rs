@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 pub mod check;
+pub mod control_server;
 pub mod history;
 pub mod load;
 pub mod report;

@@ -202,3 +202,22 @@ fn history_file_round_trips_and_rejects_damage() {
         assert!(message.contains(expected_message), "{message}");
     }
 }
+
+#[test]
+fn one_late_generator_is_named_although_the_merged_start_delay_hides_it() {
+    let create_generator_history = |index: u32, lookup_count: u64, start_delay_us: u64| {
+        let create_lookup = |client| {
+            let lookup = create_answer(client, 1, 2, hash_text("old"));
+            Lookup { started_us: lookup.started_us + start_delay_us, finished_us: 2 * SECOND_US, ..lookup }
+        };
+        let mut history = create_history((0..lookup_count).map(create_lookup).collect());
+        history.header.generator = format!("{index}/2").parse().unwrap();
+        history.usage = vec![Usage { stolen_cpu_us: u64::from(index + 1) * 10 * SECOND_US, ..Usage::default() }];
+        history
+    };
+    let histories = [create_generator_history(0, 1000, 20_000), create_generator_history(1, 5, 21_000)];
+    let report = Report::new(&histories, &[], None).unwrap();
+    assert_eq!(report.summary.start_delay.p99_ms, Some(20.0));
+    assert_eq!((&report.summary.late_generators[..], report.summary.max_generator_stolen_cores), (&[1][..], 0.2));
+    assert!(report.to_string().contains("[1] were over 20 ms late"), "{report}");
+}

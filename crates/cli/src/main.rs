@@ -44,6 +44,8 @@ enum Command {
     Editor(commands::editor::Arguments),
     /// Generate open-loop load and check every answer. Exits with 1 if a promise is violated.
     Bench(Box<commands::bench::Arguments>),
+    /// Serve padding instead of answers on a scan host, for `tpir bench --control-port`.
+    BenchControl(commands::bench_control::Arguments),
     /// Check and merge histories recorded by `tpir bench`. Exits with 1 if a promise is violated.
     Check(commands::check::Arguments),
     /// Name the endpoints that lie, fail, lag or are slow. Exits with 3 if lookups are refused.
@@ -89,6 +91,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Table(arguments) => commands::table::run(arguments),
         Command::Editor(arguments) => commands::editor::run(arguments),
         Command::Bench(arguments) => commands::bench::run(*arguments),
+        Command::BenchControl(arguments) => commands::bench_control::run(arguments),
         Command::Check(arguments) => commands::check::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Probe(arguments) => commands::probe::run(arguments),
@@ -108,7 +111,10 @@ fn main() -> ExitCode {
     runtime::raise_open_file_limit();
     let command = Command::parse();
     match command {
-        Command::Scan(_) | Command::Bench(_) => allocator::set_purge_delay(allocator::NEVER_PURGE),
+        Command::Scan(_) | Command::Bench(_) | Command::BenchControl(_) => {
+            allocator::set_purge_delay(allocator::NEVER_PURGE);
+            runtime::reserve_file_descriptors();
+        }
         Command::Mirror(_) | Command::Publisher(_) => allocator::set_purge_delay(allocator::NODE_PURGE_DELAY_MS),
         _ => {}
     }

@@ -4,6 +4,9 @@ use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 
+/// A table of this size takes 1 MiB of kernel memory.
+const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 1 << 17;
+
 /// Runs `future` on a new runtime with one thread for each core, or `TOKIO_WORKER_THREADS` threads.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     block_on_runtime(&mut Builder::new_multi_thread(), future)
@@ -31,4 +34,12 @@ pub fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // If this fails, a server that later exhausts the limit logs that.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Grows the file descriptor table to its working size. Call it before any thread starts: once Linux shares the table
+/// between threads, each doubling blocks every thread that opens a socket for an RCU grace period.
+pub fn reserve_file_descriptors() {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MAX_RESERVED_DESCRIPTOR_COUNT);
+    // The table keeps its size when the duplicate closes. A failure leaves it to grow on demand.
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit as i32 - 1);
 }

@@ -1,6 +1,7 @@
 //! An HTTP/2 client for one server.
 
 use std::fmt;
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -51,18 +52,31 @@ impl HttpClient {
 
     /// Like [`HttpClient::new`], adding the bytes of every connection to `traffic`.
     pub fn with_traffic(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
-        Self::from_parts(address.into(), tls, traffic, false)
+        Self::from_parts(address.into(), None, tls, traffic, false)
     }
 
     /// Like [`HttpClient::with_traffic`], for a link on which an upload can delay a ping for longer than its timeout.
     /// After a missed ping, new requests use a new connection, and open ones continue until their callers time out.
     pub fn for_slow_link(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
-        Self::from_parts(address.into(), tls, traffic, true)
+        Self::from_parts(address.into(), None, tls, traffic, true)
     }
 
-    fn from_parts(address: String, tls: &TlsClientConfig, shared_traffic: Arc<Traffic>, is_slow: bool) -> Self {
+    pub(crate) fn from_parts(
+        address: String,
+        socket_addresses: Option<Arc<[SocketAddr]>>,
+        tls: &TlsClientConfig,
+        shared_traffic: Arc<Traffic>,
+        is_slow: bool,
+    ) -> Self {
         Self(Arc::new(Shared {
-            link: Arc::new(Link { address, tls: tls.clone(), shared_traffic, traffic: Arc::default(), is_slow }),
+            link: Arc::new(Link {
+                address,
+                tls: tls.clone(),
+                shared_traffic,
+                traffic: Arc::default(),
+                is_slow,
+                socket_addresses,
+            }),
             unsent_request_permits: Arc::new(Semaphore::new(MAX_UNSENT_REQUESTS)),
             state: Mutex::new(ConnectionState::Unused),
             attempt_finished: Notify::new(),

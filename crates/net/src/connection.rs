@@ -1,6 +1,7 @@
 //! One HTTP/2 connection. It uses h2 directly, because hyper's client adds two tasks and three channels to a request.
 
 use std::future::poll_fn;
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -58,6 +59,8 @@ impl Buf for RequestData {
 /// The settings and counters that a client's successive connections share.
 pub(crate) struct Link {
     pub address: String,
+    /// `None` if each connection resolves `address`.
+    pub socket_addresses: Option<Arc<[SocketAddr]>>,
     pub tls: TlsClientConfig,
     /// Given by the client's creator, and possibly shared with other clients.
     pub shared_traffic: Arc<Traffic>,
@@ -196,7 +199,7 @@ impl Drop for Connection {
 pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)) -> Result<(), BoxError> {
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     let describe_timeout = |_| format!("timed out after {CONNECT_TIMEOUT:?}");
-    let stream = timeout_at(deadline, connect_socket(&link.address)).await.map_err(describe_timeout)??;
+    let stream = timeout_at(deadline, connect_socket(link)).await.map_err(describe_timeout)??;
     let (socket, driver) = BufferedSocket::new(stream)?;
     let run_protocols = pin!(async {
         let socket = count_traffic(count_traffic(socket, link.traffic.clone()), link.shared_traffic.clone());

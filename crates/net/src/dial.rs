@@ -11,11 +11,20 @@ use rand::rngs::{StdRng, SysRng};
 use rand::seq::SliceRandom;
 use tokio::net::TcpStream;
 
+use crate::connection::Link;
+
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
 /// Connects to a random address of the host, so that one DNS name spreads new clients over several servers.
-pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
-    let mut candidates: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+pub(crate) async fn connect_socket(link: &Link) -> io::Result<TcpStream> {
+    let candidates = match &link.socket_addresses {
+        Some(socket_addresses) => socket_addresses.to_vec(),
+        None => tokio::net::lookup_host(&link.address).await?.collect(),
+    };
+    connect_any_address(candidates).await
+}
+
+pub(crate) async fn connect_any_address(mut candidates: Vec<SocketAddr>) -> io::Result<TcpStream> {
     // The thread-local generator would give every child of a forking server the same order.
     candidates.shuffle(&mut StdRng::try_from_rng(&mut SysRng).map_err(io::Error::other)?);
     race_connections(candidates, TcpStream::connect).await

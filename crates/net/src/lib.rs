@@ -4,6 +4,7 @@
 //! the expected authority under a fixed server name, so its address can change without a new certificate.
 
 mod body;
+pub mod browser;
 mod client;
 pub mod config;
 mod connection;

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod audit;
+mod browser;
 mod metrics;
 mod operators;
 mod reader;
@@ -18,12 +19,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use rustls::RootCertStore;
 use tpir_client::{ClientConfig, ClientError, ClientFactory, Transport};
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 use tpir_table::{ManifestVerifier, MatrixId};
 
 pub use metrics::encode_metrics;
-pub use report::{EndpointReport, Fault, OperatorReport, Report};
+pub use report::{BrowserUrlReport, EndpointReport, Fault, OperatorReport, Report};
 
 use crate::request::Route;
 
@@ -40,6 +42,8 @@ pub struct Probe {
     factory: ClientFactory,
     wrap: TransportWrapper,
     max_latency: Duration,
+    /// `None` for the operating system's CAs.
+    browser_roots: Option<RootCertStore>,
 }
 
 impl Probe {
@@ -47,10 +51,17 @@ impl Probe {
     pub fn new(config: ClientConfig, max_latency: Duration) -> Result<Self, ClientError> {
         let factory = ClientFactory::new(&config)?;
         let (verifier, wrap) = (config.create_verifier(), Box::new(|transport| transport));
-        let probe = Self { config, is_config_outdated: false, verifier, factory, wrap, max_latency };
+        let probe =
+            Self { config, is_config_outdated: false, verifier, factory, wrap, max_latency, browser_roots: None };
         // Rejects a configuration that no reader could use.
         probe.factory.create_client(probe.create_transport(), Default::default())?;
         Ok(probe)
+    }
+
+    /// Verifies the browser URLs against `roots` instead of the operating system's CAs.
+    #[must_use]
+    pub fn with_browser_roots(self, roots: RootCertStore) -> Self {
+        Self { browser_roots: Some(roots), ..self }
     }
 
     /// Passes each new set of connections through `wrap`.

@@ -35,13 +35,21 @@ pub fn encode_metrics(report: &Report, completed_at: SystemTime) -> String {
     let set_lag = register_gauge("lag_versions", "The operator's distance from the newest version");
     let set_fault = register_gauge("endpoint_fault", "1 if the endpoint has the `fault`, otherwise 0");
     let set_latency = register_gauge("endpoint_latency_seconds", "The endpoint's slowest reply in the round");
+    let set_expiry =
+        register_gauge("certificate_expiry_timestamp_seconds", "When the browser URL's certificate expires");
     for operator in &report.operators {
         let operator_label = [("operator", operator.id.to_string())];
         set_serving_count(&operator_label, operator.serving_endpoint_count as f64);
         if let Some(lag) = operator.lag {
             set_lag(&operator_label, lag as f64);
         }
-        for endpoint in &operator.endpoints {
+        for url in &operator.browser_urls {
+            let labels = [operator_label[0].clone(), ("endpoint", url.endpoint.address.escape_default().to_string())];
+            if let Some(timestamp) = url.certificate_expiry_timestamp {
+                set_expiry(&labels, timestamp as f64);
+            }
+        }
+        for endpoint in operator.iterate_all_endpoints() {
             let labels = [operator_label[0].clone(), ("endpoint", endpoint.address.escape_default().to_string())];
             if let Some(latency_ms) = endpoint.latency_ms {
                 set_latency(&labels, latency_ms as f64 / 1000.0);

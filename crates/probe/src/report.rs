@@ -20,10 +20,12 @@ pub enum Fault {
     /// It still lacked a version some seconds after another endpoint had it.
     Lagging,
     Slow,
+    /// A browser URL's certificate is overdue for renewal.
+    Expiring,
 }
 
 impl Fault {
-    pub const ALL: [Self; 5] = [Self::Lying, Self::Down, Self::Failing, Self::Lagging, Self::Slow];
+    pub const ALL: [Self; 6] = [Self::Lying, Self::Down, Self::Failing, Self::Lagging, Self::Slow, Self::Expiring];
 
     pub fn get_name(self) -> &'static str {
         match self {
@@ -32,6 +34,7 @@ impl Fault {
             Self::Failing => "failing",
             Self::Lagging => "lagging",
             Self::Slow => "slow",
+            Self::Expiring => "expiring",
         }
     }
 }
@@ -59,6 +62,22 @@ pub struct OperatorReport {
     /// Why each of the other endpoints does not serve.
     pub errors: Vec<String>,
     pub endpoints: Vec<EndpointReport>,
+    pub browser_urls: Vec<BrowserUrlReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct BrowserUrlReport {
+    #[serde(flatten)]
+    pub endpoint: EndpointReport,
+    /// In seconds since the Unix epoch. `None` unless a certificate was verified.
+    pub certificate_expiry_timestamp: Option<i64>,
+}
+
+impl OperatorReport {
+    /// Returns the native endpoints, and then the browser URLs.
+    pub fn iterate_all_endpoints(&self) -> impl Iterator<Item = &EndpointReport> {
+        self.endpoints.iter().chain(self.browser_urls.iter().map(|url| &url.endpoint))
+    }
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -105,7 +124,10 @@ impl Report {
     }
 
     pub(crate) fn summarize(&mut self, max_latency: Duration) {
-        for endpoint in self.operators.iter_mut().flat_map(|operator| &mut operator.endpoints) {
+        let endpoints = self.operators.iter_mut().flat_map(|OperatorReport { endpoints, browser_urls, .. }| {
+            endpoints.iter_mut().chain(browser_urls.iter_mut().map(|url| &mut url.endpoint))
+        });
+        for endpoint in endpoints {
             if let Some(latency_ms) =
                 endpoint.latency_ms.filter(|&latency| Duration::from_millis(latency) > max_latency)
             {
@@ -113,10 +135,18 @@ impl Report {
             }
         }
         let is_usable = |endpoint: &EndpointReport| endpoint.version.is_some() && !endpoint.is_lying();
-        let usable_count = self.operators.iter().filter(|operator| operator.endpoints.iter().any(is_usable)).count();
+        let usable_operators = self.operators.iter().filter(|operator| operator.endpoints.iter().any(is_usable));
+        let usable_count = usable_operators.clone().count();
+        let is_up = |url: &BrowserUrlReport| !url.endpoint.faults.contains_key(&Fault::Down);
+        let browser_count = usable_operators.filter(|operator| operator.browser_urls.iter().any(is_up)).count();
+        // No page can be exported unless every operator lists a URL.
+        let serves_browsers = self.operators.iter().all(|operator| !operator.browser_urls.is_empty());
         if usable_count < QUORUM_SIZE {
             self.lookup_refusal =
                 Some(format!("{usable_count} operators serve without lying; a lookup needs {QUORUM_SIZE}"));
+        } else if serves_browsers && browser_count < QUORUM_SIZE {
+            self.lookup_refusal =
+                Some(format!("{browser_count} operators serve browsers at their URLs; a lookup needs {QUORUM_SIZE}"));
         }
     }
 }

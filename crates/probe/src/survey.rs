@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::future::join_all;
+use bytes::Bytes;
+use futures::future::{join, join_all};
 use tokio::time::{sleep, timeout};
 use tpir_client::Transport;
 use tpir_pir::OperatorId;
@@ -19,9 +20,9 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_LAG: Duration = Duration::from_secs(2);
 const LAG_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-struct Head {
-    version: u64,
-    root_serial: u64,
+pub(crate) struct Head {
+    pub version: u64,
+    pub root_serial: u64,
     advertised: Vec<String>,
 }
 
@@ -56,8 +57,9 @@ impl Probe {
                 }
             }
         };
-        let (mut endpoints, advertised): (Vec<_>, Vec<_>) =
-            join_all(operator.endpoints.iter().map(survey_endpoint)).await.into_iter().unzip();
+        let (surveys, browser_urls) =
+            join(join_all(operator.endpoints.iter().map(survey_endpoint)), self.check_browser_urls(operator)).await;
+        let (mut endpoints, advertised): (Vec<_>, Vec<_>) = surveys.into_iter().unzip();
         let mut advertised = advertised.concat();
         advertised.retain(|address| is_valid_address(address) && !operator.endpoints.contains(address));
         advertised.sort_unstable();
@@ -73,6 +75,7 @@ impl Probe {
             serving_endpoint_count: versions.count(),
             errors: endpoints.iter().filter_map(|endpoint| endpoint.faults.get(&Fault::Down).cloned()).collect(),
             endpoints,
+            browser_urls,
         }
     }
 
@@ -101,11 +104,13 @@ impl Probe {
     }
 
     async fn fetch_head(&self, transport: &dyn Transport, operator: OperatorId, address: &str) -> Result<Head> {
-        // Serial zero makes the endpoint show its own chain, however old.
-        let body = tpir_protocol::encode(&HeadRequest { root_serial: 0 });
-        let request = transport.post(operator, address, HEAD_PATH, body.into(), MAX_HEAD_REPLY_BYTES);
+        let request = transport.post(operator, address, HEAD_PATH, encode_head_request(), MAX_HEAD_REPLY_BYTES);
         let reply = timeout(HEAD_TIMEOUT, request).await.with_context(|| format!("no reply from {address}"))??;
-        let HeadReply { status, root_chain, endpoints } = tpir_protocol::decode(&reply.body)?;
+        self.verify_head(address, &reply.body)
+    }
+
+    pub(crate) fn verify_head(&self, address: &str, reply: &[u8]) -> Result<Head> {
+        let HeadReply { status, root_chain, endpoints } = tpir_protocol::decode(reply)?;
         self.verifier.update_root(&root_chain).with_context(|| format!("{address} sent a bad root chain"))?;
         // A serial above the verifier's has been verified. An endpoint could replay a lower one anyway.
         let root_serial = root_chain.get_claimed_serial();
@@ -115,6 +120,11 @@ impl Probe {
         let advertised = endpoints.into_iter().map(|endpoint| endpoint.address).collect();
         Ok(Head { version: manifest.version, root_serial, advertised })
     }
+}
+
+/// Serial zero makes the endpoint show its own chain, however old.
+pub(crate) fn encode_head_request() -> Bytes {
+    tpir_protocol::encode(&HeadRequest { root_serial: 0 }).into()
 }
 
 /// An advertised address is untrusted, and appears in metric labels and on terminals.

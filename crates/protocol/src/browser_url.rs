@@ -51,6 +51,11 @@ fn parse_host(url: &str) -> Option<String> {
     is_valid.then_some(host)
 }
 
+/// Returns whether `url` is valid and names this machine.
+pub fn is_loopback_url(url: &str) -> bool {
+    parse_host(url).is_some_and(|host| is_loopback_host(&host))
+}
+
 fn is_loopback_host(host: &str) -> bool {
     host == "localhost" || host.parse::<Ipv4Addr>().is_ok_and(|address| address.is_loopback())
 }

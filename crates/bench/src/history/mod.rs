@@ -123,6 +123,9 @@ pub struct Audit {
 pub struct Usage {
     pub start_us: u64,
     pub cpu_us: u64,
+    /// The CPU time that the hypervisor withheld from the whole host.
+    #[serde(default)]
+    pub stolen_cpu_us: u64,
     pub warm_bytes_up: u64,
     pub warm_bytes_down: u64,
     pub cold_bytes_up: u64,

@@ -9,19 +9,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
-use http::{HeaderMap, HeaderValue, Request, Uri};
+use http::{HeaderMap, HeaderValue, Request};
 use parking_lot::Mutex;
 use rustls::RootCertStore;
-use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio_rustls::TlsConnector;
 use tpir_client::{Transport, TransportReply, Trust};
+use tpir_net::browser::{BrowserServer, create_browser_tls_config, load_roots};
 use tpir_net::tls::{get_crypto_provider, parse_authority};
-use tpir_net::{HttpClient, NetError, TlsClientConfig, Traffic};
+use tpir_net::{HttpClient, NetError, Traffic};
 use tpir_pir::OperatorId;
 use tpir_protocol::browser_url::validate_browser_urls;
 use tpir_protocol::deployment::ClientConfig;
@@ -47,14 +43,8 @@ const REQUEST_HEADERS: [(&str, &str); 10] = [
 
 /// What all browsers of a run share.
 pub(super) struct BrowserProfile {
-    servers_by_url: HashMap<String, Server>,
+    servers_by_url: HashMap<String, BrowserServer>,
     headers: HeaderMap,
-}
-
-struct Server {
-    address: String,
-    path_prefix: String,
-    tls: TlsClientConfig,
 }
 
 /// One browser. When it is dropped, its connections stay open until their servers close them or the runtime stops.
@@ -93,38 +83,17 @@ impl BrowserProfile {
     }
 }
 
-fn load_roots(path: &Path) -> Result<RootCertStore> {
-    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates.with_context(|| format!("cannot read {}", path.display()))?);
-    ensure!(!roots.is_empty(), "{} holds no CA certificate", path.display());
-    Ok(roots)
-}
-
 /// Offers only the hybrid key exchange, so that no server can select a cheaper one.
 fn create_tls_config(roots: RootCertStore) -> Result<Arc<rustls::ClientConfig>> {
     let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768];
-    let provider = CryptoProvider { kx_groups, ..(*get_crypto_provider()).clone() };
-    let mut config = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    config.resumption = Resumption::disabled();
-    Ok(Arc::new(config))
+    Ok(create_browser_tls_config(roots, Arc::new(CryptoProvider { kx_groups, ..(*get_crypto_provider()).clone() }))?)
 }
 
-async fn probe_server(url: &str, tls_config: Arc<rustls::ClientConfig>) -> Result<Server> {
-    let uri: Uri = url.parse()?;
-    ensure!(uri.scheme_str() == Some("https"), "--browser needs https://; create a local cluster with --browser-tls");
-    let host = uri.host().context("the URL has no host")?;
-    let server_name = ServerName::try_from(host.to_owned())?;
-    let address = format!("{host}:{}", uri.port_u16().unwrap_or(443));
-    let connector = TlsConnector::from(tls_config.clone());
-    let handshake = async { connector.connect(server_name.clone(), TcpStream::connect(&address).await?).await };
-    match tokio::time::timeout(PROBE_TIMEOUT, handshake).await {
-        Ok(Ok(stream)) => {
-            let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+async fn probe_server(url: &str, tls_config: Arc<rustls::ClientConfig>) -> Result<BrowserServer> {
+    ensure!(url.starts_with("https://"), "--browser needs https://; create a local cluster with --browser-tls");
+    let server = BrowserServer::resolve_url(url, tls_config).await?;
+    match tokio::time::timeout(PROBE_TIMEOUT, server.fetch_certificate_chain()).await {
+        Ok(Ok(chain)) => {
             let chain_bytes: usize = chain.iter().map(|certificate| certificate.len()).sum();
             ensure!(
                 chain_bytes >= MIN_CHAIN_BYTES,
@@ -138,16 +107,15 @@ async fn probe_server(url: &str, tls_config: Arc<rustls::ClientConfig>) -> Resul
         // A run with a server down is valid.
         Ok(Err(_)) | Err(_) => {}
     }
-    let path_prefix = uri.path().trim_end_matches('/').into();
-    Ok(Server { address, path_prefix, tls: TlsClientConfig::from_parts(tls_config, server_name) })
+    Ok(server)
 }
 
 impl BrowserTransport {
-    fn get_http_client(&self, operator: OperatorId, server: &Server) -> HttpClient {
+    fn get_http_client(&self, operator: OperatorId, server: &BrowserServer) -> HttpClient {
         let mut clients = self.clients.lock();
         let existing = clients.iter().position(|(id, client)| *id == operator && client.address() == server.address);
         let index = existing.unwrap_or_else(|| {
-            clients.push((operator, HttpClient::for_slow_link(&server.address, &server.tls, self.traffic.clone())));
+            clients.push((operator, server.create_client(self.traffic.clone())));
             clients.len() - 1
         });
         clients[index].1.clone()

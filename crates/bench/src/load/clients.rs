@@ -38,12 +38,8 @@ pub struct ScheduledLookup {
 impl Connector {
     /// Returns a client with no connections or state, whose bytes are added to `traffic`.
     pub fn create_client(&self, traffic: &Arc<Traffic>, options: ClientOptions) -> Result<Client> {
-        let (inner, endpoint_policy): (Box<dyn Transport>, _) = match &self.browser_profile {
-            Some(profile) => (Box::new(profile.create_transport(traffic.clone())), EndpointPolicy::Browser),
-            None => (Box::new(self.factory.create_transport(traffic.clone())), options.endpoint_policy),
-        };
-        let mut transport: Arc<dyn Transport> =
-            Arc::new(MonitoredTransport { inner, monitor: self.resource_monitor.clone() });
+        let endpoint_policy = if self.options.is_browser { EndpointPolicy::Browser } else { options.endpoint_policy };
+        let mut transport = self.create_transport(traffic);
         if self.options.stall_share > 0.0 || !self.options.corrupt_operators.is_empty() {
             transport =
                 Arc::new(FaultyTransport { inner: transport, options: self.options.clone(), clock: self.clock });
@@ -55,6 +51,15 @@ impl Connector {
         let (lookup_timeout, accepts_late_results) = (self.options.lookup_timeout, true);
         let options = ClientOptions { endpoint_policy, lookup_timeout, accepts_late_results, ..options };
         Ok(self.factory.create_client(transport, options)?)
+    }
+
+    /// Returns a transport with no connections and no injected faults, whose bytes are added to `traffic`.
+    pub fn create_transport(&self, traffic: &Arc<Traffic>) -> Arc<dyn Transport> {
+        let inner: Box<dyn Transport> = match &self.browser_profile {
+            Some(profile) => Box::new(profile.create_transport(traffic.clone())),
+            None => Box::new(self.factory.create_transport(traffic.clone())),
+        };
+        Arc::new(MonitoredTransport { inner, monitor: self.resource_monitor.clone() })
     }
 }
 

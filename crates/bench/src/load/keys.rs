@@ -34,11 +34,13 @@ pub(super) struct KeySpace {
 }
 
 impl KeySpace {
-    /// Lists the table's records at the publisher.
-    pub async fn fetch(api: &ApiClient, zipf_exponent: f64) -> Result<Self> {
+    /// Lists up to `max_key_count` records at the publisher. They come in row order, which is pseudorandom.
+    pub async fn fetch(api: &ApiClient, zipf_exponent: f64, max_key_count: usize) -> Result<Self> {
         let mut stream = api.list_keys().await?;
         let mut records = Vec::new();
-        while let Some(entry) = stream.next().await? {
+        while records.len() < max_key_count
+            && let Some(entry) = stream.next().await?
+        {
             records.push(ListedRecord {
                 digest: Digest::from_hash(&entry.value_hash.0),
                 value_bytes: entry.value_bytes as usize,

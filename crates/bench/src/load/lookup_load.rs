@@ -10,7 +10,7 @@ use super::{Generator, ScheduledLookup};
 
 /// Starts this worker's `1 / thread_count` of each stage's lookups.
 pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thread_count: usize) -> Result<()> {
-    let Generator { connector, options, keys, titles, .. } = generator;
+    let Generator { connector, options, keys, titles, control, .. } = generator;
     let mut rng = generator.create_rng(1 + worker.index as u64);
     let mut client_ids = (worker.index as u64..).step_by(thread_count);
     let mut create_warm_clients = |endpoint_policy| -> Result<Vec<_>> {
@@ -24,6 +24,18 @@ pub(super) async fn schedule_lookups(generator: &Generator, worker: &Worker, thr
         for scheduled_us in generate_arrivals(stage.rate / thread_count as f64, stage.loaded, rng.random()) {
             if !generator.wait_until(scheduled_us).await {
                 return Ok(());
+            }
+            if let Some(control) = control {
+                let transport = connector.create_transport(&connector.cold_traffic);
+                let client = client_ids.next().expect("the range is unbounded");
+                let lookup = ScheduledLookup { client, key: String::new(), is_cold: true, scheduled_us };
+                worker.spawn_operation(control.clone().run_exchange(
+                    transport,
+                    lookup,
+                    connector.clock,
+                    options.lookup_timeout,
+                ));
+                continue;
             }
             let is_cold = rng.random_bool(options.cold_share);
             let (id, client) = if is_cold {

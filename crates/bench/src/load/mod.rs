@@ -3,6 +3,7 @@
 mod browser;
 mod clients;
 mod clock;
+mod control;
 mod edit_load;
 mod edit_requests;
 mod keys;
@@ -19,6 +20,7 @@ mod visits;
 mod worker;
 
 use std::collections::HashSet;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -33,6 +35,7 @@ use self::browser::BrowserProfile;
 use self::clients::Connector;
 pub use self::clients::{ScheduledLookup, TransportWrapper};
 pub use self::clock::Clock;
+use self::control::Control;
 use self::edit_load::EditLoad;
 use self::edit_requests::{SubmittedEdit, audit_keys, retry_edits};
 use self::keys::KeySpace;
@@ -53,6 +56,8 @@ pub struct Generator {
     keys: KeySpace,
     values: ValueSource,
     titles: TitleSample,
+    /// Present if the run is a control.
+    control: Option<Arc<Control>>,
     table_id: String,
     seed: u64,
     stop_token: CancellationToken,
@@ -74,7 +79,8 @@ impl Generator {
                 Some(BrowserProfile::probe_servers(client_config, options.browser_ca_file.as_deref()).await?);
         }
         let api = ApiClient::new(editor_config)?.with_timeout(options.edit_timeout);
-        let keys = KeySpace::fetch(&api, options.zipf).await.context("cannot list the table's keys")?;
+        let max_key_count = options.max_key_count.map_or(usize::MAX, NonZeroUsize::get);
+        let keys = KeySpace::fetch(&api, options.zipf, max_key_count).await.context("cannot list the table's keys")?;
         let values = ValueSource::fetch_samples(&api, &keys).await.context("cannot read sample records")?;
         let seed = options.seed.unwrap_or_else(rand::random);
         let mut titles = TitleSample::default();
@@ -86,6 +92,12 @@ impl Generator {
         let probe = factory.create_client(Arc::new(factory.create_transport(Arc::default())), probe_options)?;
         // A refusal is no error here: measuring a cluster that refuses is a valid run.
         _ = probe.get_with_min_version("absent", keys.initial_version).await;
+
+        let mut control = None;
+        if let Some(port) = options.control_port {
+            let (profile, control_plan) = Control::prepare(client_config, &factory, &options, port).await?;
+            (browser_profile, control, options.edits_per_hour) = (Some(profile), Some(Arc::new(control_plan)), 0.0);
+        }
 
         prefault::prefault_heap(&options);
         let (clock, options) = (Clock::new(options.start_at)?, Arc::new(options));
@@ -111,6 +123,7 @@ impl Generator {
             keys,
             values,
             titles,
+            control,
         }))
     }
 

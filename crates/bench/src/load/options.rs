@@ -14,8 +14,9 @@ const MAX_SECONDS: f64 = 1e6;
 const MAX_RATE: f64 = 1e8;
 /// A thread is about half busy at this rate of warm lookups on the reference table.
 const LOOKUPS_PER_THREAD_SECOND: f64 = 900.0;
-/// The seven TLS handshakes of a cold lookup cost about as much as this many warm lookups.
-const COLD_LOOKUP_EXTRA_COST: f64 = 5.0;
+/// A cold lookup takes up to 6 ms of CPU time, which delays every other lookup of its thread. Counting it as this many
+/// more warm lookups keeps a thread about a third busy.
+const COLD_LOOKUP_EXTRA_COST: f64 = 15.0;
 
 #[derive(Clone, Debug, Parser)]
 #[command(about = None, long_about = None)]
@@ -41,12 +42,18 @@ pub struct LoadOptions {
     /// PEM file of the CAs that issued the browser URLs' certificates [default: each operator's own CA]
     #[arg(long = "browser-ca", value_name = "FILE", requires = "is_browser")]
     pub browser_ca_file: Option<PathBuf>,
+    /// Instead of lookups, exchange the same connections and bytes with `tpir bench-control` on this port of each host
+    #[arg(long, value_name = "PORT", requires_all = ["is_browser", "rates"], conflicts_with = "makes_visits")]
+    pub control_port: Option<u16>,
     /// Precede each lookup with a search for the record's title. Rates, latencies and bytes then describe both
     #[arg(long = "visits", requires = "rates")]
     pub makes_visits: bool,
     /// Exponent of the Zipf distribution of keys; 0 is uniform
     #[arg(long, value_name = "EXPONENT", default_value = "0.99", value_parser = |text: &str| parse_bounded(text, 10.0))]
     pub zipf: f64,
+    /// Use only the first N records of the publisher's listing, so that the generator starts quickly [default: all]
+    #[arg(long = "max-keys", value_name = "N", requires = "rates", conflicts_with = "makes_visits")]
+    pub max_key_count: Option<NonZeroUsize>,
     /// Rate of concurrent updates, inserts and deletes; 0 disables them
     #[arg(long, value_name = "N", default_value = "30000", value_parser = parse_rate)]
     pub edits_per_hour: f64,

@@ -40,7 +40,7 @@ impl Worker {
         self.spawn_operation(async move { run_visit(lookup, &title, &client, clock).await });
     }
 
-    fn spawn_operation(&self, operation: impl Future<Output = Lookup> + Send + 'static) {
+    pub fn spawn_operation(&self, operation: impl Future<Output = Lookup> + Send + 'static) {
         let lookups = self.lookups.clone();
         self.tasks.spawn(async move {
             let lookup = operation.await;

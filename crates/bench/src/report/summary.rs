@@ -5,6 +5,9 @@ use serde::Serialize;
 use super::{Percentiles, get_effective_latency_us, iterate_lookups};
 use crate::history::{Edit, EditOutcome, History, Interval, Lookup, Usage};
 
+/// A generator is late if the p99 of its start delays exceeds this.
+pub(super) const MAX_START_DELAY_MS: f64 = 20.0;
+
 /// `docs/testing.md` defines each field. Byte counts are means per lookup.
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
@@ -20,6 +23,9 @@ pub struct Summary {
     pub attempts_per_lookup: f64,
     pub generator_cpu_ms_per_lookup: f64,
     pub start_delay: Percentiles,
+    /// The indices of the generators that were too late for the figures to describe the service.
+    pub late_generators: Vec<u32>,
+    pub max_generator_stolen_cores: f64,
     pub refusal_latency: Percentiles,
     pub warm: ClassSummary,
     pub cold: ClassSummary,
@@ -75,6 +81,14 @@ impl Summary {
                 bytes_down: has_bytes.then(|| average_usage(get_bytes_down, lookup_count) as u64),
             }
         };
+        let is_late = |history: &&History| {
+            let lookups = history.lookups.iter().filter(|lookup| is_selected(lookup.scheduled_us));
+            Percentiles::from_microseconds(lookups.map(Lookup::get_start_delay_us)).p99_ms > Some(MAX_START_DELAY_MS)
+        };
+        let compute_stolen_cores = |history: &History| {
+            let samples = history.usage.iter().filter(|usage| is_selected(usage.start_us));
+            divide(samples.map(|usage| usage.stolen_cpu_us as f64 / 1e6).sum(), seconds)
+        };
         let lookup_count = selected.len();
         let edits = histories.iter().flat_map(|history| &history.edits);
         let edits: Vec<_> = edits.filter(|edit| !edit.is_cleanup && is_selected(edit.scheduled_us)).collect();
@@ -97,6 +111,8 @@ impl Summary {
             ),
             generator_cpu_ms_per_lookup: divide(average_usage(|usage| usage.cpu_us, lookup_count), 1e3),
             start_delay: Percentiles::from_microseconds(lookups().map(Lookup::get_start_delay_us)),
+            late_generators: (histories.iter().filter(is_late).map(|history| history.header.generator.index)).collect(),
+            max_generator_stolen_cores: histories.iter().map(compute_stolen_cores).fold(0.0, f64::max),
             refusal_latency: Percentiles::from_microseconds(refusals().map(Lookup::get_latency_us)),
             warm: summarise_class(false, |usage| usage.warm_bytes_up, |usage| usage.warm_bytes_down),
             cold: summarise_class(true, |usage| usage.cold_bytes_up, |usage| usage.cold_bytes_down),

@@ -2,6 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
+use super::summary::MAX_START_DELAY_MS;
 use super::{ClassSummary, Percentiles, Report, Summary};
 use crate::check::Verdict;
 
@@ -58,6 +59,14 @@ impl Display for Summary {
         writeln!(formatter, "  cold             {}", self.cold)?;
         writeln!(formatter, "  refusal latency  {}", self.refusal_latency)?;
         writeln!(formatter, "  start delay      {}", self.start_delay)?;
+        match &self.late_generators[..] {
+            [] => write!(formatter, "  generators       all on time")?,
+            indices => write!(
+                formatter,
+                "  generators       {indices:?} were over {MAX_START_DELAY_MS} ms late at p99, so the figures are invalid"
+            )?,
+        }
+        writeln!(formatter, "; at most {} cores stolen from one", self.max_generator_stolen_cores)?;
         writeln!(
             formatter,
             "  per lookup       {bytes_up} B up, {bytes_down} B down, {} attempts, {} ms of generator CPU",

@@ -1,5 +1,6 @@
 //! One module for each subcommand, exporting `Arguments` and `run`.
 pub mod bench;
+pub mod bench_control;
 pub mod check;
 pub mod cluster;
 pub mod delete;

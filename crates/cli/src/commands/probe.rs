@@ -25,11 +25,18 @@ pub struct ProbeArguments {
     /// An endpoint is slow if one reply takes longer.
     #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT_MAX_LATENCY.as_millis() as u64)]
     max_latency_ms: u64,
+    /// PEM file of the CAs that issued the browser URLs' certificates [default: the operating system's CAs].
+    #[arg(long = "browser-ca", value_name = "FILE")]
+    browser_ca_file: Option<PathBuf>,
 }
 
 impl ProbeArguments {
     pub fn create_probe(&self) -> Result<Probe> {
-        Ok(Probe::new(tpir_net::load_config(&self.config)?, Duration::from_millis(self.max_latency_ms))?)
+        let probe = Probe::new(tpir_net::load_config(&self.config)?, Duration::from_millis(self.max_latency_ms))?;
+        Ok(match &self.browser_ca_file {
+            Some(path) => probe.with_browser_roots(tpir_net::browser::load_roots(path)?),
+            None => probe,
+        })
     }
 }
 

@@ -146,8 +146,7 @@ fn print_report(report: &Report) -> Result<()> {
             format_optional(operator.endpoints.iter().filter_map(|endpoint| endpoint.root_serial).min()),
             format_optional(
                 operator
-                    .endpoints
-                    .iter()
+                    .iterate_all_endpoints()
                     .flat_map(|endpoint| endpoint.faults.keys())
                     .min()
                     .map(|fault| fault.get_name()),
@@ -168,7 +167,7 @@ fn print_report(report: &Report) -> Result<()> {
     print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "ROOT", "FAULT"], operator_rows.chain(publisher_rows))?;
     writeln!(stdout())?;
     for operator in &report.lookups.operators {
-        for endpoint in &operator.endpoints {
+        for endpoint in operator.iterate_all_endpoints() {
             for (fault, evidence) in &endpoint.faults {
                 writeln!(
                     stdout(),

@@ -1,12 +1,13 @@
 //! `tpir bench` and `tpir check`.
 
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use tpir_testing::fetch_metric;
+use tpir_testing::{fetch_metric, wait_until};
 
-use crate::fixture::{Fixture, get_metrics_address};
+use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
 
 const BENCH: &str = "bench --config client.toml --editor-config editor.toml --lookup-timeout 60 --warmup 0 --seed 1";
 
@@ -157,6 +158,28 @@ fn browsers_use_only_the_listed_urls_and_stay_until_they_are_evicted() {
     }
     // The second replica is advertised but has no browser URL. It sees other servers and two native probes.
     assert!(fetch_scan_metric(1, "tpir_connections_accepted_total") < 30.0);
+}
+
+#[test]
+fn a_control_moves_the_bytes_of_browsers_without_a_scan() {
+    let fixture = Fixture::with_synthetic_cluster("--browser-tls");
+    let bench = format!("{BENCH} --browser --rate 20 --duration 2 --max-keys 10");
+    let real = fixture.run_json_command(&bench);
+    assert_eq!((&real["checked"], &real["wrong"]), (&real["lookups"], &0.into()));
+
+    // All hosts of a local cluster are one, and a control has one port, so one server presents operator 1's chain for all.
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let server_command = format!("bench-control --config scan-1-r0-s0/config.toml --port {port}");
+    let _server = ChildGuard(fixture.create_command(&server_command).spawn().unwrap());
+    wait_until("the control server listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
+    let operators = fixture.load_client_config().operators;
+    fixture.write_file("ca.pem", String::from_iter(operators.iter().map(|operator| &*operator.ca_certificate_pem)));
+    let control = fixture.run_json_command(&format!("{bench} --control-port {port} --browser-ca ca.pem"));
+    assert_eq!((&control["unchecked"], &control["refused"]), (&control["lookups"], &0.into()));
+    for field in ["bytes_up", "bytes_down"] {
+        let ratio = control[field].as_f64().unwrap() / real[field].as_f64().unwrap();
+        assert!((0.7..1.3).contains(&ratio), "{field}: {control} {real}");
+    }
 }
 
 #[test]

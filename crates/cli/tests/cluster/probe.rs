@@ -247,3 +247,49 @@ fn probe_exports_each_endpoints_faults() {
     fixture.kill_operators(&[7]);
     wait_for_line(format_fault(7, 6, "down", 1));
 }
+
+#[test]
+fn status_names_expiring_and_missing_public_certificates() {
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--synthetic 100x100 --browser-tls --no-start"));
+    let mut authorities = String::new();
+    for id in 1..=7 {
+        let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        parameters.distinguished_name.push(rcgen::DnType::CommonName, format!("public {id}"));
+        let remaining = Duration::from_secs(if id == 7 { 3 } else { 60 } * 86_400);
+        parameters.not_after = (std::time::SystemTime::now() + remaining).into();
+        let key = rcgen::KeyPair::generate().unwrap();
+        let certificate = parameters.self_signed(&key).unwrap().pem();
+        fixture.write_file(&format!("scan-{id}-r0-s0/benchmark.crt"), &certificate);
+        fixture.write_file(&format!("scan-{id}-r0-s0/benchmark.key"), key.serialize_pem());
+        authorities += &certificate;
+    }
+    fixture.write_file("public.pem", authorities);
+    let run_status = |expected_code| {
+        let output = fixture.assert_exit_code("status --config client.toml --browser-ca public.pem", expected_code);
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let remove_public_certificate = |id: u8| {
+        let path = format!("scan-{id}-r0-s0/config.toml");
+        let mut config: toml::Table = fixture.read_file(&path).parse().unwrap();
+        config["node"].as_table_mut().unwrap().remove("public_identity").unwrap();
+        fixture.write_file(&path, config.to_string());
+    };
+
+    [1, 2].into_iter().for_each(remove_public_certificate);
+    fixture.start_cluster("");
+    wait_until("operators 3 to 7 serve", || {
+        fixture.create_command("status --config client.toml --browser-ca public.pem").output().unwrap().status.success()
+    });
+    let text = run_status(0);
+    let has_fault = |id: u8, fault: &str| {
+        text.lines().any(|line| line.starts_with(&format!("Operator {id} at https://")) && line.contains(fault))
+    };
+    assert!(has_fault(1, "is down") && has_fault(2, "is down") && !has_fault(3, "is down"), "{text}");
+    assert!(has_fault(7, "expires in 3.0 days") && !has_fault(6, "expires"), "{text}");
+
+    remove_public_certificate(3);
+    fixture.kill_operators(&[3]);
+    fixture.start_cluster("");
+    assert!(run_status(3).contains("4 operators serve browsers"));
+}

@@ -1,0 +1,26 @@
+//! `tpir bench-control`: the server of a control run.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use tpir_net::load_config;
+
+use crate::runtime::block_on;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A scan server's configuration, whose certificates and limits apply.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The port to use instead of the scan server's.
+    #[arg(long)]
+    port: u16,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let tpir_scan::Config { mut node, .. } = load_config(&arguments.config)?;
+    node.listen.set_port(arguments.port);
+    (node.metrics_listen, node.plaintext_listen, node.drain_seconds) = (None, None, 0);
+    block_on(tpir_bench::control_server::serve_padding(&node))?;
+    Ok(ExitCode::SUCCESS)
+}
