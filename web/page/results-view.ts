@@ -5,10 +5,13 @@ import { isolateValues } from "./content/direction.js";
 import { createElement, getElement } from "./dom.js";
 import { formatMessage } from "./localization.js";
 
-export function describeResults({ hits, isApproximate, isExhaustive }: SearchResults): string {
+export function describeResults({ hits, isApproximate, isExhaustive, isWeak }: SearchResults): string {
   if (hits.length === 0) return formatMessage("noResults");
-  const name = isApproximate ? "approximateResults" : isExhaustive ? "allResults" : "someResults";
-  return formatMessage(name, { count: hits.length });
+  const parameters = { count: hits.length };
+  if (isWeak) return formatMessage("weakResults", parameters);
+  // Only an exhaustive search shows that the table has no exact match.
+  if (isApproximate) return formatMessage(isExhaustive ? "approximateResults" : "someApproximateResults", parameters);
+  return formatMessage(isExhaustive ? "allResults" : "someResults", parameters);
 }
 
 export function showHits(hits: SearchHit[], openGuide: (key: string) => void): void {

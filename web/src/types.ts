@@ -94,6 +94,8 @@ export interface SearchResults {
   isExhaustive: boolean;
   /** Whether every hit lacks a word of the term, or has it only after a spelling correction. */
   isApproximate: boolean;
+  /** Whether the hits are approximate and the first matches less than half of the term. Tell the reader. */
+  isWeak: boolean;
 }
 
 export type RefusalCode =

@@ -75,6 +75,7 @@ describe("the command line", () => {
       hits: [{ key: "guide/ménière", title: "Ménière’s disease" }],
       is_exhaustive: true,
       is_approximate: false,
+      is_weak: false,
     });
     await assert.rejects(runSearch("xylophone"), { code: 1, stdout: "" });
     await cluster.killOperators(1, 2, 3);

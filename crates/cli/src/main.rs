@@ -36,6 +36,9 @@ enum Command {
     History(commands::history::Arguments),
     /// Undo one import, except for the records that were edited after it. Run it again to resume.
     Revert(commands::revert::Arguments),
+    /// Set or print the synonyms and pinned records of searches.
+    #[command(subcommand)]
+    SearchRules(commands::search_rules::Arguments),
     /// Create the table of a new deployment, give it a new layout, or recover it after the publishers lost their disks.
     #[command(subcommand)]
     Table(commands::table::Arguments),
@@ -88,6 +91,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(arguments) => commands::export::run(arguments),
         Command::History(arguments) => commands::history::run(arguments),
         Command::Revert(arguments) => commands::revert::run(arguments),
+        Command::SearchRules(arguments) => commands::search_rules::run(arguments),
         Command::Table(arguments) => commands::table::run(arguments),
         Command::Editor(arguments) => commands::editor::run(arguments),
         Command::Bench(arguments) => commands::bench::run(*arguments),

@@ -22,6 +22,7 @@ use tpir_protocol::history::{
 };
 use tpir_protocol::relayout::{RELAYOUT_PATH, RelayoutRequest, RelayoutStatus};
 use tpir_protocol::scope::{KeyScope, ListingRequest};
+use tpir_protocol::search_rules::{SEARCH_RULES_PATH, SearchRules, SearchRulesReply};
 
 use self::leader_tracker::LeaderTracker;
 pub use self::record_stream::RecordStream;
@@ -146,6 +147,15 @@ impl ApiClient {
 
     pub async fn get_relayout_status(&self) -> Result<RelayoutStatus, ApiError> {
         self.send(Method::GET, RELAYOUT_PATH, &self.headers, Bytes::new(), read_json).await
+    }
+
+    /// Replaces all synonyms and pins.
+    pub async fn set_search_rules(&self, rules: &SearchRules) -> Result<EditReply, ApiError> {
+        self.post(SEARCH_RULES_PATH, rules, None).await
+    }
+
+    pub async fn get_search_rules(&self) -> Result<SearchRulesReply, ApiError> {
+        self.send(Method::GET, SEARCH_RULES_PATH, &self.headers, Bytes::new(), read_json).await
     }
 
     pub async fn list_keys(&self) -> Result<RecordStream<KeyEntry>, ApiError> {

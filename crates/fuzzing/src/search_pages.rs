@@ -15,7 +15,7 @@ fn check_input(input: &[u8]) {
     let (vocabulary, text) = (indexer.get_vocabulary(), String::from_utf8_lossy(input));
     for term in ["hart attacks a", &text] {
         let search = Search::new(term, vocabulary);
-        assert_eq!(search.list_keys().len(), LOOKUP_COUNT);
+        assert_eq!(search.list_keys().len(), vocabulary.get_lookup_count());
         if let Ok(results) = search.rank_results(&vec![Some(input.to_vec()); LOOKUP_COUNT], vocabulary) {
             assert!(results.hits.len() <= MAX_HIT_COUNT);
         }

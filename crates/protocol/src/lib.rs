@@ -13,6 +13,7 @@ pub mod relayout;
 pub mod replication;
 pub mod root;
 pub mod scope;
+pub mod search_rules;
 pub mod strict_json;
 
 pub use codec::{DecodeError, StorageFormat, WIRE_FORMAT_VERSION, decode, encode};

@@ -18,6 +18,7 @@ mod recovery_override;
 mod rejection;
 mod relayout;
 mod replica;
+mod search_rules;
 mod server;
 mod session;
 mod version_plan;

@@ -7,11 +7,12 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, RowReader};
-use tpir_search::{IndexEdit, Indexer, RecordChange, is_searchable, update_index};
+use tpir_search::{IndexEdit, Indexer, RecordChange, Vocabulary, is_searchable, update_index};
 use tpir_store::View;
 use tpir_table::{Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError};
 
 use crate::index::{create_unindexed_count_record, read_unindexed_count};
+use crate::search_rules::{is_rules_key, read_rules};
 
 /// The limit on the rows that a [`RowCache`] keeps of each matrix.
 const MAX_CACHED_BYTES: usize = 128 << 20;
@@ -31,6 +32,8 @@ pub struct VersionPlan<'a> {
     /// The changes of committed edits that the index does not reflect yet. Updating a list once serves them all.
     pending_changes: Vec<RecordPair>,
     deferred_count: u64,
+    /// Whether [`Self::finish`] copies the search rules and the titles of their pins to the public page.
+    pub refreshes_rules: bool,
     pub max_value_bytes: u32,
 }
 
@@ -53,6 +56,7 @@ pub struct PreparedEdits {
     index: Option<PreparedRequest>,
     changes: Vec<RecordPair>,
     deferred_count: u64,
+    affects_rules: bool,
 }
 
 /// A searchable record before and after an edit.
@@ -102,6 +106,7 @@ impl<'a> VersionPlan<'a> {
             indexer,
             pending_changes: Vec::new(),
             deferred_count: 0,
+            refreshes_rules: false,
             max_value_bytes: view.get_manifest().max_value_bytes,
         }
     }
@@ -145,6 +150,10 @@ impl<'a> VersionPlan<'a> {
     /// Places `edits`, whose keys are distinct, in the records matrix.
     pub fn prepare_edits(&self, edits: Vec<RecordEdit>) -> Result<PreparedEdits, PlanError> {
         let (mut record_edits, mut changes, mut deferred_count) = (Vec::new(), Vec::new(), 0);
+        let is_rule_or_pin = |key: &[u8]| is_rules_key(key) || self.indexer.get_vocabulary().is_pinned(key);
+        let affects_rules = edits.iter().any(|edit| match &edit.edit {
+            Edit::Put(StoredRecord { key, .. }) | Edit::Delete(key) => is_rule_or_pin(key),
+        });
         let has_unindexed_records = LazyCell::new(|| read_unindexed_count(self.view).map_or(true, |count| count > 0));
         for RecordEdit { edit, old_record, new_record, defer_index } in edits {
             record_edits.push(edit);
@@ -159,7 +168,7 @@ impl<'a> VersionPlan<'a> {
             }
         }
         let records = self.plans.records.prepare_request(record_edits)?;
-        Ok(PreparedEdits { records, index: None, changes, deferred_count })
+        Ok(PreparedEdits { records, index: None, changes, deferred_count, affects_rules })
     }
 
     /// Places the index changes of `edits` now instead of later, and returns the size of the rows that they rewrite.
@@ -175,6 +184,7 @@ impl<'a> VersionPlan<'a> {
     pub fn commit_edits(&mut self, edits: PreparedEdits) {
         self.plans.records.commit_request(edits.records);
         self.deferred_count += edits.deferred_count;
+        self.refreshes_rules |= edits.affects_rules;
         match edits.index {
             Some(request) => {
                 self.plans.index.commit_request(request);
@@ -205,13 +215,22 @@ impl<'a> VersionPlan<'a> {
 
     pub fn finish(mut self, requests: Vec<RequestRecord>) -> Result<TableChange, PlanError> {
         self.flush_index_changes()?;
+        let mut vocabulary = None;
+        if self.refreshes_rules {
+            let (_, rules) =
+                read_rules(|key| Ok(self.get_record(MatrixId::Records, key)?)).map_err(PlanError::Storage)?;
+            vocabulary = self.indexer.get_vocabulary().with_rules(rules);
+        }
+        let mut public_page = vocabulary.as_ref().map(Vocabulary::encode);
         if self.deferred_count > 0 {
             let count = read_unindexed_count(self.view).map_err(PlanError::Storage)? + self.deferred_count;
             let record = StoredRecord::from_uncompressed(&create_unindexed_count_record(count));
             self.plans.index.add_request([Edit::Put(record)])?;
-            if let Some(public_page) = self.indexer.get_vocabulary().encode_as_incomplete() {
-                self.plans.index.set_public_page(Blob::pack(&public_page)?);
-            }
+            let vocabulary = vocabulary.as_ref().unwrap_or(self.indexer.get_vocabulary());
+            public_page = vocabulary.encode_as_incomplete().or(public_page);
+        }
+        if let Some(public_page) = public_page {
+            self.plans.index.set_public_page(Blob::pack(&public_page)?);
         }
         let matrices = self.plans.try_map(|_, plan| plan.finish())?;
         Ok(TableChange { max_value_bytes: self.max_value_bytes, matrices, requests })

@@ -15,7 +15,9 @@ use rayon::prelude::*;
 use tpir_search::split_words;
 use tpir_table::{Blob, Dictionary, Record};
 
-const SAMPLE_COUNT: usize = 300;
+const SAMPLE_COUNT: usize = 1000;
+/// The second byte of a pair page's key.
+const PAIR_PAGE_KIND: u8 = 6;
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -29,11 +31,14 @@ fn main() {
     path_groups.flatten().for_each(|path| report_success(&index, Path::new(path)));
     let mut rng = StdRng::seed_from_u64(1);
     let sample: Vec<Record> = records.sample(&mut rng, SAMPLE_COUNT).cloned().collect();
+    report_times(&index, &sample);
     report_recall(&index, &records, &sample, &mut rng);
 
     index.delete_records(&sample);
+    let start = Instant::now();
     let edit_count: usize = sample.chunks(1).map(|record| index.insert_records(record).len()).sum();
     println!("index records rewritten per new record: {:.1}", edit_count as f64 / sample.len() as f64);
+    println!("time per new record: {:.2?}", start.elapsed() / sample.len() as u32);
 }
 
 fn report_sizes(index: &MemoryIndex) {
@@ -41,6 +46,8 @@ fn report_sizes(index: &MemoryIndex) {
         Dictionary::default().encode_record(&Record::new(key.clone(), value.clone())).unwrap().encoded_bytes()
     };
     let sizes: Vec<usize> = index.values.par_iter().map(measure_record).collect();
+    let page_sizes = index.values.keys().zip(&sizes).filter(|(key, _)| key[1] == PAIR_PAGE_KIND);
+    println!("pair pages: {:.1} MB", page_sizes.map(|(_, &size)| size).sum::<usize>() as f64 / 1e6);
     println!(
         "{} index records, {:.1} MB stored, largest {} B; public page {} B",
         sizes.len(),
@@ -54,7 +61,8 @@ fn report_success(index: &MemoryIndex, path: &Path) {
     let mut counts: BTreeMap<String, (usize, usize)> = BTreeMap::new();
     for search in read_searches(path) {
         let is_successful = index.is_successful(&search);
-        for kind in ["all".to_owned(), search.kind] {
+        let strength = if index.run_search(&search.query).is_weak { "all weak" } else { "all others" };
+        for kind in ["all".to_owned(), strength.to_owned(), search.kind] {
             let (success_count, search_count) = counts.entry(kind).or_default();
             *success_count += usize::from(is_successful);
             *search_count += 1;
@@ -65,6 +73,17 @@ fn report_success(index: &MemoryIndex, path: &Path) {
         let percentage = 100.0 * success_count as f64 / search_count as f64;
         println!("  {kind}: {success_count} of {search_count}, {percentage:.1}%");
     }
+}
+
+fn report_times(index: &MemoryIndex, sample: &[Record]) {
+    let time_search = |record: &Record| {
+        let start = Instant::now();
+        index.run_search(record.title.as_deref().unwrap_or_default());
+        start.elapsed()
+    };
+    let mut times = Vec::from_iter(sample.iter().map(|record| time_search(record).min(time_search(record))));
+    times.sort();
+    println!("search for a whole title: median {:.2?}, slowest {:.2?}", times[times.len() / 2], times[times.len() - 1]);
 }
 
 /// Searches for words of sampled titles, and compares the first ten hits with a scan of all titles.
@@ -88,7 +107,7 @@ fn report_recall(index: &MemoryIndex, records: &[Record], sample: &[Record], rng
             let shorten_word = |word: &String| format!(" {}", word.chars().take(prefix_length).collect::<String>());
             let prefixes: Vec<String> = words.sample(rng, word_count).map(shorten_word).collect();
             let is_match = |title: &str| prefixes.iter().all(|prefix| title.contains(prefix));
-            let expected_count = folded_titles.par_iter().filter(|title| is_match(title)).count().min(10);
+            let expected_count = folded_titles.par_iter().filter(|title| is_match(title)).take_any(10).count();
             let hits = index.run_search(&prefixes.concat()).hits;
             let match_count = hits.iter().filter(|hit| is_match(&fold_title(&hit.title))).count().min(10);
             recall_sum += match_count as f64 / expected_count as f64;

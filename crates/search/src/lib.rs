@@ -2,24 +2,30 @@
 //!
 //! The index is an inverted index with bounded posting lists. Each list is one record of the index matrix, and each
 //! posting carries the key and the title, so one round of lookups yields the results. The matrix's public page is the
-//! [`Vocabulary`], from which a reader weighs, corrects and completes words before choosing [`LOOKUP_COUNT`] lists.
+//! [`Vocabulary`], from which a reader weighs, corrects and completes words before choosing its lists. A large
+//! table also has pair pages for terms of common words.
 //!
 //! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
 
+mod entry_codec;
 mod inner_words;
 mod list;
 mod page_extension;
+mod pair_page;
+mod phrases;
 mod query;
 mod ranking;
 mod round_delay;
 mod score;
 mod search;
+mod selection;
 mod text;
 mod token;
 mod vocabulary;
 #[cfg(not(target_family = "wasm"))]
 mod writer;
 
+pub use phrases::PhraseRules;
 pub use round_delay::measure_round_delay;
 pub use search::{LOOKUP_COUNT, MAX_HIT_COUNT, Search, SearchHit, SearchResults};
 pub use text::split_words;

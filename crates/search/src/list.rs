@@ -33,6 +33,8 @@ pub(crate) enum ListKind {
     Pair,
     /// Records with a set of title terms. Several sets share a list.
     Title,
+    /// A [`crate::pair_page`], which has another encoding.
+    PairPage,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -76,11 +78,19 @@ impl ListKey {
         Self::new(ListKind::Title, &index.to_le_bytes())
     }
 
+    pub fn for_pair_page(page_id: u64) -> Self {
+        Self::new(ListKind::PairPage, &page_id.to_le_bytes())
+    }
+
+    #[cfg(not(target_family = "wasm"))]
+    pub fn get_page_id(&self) -> Option<u64> {
+        self.0[2..].try_into().ok().map(u64::from_le_bytes).filter(|_| self.has_kind(ListKind::PairPage))
+    }
+
     fn new(kind: ListKind, name: &[u8]) -> Self {
         Self([&[INDEX_KEY_PREFIX, kind as u8], &name[..name.len().min(MAX_KEY_TERM_BYTES)]].concat())
     }
 
-    #[cfg(not(target_family = "wasm"))]
     pub fn has_kind(&self, kind: ListKind) -> bool {
         self.0[1] == kind as u8
     }
@@ -101,6 +111,21 @@ pub(crate) struct Entry<'a> {
     /// The first folded keywords, separated by spaces.
     pub keywords: &'a str,
     pub rank: i16,
+}
+
+/// The owner of an [`Entry`].
+#[derive(PartialEq, Eq)]
+pub(crate) struct OwnedEntry {
+    pub title: Box<str>,
+    pub key: Box<[u8]>,
+    pub keywords: Box<str>,
+    pub rank: i16,
+}
+
+impl OwnedEntry {
+    pub fn to_ref(&self) -> Entry<'_> {
+        Entry { title: &self.title, key: &self.key, keywords: &self.keywords, rank: self.rank }
+    }
 }
 
 /// How a record relates to one list.

@@ -1,26 +1,61 @@
-//! Text in the public page that readers without support for it ignore.
+//! The part of the public page that readers of revision 0 ignore.
 //!
-//! Every reader of format 2 rejects trailing bytes and unknown fields, so the text is stored as words of the vocabulary.
-//! They start with more spaces than a spelling correction can remove, so no term matches them.
+//! They reject trailing bytes and unknown fields, so it is stored as words of the vocabulary. These start with more
+//! spaces than a spelling correction can remove, so no term matches them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::phrases::PhraseRules;
 
 const WORD_PREFIX: &str = "    ";
 /// A sequence number of two ASCII characters follows the prefix, and keeps the words sorted.
 const HEADER_BYTES: usize = WORD_PREFIX.len() + 2;
 
-/// `text` has no control character, and at most 180,000 bytes.
-#[cfg(not(target_family = "wasm"))]
-pub(crate) fn encode_extension(mut text: &str) -> Vec<String> {
-    let mut words = Vec::new();
-    while !text.is_empty() {
-        let chunk;
-        (chunk, text) = text.split_at(text.floor_char_boundary(crate::text::MAX_WORD_BYTES - HEADER_BYTES));
-        let [high, low] = [words.len() / 94, words.len() % 94].map(|digit| char::from(b'!' + digit as u8));
-        words.push(format!("{WORD_PREFIX}{high}{low}{chunk}"));
-    }
-    words
+/// A later revision may append fields.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extension {
+    /// The [`crate::vocabulary::INDEX_REVISION`] of the publisher that built the index, or 0 if it is unknown.
+    pub revision: u8,
+    /// Whether a search makes one lookup fewer.
+    pub is_large: bool,
+    /// The `shard_bits` of each frequent word, in order, in the low half of an ASCII character. It is empty if the index has no pair pages.
+    pub shard_bits: Vec<u8>,
+    /// Whether a short title is as certain to be in its pair page as in its title list.
+    pub pages_have_short_titles: bool,
+    pub rules: PhraseRules,
 }
 
-/// Returns the part of the text that `word` holds, or `None` for an ordinary word.
-pub(crate) fn decode_extension_chunk(word: &str) -> Option<&str> {
-    word.get(HEADER_BYTES..).filter(|_| word.starts_with(WORD_PREFIX))
+impl Extension {
+    /// `words` are those for which [`is_extension_word`] holds.
+    pub fn decode<'a>(words: impl Iterator<Item = &'a str>) -> Option<Self> {
+        let mut bytes = Vec::new();
+        for word in words {
+            bytes.extend(word.get(HEADER_BYTES..)?.chars().map(|character| character as u8));
+        }
+        if bytes.is_empty() { Some(Self::default()) } else { postcard::from_bytes(&bytes).ok() }
+    }
+
+    #[cfg(not(target_family = "wasm"))]
+    pub fn encode(&self) -> Vec<String> {
+        if *self == Self::default() {
+            return Vec::new();
+        }
+        let bytes = postcard::to_stdvec(self).expect("a Vec has no limit");
+        // A word has no byte below 32, so those become the characters from U+0100.
+        let convert_byte = |byte: u8| char::from_u32(u32::from(byte) + if byte < 32 { 0x100 } else { 0 });
+        let text = String::from_iter(bytes.into_iter().flat_map(convert_byte));
+        let (mut words, mut remainder) = (Vec::new(), &*text);
+        while !remainder.is_empty() {
+            let chunk;
+            (chunk, remainder) =
+                remainder.split_at(remainder.floor_char_boundary(crate::text::MAX_WORD_BYTES - HEADER_BYTES));
+            let [high, low] = [words.len() / 94, words.len() % 94].map(|digit| char::from(b'!' + digit as u8));
+            words.push(format!("{WORD_PREFIX}{high}{low}{chunk}"));
+        }
+        words
+    }
+}
+
+pub(crate) fn is_extension_word(word: &str) -> bool {
+    word.starts_with(WORD_PREFIX)
 }

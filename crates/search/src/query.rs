@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
-use crate::list::ListKey;
+use crate::list::{ListKey, OwnedEntry};
+use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids};
 use crate::score::compute_word_weight;
-use crate::text::{STOP_WORDS, get_prefix, select_content_words, stem_word};
+use crate::text::{STOP_WORDS, get_prefix, select_content_words, stem_word, visit_words};
 use crate::token::{Token, select_content_tokens, split_tokens};
 use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 
@@ -51,6 +52,8 @@ pub(crate) const INNER_QUALITY: f32 = 0.7;
 pub(crate) struct QueryWord {
     pub token: Token,
     pub stem: String,
+    /// The beginning that all inflections of the word's likeliest reading share.
+    root: String,
     pub weight: f32,
     /// Whether the vocabulary has the stem, which makes a misspelling or an unfinished word unlikely.
     pub is_known: bool,
@@ -74,6 +77,7 @@ pub(crate) struct Query {
     /// The result of [`normalize_spelling`].
     pub spelling: String,
     pub words: Vec<QueryWord>,
+    /// The list or pair page that has a title equal to the term.
     pub title_list_key: ListKey,
     choices: Vec<ListChoice>,
 }
@@ -105,21 +109,79 @@ impl Query {
         }
         query.add_respelled_title(&all_tokens, vocabulary);
         query.add_joined_words(vocabulary);
-        // If a word is rare, its own list is complete and the pair adds little.
-        let likelihood = if frequent_terms.len() == query.list_indexed_words().count() { 1.1 } else { 0.5 };
-        if vocabulary.parameters.paired_term_count > 1
-            && let Some(first) = take_rarest_term(&mut frequent_terms)
-            && let Some(second) = take_rarest_term(&mut frequent_terms)
-        {
-            let priority = compute_priority(likelihood, query.words.iter().map(|word| word.weight).fold(0.0, f32::max));
-            let key = ListKey::for_pair([&first, &second]);
-            query.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority });
+        query.all_tokens = all_tokens;
+        if vocabulary.has_pair_pages() {
+            query.add_pair_pages(&frequent_terms, vocabulary);
+        } else if vocabulary.parameters.paired_term_count > 1 {
+            query.add_pair_list(frequent_terms);
         }
-        Self { all_tokens, ..query }
+        query
     }
 
-    fn list_indexed_words(&self) -> impl Iterator<Item = &QueryWord> {
-        self.words.iter().filter(|word| !word.token.is_designation)
+    /// Adds the pair list of the two rarest of the frequent `terms`.
+    fn add_pair_list(&mut self, terms: Vec<(WordStatistics, String)>) {
+        // If a word is rare, its own list is complete and the pair adds little.
+        let likelihood = if terms.len() == self.count_indexed_words() { 1.1 } else { 0.5 };
+        let mut terms = terms.into_iter().map(|(statistics, stem)| (statistics.rarity, stem)).collect();
+        if let (Some(first), Some(second)) = (take_rarest_term(&mut terms), take_rarest_term(&mut terms)) {
+            self.add_choice_for_all_words(ListKey::for_pair([&first, &second]), likelihood);
+        }
+    }
+
+    /// Adds the pair pages of the frequent `terms`.
+    fn add_pair_pages(&mut self, terms: &[(WordStatistics, String)], vocabulary: &Vocabulary) {
+        let terms = Vec::from_iter(terms.iter().filter_map(|(statistics, stem)| PagedTerm::new(stem, *statistics)));
+        let mut keys = choose_page_ids(&terms).map(ListKey::for_pair_page);
+        let Some(key) = keys.next() else { return };
+        // Few titles have all words of a longer term, and a rare or misspelt word needs the lookups for its own lists.
+        let is_short = terms.len() <= MAX_SHORT_TITLE_TERM_COUNT
+            && terms.len() == self.count_indexed_words()
+            && self.words.iter().all(|word| word.is_known || word.token.is_designation);
+        if !is_short || !vocabulary.extension.pages_have_short_titles {
+            return self.add_choice_for_all_words(key, if is_short { 1.1 } else { 0.5 });
+        }
+        self.title_list_key = key;
+        // The second page takes the lookup of the second word's list. A question is better served by the general guides
+        // in that list.
+        if let Some(key) = keys.find(|key| *key != self.title_list_key && self.all_tokens.len() == self.words.len()) {
+            self.add_choice_for_all_words(key, 0.999);
+        }
+    }
+
+    fn count_indexed_words(&self) -> usize {
+        self.words.iter().filter(|word| !word.token.is_designation).count()
+    }
+
+    fn add_choice_for_all_words(&mut self, key: ListKey, likelihood: f32) {
+        let priority = compute_priority(likelihood, self.words.iter().map(|word| word.weight).fold(0.0, f32::max));
+        self.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority });
+    }
+
+    /// Estimates cheaply how many words of the term `entry` has. An inflection counts a little less, and a title
+    /// that may equal the term counts more.
+    pub fn count_matching_words(&self, entry: &OwnedEntry) -> f32 {
+        let mut qualities = [0.0; MAX_WORD_COUNT];
+        let mut compare_word = |other: &str, _| {
+            for (word, quality) in self.words.iter().zip(&mut qualities) {
+                if other.starts_with(&word.token.text) {
+                    *quality = 1.0;
+                } else if *quality == 0.0 && other.starts_with(&word.root) {
+                    *quality = 0.9;
+                }
+            }
+        };
+        let mut title_word_count = 0;
+        visit_words(&entry.title, |word, capital_count| {
+            title_word_count += 1;
+            compare_word(word, capital_count);
+        });
+        visit_words(&entry.keywords, &mut compare_word);
+        let bonus = match title_word_count == self.all_tokens.len() {
+            true if normalize_spelling(&entry.title) == self.spelling => 1.0,
+            true => 0.09,
+            false => 0.0,
+        };
+        qualities.iter().sum::<f32>() + bonus
     }
 
     /// Adds the title list of the term with its numbers in the other notation.
@@ -127,14 +189,12 @@ impl Query {
         let likelihoods = self.words.iter().filter_map(|word| Some(find_respelling(&word.token, vocabulary)?.1));
         if let Some(likelihood) = likelihoods.reduce(f32::max) {
             let words = tokens.iter().map(|token| token.respell_number().unwrap_or_else(|| token.text.clone()));
-            let priority = compute_priority(likelihood, self.words.iter().map(|word| word.weight).fold(0.0, f32::max));
-            let key = create_title_list_key(words, vocabulary);
-            self.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority });
+            self.add_choice_for_all_words(create_title_list_key(words, vocabulary), likelihood);
         }
     }
 
     /// Adds a word with the lists of its readings. Returns its likeliest reading if that is a frequent term.
-    fn add_word(&mut self, token: &Token, vocabulary: &Vocabulary) -> Option<FrequentTerm> {
+    fn add_word(&mut self, token: &Token, vocabulary: &Vocabulary) -> Option<(WordStatistics, String)> {
         let (text, stem) = (&*token.text, &*stem_word(&token.text));
         let statistics = vocabulary.find_statistics(text, stem);
         let is_known = statistics.is_some();
@@ -171,7 +231,9 @@ impl Query {
         }
         let initial_key = ListKey::for_initial(text);
         let prefix_key = ListKey::for_prefix(text, &vocabulary.parameters).unwrap_or_else(|| initial_key.clone());
-        choices.extend([(prefix_key, 0.0, prefix_likelihood), (initial_key, 0.0, 0.01)]);
+        // The initial lists of a large table are far from complete.
+        let factor = if prefix_key == initial_key && vocabulary.has_pair_pages() { 0.4 } else { 1.0 };
+        choices.extend([(prefix_key, 0.0, factor * prefix_likelihood), (initial_key, 0.0, 0.01)]);
 
         let weight = compute_word_weight(likeliest.as_ref().map(|(statistics, _)| *statistics), vocabulary);
         if token.is_designation {
@@ -185,9 +247,11 @@ impl Query {
             quality,
             priority: compute_priority(likelihood, weight),
         }));
-        self.words.push(QueryWord { token: token.clone(), stem: stem.to_owned(), weight, is_known });
-        let (WordStatistics { rarity, title_frequency }, stem) = likeliest.filter(|_| !token.is_designation)?;
-        (title_frequency == TitleFrequency::Frequent).then_some((rarity, stem))
+        let root = likeliest.as_ref().map_or(stem, |(_, stem)| stem);
+        let root = root.strip_suffix(['i', 'e']).unwrap_or(root).to_owned();
+        self.words.push(QueryWord { token: token.clone(), stem: stem.to_owned(), root, weight, is_known });
+        likeliest
+            .filter(|(statistics, _)| statistics.title_frequency == TitleFrequency::Frequent && !token.is_designation)
     }
 
     /// Adds the lists of adjacent words written as one: "gall stones".
@@ -232,7 +296,8 @@ impl Query {
                     && completions.all(|word| is_complete(ListKey::for_term(&stem_word(&word.text)))))
         };
         let has_inner_words = |text: &str| {
-            vocabulary.revision > 0 && ListKey::for_inner_word(text, &vocabulary.parameters).is_some_and(is_complete)
+            vocabulary.extension.revision > 0
+                && ListKey::for_inner_word(text, &vocabulary.parameters).is_some_and(is_complete)
         };
         let is_covered = |QueryWord { token, stem, .. }: &QueryWord| {
             let text = &*token.text;

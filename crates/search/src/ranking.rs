@@ -44,6 +44,20 @@ pub(crate) struct Rating {
     pub has_all_words_in_title: bool,
     /// Whether the record has each word of the query, without a spelling correction.
     pub has_all_words: bool,
+    /// The share of the query's weight that the record matches.
+    pub query_share: f32,
+}
+
+impl Rating {
+    /// Takes the better score of this rating and of the same record's for the term with its synonyms replaced.
+    pub fn add_synonym_rating(&mut self, other: Self) {
+        let bonus = if other.score >= EXACT_TITLE_BONUS { EXACT_TITLE_BONUS } else { 0.0 };
+        let score = other.score % EXACT_TITLE_BONUS * STEM_QUALITY + bonus;
+        self.has_all_words |= other.has_all_words;
+        if score > self.score {
+            (self.score, self.match_pattern, self.query_share) = (score, other.match_pattern, other.query_share);
+        }
+    }
 }
 
 /// The best matches found so far for one word of the query.
@@ -89,7 +103,9 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
         matcher.title_stems.contains(&word.stem) || all_title_tokens.iter().any(has_word)
     };
     let has_all_words_in_title = query.words.iter().all(is_in_title);
-    let mut score = compute_score(&matcher.measure_overlap(vocabulary), candidate.entry.rank);
+    let overlap = matcher.measure_overlap(vocabulary);
+    let query_share = overlap.matched_query_weight / overlap.query_weight;
+    let mut score = compute_score(&overlap, candidate.entry.rank);
     // Stop words and word order decide between otherwise equal titles: "vitamin a", "what causes".
     let is_title_pair = |pair: &&[Token]| all_title_tokens.windows(2).any(|other| are_equivalent(pair, other));
     score *= 1.0 + 0.05 * query.all_tokens.windows(2).filter(is_title_pair).count().min(3) as f32;
@@ -111,7 +127,7 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     let matched_words =
         matcher.query_matches.iter().fold(0, |set, word| set << 1 | u16::from(word.title_quality > 0.0));
     let match_pattern = (matcher.title_stems.into_iter().next().unwrap_or_default(), matched_words);
-    Rating { score, match_pattern, repeat_count: 0, has_all_words_in_title, has_all_words }
+    Rating { score, match_pattern, repeat_count: 0, has_all_words_in_title, has_all_words, query_share }
 }
 
 impl Matcher<'_> {

@@ -24,7 +24,7 @@ const REFERENCE_TITLE_COUNT: usize = 24;
 pub fn measure_round_delay(read_clock: impl Fn() -> Duration) -> Duration {
     // Words of two letters pass the letter masks, so that most comparisons compute an edit distance.
     let create_word = |number: u32| (0..10).rev().map(|bit| if number >> bit & 1 == 0 { 'e' } else { 's' }).collect();
-    let statistics = WordStatistics { rarity: 8, title_frequency: TitleFrequency::Rare };
+    let statistics = WordStatistics { rarity: 8, title_frequency: TitleFrequency::Rare, shard_bits: 0 };
     let words = (0..REFERENCE_WORD_COUNT).map(|number| Word::new(create_word(number), statistics)).collect();
     let vocabulary = Vocabulary { words, ..Vocabulary::default() };
     let join_words = |count: usize, suffix: &str| -> String {

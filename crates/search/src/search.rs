@@ -2,24 +2,21 @@
 
 use std::fmt;
 
-use crate::list::{ListKey, PostingList};
+use crate::entry_codec::{decode_entries, list_coded_words};
+use crate::list::{Entry, ListKey, ListKind, OwnedEntry, PostingList};
 use crate::query::{Query, take_best};
-use crate::ranking::{Candidate, EXACT_TITLE_BONUS, Rating, rate_candidate};
+use crate::ranking::{Candidate, Rating, rate_candidate};
+use crate::selection::select_hits;
 use crate::{IndexError, Vocabulary};
 
-/// The lookups of every search, all in one round.
+/// The most lookups of a search, all in one round. See [`Vocabulary::get_lookup_count`].
 pub const LOOKUP_COUNT: usize = 4;
 
 /// Most hits that a search returns.
 pub const MAX_HIT_COUNT: usize = 50;
 
-/// A record that lacks a word of the term must reach this share of the best score, and [`MIN_SCORE`].
-const MIN_SCORE_RATIO: f32 = 0.4;
-const MIN_SCORE: f32 = 0.08;
-
-/// Each hit multiplies the scores of similar titles by this, so that one subject does not fill the first screen.
-const REPEAT_FACTOR: f32 = 0.75;
-const MAX_REPEAT_COUNT: u8 = 3;
+/// The most entries of a pair page that are rated.
+const MAX_PAGED_CANDIDATE_COUNT: usize = 32;
 
 /// A record that matches the term. Its `Debug` output omits the key and the title.
 #[derive(Clone, PartialEq, Eq)]
@@ -37,6 +34,9 @@ pub struct SearchResults {
     /// Whether every hit lacks a word of the term, has it with the opposite sign, or has it only after a spelling
     /// correction. Unless `is_exhaustive`, a title that has all of them may still exist.
     pub is_approximate: bool,
+    /// Whether the hits are approximate, and the first matches less than half of the term, so that none may be on its
+    /// subject.
+    pub is_weak: bool,
 }
 
 /// One search: look up every key of [`Search::list_keys`] in the index matrix, then call [`Search::rank_results`].
@@ -44,18 +44,39 @@ pub struct SearchResults {
 /// The vocabulary and all values must be of one version. Both methods of the search take time that depends on the term.
 pub struct Search {
     query: Query,
+    /// The term with the owner's synonyms replaced, if it has any.
+    synonym_query: Option<Query>,
     keys: Vec<ListKey>,
 }
+
+/// The entries of one fetched list, each with its `text_strength`.
+type FetchedList<'a> = (&'a ListKey, Vec<(Entry<'a>, u8)>);
 
 impl Search {
     pub fn new(term: &str, vocabulary: &Vocabulary) -> Self {
         let query = Query::new(term, vocabulary);
-        let mut keys = query.choose_lists(LOOKUP_COUNT - 1);
-        keys.resize(LOOKUP_COUNT, query.title_list_key.clone());
-        Self { query, keys }
+        let (mut keys, mut synonym_query) = (query.choose_lists(LOOKUP_COUNT - 1), None);
+        if let Some((term, has_other_words)) = vocabulary.extension.rules.replace_synonyms(&query.all_tokens) {
+            let synonym_query = synonym_query.insert(Query::new(&term, vocabulary));
+            let mut synonym_keys = synonym_query.choose_lists(2);
+            if !has_other_words {
+                // The meaning is often a whole title.
+                synonym_keys.insert(synonym_keys.len().min(1), synonym_query.title_list_key.clone());
+            }
+            // The two queries take turns.
+            for (index, key) in synonym_keys.into_iter().enumerate() {
+                if !keys[..keys.len().min(2 * index)].contains(&key) {
+                    keys.retain(|other| *other != key);
+                    keys.insert(keys.len().min(2 * index), key);
+                }
+            }
+        }
+        keys.truncate(vocabulary.get_lookup_count() - 1);
+        keys.resize(vocabulary.get_lookup_count(), query.title_list_key.clone());
+        Self { query, synonym_query, keys }
     }
 
-    /// Returns [`LOOKUP_COUNT`] keys. All must be looked up, duplicates included.
+    /// Returns [`Vocabulary::get_lookup_count`] keys. All must be looked up, duplicates included.
     pub fn list_keys(&self) -> Vec<Vec<u8>> {
         self.keys.iter().map(|key| key.0.clone()).collect()
     }
@@ -66,60 +87,69 @@ impl Search {
         values: &[Option<Vec<u8>>],
         vocabulary: &Vocabulary,
     ) -> Result<SearchResults, IndexError> {
-        let mut candidates: Vec<Candidate> = Vec::new();
-        let mut complete_keys = Vec::new();
-        for (key, value) in self.keys.iter().zip(values) {
-            let list = PostingList::decode(value.as_deref())?;
-            complete_keys.extend((!list.is_truncated).then_some(key));
-            for posting in list.postings {
-                let index = candidates.iter().position(|candidate| candidate.entry.key == posting.entry.key);
-                let index = index.unwrap_or_else(|| {
-                    candidates.push(Candidate { entry: posting.entry, text_matches: Vec::new() });
-                    candidates.len() - 1
-                });
-                let text_strength = posting.relevance.text_strength;
-                if text_strength > 0 {
-                    let choices = self.query.list_choices(key);
-                    candidates[index].text_matches.extend(choices.map(|choice| (choice, text_strength)));
-                }
+        let queries = || [&self.query].into_iter().chain(&self.synonym_query).filter(|query| !query.words.is_empty());
+        let (mut lists, mut complete_keys, mut paged_entries) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, (key, value)) in self.keys.iter().zip(values).enumerate() {
+            if self.keys[..index].contains(key) {
+                continue;
+            } else if !key.has_kind(ListKind::PairPage) {
+                let PostingList { is_truncated, postings } = PostingList::decode(value.as_deref())?;
+                complete_keys.extend((!is_truncated).then_some(key));
+                lists.push((
+                    key,
+                    postings.iter().map(|posting| (posting.entry, posting.relevance.text_strength)).collect(),
+                ));
+            } else if let Some(value) = value {
+                let entries = decode_entries(value, &list_coded_words(vocabulary))?;
+                let count_words =
+                    |entry: &_| queries().map(|query| query.count_matching_words(entry)).fold(0.0, f32::max);
+                paged_entries.extend(select_paged_entries(entries, count_words));
             }
         }
-        if self.query.words.is_empty() {
-            candidates.clear();
+        lists.push((&self.query.title_list_key, paged_entries.iter().map(|entry| (entry.to_ref(), 0)).collect()));
+
+        let mut ratings = queries().map(|query| rate_lists(&lists, query, vocabulary));
+        let mut best_ratings = ratings.next().unwrap_or_default();
+        for ((_, rating), (_, synonym_rating)) in best_ratings.iter_mut().zip(ratings.flatten()) {
+            rating.add_synonym_rating(synonym_rating);
         }
-        let ratings =
-            candidates.iter().map(|candidate| (candidate, rate_candidate(candidate, &self.query, vocabulary)));
-        let mut results = select_hits(ratings.collect());
+        let mut results = select_hits(
+            best_ratings,
+            &vocabulary.extension.rules.find_pins(&Vec::from_iter(queries().map(|query| &*query.all_tokens))),
+        );
         results.is_exhaustive &=
             !vocabulary.parameters.has_unindexed_records && self.query.is_covered_by(&complete_keys, vocabulary);
         Ok(results)
     }
 }
 
-/// Orders the candidates and drops the weak ones. The result is exhaustive with respect to `ratings`.
-fn select_hits(mut ratings: Vec<(&Candidate, Rating)>) -> SearchResults {
-    // The remainder is the score without the bonus.
-    let best_score = ratings.iter().map(|(_, rating)| rating.score % EXACT_TITLE_BONUS).fold(0.0, f32::max);
-    let min_score = (MIN_SCORE_RATIO * best_score).max(MIN_SCORE);
-    ratings.retain(|(_, rating)| rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score);
-    let (mut hits, mut has_complete_hit) = (Vec::new(), false);
-    while hits.len() < MAX_HIT_COUNT
-        && let Some((Candidate { entry, .. }, rating)) = take_best(&mut ratings, |(_, rating)| rating.score)
-    {
-        hits.push(SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned() });
-        has_complete_hit |= rating.has_all_words;
-        for (_, other) in &mut ratings {
-            if other.match_pattern == rating.match_pattern
-                && other.repeat_count < MAX_REPEAT_COUNT
-                && other.score < EXACT_TITLE_BONUS
-            {
-                other.repeat_count += 1;
-                other.score *= REPEAT_FACTOR;
+/// Returns the entries of a pair page that have most words of the term, then the highest ranks and shortest titles.
+fn select_paged_entries(entries: Vec<OwnedEntry>, count_words: impl Fn(&OwnedEntry) -> f32) -> Vec<OwnedEntry> {
+    let estimate_score = |entry: OwnedEntry| {
+        let word_count = Some(count_words(&entry)).filter(|&word_count| word_count > 1.5)?;
+        let tie_breaker = 32.0 * f32::from(entry.rank.clamp(-16, 16)) - entry.title.len() as f32;
+        Some((word_count + tie_breaker / 20_000.0, entry))
+    };
+    let mut entries = Vec::from_iter(entries.into_iter().filter_map(estimate_score));
+    (0..MAX_PAGED_CANDIDATE_COUNT).map_while(|_| Some(take_best(&mut entries, |&(score, _)| score)?.1)).collect()
+}
+
+/// Rates each record of `lists` once, in an order that does not depend on `query`.
+fn rate_lists<'a>(lists: &[FetchedList<'a>], query: &'a Query, vocabulary: &Vocabulary) -> Vec<(Entry<'a>, Rating)> {
+    let mut candidates: Vec<Candidate> = Vec::new();
+    for (key, postings) in lists {
+        for &(entry, text_strength) in postings {
+            let index = candidates.iter().position(|candidate| candidate.entry.key == entry.key);
+            let index = index.unwrap_or_else(|| {
+                candidates.push(Candidate { entry, text_matches: Vec::new() });
+                candidates.len() - 1
+            });
+            if text_strength > 0 {
+                candidates[index].text_matches.extend(query.list_choices(key).map(|choice| (choice, text_strength)));
             }
         }
     }
-    let is_exhaustive = ratings.iter().all(|(_, rating)| !rating.has_all_words_in_title);
-    SearchResults { is_approximate: !hits.is_empty() && !has_complete_hit, hits, is_exhaustive }
+    candidates.iter().map(|candidate| (candidate.entry, rate_candidate(candidate, query, vocabulary))).collect()
 }
 
 impl fmt::Debug for SearchHit {

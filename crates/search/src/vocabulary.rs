@@ -4,15 +4,16 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::IndexError;
-use crate::page_extension::decode_extension_chunk;
+use crate::page_extension::{Extension, is_extension_word};
 use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, stem_word};
+use crate::{IndexError, LOOKUP_COUNT};
 
 /// Format 1 was a B+ tree without a public page.
 const FORMAT_VERSION: u8 = 2;
 
 /// Each revision of a format only adds postings, so every reader of the format can use every revision. The publisher
-/// rebuilds an index of another revision. Revision 1 added inner words.
+/// rebuilds an index of another revision. Revision 1 added inner words and pair pages.
+#[cfg(not(target_family = "wasm"))]
 pub(crate) const INDEX_REVISION: u8 = 1;
 
 /// The most words whose edit distance is computed for one typed word. It bounds the work that depends on the term.
@@ -20,6 +21,8 @@ const MAX_COMPARED_WORD_COUNT: usize = 200;
 
 /// The rarity of a word that occurs in one of 2^15 records or fewer.
 pub(crate) const MAX_RARITY: u8 = 15;
+
+pub(crate) const MAX_SHARD_BITS: u8 = 15;
 
 /// How often a word's stem occurred in titles and keywords when the index was built.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +38,8 @@ pub(crate) struct WordStatistics {
     /// The inverse document frequency of the word's stem, in bits.
     pub rarity: u8,
     pub title_frequency: TitleFrequency,
+    /// The base-2 logarithm of the number of the stem's pair pages.
+    pub shard_bits: u8,
 }
 
 #[derive(Clone)]
@@ -47,6 +52,10 @@ pub(crate) struct Word {
 impl Word {
     pub fn new(text: String, statistics: WordStatistics) -> Self {
         Self { letter_mask: compute_letter_mask(&text), text, statistics }
+    }
+
+    pub fn is_frequent(&self) -> bool {
+        self.statistics.title_frequency == TitleFrequency::Frequent
     }
 
     /// Titles with any other word are also in the list of its first character.
@@ -85,8 +94,7 @@ impl Default for Parameters {
 #[derive(Clone, Default)]
 pub struct Vocabulary {
     pub(crate) parameters: Parameters,
-    /// The [`INDEX_REVISION`] of the publisher that built the index, or 0 if it is unknown.
-    pub(crate) revision: u8,
+    pub(crate) extension: Extension,
     /// Sorted by text.
     pub(crate) words: Vec<Word>,
 }
@@ -96,12 +104,18 @@ impl Vocabulary {
     pub fn decode(public_page: &[u8]) -> Result<Self, IndexError> {
         match public_page.split_first() {
             None => Ok(Self::default()),
-            Some((&FORMAT_VERSION, body)) => Self::decode_body(body).ok_or(IndexError::MalformedVocabulary),
+            Some((&FORMAT_VERSION, body)) => Self::decode_body(body, true).ok_or(IndexError::MalformedVocabulary),
             Some((&version, _)) => Err(IndexError::UnsupportedFormat(version)),
         }
     }
 
-    fn decode_body(body: &[u8]) -> Option<Self> {
+    /// Returns [`Self::get_lookup_count`] of `public_page`, without decoding its words.
+    pub fn count_lookups(public_page: &[u8]) -> usize {
+        let vocabulary = public_page.split_first().and_then(|(_, body)| Self::decode_body(body, false));
+        vocabulary.unwrap_or_default().get_lookup_count()
+    }
+
+    fn decode_body(body: &[u8], decodes_words: bool) -> Option<Self> {
         let ((parameters, classes), texts): ((Parameters, &[u8]), _) = postcard::take_from_bytes(body).ok()?;
         let mut encoded_words = texts.chunk_by(|_, &next| usize::from(next) > MAX_WORD_BYTES);
         let mut words: Vec<Word> = Vec::new();
@@ -114,25 +128,31 @@ impl Vocabulary {
             if *text <= *previous || text.len() > MAX_WORD_BYTES {
                 return None;
             }
-            words.push(Word::new(text, WordStatistics { rarity: class & MAX_RARITY, title_frequency }));
+            if !decodes_words && !is_extension_word(&text) {
+                break;
+            }
+            words.push(Word::new(text, WordStatistics { rarity: class & MAX_RARITY, title_frequency, shard_bits: 0 }));
         }
-        let extension: String = words.iter().map_while(|word| decode_extension_chunk(&word.text)).collect();
-        words.retain(|word| decode_extension_chunk(&word.text).is_none());
-        let revision = if extension.is_empty() { 0 } else { extension.split('|').next()?.parse().ok()? };
-        let is_valid =
-            encoded_words.next().is_none() && parameters.title_list_count > 0 && parameters.prefix_length > 0;
-        is_valid.then_some(Self { parameters, revision, words })
+        let extension_word_count = words.iter().take_while(|word| is_extension_word(&word.text)).count();
+        let extension = Extension::decode(words[..extension_word_count].iter().map(|word| &*word.text))?;
+        words.drain(..extension_word_count);
+        for (word, character) in words.iter_mut().filter(|word| word.is_frequent()).zip(&extension.shard_bits) {
+            word.statistics.shard_bits = character & MAX_SHARD_BITS;
+        }
+        let is_valid = (!decodes_words || encoded_words.next().is_none())
+            && parameters.title_list_count > 0
+            && parameters.prefix_length > 0;
+        is_valid.then_some(Self { parameters, extension, words })
     }
 
     /// Returns the public page. Each word is the length that it shares with the previous one, then its other bytes.
     #[cfg(not(target_family = "wasm"))]
     pub fn encode(&self) -> Vec<u8> {
-        if self.words.is_empty() && self.parameters == Parameters::default() {
+        if self.words.is_empty() && self.parameters == Parameters::default() && self.extension == Extension::default() {
             return Vec::new();
         }
-        let extension = if self.revision == 0 { String::new() } else { self.revision.to_string() };
-        let statistics = WordStatistics { rarity: 0, title_frequency: TitleFrequency::Never };
-        let extension_words = crate::page_extension::encode_extension(&extension).into_iter();
+        let statistics = WordStatistics { rarity: 0, title_frequency: TitleFrequency::Never, shard_bits: 0 };
+        let extension_words = self.extension.encode().into_iter();
         let extension_words = Vec::from_iter(extension_words.map(|text| Word::new(text, statistics)));
         let words = || extension_words.iter().chain(&self.words);
         let encode_class = |word: &Word| (word.statistics.title_frequency as u8) << 4 | word.statistics.rarity;
@@ -154,6 +174,15 @@ impl Vocabulary {
     pub fn encode_as_incomplete(&self) -> Option<Vec<u8>> {
         let parameters = Parameters { has_unindexed_records: true, ..self.parameters };
         (parameters != self.parameters).then(|| Self { parameters, ..self.clone() }.encode())
+    }
+
+    /// Returns the number of lookups of every search, at most [`LOOKUP_COUNT`].
+    pub fn get_lookup_count(&self) -> usize {
+        LOOKUP_COUNT - usize::from(self.extension.is_large)
+    }
+
+    pub(crate) fn has_pair_pages(&self) -> bool {
+        !self.extension.shard_bits.is_empty()
     }
 
     /// Returns the words that start with `prefix`, including itself.

@@ -14,8 +14,9 @@ use crate::{Refusal, convert_to_js};
 
 #[wasm_bindgen(typescript_custom_section)]
 const RANKING_TYPE: &str = r#"
+type SearchFlag = "isExhaustive" | "isApproximate" | "isWeak";
 export type Ranking =
-  | { kind: "done"; results: { hits: { key: string; title: string }[]; isExhaustive: boolean; isApproximate: boolean } }
+  | { kind: "done"; results: { hits: { key: string; title: string }[] } & Record<SearchFlag, boolean> }
   | { kind: "refused"; refusal: Refusal };
 "#;
 
@@ -38,6 +39,7 @@ struct SearchResults {
     hits: Vec<SearchHit>,
     is_exhaustive: bool,
     is_approximate: bool,
+    is_weak: bool,
 }
 
 #[wasm_bindgen]
@@ -85,9 +87,10 @@ impl TitleSearch {
 }
 
 impl From<tpir_search::SearchResults> for SearchResults {
-    fn from(tpir_search::SearchResults { hits, is_exhaustive, is_approximate }: tpir_search::SearchResults) -> Self {
+    fn from(results: tpir_search::SearchResults) -> Self {
+        let tpir_search::SearchResults { hits, is_exhaustive, is_approximate, is_weak } = results;
         let hits =
             hits.into_iter().map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title });
-        Self { hits: hits.collect(), is_exhaustive, is_approximate }
+        Self { hits: hits.collect(), is_exhaustive, is_approximate, is_weak }
     }
 }

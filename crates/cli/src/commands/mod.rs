@@ -19,6 +19,7 @@ pub mod put;
 pub mod relayout;
 pub mod revert;
 pub mod search;
+pub mod search_rules;
 pub mod serve;
 pub mod status;
 pub mod table;

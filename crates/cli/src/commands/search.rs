@@ -17,7 +17,7 @@ pub struct Arguments {
     words: Vec<String>,
     #[command(flatten)]
     reader: ReaderArguments,
-    /// Print {status, hits: [{key, title}], is_exhaustive, is_approximate} instead of KEY<TAB>TITLE lines.
+    /// Print {status, hits: [{key, title}], is_exhaustive, is_approximate, is_weak} instead of KEY<TAB>TITLE lines.
     #[arg(long)]
     json: bool,
 }
@@ -53,6 +53,7 @@ fn print_lines(results: &SearchResults) -> io::Result<()> {
 fn describe_results(results: &SearchResults) -> Option<&'static str> {
     Some(match (results.hits.is_empty(), results.is_approximate, results.is_exhaustive) {
         (true, _, _) => "no titles found",
+        _ if results.is_weak => "these match only a small part of the term, and may be on other subjects",
         (_, true, true) => "no title has all the words as typed; these are the closest",
         (_, true, false) => "none of these has all the words as typed, but another title may; type more of the title",
         (_, false, false) => "more titles may match; type more of the title",
@@ -67,6 +68,7 @@ fn print_json(results: &SearchResults) -> io::Result<()> {
         "hits": hits.collect::<Vec<_>>(),
         "is_exhaustive": results.is_exhaustive,
         "is_approximate": results.is_approximate,
+        "is_weak": results.is_weak,
     });
     writeln!(io::stdout(), "{report}")
 }

@@ -22,4 +22,5 @@ mod root_readers;
 mod runbook;
 mod scan;
 mod scan_client;
+mod search_rules;
 mod upgrade;

@@ -6,10 +6,10 @@
 use std::mem;
 use std::time::Duration;
 
-use tpir_search::LOOKUP_COUNT;
 use tpir_table::INDEX_KEY_PREFIX;
 
 use super::floor::Registration;
+use super::title_search::count_lookups;
 use super::{
     Exchange, ExchangeEvent, FetchedRow, Floor, Lookup, LookupOptions, PUBLIC_PAGE_KEY, SearchKeys, Session, Step,
     VersionPin,
@@ -60,6 +60,8 @@ pub struct Planner {
     pin: VersionPin,
     /// The keys for each public page so far. Restarts reuse them, so liars cannot make the device repeat the choice.
     choices: Vec<(FetchedRow, Vec<Vec<u8>>)>,
+    /// That of every search with the current public page.
+    lookup_count: usize,
 }
 
 enum RoundKind {
@@ -92,7 +94,14 @@ impl Reader {
     }
 
     fn create_planner(&self, round_kind: RoundKind, lookups: Vec<(Lookup, LookupState)>) -> Planner {
-        Planner { reader: self.clone(), round_kind, lookups, pin: VersionPin::default(), choices: Vec::new() }
+        Planner {
+            reader: self.clone(),
+            round_kind,
+            lookups,
+            pin: VersionPin::default(),
+            choices: Vec::new(),
+            lookup_count: 0,
+        }
     }
 
     fn create_lookup(&self, key: &[u8], min_version: u64, now: Duration) -> Lookup {
@@ -121,7 +130,7 @@ impl Planner {
     /// Answers [`PlannerStep::ChooseKeys`]. With `None`, the search sends dummy queries, and its ranking fails.
     pub fn handle_keys(&mut self, keys: Option<SearchKeys>, now: Duration) {
         let RoundKind::Lists(public_page) = &self.round_kind else { return };
-        let keys = keys.map_or_else(|| vec![DUMMY_KEY.to_vec(); LOOKUP_COUNT], |keys| keys.0);
+        let keys = keys.map_or_else(|| vec![DUMMY_KEY.to_vec(); self.lookup_count], |keys| keys.0);
         self.choices.push((public_page.clone(), keys.clone()));
         self.start_round(&keys, now);
     }
@@ -210,6 +219,7 @@ impl Planner {
                 self.round_kind = RoundKind::Lists(public_page.clone());
                 let Some((_, keys)) = self.choices.iter().find(|(page, _)| page.has_same_public_page(&public_page))
                 else {
+                    self.lookup_count = count_lookups(public_page.clone());
                     return Some(PlannerStep::ChooseKeys { public_page });
                 };
                 self.start_round(&keys.clone(), now);

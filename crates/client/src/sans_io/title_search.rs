@@ -57,6 +57,11 @@ impl SearchKeys {
     }
 }
 
+/// Returns the number of keys of [`TitleSearch::choose_keys`], without the term.
+pub(super) fn count_lookups(public_page: FetchedRow) -> usize {
+    Vocabulary::count_lookups(&find_value(public_page).ok().flatten().unwrap_or_default())
+}
+
 fn find_value(row: FetchedRow) -> Result<Option<Vec<u8>>, Refusal> {
     Ok(row.find_record()?.into_record().map(|record| record.value))
 }

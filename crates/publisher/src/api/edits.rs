@@ -106,7 +106,7 @@ pub fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> 
 }
 
 /// Parses the body of `request` as a `T`, queues the result of `convert`, and waits for the acknowledgment.
-async fn submit_change<T: DeserializeOwned + 'static>(
+pub async fn submit_change<T: DeserializeOwned + 'static>(
     caller: Caller,
     request: HttpRequest,
     convert: fn(T) -> Result<Change, ErrorReply>,

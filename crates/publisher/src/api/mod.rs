@@ -8,6 +8,7 @@ mod reads;
 mod relayout;
 mod router;
 mod scans;
+mod search_rules;
 mod state;
 mod validation;
 

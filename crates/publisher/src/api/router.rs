@@ -10,11 +10,12 @@ use axum::{Json, Router};
 use tpir_protocol::edit;
 use tpir_protocol::history::{HISTORY_PATH, IMPORTS_PATH, LATER_EDITS_PATH, REVERT_PATH};
 use tpir_protocol::relayout::RELAYOUT_PATH;
+use tpir_protocol::search_rules::SEARCH_RULES_PATH;
 
 use super::authentication::authenticate_request;
 use super::state::ApiState;
 use super::validation::validate_request;
-use super::{edits, history, reads, relayout, scans};
+use super::{edits, history, reads, relayout, scans, search_rules};
 use crate::replica::Replica;
 
 pub fn build_router(replica: &Arc<Replica>) -> Router {
@@ -25,6 +26,7 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         .route(edit::RESERVE_PATH, post(edits::reserve_capacity))
         .route(edit::EDITORS_PATH, post(edits::update_credential).get(scans::list_editors))
         .route(RELAYOUT_PATH, post(relayout::start_relayout).get(relayout::get_relayout_status))
+        .route(SEARCH_RULES_PATH, post(search_rules::set_search_rules).get(search_rules::get_search_rules))
         .route(edit::READ_PATH, post(reads::read_user_record))
         .route(edit::TABLE_PATH, get(reads::get_table_info))
         .route(edit::KEYS_PATH, get(scans::list_keys).post(scans::list_keys))

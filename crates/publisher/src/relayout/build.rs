@@ -164,6 +164,8 @@ impl BuiltDraft {
         let rows = RowCache::new(self.draft.get_view());
         let indexer = table.indexers.load_indexer(self.draft.get_view())?;
         let mut plan = VersionPlan::new(&rows, &self.planners, &indexer);
+        // A new index has no rules.
+        plan.refreshes_rules = true;
         plan.max_value_bytes = view.get_manifest().max_value_bytes;
         plan.write_records(records).context("cannot apply the edits that arrived during the relayout")?;
         let change = plan.finish(Vec::new())?;

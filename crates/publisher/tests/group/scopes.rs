@@ -111,6 +111,7 @@ fn a_credential_with_prefixes_reaches_no_other_key_on_any_route() {
         ("/v1/reserve", json!({"record_count": 1}), 200),
         ("/v1/reserve", json!({"max_value_bytes": 100_000}), 403),
         ("/v1/relayout", json!({"row_bytes": 100_000}), 403),
+        ("/v1/search-rules", json!({"pins": [{"key": "es/a", "phrases": ["dose"]}]}), 403),
     ] {
         let (status, reply) = post(&fixture, path, body.clone());
         assert_eq!(status, expected_status, "{path} {body}: {reply}");

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use tpir_table::Record;
 
 use super::indexer::{Indexer, OwnedPosting, is_searchable};
+use super::pair_pages::PagedEntry;
 use super::statistics::{STATISTICS_KEY, Statistics};
 use super::truncation::select_postings;
 use crate::Vocabulary;
@@ -43,6 +44,8 @@ pub struct IndexBuilder {
     shards: Vec<Mutex<Shard>>,
     /// For each rayon thread, the postings whose shard was locked. Waiting would cost a time slice on a busy host.
     backlogs: Vec<Mutex<Vec<(ListKey, OwnedPosting)>>>,
+    /// For each rayon thread, the entries for the pair pages.
+    paged_entries: Vec<Mutex<Vec<PagedEntry>>>,
     searchable_count: AtomicU64,
 }
 
@@ -52,6 +55,7 @@ impl IndexBuilder {
             indexer: Indexer::new(vocabulary),
             shards: (0..SHARD_COUNT).map(|_| Mutex::default()).collect(),
             backlogs: (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect(),
+            paged_entries: (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect(),
             searchable_count: AtomicU64::new(0),
         }
     }
@@ -60,7 +64,11 @@ impl IndexBuilder {
     pub fn add_record(&self, record: &Record) {
         self.searchable_count.fetch_add(is_searchable(record).into(), Ordering::Relaxed);
         let postings = self.indexer.list_postings(record);
-        let mut backlog = self.backlogs[rayon::current_thread_index().unwrap_or(0) % self.backlogs.len()].lock();
+        let thread_index = rayon::current_thread_index().unwrap_or(0) % self.backlogs.len();
+        let paged_entry =
+            postings.first().and_then(|(_, posting)| self.indexer.create_paged_entry(posting.entry.clone()));
+        self.paged_entries[thread_index].lock().extend(paged_entry);
+        let mut backlog = self.backlogs[thread_index].lock();
         for (key, posting) in postings {
             match self.get_shard(&key).try_lock() {
                 Some(mut shard) => insert_posting(&mut shard, key, posting),
@@ -96,12 +104,17 @@ impl IndexBuilder {
             .into_par_iter()
             .flat_map_iter(|shard| shard.into_inner().into_iter().filter_map(encode_list))
             .collect();
+        let paged_entries = Vec::from_iter(self.paged_entries.into_iter().flat_map(Mutex::into_inner));
+        let (pages, has_short_titles) = self.indexer.page_encoder.build_pages(&paged_entries);
+        records.extend(pages);
+        let mut vocabulary = self.indexer.get_vocabulary().clone();
+        vocabulary.extension.pages_have_short_titles = has_short_titles && vocabulary.has_pair_pages();
         if let built_record_count @ 1.. = self.searchable_count.into_inner() {
             records
                 .push(Record::new(STATISTICS_KEY, Statistics { built_record_count, ..Statistics::default() }.encode()));
         }
         records.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
-        (self.indexer.get_vocabulary().encode(), records)
+        (vocabulary.encode(), records)
     }
 }
 

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use tpir_table::{Record, is_user_key};
 
+use super::pair_pages::{PageEncoder, PagedEntry};
 use super::term_table::{Term, TermTable};
 use super::text_terms::select_text_terms;
 use crate::inner_words::list_inner_words;
-use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH, ListKey, Posting, Relevance, hash_terms};
+use crate::list::{ABBREVIATION_STRENGTH, KEYWORD_STRENGTH, ListKey, OwnedEntry, Posting, Relevance, hash_terms};
 use crate::query::take_rarest_term;
 use crate::score::{MAX_SCORE, Overlap, compute_score, compute_word_weight, get_text_quality};
 use crate::text::{find_expansion, select_content_words, split_words};
@@ -21,15 +22,6 @@ const MAX_ENTRY_KEYWORD_BYTES: usize = 64;
 /// Returns whether `record` is in the index. One with keywords and no title is listed under its key.
 pub fn is_searchable(record: &Record) -> bool {
     is_user_key(&record.key) && (record.title.is_some() || !record.hints.keywords.is_empty())
-}
-
-/// The owner of an [`Entry`].
-#[derive(PartialEq, Eq)]
-pub(super) struct OwnedEntry {
-    title: Box<str>,
-    key: Box<[u8]>,
-    keywords: Box<str>,
-    rank: i16,
 }
 
 impl OwnedEntry {
@@ -51,16 +43,12 @@ impl OwnedEntry {
             rank: record.hints.rank,
         })
     }
-
-    pub fn to_ref(&self) -> Entry<'_> {
-        Entry { title: &self.title, key: &self.key, keywords: &self.keywords, rank: self.rank }
-    }
 }
 
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct OwnedPosting {
     pub entry: Arc<OwnedEntry>,
-    relevance: Relevance,
+    pub relevance: Relevance,
 }
 
 impl OwnedPosting {
@@ -81,18 +69,24 @@ pub(super) fn list_keyword_words(record: &Record) -> Vec<String> {
 pub struct Indexer {
     vocabulary: Vocabulary,
     terms: TermTable,
+    pub(super) page_encoder: PageEncoder,
 }
 
 impl Indexer {
     pub fn new(vocabulary: Vocabulary) -> Self {
-        Self { terms: TermTable::new(&vocabulary), vocabulary }
+        Self { terms: TermTable::new(&vocabulary), page_encoder: PageEncoder::new(&vocabulary), vocabulary }
     }
 
     pub fn get_vocabulary(&self) -> &Vocabulary {
         &self.vocabulary
     }
 
-    /// Returns the postings of `record`, at most one for each list.
+    /// Returns `None` if `entry` is in no pair page.
+    pub(super) fn create_paged_entry(&self, entry: Arc<OwnedEntry>) -> Option<PagedEntry> {
+        self.vocabulary.has_pair_pages().then(|| PagedEntry::new(entry, &self.terms))?
+    }
+
+    /// Returns the postings of `record`, at most one for each list, apart from pair pages.
     pub(super) fn list_postings(&self, record: &Record) -> Vec<(ListKey, OwnedPosting)> {
         let Some(entry) = OwnedEntry::new(record).map(Arc::new) else { return Vec::new() };
         let all_title_words = split_words(&entry.title);
@@ -145,7 +139,7 @@ impl Indexer {
             if !self.vocabulary.find_word(word).is_some_and(Word::is_title_word) {
                 add_posting(ListKey::for_initial(word), prefix_relevance);
             }
-            if let Some(WordStatistics { rarity, title_frequency: TitleFrequency::Frequent }) = term.statistics {
+            if let Some(WordStatistics { rarity, title_frequency: TitleFrequency::Frequent, .. }) = term.statistics {
                 frequent_terms.push((rarity, term.stem.to_string()));
             }
         }

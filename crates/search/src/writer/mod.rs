@@ -2,6 +2,8 @@
 
 mod build;
 mod indexer;
+mod pair_pages;
+mod rules;
 mod statistics;
 mod term_table;
 mod text_terms;

@@ -5,11 +5,15 @@ use std::cmp::Reverse;
 use foldhash::{HashMap, HashSet};
 use tpir_table::Record;
 
-use super::indexer::{OwnedEntry, list_keyword_words};
+use super::indexer::list_keyword_words;
 use super::text_terms::{get_text, is_text_word};
 use super::truncation::{LIST_BYTES, measure_posting};
+use crate::list::OwnedEntry;
+use crate::page_extension::Extension;
 use crate::text::{MAX_WORD_BYTES, is_stop_word, select_content_words, split_words, stem_word, visit_words};
-use crate::vocabulary::{INDEX_REVISION, MAX_RARITY, Parameters, TitleFrequency, Vocabulary, Word, WordStatistics};
+use crate::vocabulary::{
+    INDEX_REVISION, MAX_RARITY, MAX_SHARD_BITS, Parameters, TitleFrequency, Vocabulary, Word, WordStatistics,
+};
 
 /// A uniform sample of this many records gives as good a vocabulary as the whole table.
 pub const TRAINING_SAMPLE_COUNT: usize = 1 << 16;
@@ -19,6 +23,15 @@ const COMMON_WORD_COUNT: usize = 2000;
 
 /// The total size of the pair postings is kept below this, before compression.
 const MAX_PAIR_BYTES: f64 = 50e6;
+
+/// The index has pair pages once one posting for each title takes this many bytes, at about 30,000 titles.
+const MIN_PAGED_BYTES: f64 = 2e6;
+
+/// Above this, at about 1.2M titles, four lookups would exceed 200 KB with the vocabulary and the directory.
+const MIN_LARGE_BYTES: f64 = 80e6;
+
+/// A frequent term has a pair page for every this many bytes of its postings, or up to twice as many pages.
+const BYTES_PER_PAIR_PAGE: f64 = 17e3;
 
 /// The total length of the words, which keeps the public page near 30 KB after compression.
 const MAX_TEXT_BYTES: usize = 72_000;
@@ -99,6 +112,8 @@ impl VocabularyTrainer {
             (bits.round() as u8).min(MAX_RARITY)
         };
         let list_capacity = (LIST_BYTES as u64 * self.searchable_count / self.posting_bytes) as f64;
+        let total_bytes = self.posting_bytes as f64 * scale;
+        let has_pair_pages = total_bytes >= MIN_PAGED_BYTES;
         let describe_word = |(text, counts): (&String, WordCounts)| {
             let stem_counts = stems[&*stem_word(text)];
             let title_frequency = match stem_counts.title_count {
@@ -106,7 +121,15 @@ impl VocabularyTrainer {
                 count if count > 1 && f64::from(count) * scale > 0.75 * list_capacity => TitleFrequency::Frequent,
                 _ => TitleFrequency::Rare,
             };
-            let statistics = WordStatistics { rarity: compute_rarity(stem_counts.record_count), title_frequency };
+            let title_share = f64::from(stem_counts.title_count) / self.searchable_count as f64;
+            let shard_bits = match title_frequency {
+                TitleFrequency::Frequent if has_pair_pages => {
+                    ((title_share * total_bytes / BYTES_PER_PAIR_PAGE).log2().ceil() as u8).min(MAX_SHARD_BITS)
+                }
+                _ => 0,
+            };
+            let statistics =
+                WordStatistics { rarity: compute_rarity(stem_counts.record_count), title_frequency, shard_bits };
             (Word::new(text.clone(), statistics), counts.title_count)
         };
         let (mut words, title_counts): (Vec<Word>, Vec<u32>) =
@@ -115,7 +138,6 @@ impl VocabularyTrainer {
 
         let total_title_count: u64 = self.words.values().map(|counts| u64::from(counts.title_count)).sum();
         let unlisted_count = (total_title_count - title_counts.into_iter().map(u64::from).sum::<u64>()) as f64 * scale;
-        let total_bytes = self.posting_bytes as f64 * scale;
         // Long titles make the size of a list vary more, so their lists are built emptier.
         let weighted_bytes = total_bytes + self.squared_posting_bytes as f64 * scale / 280.0;
         let count_pairs = |term_count: u8| f64::from(term_count * (term_count - 1) / 2);
@@ -127,7 +149,14 @@ impl VocabularyTrainer {
             unknown_rarity: compute_rarity(1).max(Parameters::default().unknown_rarity),
             has_unindexed_records: false,
         };
-        Vocabulary { parameters, revision: INDEX_REVISION, words }
+        let paged_words = words.iter().filter(|word| has_pair_pages && word.is_frequent());
+        let extension = Extension {
+            revision: INDEX_REVISION,
+            is_large: total_bytes >= MIN_LARGE_BYTES,
+            shard_bits: paged_words.map(|word| b'0' | word.statistics.shard_bits).collect(),
+            ..Extension::default()
+        };
+        Vocabulary { parameters, extension, words }
     }
 
     /// Returns the most common words, then title words by frequency, then other words that occur twice.

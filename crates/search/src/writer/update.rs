@@ -1,14 +1,17 @@
 //! Keeping the index current as records change.
 
+use std::sync::Arc;
+
 use foldhash::HashMap;
 use rayon::prelude::*;
 use tpir_table::Record;
 
-use super::indexer::{Indexer, OwnedEntry, OwnedPosting};
+use super::indexer::{Indexer, OwnedPosting};
 use super::statistics::{STATISTICS_KEY, Statistics};
 use super::truncation::{LIST_BYTES, is_text_posting, measure_posting, select_postings};
 use crate::IndexError;
-use crate::list::{ListKey, PostingList};
+use crate::entry_codec::{decode_entries, list_coded_words};
+use crate::list::{ListKey, OwnedEntry, PostingList, Relevance};
 
 /// An insertion, replacement or deletion of one record.
 #[derive(Clone, Copy)]
@@ -44,9 +47,14 @@ pub fn update_index<E: From<IndexError> + Send>(
     for (key, change) in list_changes.into_iter().flatten() {
         lists.entry(key).or_default().push(change);
     }
+    let has_pages = lists.keys().any(|key| key.get_page_id().is_some());
+    let coded_words = if has_pages { list_coded_words(indexer.get_vocabulary()) } else { Vec::new() };
     let update_list = |(key, changes): (ListKey, Vec<ListChange>)| {
         let old_value = read_value(&key.0)?;
-        let (value, is_degraded) = apply_changes(&key, old_value.as_deref(), &changes)?;
+        let (value, is_degraded) = match key.get_page_id() {
+            Some(page_id) => update_page(indexer, &coded_words, page_id, old_value.as_deref(), changes)?,
+            None => apply_changes(&key, old_value.as_deref(), &changes)?,
+        };
         Ok(((value != old_value).then_some(IndexEdit { key: key.0, value }), is_degraded))
     };
     let outcomes: Vec<(Option<IndexEdit>, bool)> =
@@ -70,12 +78,41 @@ pub fn update_index<E: From<IndexError> + Send>(
 }
 
 fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListChange)> {
-    let [old_postings, new_postings] = [change.old_record, change.new_record]
-        .map(|record| record.map(|record| indexer.list_postings(record)).unwrap_or_default());
+    let list_postings = |record: Option<&Record>| {
+        let mut postings = record.map(|record| indexer.list_postings(record)).unwrap_or_default();
+        if let Some((_, posting)) = postings.first() {
+            let posting = OwnedPosting { entry: posting.entry.clone(), relevance: Relevance::default() };
+            let page_ids = indexer.create_paged_entry(posting.entry.clone()).map(|entry| entry.list_page_ids());
+            postings.extend(page_ids.into_iter().flatten().map(|id| (ListKey::for_pair_page(id), posting.clone())));
+        }
+        postings
+    };
+    let [old_postings, new_postings] = [change.old_record, change.new_record].map(list_postings);
     let removed = old_postings.iter().filter(|posting| !new_postings.contains(posting)).cloned();
     let inserted = new_postings.iter().filter(|posting| !old_postings.contains(posting)).cloned();
     let removals = removed.map(|(key, posting)| (key, ListChange::Remove(posting)));
     removals.chain(inserted.map(|(key, posting)| (key, ListChange::Insert(posting)))).collect()
+}
+
+/// Returns the new value of a pair page, and whether it is degraded.
+fn update_page(
+    indexer: &Indexer,
+    coded_words: &[&str],
+    page_id: u64,
+    old_value: Option<&[u8]>,
+    changes: Vec<ListChange>,
+) -> Result<(Option<Vec<u8>>, bool), IndexError> {
+    let entries = old_value.map(|value| decode_entries(value, coded_words)).transpose()?.into_iter().flatten();
+    let mut entries: HashMap<Box<[u8]>, _> = entries.map(|entry| (entry.key.clone(), Arc::new(entry))).collect();
+    for change in changes {
+        match change {
+            ListChange::Remove(posting) => entries.remove(&posting.entry.key),
+            ListChange::Insert(posting) => entries.insert(posting.entry.key.clone(), posting.entry),
+        };
+    }
+    let entries = Vec::from_iter(entries.into_values().filter_map(|entry| indexer.create_paged_entry(entry)));
+    let (value, loses_title) = indexer.page_encoder.encode_page(page_id, entries.iter().collect());
+    Ok((value, loses_title && indexer.get_vocabulary().extension.pages_have_short_titles))
 }
 
 /// Returns the new value of the list `key`, and whether `changes` degraded it.

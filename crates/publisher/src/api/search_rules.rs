@@ -1,0 +1,47 @@
+//! The routes that read and replace the search rules.
+
+use axum::extract::Request;
+use axum::{Extension, Json};
+use tpir_protocol::edit::{EditReply, ErrorReply};
+use tpir_protocol::search_rules::{SearchRules, SearchRulesReply};
+use tpir_table::{MatrixId, Record};
+
+use super::authentication::Caller;
+use super::edits::submit_change;
+use super::error::ApiResult;
+use super::state::run_blocking;
+use crate::credentials::require_unrestricted_scope;
+use crate::rejection::create_invalid_error;
+use crate::search_rules::{Chunk, encode_rules, read_rules};
+use crate::session::{Change, ConditionalEdit, EditAction, Put};
+
+pub async fn get_search_rules(Extension(caller): Extension<Caller>) -> ApiResult<Json<SearchRulesReply>> {
+    let (view, scope) = caller.read_scoped_view().await?;
+    require_unrestricted_scope(&scope, "read the search rules")?;
+    let version = view.get_position().version;
+    let (rules, phrase_rules) =
+        run_blocking(move || read_rules(|key| Ok(view.read_record(MatrixId::Records, key)?))).await?;
+    Ok(Json(SearchRulesReply { version, rules, missing_keys: phrase_rules.list_missing_keys() }))
+}
+
+pub async fn set_search_rules(Extension(caller): Extension<Caller>, request: Request) -> ApiResult<Json<EditReply>> {
+    require_unrestricted_scope(&caller.read_scoped_view().await?.1, "set the search rules")?;
+    submit_change(caller, request, convert_rules).await
+}
+
+fn convert_rules(rules: SearchRules) -> Result<Change, ErrorReply> {
+    let create_edit = |(key, value): Chunk| {
+        let action = match value {
+            Some(value) => EditAction::Put(Put::new(Record::new(key, value), false, Default::default())),
+            None => EditAction::Delete(key),
+        };
+        ConditionalEdit {
+            action,
+            precondition: None,
+            if_unedited_since: None,
+            allow_wider_rows: false,
+            defer_index: false,
+        }
+    };
+    Ok(Change::Edits(encode_rules(&rules).map_err(create_invalid_error)?.into_iter().map(create_edit).collect()))
+}

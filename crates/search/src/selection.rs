@@ -1,0 +1,58 @@
+//! The choice and order of the hits among the rated records.
+
+use crate::list::Entry;
+use crate::query::take_best;
+use crate::ranking::{EXACT_TITLE_BONUS, Rating};
+use crate::{MAX_HIT_COUNT, SearchHit, SearchResults};
+
+/// A record that lacks a word of the term must reach this share of the best score, and [`MIN_SCORE`].
+const MIN_SCORE_RATIO: f32 = 0.4;
+const MIN_SCORE: f32 = 0.08;
+
+/// Results are weak if their first hit matches less than this share of the term.
+const MIN_STRONG_SHARE: f32 = 0.5;
+
+/// Each hit multiplies the scores of similar titles by this, so that one subject does not fill the first screen.
+const REPEAT_FACTOR: f32 = 0.75;
+const MAX_REPEAT_COUNT: u8 = 3;
+
+/// On the first screen, each hit also multiplies the scores of titles with the same words of the term by this.
+const SAME_WORDS_FACTOR: f32 = 0.7;
+const FIRST_SCREEN_HIT_COUNT: usize = 5;
+
+/// Orders the candidates after `pins`, which are keys and titles, and drops the weak ones. The result is exhaustive with respect to `ratings`.
+pub(crate) fn select_hits(mut ratings: Vec<(Entry, Rating)>, pins: &[(&str, &str)]) -> SearchResults {
+    // The remainder is the score without the bonus.
+    let best_score = ratings.iter().map(|(_, rating)| rating.score % EXACT_TITLE_BONUS).fold(0.0, f32::max);
+    let min_score = (MIN_SCORE_RATIO * best_score).max(MIN_SCORE);
+    ratings.retain(|(_, rating)| rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score);
+    let mut hits: Vec<SearchHit> = Vec::new();
+    for &(key, title) in pins.iter().take(MAX_HIT_COUNT) {
+        ratings.retain(|(entry, _)| entry.key != key.as_bytes());
+        hits.push(SearchHit { key: key.into(), title: title.to_owned() });
+    }
+    let (mut has_complete_hit, mut first_share) = (!pins.is_empty(), None);
+    while hits.len() < MAX_HIT_COUNT {
+        // After the first screens, titles with all the words precede the others.
+        let bonus = if hits.len() < 3 * FIRST_SCREEN_HIT_COUNT { 0.0 } else { EXACT_TITLE_BONUS };
+        let get_score =
+            |(_, rating): &(_, Rating)| rating.score + if rating.has_all_words_in_title { bonus } else { 0.0 };
+        let Some((entry, rating)) = take_best(&mut ratings, get_score) else { break };
+        hits.push(SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned() });
+        has_complete_hit |= rating.has_all_words;
+        first_share.get_or_insert(rating.query_share);
+        for (_, other) in ratings.iter_mut().filter(|(_, other)| other.score < EXACT_TITLE_BONUS) {
+            if other.match_pattern.1 == rating.match_pattern.1 && hits.len() < FIRST_SCREEN_HIT_COUNT {
+                other.score *= SAME_WORDS_FACTOR;
+            }
+            if other.match_pattern == rating.match_pattern && other.repeat_count < MAX_REPEAT_COUNT {
+                other.repeat_count += 1;
+                other.score *= REPEAT_FACTOR;
+            }
+        }
+    }
+    let is_exhaustive = ratings.iter().all(|(_, rating)| !rating.has_all_words_in_title);
+    let is_approximate = !hits.is_empty() && !has_complete_hit;
+    let is_weak = is_approximate && first_share < Some(MIN_STRONG_SHARE);
+    SearchResults { hits, is_exhaustive, is_approximate, is_weak }
+}
