@@ -28,6 +28,26 @@ Compared by argument, tests and the model checker, except where a time is given.
 Deleted: offers, their two timeouts, dismissal, the evidence request before a pull, and the rule that version v proves
 v - 100. That also ends the veto of a liar that alone holds the first version after an override.
 
+## Measurements
+
+Median wall time of 50 spaced `tpir put` commands in ms, release builds, local cluster on four cores, alternating. The
+host and its disk were shared, and their noise exceeds the difference. The second round appears to cost a few ms.
+
+| Build | Six runs |
+|---|---|
+| df4192e | 84, 54, 41, 20, 25, 49 |
+| With acknowledgments (and other changes of the same release) | 85, 79, 42, 24, 32, 32 |
+
+| Check, at 40 lookups/s on four cores | Result |
+|---|---|
+| `restored-quorum`, seeds 1-8, development build, four schedules at once | Nothing stale or lost. Seed 3 failed: after the recovery, 2 lookups timed out and 5 were late, while the generator ran 512 ms late and Raft kept losing its leader. |
+| The same, seeds 3 and 9, release build, two at once | Passed. Seed 9 restores the publishers while two mirrors pause. CPU starvation is the likely cause above, but that is not confirmed. |
+| Nine other recovery scenarios, seeds 1 and 2; two rotation scenarios and `publisher-disks-lost`, seed 1 | Passed |
+| The planted bug `ignore-newer-versions`, seeds 4 and 7 | Seed 4 reported 5 stale answers. |
+
+Two rolling upgrades from df4192e, one with the publishers first and one with them last and an operator down, refused
+none of 941 lookups and 726 edits.
+
 ## Wrong guesses
 
 - I first completed a publisher's mark at any appended version, as the old mark did. A restored replica that replays a
@@ -35,6 +55,8 @@ v - 100. That also ends the veto of a liar that alone holds the first version af
   and then its followers'.
 - The old withdrawal was decided before the deltas were read, and named the stored version instead of the acknowledged
   one. The model refutes that order: the deltas take the scan server past the version, and it keeps its lease.
+- One refused `tpir get` after a restore proves nothing: scan servers that are still starting refuse too, and so does
+  the editor's own floor. The tests repeat the lookup as a new reader.
 - The harness's power loss rewrote every file, which now reads as a copy. It rewrites only files with unsynced changes.
 
 ## Left undone
