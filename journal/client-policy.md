@@ -1,0 +1,44 @@
+# Rebuilding the client's policy
+
+## Problem
+
+At df4192e the policy had six rules for lateness, six sets of bad peers and no jitter, and the key was a field of `Lookup`.
+Hedges grew with load, a shed browser sent about 38 head requests, and two liars put every reader on the full query.
+
+## Design
+
+| Part | Before | Now |
+|---|---|---|
+| The key, the row index and the row | `Lookup`, `Attempt` | `SecretQuery`, which emits opaque shares and a boolean |
+| Lateness of heads, metadata and masks | Six rules | `Round::compute_late_time`, plus the stall deadline |
+| Health | `Operators`, `Statuses`, `slow_sources`, the resend state | `Operators`; a lookup keeps only whom it has excluded |
+| Backoff | Triples from 10 ms | Random, up to a third of the lookup's age |
+| Liars | Everyone starts with the full query | Readers report them; three operators' advice orders the quorum |
+
+The aim was half the constants and a third fewer lines. **It was missed:** the policy's files went from 40 constants and
+2,278 lines to 35 and 2,432, with admission and reports added.
+
+## Attempts, against the unchanged simulation tests
+
+| Attempt | Result |
+|---|---|
+| One late margin of 20 ms or a quarter of the latency | Cold p99 with stalls 260 ms. One lookup in a hundred has a stalled head and a stalled answer, so the head's margin counts |
+| 10 ms or a fifth; a late head is resent before two more connections open | 245 ms, and fewer connections |
+| The same, with latencies spread from 40 to 240 ms | 22 needless new quorums in 4,000; none once the wait after the last resend doubled |
+| Heads in order of id | With one operator paused, the lower spare always won: cold p99 265 ms. With shuffled heads and the resend first, 193 ms |
+| Jitter in the first backoff | Broke the test that traffic is a function of the errors. A young lookup's range is now one value |
+| A backoff of up to three times the last, reset when the floor rises | Slowest lookup against two liars 1,395 ms; 1,413 ms by age |
+| Return to quorum queries after a failed full query | 956 ms. Liars whose errors cancel had raised the floor to a version that only their quorum served |
+| Without the servers' budget for resends | Warm p99 with pauses rose from 235 to 273 ms: the resumed operator had a longer backlog |
+| Avoid any operator that advises 40 ms more than the third fastest | Worse: 288 ms, and at 1.2x load 446 instead of 265 ms, since all clients move at once |
+| Avoid an operator only while it answers requests that are 300 ms behind | 249 ms |
+
+## Naming liars
+
+An owner-signed list needs the owner's probe and key online, and a liar can tell a probe from a reader by its address.
+Readers' reports need neither. After a fallback, the client blames the members of the failed quorum that are outside the
+verified one, unless swapping their full answer in also verifies. A liar therefore gains nothing by answering late.
+Two lookups in 256 ignore the list, so a liar stays on it exactly while it lies.
+
+Reports are anonymous, so anyone can list two honest operators, which costs the capacity of two operators down. Ranking
+shedding above suspicion would bound that, but would send shed lookups to real liars, at 3.8 times the cost, in an overload.
