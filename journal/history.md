@@ -63,3 +63,49 @@ stays, the next step is to let the acknowledgment stop waiting for the insertion
 102 MB of previous values counted as 58 MB, in a file of 71 MB with 44 to 60 MB allocated. Extrapolated, 90 days of 30,000
 edits an hour of 4 KB need 130 to 150 GB or more, so the default `history.max_bytes` of 100 GB would hold at most about 65 days.
 Reverting the import took 30, 31 and 42 s, and `tpir history` 0.05 to 0.10 s.
+
+## Unedited since a version
+
+The hash was not enough: a deletion that overtook a queued revert left the key absent, as the revert expected, and was undone.
+`if_unedited_since` asks the history instead. The handler checks up to the newest version and raises the precondition to it, so the
+sequencer reads only what was committed while the request was queued. A check wholly in the sequencer would let one request with an
+old version probe 1,000 partitions while every edit waits; it was not built.
+
+A revert used to plan its page again whenever one key had changed. The sequencer now skips those keys and applies the rest.
+
+## Revert speed
+
+Release builds, a local cluster on four cores of a shared host, 60,000 titled text records of 1 KB. One run each.
+
+| Revert | df4192e | Now |
+|---|---|---|
+| 1,000 changes, while four editors put the same keys | 49.6 s, and the editors had finished first | 1.2 s |
+| 2,000 deletions: time, CPU of the publishers | 3.9 s, 5.3 s | 3.1 s, 4.3 s |
+| 20,000 deletions | 52.6 s, 100.5 s | 22.1 s, 35.0 s, with the relayout |
+
+I expected the cost of deletions in the history's key index, or in growth without a reservation. Without titles, ten times the
+deletions cost seven times the CPU, and the profile showed compression. Each page rewrote most of the search index. A large revert now
+defers its titles to one relayout, as an import does. Changed titles cannot be deferred, and still cost that much.
+
+## Expiry
+
+| Fault | Chosen | Not chosen |
+|---|---|---|
+| A revert's entries expired its import | Each replica keeps a batch for an hour after the newest request of its revert, up to twice the limit | A pin in the leader's memory, which a failover loses |
+| One import expired everything | Half of the limit needs confirmation | A minimum age, which would stop every import of a busy table with a small limit |
+| A full disk stopped all replicas at one version | The leader keeps a reserve, and refuses imports before single edits | Expiring by free space, which lets any other file on the disk erase the history |
+
+## Author and reason
+
+A new field in a chunk would make the Raft entry unreadable to the previous release during an upgrade. The note is a Zstandard
+skippable frame before the entries, which that release stores and decompresses unchanged.
+
+## Disk use
+
+Five imports each rewrote a table of 56,000 random records of 1 KB. Allocated MiB after the fifth:
+
+| File | df4192e | Now | Change |
+|---|---|---|---|
+| A mirror's directory | 335 | 159 | The log retained 256 MiB whatever the table's size; now half the table, and at least 32 MiB |
+| `raft.redb` | 549 | 109 | Compaction counted entries, of about 18 MB each; now bytes too |
+| `history.redb` | 545 | 316 | A chunk ended just above 32 KiB, and redb rounded it to 64 |

@@ -10,6 +10,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tpir_editor::{ApiClient, ApiError};
 use tpir_protocol::edit::{EditRequest, ErrorCode, HexHash, Operation, Precondition};
+use tpir_protocol::history::EditNote;
 use tpir_protocol::scope::KeyScope;
 
 use crate::exit_code;
@@ -60,6 +61,23 @@ impl ScopeArguments {
     }
 }
 
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct NoteArguments {
+    /// The person who is responsible, for the history. Operators and readers never see it.
+    #[arg(long, value_name = "TEXT")]
+    author: Option<String>,
+    /// Why the edit is made, for the history.
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    reason: Option<String>,
+}
+
+impl NoteArguments {
+    pub fn to_note(&self) -> EditNote {
+        EditNote { author: self.author.clone(), reason: self.reason.clone() }
+    }
+}
+
 /// The options of a command that edits one record.
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
@@ -74,6 +92,8 @@ pub struct OperationArguments {
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
     #[command(flatten)]
+    note: NoteArguments,
+    #[command(flatten)]
     editor: EditorArguments,
 }
 
@@ -87,7 +107,7 @@ impl OperationArguments {
     /// Like [`Self::apply_operation`], for an operation that depends on what the publisher holds.
     pub fn apply_operation_from(&self, build: impl AsyncFnOnce(&ApiClient) -> Result<Operation>) -> Result<ExitCode> {
         run_editor_task(async {
-            let client = self.editor.create_client()?;
+            let client = self.editor.create_client()?.with_note(self.note.to_note())?;
             let mut operation = build(&client).await?;
             operation.precondition = operation.precondition.or(self.if_content_hash.map(Precondition::ContentHash));
             operation.if_unedited_since = self.if_unedited_since;

@@ -32,9 +32,9 @@ enum Command {
     Import(commands::import::Arguments),
     /// Write every record of the newest version to a file that `import` reads back.
     Export(commands::export::Arguments),
-    /// Show who changed a record, when, and what it held before; or list the imports.
+    /// Show who changed a record, when, and what it held before; or list the imports or an editor's edits.
     History(commands::history::Arguments),
-    /// Undo one import, except for the records that were edited after it. Run it again to resume.
+    /// Undo one import or an editor's edits, except for the records edited since. Run it again to resume.
     Revert(commands::revert::Arguments),
     /// Set or print the synonyms and pinned records of searches.
     #[command(subcommand)]

@@ -14,11 +14,12 @@ use serde::de::DeserializeOwned;
 use tpir_net::{HttpClient, Identity, NetError, ReplyBody, TlsClientConfig, TlsError, read_body};
 use tpir_protocol::deployment::{Deployment, EditorConfig};
 use tpir_protocol::edit::{
-    self, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry, ReadReply,
-    ReadRequest, ReserveRequest, TableInfo, UserRecord,
+    self, AnnotatedEditRequest, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry,
+    ReadReply, ReadRequest, ReserveRequest, TableInfo, UserRecord,
 };
 use tpir_protocol::history::{
-    self, HistoryReply, HistoryRequest, ImportList, LaterEditsReply, LaterEditsRequest, RevertReply, RevertRequest,
+    self, ActivityReply, ActivityRequest, EditNote, HistoryReply, HistoryRequest, ImportList, LaterEditsReply,
+    LaterEditsRequest, RevertReply, RevertRequest,
 };
 use tpir_protocol::relayout::{RELAYOUT_PATH, RelayoutRequest, RelayoutStatus};
 use tpir_protocol::scope::{KeyScope, ListingRequest};
@@ -28,11 +29,19 @@ use self::leader_tracker::LeaderTracker;
 pub use self::record_stream::RecordStream;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Far longer than an election. It ends a call with a longer timeout when the publishers have stopped.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_REPLY_BYTES: usize = 64 << 20;
-const READ_ONLY_PATHS: [&str; 5] =
-    [edit::READ_PATH, edit::KEYS_PATH, edit::EXPORT_PATH, history::HISTORY_PATH, history::LATER_EDITS_PATH];
+const READ_ONLY_PATHS: [&str; 6] = [
+    edit::READ_PATH,
+    edit::KEYS_PATH,
+    edit::EXPORT_PATH,
+    history::HISTORY_PATH,
+    history::LATER_EDITS_PATH,
+    history::ACTIVITY_PATH,
+];
 
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
@@ -54,6 +63,7 @@ pub struct ApiClient {
     leader_tracker: Arc<LeaderTracker>,
     headers: HeaderMap,
     listing_scope: KeyScope,
+    note: EditNote,
     timeout: Duration,
 }
 
@@ -85,6 +95,7 @@ impl ApiClient {
             leader_tracker: Arc::new(LeaderTracker::new(create_clients().collect())),
             headers: HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]),
             listing_scope: KeyScope::default(),
+            note: EditNote::default(),
             timeout: DEFAULT_TIMEOUT,
         }
     }
@@ -99,6 +110,12 @@ impl ApiClient {
         history::validate_import_id(import_id).map_err(ApiError::InvalidArgument)?;
         self.headers.insert(history::IMPORT_ID_HEADER, parse_header_value("import id", import_id)?);
         Ok(self)
+    }
+
+    /// Makes the history record `note` with each request of [`Self::apply_edits`].
+    pub fn with_note(self, note: EditNote) -> Result<Self, ApiError> {
+        note.validate().map_err(ApiError::InvalidArgument)?;
+        Ok(Self { note, ..self })
     }
 
     /// Confirms an import that fills more than half of the history, so that much older history expires.
@@ -124,7 +141,9 @@ impl ApiClient {
         request: &EditRequest,
         idempotency_key: Option<&str>,
     ) -> Result<EditReply, ApiError> {
-        self.post(edit::EDITS_PATH, request, idempotency_key).await
+        let EditNote { author, reason } = self.note.clone();
+        let request = AnnotatedEditRequest { operations: &request.operations, author, reason };
+        self.post(edit::EDITS_PATH, &request, idempotency_key).await
     }
 
     pub async fn reserve_capacity(&self, request: ReserveRequest) -> Result<EditReply, ApiError> {
@@ -182,11 +201,15 @@ impl ApiClient {
         self.post(history::LATER_EDITS_PATH, request, None).await
     }
 
+    pub async fn read_activity(&self, request: &ActivityRequest) -> Result<ActivityReply, ApiError> {
+        self.post(history::ACTIVITY_PATH, request, None).await
+    }
+
     pub async fn list_imports(&self) -> Result<ImportList, ApiError> {
         self.send(Method::GET, history::IMPORTS_PATH, &self.headers, Bytes::new(), read_json).await
     }
 
-    /// Reverts one page of an import. A rejected request may have reverted a part of it.
+    /// Reverts one page of edits. A rejected request may have reverted a part of it.
     pub async fn revert_page(&self, request: &RevertRequest) -> Result<RevertReply, ApiError> {
         self.post(history::REVERT_PATH, request, None).await
     }
@@ -226,13 +249,16 @@ impl ApiClient {
         body: Bytes,
         read_reply: fn(ReplyBody) -> F,
     ) -> Result<T, ApiError> {
-        let mut last_failure = None;
+        let (mut last_failure, mut is_awaiting_leader) = (None, true);
         let attempts = async {
             let mut retry_delay = MIN_RETRY_DELAY;
             let is_edit = method == Method::POST && !READ_ONLY_PATHS.contains(&path);
             let mut may_be_applied = false;
             loop {
-                let leader = self.leader_tracker.wait_for_leader(None).await;
+                is_awaiting_leader = true;
+                let leader = tokio::time::timeout(LEADER_TIMEOUT, self.leader_tracker.wait_for_leader(None)).await;
+                let leader = leader.map_err(|_| ApiError::Unavailable(self.leader_tracker.describe_replicas()))?;
+                is_awaiting_leader = false;
                 let builder = Request::builder().method(&method).uri(path);
                 let mut request = builder.body(body.clone()).map_err(NetError::from)?;
                 request.headers_mut().clone_from(headers);
@@ -275,6 +301,9 @@ impl ApiClient {
             }
         };
         tokio::time::timeout(self.timeout, attempts).await.unwrap_or_else(|_| {
+            // A replica that has stopped shows only as a broken connection in the failure of the last attempt.
+            let last_failure =
+                last_failure.filter(|_| !is_awaiting_leader || self.leader_tracker.has_reachable_leader());
             let reason = last_failure.unwrap_or_else(|| self.leader_tracker.describe_replicas());
             Err(ApiError::Unavailable(format!("timed out after {:?}: {reason}", self.timeout)))
         })

@@ -11,7 +11,7 @@ mod sender;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use tpir_protocol::edit::ReserveRequest;
+use tpir_protocol::edit::{ReserveRequest, compute_min_deferred_title_count};
 use tpir_protocol::history::LaterEdit;
 use tpir_table::{Dictionary, Directory};
 
@@ -25,10 +25,6 @@ use crate::{ApiClient, TableFile};
 
 /// Enough for three versions: one being compressed, one being committed, and one that awaits its receipts.
 const CONCURRENT_REQUEST_COUNT: usize = 40;
-/// A relayout indexes new titles if there are at least this many, and one for this many existing records. Indexing a
-/// title in place takes about as long as a relayout of that many (journal/import-speed.md).
-const MIN_DEFERRED_TITLE_COUNT: u64 = 2000;
-const MAX_RECORDS_PER_DEFERRED_TITLE: u64 = 5;
 /// The capacity reserved for each added byte if a relayout follows and frees it. Few rows then overflow into others.
 const TEMPORARY_CAPACITY_RATIO: f64 = 1.4;
 /// The number of records from which an import estimates how well its file compresses.
@@ -119,7 +115,7 @@ async fn write_edits(
 fn defer_new_titles(plan: &mut ImportPlan, record_count: u64) -> bool {
     // A put that removes a title also counts, and only makes its batch too large.
     let is_new_title = |put: &&mut PendingEdit| put.title_change_count == 1;
-    let min_count = MIN_DEFERRED_TITLE_COUNT.max(record_count / MAX_RECORDS_PER_DEFERRED_TITLE);
+    let min_count = compute_min_deferred_title_count(record_count);
     let is_deferred = plan.puts.iter_mut().filter(is_new_title).count() as u64 >= min_count;
     if is_deferred {
         plan.puts.iter_mut().filter(is_new_title).for_each(|put| put.title_change_count = 0);

@@ -12,7 +12,7 @@ use crate::strict_json::{Object, deserialize_non_null};
 
 /// `GET`, no credential: [`ReplicaStatus`]. The only route that followers serve.
 pub const STATUS_PATH: &str = "/v1/status";
-/// `POST` [`EditRequest`]: [`EditReply`].
+/// `POST` [`AnnotatedEditRequest`]: [`EditReply`].
 pub const EDITS_PATH: &str = "/v1/edits";
 /// `POST` [`ReserveRequest`]: [`EditReply`].
 pub const RESERVE_PATH: &str = "/v1/reserve";
@@ -68,6 +68,17 @@ pub struct EditRequest {
     pub operations: Vec<Operation>,
 }
 
+/// An [`EditRequest`] with the fields of its [`crate::history::EditNote`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AnnotatedEditRequest<Operations = Vec<Operation>> {
+    pub operations: Operations,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub author: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Object<WireOperation>", into = "WireOperation")]
 pub struct Operation {
@@ -111,6 +122,12 @@ pub enum Precondition {
     Absent,
     Present,
     ContentHash(HexHash),
+}
+
+/// Returns the number of new titles from which a relayout indexes them sooner than their requests would. Indexing a title
+/// in place takes about as long as the relayout of five records (journal/import-speed.md).
+pub fn compute_min_deferred_title_count(record_count: u64) -> u64 {
+    (record_count / 5).max(2000)
 }
 
 impl Operation {
@@ -424,18 +441,24 @@ pub enum CredentialRequest {
         token_hash: HexHash,
         #[serde(default, skip_serializing_if = "KeyScope::is_unrestricted")]
         key_prefixes: KeyScope,
+        /// By the leader's clock.
+        #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+        expiry_unix_time_ms: Option<u64>,
     },
     Revoke {
         name: String,
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EditorList {
     pub editors: Vec<String>,
     /// By name, for the editors whose credentials have prefixes.
     #[serde(default)]
     pub key_prefixes: BTreeMap<String, KeyScope>,
+    /// By name, for the editors whose credentials expire or have expired.
+    #[serde(default)]
+    pub expiry_unix_times_ms: BTreeMap<String, u64>,
 }
 
 /// The body of every reply whose status is not 200.
@@ -469,6 +492,7 @@ pub enum ErrorCode {
     PreconditionFailed,
     TooLarge,
     IdempotencyKeyReused,
+    /// The table or the leader's disk is full.
     TableFull,
     /// A record would make every lookup much larger, or an import would expire much of the history.
     ConfirmationRequired,

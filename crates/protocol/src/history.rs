@@ -11,6 +11,8 @@ pub const HISTORY_PATH: &str = "/v1/history";
 pub const IMPORTS_PATH: &str = "/v1/imports";
 /// `POST` [`RevertRequest`]: [`RevertReply`].
 pub const REVERT_PATH: &str = "/v1/revert";
+/// `POST` [`ActivityRequest`]: [`ActivityReply`].
+pub const ACTIVITY_PATH: &str = "/v1/activity";
 /// `POST` [`LaterEditsRequest`]: [`LaterEditsReply`].
 pub const LATER_EDITS_PATH: &str = "/v1/later-edits";
 
@@ -21,6 +23,9 @@ pub const MAX_IMPORT_ID_BYTES: usize = 64;
 pub const ALLOW_HISTORY_EXPIRY_HEADER: &str = "allow-history-expiry";
 /// Selects the owner where a request names an editor. No credential can have this name.
 pub const OWNER_NAME: &str = "(owner)";
+
+pub const MAX_AUTHOR_BYTES: usize = 128;
+pub const MAX_REASON_BYTES: usize = 512;
 
 /// Checks an id that an editor chose. It has no colon, unlike the results of [`create_revert_ids`].
 pub fn validate_import_id(id: &str) -> Result<(), String> {
@@ -36,8 +41,30 @@ pub fn create_revert_ids(import_id: &str, editor: Option<&str>) -> [String; 2] {
     [format!("revert:{import_id}"), format!("revert:{import_id}@{}", editor.unwrap_or(OWNER_NAME))]
 }
 
+/// What an editor says about its edits. The publisher records it and verifies none of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditNote {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub author: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+}
+
+impl EditNote {
+    pub fn validate(&self) -> Result<(), String> {
+        for (name, text, max_bytes) in
+            [("author", &self.author, MAX_AUTHOR_BYTES), ("reason", &self.reason, MAX_REASON_BYTES)]
+        {
+            if let Some(text) = text.as_ref().filter(|text| !(1..=max_bytes).contains(&text.len())) {
+                return Err(format!("{name} has {} bytes; expected 1 to {max_bytes}", text.len()));
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Who made an edit, and when.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EditOrigin {
     pub version: u64,
     /// By the leader's clock.
@@ -45,6 +72,8 @@ pub struct EditOrigin {
     /// `None` for the owner.
     pub editor: Option<String>,
     pub import_id: Option<String>,
+    #[serde(flatten)]
+    pub note: EditNote,
 }
 
 /// Edit requests whose history is missing: it has expired, predates the history, or was lost.
@@ -109,14 +138,75 @@ pub struct ImportSummary {
     pub deleted: u64,
     /// Edits before `last_version` that the history lacks.
     pub missing: u64,
+    /// Of the first edit.
+    #[serde(flatten)]
+    pub note: EditNote,
 }
 
-/// Reverts one page of an import. Repeating a request is harmless.
+/// Asks for one page of the edits that `editor` made between two versions, exclusive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ActivityRequest {
+    pub editor: String,
+    #[serde(default)]
+    pub after_version: u64,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub before_version: Option<u64>,
+    /// The `next_cursor` of the previous page.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActivityReply {
+    pub version: u64,
+    /// Newest first. A page may be empty although more follow.
+    pub edits: Vec<KeyActivity>,
+    pub next_cursor: Option<String>,
+    /// Those that may hold requests between the two versions.
+    pub gaps: Vec<HistoryGap>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyActivity {
+    pub key: String,
+    pub change: ChangeKind,
+    #[serde(flatten)]
+    pub origin: EditOrigin,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    Added,
+    Changed,
+    Deleted,
+}
+
+impl ChangeKind {
+    /// `content_hash` is that of the record after the edit.
+    pub fn new(was_present: bool, content_hash: Option<HexHash>) -> Self {
+        match (was_present, content_hash) {
+            (_, None) => Self::Deleted,
+            (false, Some(_)) => Self::Added,
+            (true, Some(_)) => Self::Changed,
+        }
+    }
+}
+
+/// Reverts one page of an import, or of all that `editor` did after `after_version`. Repeating a request is harmless.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RevertRequest {
+    /// Empty if `after_version` is present.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub import_id: String,
-    /// Whose import it is. Required if several editors have used `import_id`.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub after_version: Option<u64>,
+    /// Only with `after_version`.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub before_version: Option<u64>,
+    /// Whose edits are reverted. Required with `after_version`, and if several editors have used `import_id`.
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     pub editor: Option<String>,
     /// The `next_cursor` of the previous page.
@@ -130,13 +220,21 @@ pub struct RevertRequest {
     /// See [`crate::edit::Operation::allow_wider_rows`].
     #[serde(default)]
     pub allow_wider_rows: bool,
+    /// Lets the revert of many deletions set [`crate::edit::Operation::defer_index`], which is much faster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub defer_index: bool,
+    /// With `reason`, the [`EditNote`] of the revert.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub author: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevertReply {
     /// An acknowledged version that contains this page's edits. In a dry run, the version that it was compared with.
     pub version: u64,
-    /// The number of the import's edits in this page, and in all pages.
+    /// The number of the import's edits in this page, and in all pages. The second is 0 without an import.
     pub page_edit_count: u64,
     pub total_edit_count: u64,
     pub reverted: u64,

@@ -46,6 +46,10 @@ pub struct EditSettings {
     pub max_interactive_bytes_per_second: NonZeroU64,
     /// A request that would grow the table beyond this size is rejected, because only a relayout shrinks it.
     pub max_table_bytes: u64,
+    /// Bulk requests are rejected while the leader's disk has less room, and single edits below a quarter of it. By
+    /// default it is 1 GiB, or a quarter of a smaller file system than 4 GiB.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_free_disk_bytes: Option<u64>,
     /// A request that is not acknowledged within this time gets the error `outcome_unknown`.
     pub timeout_ms: NonZeroU32,
     /// The leader starts a relayout when a new dictionary or geometry would shrink the table.
@@ -79,6 +83,7 @@ impl Default for EditSettings {
                 max_changed_bytes_per_second: NonZeroU64::new(32_000_000).unwrap(),
                 max_interactive_bytes_per_second: NonZeroU64::new(64_000_000).unwrap(),
                 max_table_bytes: 32_000_000_000,
+                min_free_disk_bytes: None,
                 timeout_ms: NonZeroU32::new(20_000).unwrap(),
                 automatic_relayout: true,
             }

@@ -9,15 +9,26 @@ use tpir_protocol::edit::{ErrorCode, ErrorReply, HexHash, compute_value_hash};
 use tpir_protocol::scope::KeyScope;
 use tpir_table::{CREDENTIAL_KEY_PREFIX, MAX_KEY_BYTES, Record};
 
+use crate::history::get_unix_time_ms;
+
 const MAX_NAME_BYTES: usize = 64;
 /// Of the key prefixes in a credential's record.
 const SCOPE_FORMAT: StorageFormat = StorageFormat(2);
+/// Of the optional key prefixes and the expiry time. A release without expiry refuses such a credential.
+const EXPIRING_FORMAT: StorageFormat = StorageFormat(3);
 
 /// The public part of a token.
 #[derive(Clone)]
 pub(crate) struct Credential {
     pub name: String,
     pub token_hash: HexHash,
+}
+
+/// What a credential allows.
+#[derive(Default)]
+pub(crate) struct Grant {
+    pub scope: KeyScope,
+    pub expiry_unix_time_ms: Option<u64>,
 }
 
 /// Returns a new secret of the form `<name>.<64 hexadecimal digits>`.
@@ -33,29 +44,37 @@ impl Credential {
         Ok(Self { name: name.into(), token_hash: compute_value_hash(token.as_bytes()) })
     }
 
-    /// The value is the token's hash, followed by the key prefixes if there are any.
-    pub fn to_record(&self, scope: &KeyScope) -> Record {
-        let prefixes = if scope.is_unrestricted() { Vec::new() } else { SCOPE_FORMAT.encode(scope) };
-        Record::new(create_credential_key(&self.name), [&self.token_hash.0[..], &prefixes].concat())
+    /// The value is the token's hash, followed by `grant` unless that is the default.
+    pub fn to_record(&self, Grant { scope, expiry_unix_time_ms }: &Grant) -> Record {
+        let grant = match (Some(scope).filter(|scope| !scope.is_unrestricted()), expiry_unix_time_ms) {
+            (None, None) => Vec::new(),
+            (Some(scope), None) => SCOPE_FORMAT.encode(scope),
+            (scope, Some(unix_time_ms)) => EXPIRING_FORMAT.encode(&(scope, unix_time_ms)),
+        };
+        Record::new(create_credential_key(&self.name), [&self.token_hash.0[..], &grant].concat())
     }
 
-    /// `read_record` reads a key of one version. Returns `None` if the credential is invalid in that version.
+    /// `read_record` reads a key of one version. Returns `None` if the credential is invalid in it, or has expired.
     pub fn read_scope<E>(
         &self,
         read_record: impl FnOnce(&[u8]) -> Result<Option<Record>, E>,
     ) -> Result<Option<KeyScope>, E> {
         let record = read_record(&create_credential_key(&self.name))?;
         // The stored hash is public, so the comparison need not take constant time.
-        Ok(record.filter(|record| record.value.starts_with(&self.token_hash.0)).as_ref().and_then(parse_scope))
+        let grant = record.filter(|record| record.value.starts_with(&self.token_hash.0)).as_ref().and_then(parse_grant);
+        let is_unexpired = |grant: &Grant| grant.expiry_unix_time_ms.is_none_or(|expiry| get_unix_time_ms() < expiry);
+        Ok(grant.filter(is_unexpired).map(|grant| grant.scope))
     }
 }
 
 /// `record` is the output of [`Credential::to_record`].
-pub(crate) fn parse_scope(record: &Record) -> Option<KeyScope> {
-    match record.value.get(size_of::<HexHash>()..)? {
-        [] => Some(KeyScope::default()),
-        prefixes => SCOPE_FORMAT.decode(prefixes).ok(),
-    }
+pub(crate) fn parse_grant(record: &Record) -> Option<Grant> {
+    let (scope, expiry_unix_time_ms) = match record.value.get(size_of::<HexHash>()..)? {
+        [] => (None, None),
+        bytes if SCOPE_FORMAT.is_format_of(bytes) => (Some(SCOPE_FORMAT.decode(bytes).ok()?), None),
+        bytes => EXPIRING_FORMAT.decode(bytes).ok().map(|(scope, unix_time_ms)| (scope, Some(unix_time_ms)))?,
+    };
+    Some(Grant { scope: scope.unwrap_or_default(), expiry_unix_time_ms })
 }
 
 /// `key` may also be a prefix, all of whose keys `scope` must contain.

@@ -6,7 +6,7 @@ use tpir_protocol::edit::{ErrorCode, ErrorReply};
 use tpir_table::TableError;
 
 pub fn create_unauthorized_error() -> ErrorReply {
-    ErrorReply::new(ErrorCode::Unauthorized, "the bearer token is missing, invalid or revoked")
+    ErrorReply::new(ErrorCode::Unauthorized, "the bearer token is missing, invalid, expired or revoked")
 }
 
 pub fn create_invalid_error(reason: impl Display) -> ErrorReply {

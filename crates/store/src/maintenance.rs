@@ -17,6 +17,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 const SEGMENT_TO_LOG_RATIO: u64 = 3;
 /// The least log growth between two compactions.
 const MIN_GROWTH_BYTES: u64 = 256 << 10;
+/// The log retains versions of half the table's size, within these limits. A node that lags further copies the table.
+const MIN_HISTORY_BYTES: u64 = 32 << 20;
 const MAX_HISTORY_BYTES: u64 = 256 << 20;
 /// Bounds the dirty data for which a commit's fsync may have to wait.
 const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
@@ -90,10 +92,11 @@ struct Plan {
 
 impl Plan {
     fn create(view: &View, entry_sizes: &EntrySizes, options: StoreOptions) -> Option<Self> {
-        let base_version = entry_sizes.find_version_before(options.history_version_count.get(), MAX_HISTORY_BYTES)?;
+        let table_bytes: u64 = view.segments().values().map(|segment| segment.byte_count()).sum();
+        let history_bytes = (table_bytes / 2).clamp(MIN_HISTORY_BYTES, MAX_HISTORY_BYTES);
+        let base_version = entry_sizes.find_version_before(options.history_version_count.get(), history_bytes)?;
         let base_versions = view.segments().values().map(|segment| segment.base_version());
         let (oldest_version, segment_id) = base_versions.clone().zip(view.segments().keys().copied()).min()?;
-        let table_bytes: u64 = view.segments().values().map(|segment| segment.byte_count()).sum();
         let log_bytes = entry_sizes.sum_bytes_through(base_version);
         let growth_bytes = log_bytes.saturating_sub(entry_sizes.sum_bytes_through(base_versions.max()?));
         let is_log_over_budget = log_bytes >= MIN_GROWTH_BYTES && log_bytes * SEGMENT_TO_LOG_RATIO > table_bytes;

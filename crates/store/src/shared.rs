@@ -24,7 +24,7 @@ use crate::{Draft, Result, StoreError, View};
 
 #[derive(Clone, Copy, Debug)]
 pub struct StoreOptions {
-    /// Compaction leaves this many of the newest versions in the log, up to 256 MiB of them.
+    /// Compaction leaves this many of the newest versions in the log, up to half the table's size, and 32 to 256 MiB.
     pub history_version_count: NonZeroUsize,
 }
 

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use tpir_editor::{ApiClient, ApiError};
@@ -14,6 +15,7 @@ use tpir_protocol::edit::{CredentialRequest, ErrorCode, compute_value_hash};
 use tpir_protocol::scope::KeyScope;
 
 use crate::editing::{ScopeArguments, run_editor_task};
+use crate::history_format::format_time;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -24,6 +26,9 @@ pub enum Arguments {
         /// The configuration file to create. It holds the secret token.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// Make the credential invalid after this time, such as 90d or 12h [default: never]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
         #[command(flatten)]
         scope: ScopeArguments,
         #[command(flatten)]
@@ -35,7 +40,7 @@ pub enum Arguments {
         #[command(flatten)]
         owner: OwnerArguments,
     },
-    /// Print the names of the editors that have a credential, and their key prefixes.
+    /// Print the names of the editors that have a credential, with its key prefixes and expiry time.
     List {
         #[command(flatten)]
         owner: OwnerArguments,
@@ -56,8 +61,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = ApiClient::for_owner(&deployment, &Identity::load(&config.node.identity)?)?;
     run_editor_task(async {
         match arguments {
-            Arguments::Add { name, output, scope, .. } => {
-                add_editor(&client, &deployment, name, scope.to_scope()?, &output).await?
+            Arguments::Add { name, output, expires_in, scope, .. } => {
+                add_editor(&client, &deployment, name, scope.to_scope()?, expires_in, &output).await?
             }
             Arguments::Revoke { name, .. } => {
                 let reply = client.update_credential(&CredentialRequest::Revoke { name: name.clone() }).await;
@@ -69,10 +74,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             Arguments::List { .. } => {
                 let list = client.list_editors().await?;
                 for name in &list.editors {
-                    match list.key_prefixes.get(name) {
-                        Some(scope) => println!("{name}\t{:?}", scope.get_prefixes()),
-                        None => println!("{name}"),
-                    }
+                    let mut line = name.clone();
+                    line.extend(list.key_prefixes.get(name).map(|scope| format!("\t{:?}", scope.get_prefixes())));
+                    line.extend(
+                        list.expiry_unix_times_ms.get(name).map(|&time| format!("\tvalid until {}", format_time(time))),
+                    );
+                    println!("{line}");
                 }
             }
         }
@@ -86,11 +93,19 @@ async fn add_editor(
     deployment: &Deployment,
     name: String,
     key_prefixes: KeyScope,
+    lifetime: Option<Duration>,
     output_file: &Path,
 ) -> Result<()> {
     let token = tpir_publisher::generate_editor_token(&name)?;
-    let request =
-        CredentialRequest::Issue { name: name.clone(), token_hash: compute_value_hash(token.as_bytes()), key_prefixes };
+    let unix_time = UNIX_EPOCH.elapsed()?;
+    let expiry_unix_time_ms = lifetime.map(|lifetime| u64::try_from(unix_time.saturating_add(lifetime).as_millis()));
+    let expiry_unix_time_ms = expiry_unix_time_ms.transpose().context("--expires-in is too long")?;
+    let request = CredentialRequest::Issue {
+        name: name.clone(),
+        token_hash: compute_value_hash(token.as_bytes()),
+        key_prefixes,
+        expiry_unix_time_ms,
+    };
 
     let text = toml::to_string(&deployment.to_editor_config(token))?;
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(output_file);

@@ -1,26 +1,38 @@
-//! `tpir history`: the past edits of one key, or the list of imports.
+//! `tpir history`: the past edits of one key or one editor, or the list of imports.
 
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::Serialize;
 use serde_json::json;
 use tpir_editor::ApiClient;
 use tpir_protocol::edit::UserRecord;
-use tpir_protocol::history::{HistoryReply, HistoryRequest, PastEdit};
+use tpir_protocol::history::{
+    ActivityReply, ActivityRequest, ChangeKind, HistoryGap, HistoryReply, HistoryRequest, KeyActivity, PastEdit,
+};
 
 use crate::editing::{EditorArguments, run_editor_task};
-use crate::history_format::{format_gap, format_import, format_origin};
+use crate::history_format::{format_change, format_gap, format_import, format_origin};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The key of the record, which need not exist any more.
-    #[arg(required_unless_present = "imports", allow_hyphen_values = true)]
+    #[arg(required_unless_present_any = ["imports", "editor_name"], allow_hyphen_values = true)]
     key: Option<String>,
     /// List the imports and their ids instead.
     #[arg(long, conflicts_with_all = ["key", "value_before", "limit"])]
     imports: bool,
+    /// List the edits of this editor instead.
+    #[arg(long = "editor", value_name = "NAME", conflicts_with_all = ["key", "imports", "value_before"])]
+    editor_name: Option<String>,
+    /// With --editor, list only the edits after this version.
+    #[arg(long, value_name = "VERSION", requires = "editor_name", conflicts_with_all = ["key", "imports"])]
+    after_version: Option<u64>,
+    /// With --editor, list only the edits before this version.
+    #[arg(long, value_name = "VERSION", requires = "editor_name", conflicts_with_all = ["key", "imports"])]
+    before_version: Option<u64>,
     /// Show at most this many edits, newest first.
     #[arg(long, value_name = "COUNT", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -31,9 +43,22 @@ pub struct Arguments {
     editor: EditorArguments,
 }
 
+/// The pages that were read, newest first.
+struct EditList<T> {
+    version: u64,
+    edits: Vec<T>,
+    has_next_page: bool,
+    gaps: Vec<HistoryGap>,
+}
+
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     run_editor_task(async {
         let client = arguments.editor.create_client()?;
+        if let Some(editor) = arguments.editor_name {
+            let (after_version, before_version) = (arguments.after_version.unwrap_or(0), arguments.before_version);
+            let request = ActivityRequest { editor, after_version, before_version, cursor: None };
+            return print_activity(&client, &arguments.editor, request, arguments.limit as usize).await;
+        }
         match (arguments.key, arguments.value_before) {
             (Some(key), Some(version)) => print_previous_value(&client, key, version).await,
             (Some(key), None) => print_edits(&client, &arguments.editor, key, arguments.limit as usize).await,
@@ -51,16 +76,42 @@ async fn print_edits(client: &ApiClient, editor: &EditorArguments, key: String, 
         edits.extend(page.edits);
         request.before_version = page.next_before_version;
     }
-    let is_truncated = edits.len() > limit || request.before_version.is_some();
-    edits.truncate(limit);
-    let mut lines = Vec::from_iter(edits.iter().map(format_edit));
-    if edits.is_empty() {
-        lines.push(format!("the history has no edit of {:?}", request.key));
+    let list = EditList { version, edits, has_next_page: request.before_version.is_some(), gaps };
+    list.print(editor, limit, format_edit, &format!("of {:?}", request.key))
+}
+
+async fn print_activity(
+    client: &ApiClient,
+    editor: &EditorArguments,
+    mut request: ActivityRequest,
+    limit: usize,
+) -> Result<()> {
+    let ActivityReply { version, mut edits, next_cursor, gaps } = client.read_activity(&request).await?;
+    request.cursor = next_cursor;
+    while edits.len() <= limit && request.cursor.is_some() {
+        let page = client.read_activity(&request).await?;
+        edits.extend(page.edits);
+        request.cursor = page.next_cursor;
     }
-    lines.extend(is_truncated.then(|| "there are older edits; --limit shows them".into()));
-    lines.extend(gaps.iter().map(format_gap));
-    let report = json!({"version": version, "edits": edits, "is_truncated": is_truncated, "gaps": gaps});
-    editor.print_result(report, lines.join("\n"))
+    let format_edit = |KeyActivity { key, change, origin }: &KeyActivity| {
+        format!("{}: {} {key:?}", format_origin(origin), format_change(*change))
+    };
+    let list = EditList { version, edits, has_next_page: request.cursor.is_some(), gaps };
+    list.print(editor, limit, format_edit, &format!("by {}", request.editor))
+}
+
+impl<T: Serialize> EditList<T> {
+    fn print(self, editor: &EditorArguments, limit: usize, format_edit: fn(&T) -> String, subject: &str) -> Result<()> {
+        let Self { version, mut edits, has_next_page, gaps } = self;
+        let is_truncated = edits.len() > limit || has_next_page;
+        edits.truncate(limit);
+        let mut lines = Vec::from_iter(edits.iter().map(format_edit));
+        lines.extend(edits.is_empty().then(|| format!("the history has no edit {subject}")));
+        lines.extend(is_truncated.then(|| "there are older edits; --limit shows them".into()));
+        lines.extend(gaps.iter().map(format_gap));
+        let report = json!({"version": version, "edits": edits, "is_truncated": is_truncated, "gaps": gaps});
+        editor.print_result(report, lines.join("\n"))
+    }
 }
 
 /// Returns the record that `key` had before its first edit in `version`.
@@ -86,11 +137,7 @@ async fn print_imports(client: &ApiClient, editor: &EditorArguments) -> Result<(
 }
 
 fn format_edit(PastEdit { origin, previous, content_hash }: &PastEdit) -> String {
-    let action = match (previous, content_hash) {
-        (_, None) => "deleted",
-        (None, Some(_)) => "added",
-        (Some(_), Some(_)) => "changed",
-    };
+    let action = format_change(ChangeKind::new(previous.is_some(), *content_hash));
     let mut text = format!("{}: {action}", format_origin(origin));
     if let Some(UserRecord { title, keywords, rank, value, .. }) = previous {
         text.extend(title.as_ref().map(|title| format!("\n  previous title: {title:?}")));

@@ -1,7 +1,7 @@
 //! `tpir import`: brings the table in line with a table file.
 
 mod corrections;
-mod indexing;
+pub(super) mod indexing;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,7 +15,7 @@ use tpir_editor::{
 
 use self::corrections::CorrectionArguments;
 use self::indexing::index_deferred_titles;
-use crate::editing::{EditorArguments, Refusal, ScopeArguments, run_editor_task, start_progress};
+use crate::editing::{EditorArguments, NoteArguments, Refusal, ScopeArguments, run_editor_task, start_progress};
 
 /// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -60,6 +60,8 @@ pub struct Arguments {
     #[arg(long)]
     allow_history_expiry: bool,
     #[command(flatten)]
+    note: NoteArguments,
+    #[command(flatten)]
     editor: EditorArguments,
     #[command(flatten)]
     table_file: TableFileArgs,
@@ -88,7 +90,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     eprintln!("{}: {}", path.display(), file.describe_mapping());
     run_editor_task(async {
         let import_id = arguments.import_id.clone().unwrap_or_else(|| format!("{:012x}", rand::random::<u64>() >> 16));
-        let client = arguments.editor.create_client()?.with_import_id(&import_id)?;
+        let client =
+            arguments.editor.create_client()?.with_import_id(&import_id)?.with_note(arguments.note.to_note())?;
         let client = client.with_listing_scope(arguments.scope.to_scope()?);
         let client = if arguments.allow_history_expiry { client.with_history_expiry_allowed() } else { client };
         let mut plan = plan_import(&client, &file, &arguments).await?;

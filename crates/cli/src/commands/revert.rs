@@ -1,49 +1,81 @@
-//! `tpir revert`: undoes one import, page by page.
+//! `tpir revert`: undoes one import or an editor's edits, page by page.
 
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tpir_protocol::history::{RevertReply, RevertRequest};
+use tpir_protocol::history::{EditNote, RevertReply, RevertRequest};
 
 use super::import::WRITE_TIMEOUT;
-use crate::editing::{EditorArguments, run_editor_task, start_progress};
+use super::import::indexing::run_relayout;
+use crate::editing::{EditorArguments, NoteArguments, run_editor_task, start_progress};
 use crate::history_format::format_later_edits;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The id that `tpir import` printed, and that `tpir history --imports` lists.
-    import_id: String,
-    /// The editor whose import it is, if several have used the id.
+    #[arg(required_unless_present = "after_version")]
+    import_id: Option<String>,
+    /// Instead of an import, undo every edit that --editor made after this version.
+    #[arg(long, value_name = "VERSION", requires = "editor_name", conflicts_with = "import_id")]
+    after_version: Option<u64>,
+    /// With --after-version, undo only the edits before this version.
+    #[arg(long, value_name = "VERSION", requires = "after_version", conflicts_with = "import_id")]
+    before_version: Option<u64>,
+    /// The editor whose edits are undone. An import needs it only if several have used the id.
     #[arg(long = "editor", value_name = "NAME")]
     editor_name: Option<String>,
     /// Count the records and list the later edits, but write nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Revert what the history has of the import, although a part of it may have expired or been lost.
+    /// Revert what the history has of the edits, although some may have expired or been lost.
     #[arg(long)]
     allow_incomplete: bool,
     /// Accept a record so large that it raises the traffic of every lookup by over a quarter and 100 KB.
     #[arg(long)]
     allow_wider_rows: bool,
     #[command(flatten)]
+    note: NoteArguments,
+    #[command(flatten)]
     editor: EditorArguments,
 }
 
-pub fn run(
-    Arguments { import_id, editor_name, dry_run, allow_incomplete, allow_wider_rows, editor }: Arguments,
-) -> Result<ExitCode> {
-    let mut request =
-        RevertRequest { import_id, editor: editor_name, cursor: None, dry_run, allow_incomplete, allow_wider_rows };
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let Arguments {
+        import_id,
+        after_version,
+        before_version,
+        editor_name,
+        dry_run,
+        allow_incomplete,
+        allow_wider_rows,
+        note,
+        editor,
+    } = arguments;
+    let EditNote { author, reason } = note.to_note();
+    let mut request = RevertRequest {
+        import_id: import_id.unwrap_or_default(),
+        after_version,
+        before_version,
+        editor: editor_name,
+        cursor: None,
+        dry_run,
+        allow_incomplete,
+        allow_wider_rows,
+        defer_index: true,
+        author,
+        reason,
+    };
     run_editor_task(async {
         let client = editor.create_client()?;
         // Fails after the default timeout if the publisher is unreachable.
-        client.get_table_info().await?;
-        let (client, progress) = (client.with_timeout(WRITE_TIMEOUT), start_progress("Reverting", Some(1)));
+        let unindexed_count = client.get_table_info().await?.unindexed_record_count;
+        let (client, progress) =
+            (client.with_timeout(WRITE_TIMEOUT), start_progress("Reverting", after_version.is_none().then_some(1)));
         let mut total = RevertReply::default();
         loop {
             let page = client.revert_page(&request).await.with_context(|| match progress.position() {
-                0 => "cannot revert the import".to_owned(),
+                0 => "cannot revert".to_owned(),
                 edit_count => format!("stopped after {edit_count} edits; run the command again to resume"),
             })?;
             progress.set_length(page.total_edit_count);
@@ -57,6 +89,14 @@ pub fn run(
             request.cursor = Some(cursor);
         }
         progress.finish_and_clear();
+        if !dry_run && client.get_table_info().await?.unindexed_record_count > unindexed_count {
+            match run_relayout(&client, total.version).await? {
+                Ok(version) => total.version = version,
+                Err(reason) => {
+                    eprintln!("warning: searches miss some restored records until the next relayout: {reason}")
+                }
+            }
+        }
         print_summary(&editor, total, dry_run)
     })
 }

@@ -116,3 +116,31 @@ fn prefixes_confine_imports_exports_and_credentials() {
     assert_eq!(run_editor(&fixture, "history fr/b")["edits"][0]["editor"], "translator");
     assert_eq!(export_sorted_lines(&fixture).len(), 3);
 }
+
+#[test]
+fn a_leaked_credential_is_listed_and_reverted_with_its_titles_searchable() {
+    let rows = String::from_iter((0..2500).map(|index| format!("key-{index},Guide {index},text\n")));
+    let fixture = start_fixture(&format!("id,name,text\ndose,Dosage,5 mg\nasthma,Asthma,text\n{rows}"));
+    let expected_lines = export_sorted_lines(&fixture);
+    let owner = format!("--config {}/config.toml", fixture.find_process("publisher-0").directory.display());
+    fixture.run_command(&format!("editor add cms --expires-in 90d --output cms.toml {owner}"));
+    let editors = String::from_utf8(fixture.run_command(&format!("editor list {owner}"))).unwrap();
+    assert!(editors.contains("cms\tvalid until 2"), "{editors}");
+    fixture.write_file("few.csv", "id,name,text\ndose,Dosage,5 mg\n");
+    fixture.run_command("import few.csv --delete-missing --max-delete-percent 100 --reason cleanup --config cms.toml");
+    fixture.run_command("put dose --value 500 --author Ana --reason typo --config cms.toml");
+    fixture.run_command(&format!("editor revoke cms {owner}"));
+
+    let text = run_text_command(&fixture, "history --editor cms --limit 2");
+    assert!(text.contains("by cms, author \"Ana\", reason \"typo\": changed \"dose\"\n"), "{text}");
+    assert!(text.ends_with("there are older edits; --limit shows them\n"), "{text}");
+    assert_eq!(run_editor(&fixture, "history --imports")["imports"][0]["reason"], "cleanup");
+    fixture.assert_usage_error("revert --editor cms --config editor.toml", "required");
+    let report = run_editor(&fixture, "revert --editor cms --after-version 1 --reason leak");
+    assert_eq!((&report["reverted"], export_sorted_lines(&fixture)), (&json!(2502), expected_lines));
+    assert_eq!(run_editor(&fixture, "history dose")["edits"][0]["reason"], "leak");
+    fixture.get_value("asthma", report["version"].as_u64().unwrap());
+    wait_until("searches find the restored title", || {
+        fixture.run_json_command("search asthma --config client.toml")["hits"][0]["key"] == "asthma"
+    });
+}

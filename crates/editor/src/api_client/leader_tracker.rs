@@ -30,6 +30,7 @@ struct PollState {
     is_in_flight: bool,
     started_at: Option<Instant>,
     last_outcome: Option<String>,
+    is_leader: bool,
 }
 
 impl LeaderTracker {
@@ -59,6 +60,11 @@ impl LeaderTracker {
         self.leader.send_if_modified(|known| known.take_if(|known| *known == leader).is_some());
     }
 
+    /// Returns whether a replica claimed leadership in its newest reply.
+    pub fn has_reachable_leader(&self) -> bool {
+        self.replicas.iter().any(|(_, state)| state.lock().is_leader)
+    }
+
     /// Explains why no leader is known.
     pub fn describe_replicas(&self) -> String {
         let outcomes = self.replicas.iter().map(|(client, state)| {
@@ -80,7 +86,9 @@ impl LeaderTracker {
     async fn poll_replica(self: Arc<Self>, replica_index: usize) {
         let (client, state) = &self.replicas[replica_index];
         let reply = client.get(STATUS_PATH, MAX_STATUS_BYTES).await;
-        let outcome = match reply.map(|body| serde_json::from_slice(&body)) {
+        let status = reply.map(|body| serde_json::from_slice(&body));
+        let is_leader = matches!(status, Ok(Ok(ReplicaStatus { is_leader: true, .. })));
+        let outcome = match status {
             Ok(Ok(ReplicaStatus { is_leader: true, term, .. })) => {
                 let leader = Some(Leader { term, replica_index });
                 self.leader.send_if_modified(|known| std::mem::replace(known, leader.max(*known)) < leader);
@@ -90,6 +98,6 @@ impl LeaderTracker {
             Err(error) => error.to_string(),
         };
         let mut state = state.lock();
-        (state.is_in_flight, state.last_outcome) = (false, Some(outcome));
+        (state.is_in_flight, state.last_outcome, state.is_leader) = (false, Some(outcome), is_leader);
     }
 }

@@ -167,7 +167,7 @@ mod tests {
         for step in steps {
             let [editor, command, record] = Vec::from_iter(step.split(['.', '=']))[..] else { panic!("{step}") };
             let import_id = (command == "import").then(|| "id".into());
-            let origin = EditOrigin { version: 0, unix_time_ms: 0, editor: Some(editor.into()), import_id };
+            let origin = EditOrigin { editor: Some(editor.into()), import_id, ..EditOrigin::default() };
             let previous = std::mem::replace(&mut current, parse_record(record));
             edits.insert(0, PastEdit { origin, previous, content_hash: current.as_ref().map(hash_record) });
         }

@@ -10,10 +10,10 @@ use prometheus_client::metrics::gauge::Gauge;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use tpir_protocol::edit::{
-    Action, CredentialRequest, EditReply, EditRequest, ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER,
+    Action, AnnotatedEditRequest, CredentialRequest, EditReply, ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER,
     MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation, Precondition,
 };
-use tpir_protocol::history::{ALLOW_HISTORY_EXPIRY_HEADER, IMPORT_ID_HEADER, validate_import_id};
+use tpir_protocol::history::{ALLOW_HISTORY_EXPIRY_HEADER, EditNote, IMPORT_ID_HEADER, validate_import_id};
 use tpir_store::View;
 use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
@@ -22,7 +22,8 @@ use super::error::ApiResult;
 use super::history::check_past_edits;
 use super::state::run_blocking;
 use super::validation::parse_json;
-use crate::credentials::{Credential, create_credential_key, validate_name};
+use crate::credentials::{Credential, Grant, create_credential_key, validate_name};
+use crate::history::get_unix_time_ms;
 use crate::rejection::{convert_table_error, create_invalid_error};
 use crate::session::{Change, ConditionalEdit, EditAction, Put, Request};
 
@@ -34,7 +35,7 @@ pub async fn reserve_capacity(
     Extension(caller): Extension<Caller>,
     request: HttpRequest,
 ) -> ApiResult<Json<EditReply>> {
-    submit_change(caller, request, |reservation| Ok(Change::Reserve(reservation))).await
+    submit_change(caller, request, |reservation| Ok(Request::new(Change::Reserve(reservation)))).await
 }
 
 pub async fn update_credential(
@@ -45,7 +46,11 @@ pub async fn update_credential(
     submit_change(caller, request, convert_credential).await
 }
 
-pub fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, ErrorReply> {
+pub fn convert_edits(
+    AnnotatedEditRequest { operations, author, reason }: AnnotatedEditRequest,
+) -> Result<Request, ErrorReply> {
+    let note = EditNote { author, reason };
+    note.validate().map_err(create_invalid_error)?;
     if !(1..=MAX_OPERATION_COUNT).contains(&operations.len()) {
         let code = if operations.is_empty() { ErrorCode::InvalidRequest } else { ErrorCode::TooLarge };
         let message = format!("the request has {} operations; expected 1 to {MAX_OPERATION_COUNT}", operations.len());
@@ -69,32 +74,27 @@ pub fn convert_edits(EditRequest { operations }: EditRequest) -> Result<Change, 
         };
         ConditionalEdit { action, precondition, if_unedited_since, allow_wider_rows, defer_index }
     });
-    Ok(Change::Edits(edits.collect()))
+    Ok(Request { note, ..Request::new(Change::Edits(edits.collect())) })
 }
 
-fn convert_credential(request: CredentialRequest) -> Result<Change, ErrorReply> {
+fn convert_credential(request: CredentialRequest) -> Result<Request, ErrorReply> {
     let (CredentialRequest::Issue { name, .. } | CredentialRequest::Revoke { name }) = &request;
     validate_name(name).map_err(create_invalid_error)?;
     let (action, precondition) = match request {
-        CredentialRequest::Issue { name, token_hash, key_prefixes } => (
-            EditAction::Put(Put::new(
-                Credential { name, token_hash }.to_record(&key_prefixes),
-                false,
-                Default::default(),
-            )),
-            None,
-        ),
+        CredentialRequest::Issue { expiry_unix_time_ms: Some(expiry), .. } if expiry <= get_unix_time_ms() => {
+            return Err(create_invalid_error(format!("expiry_unix_time_ms is {expiry}, which is in the past")));
+        }
+        CredentialRequest::Issue { name, token_hash, key_prefixes: scope, expiry_unix_time_ms } => {
+            let record = Credential { name, token_hash }.to_record(&Grant { scope, expiry_unix_time_ms });
+            (EditAction::Put(Put::new(record, false, Default::default())), None)
+        }
         CredentialRequest::Revoke { name } => {
             (EditAction::Delete(create_credential_key(&name)), Some(Precondition::Present))
         }
     };
-    Ok(Change::Edits(vec![ConditionalEdit {
-        action,
-        precondition,
-        if_unedited_since: None,
-        allow_wider_rows: false,
-        defer_index: false,
-    }]))
+    let edit =
+        ConditionalEdit { action, precondition, if_unedited_since: None, allow_wider_rows: false, defer_index: false };
+    Ok(Request::new(Change::Edits(vec![edit])))
 }
 
 pub fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {
@@ -109,7 +109,7 @@ pub fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> 
 pub async fn submit_change<T: DeserializeOwned + 'static>(
     caller: Caller,
     request: HttpRequest,
-    convert: fn(T) -> Result<Change, ErrorReply>,
+    convert: fn(T) -> Result<Request, ErrorReply>,
 ) -> ApiResult<Json<EditReply>> {
     let (state, credential) = (&caller.state, caller.credential.clone());
     let import_id = parse_import_id(request.headers())?;
@@ -119,12 +119,12 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     let store = state.replica.table.store.clone();
     let parse_request = move || {
         let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });
-        let mut change = match parse_json(&body).and_then(convert) {
-            Ok(change) => change,
+        let mut request = match parse_json(&body).and_then(convert) {
+            Ok(request) => request,
             Err(error) => return Ok(Err(error)),
         };
-        compress_records(&mut change, &store.get_view()?)?;
-        Ok(Ok(Request { record, import_id, allow_history_expiry, ..Request::new(change, credential) }))
+        compress_records(&mut request.change, &store.get_view()?)?;
+        Ok(Ok(Request { record, import_id, allow_history_expiry, credential, ..request }))
     };
     let request = check_past_edits(&caller, run_blocking(parse_request).await??).await?;
     Ok(Json(EditReply { version: submit_request(&caller, request).await?.0 }))

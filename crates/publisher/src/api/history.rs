@@ -1,25 +1,24 @@
-//! The routes that read the history and revert an import.
+//! The routes that read the history.
 
 use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use axum::body::Body;
 use axum::{Extension, Json};
-use tpir_protocol::edit::{EditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation};
+use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT};
 use tpir_protocol::history::{
-    HistoryReply, HistoryRequest, ImportList, LaterEdit, LaterEditsReply, LaterEditsRequest, RevertReply, RevertRequest,
+    ActivityReply, ActivityRequest, HistoryReply, HistoryRequest, ImportList, LaterEditsReply, LaterEditsRequest,
 };
 use tpir_protocol::scope::KeyScope;
 use tpir_store::View;
-use tpir_table::{MatrixId, validate_key};
+use tpir_table::validate_key;
 
 use super::authentication::Caller;
-use super::edits::{compress_records, convert_edits, submit_request};
 use super::error::ApiResult;
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::check_key_scope;
-use crate::history::{HistoryReader, RevertPage, plan_revert_page};
+use crate::history::HistoryReader;
 use crate::rejection::{convert_table_error, create_invalid_error, create_unavailable_error};
 use crate::session::{Change, ConditionalEdit, Request};
 
@@ -65,64 +64,12 @@ pub async fn list_imports(Extension(caller): Extension<Caller>) -> ApiResult<Jso
     Ok(Json(run_blocking(move || history.list_imports(editor.as_deref())).await?))
 }
 
-pub async fn revert_import(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<RevertReply>> {
+pub async fn read_activity(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ActivityReply>> {
     let (body, _permit) = caller.state.read_body(body).await?;
-    let request: RevertRequest = parse_json(&body)?;
+    let request: ActivityRequest = parse_json(&body)?;
     let _scan_permit = caller.state.admit_scan()?;
-    let ((history, view, scope), dry_run) = (open_history(&caller).await?, request.dry_run);
-    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
-    let page = run_blocking(move || plan_revert_page(&history, &request, &scope, read_record)).await??;
-    Ok(Json(if dry_run { page.reply } else { apply_page(&caller, page).await? }))
-}
-
-async fn apply_page(caller: &Caller, page: RevertPage) -> Result<RevertReply, ErrorReply> {
-    let RevertPage { operations, revert_id, mut reply } = page;
-    let (planned_version, mut skipped_keys) = (reply.version, Vec::new());
-    let mut parts = Vec::from_iter(operations.chunks(MAX_OPERATION_COUNT));
-    while let Some(part) = parts.pop() {
-        match apply_operations(caller, part.to_vec(), &revert_id).await {
-            Ok((version, skipped_indices)) => {
-                reply.version = version;
-                skipped_keys.extend(skipped_indices.into_iter().map(|index| part[index].key.clone()));
-            }
-            Err(ErrorReply { code: ErrorCode::TooLarge, operation_index: None, .. }) if part.len() > 1 => {
-                parts.extend(part.chunks(part.len().div_ceil(2)));
-            }
-            Err(ErrorReply { code, message, operation_index: Some(index) }) => {
-                return Err(ErrorReply::new(code, format!("cannot revert the key {:?}: {message}", part[index].key)));
-            }
-            Err(error) => return Err(error),
-        }
-    }
-    if skipped_keys.is_empty() {
-        return Ok(reply);
-    }
-    let (history, ..) = open_history(caller).await?;
-    run_blocking(move || {
-        let keys = Vec::from_iter(skipped_keys.iter().map(String::as_str));
-        let mut origins = history.find_newest_edits(&keys, planned_version)?;
-        reply.reverted -= keys.len() as u64;
-        for key in skipped_keys {
-            match origins.remove(&key) {
-                // Another attempt at this revert came first.
-                Some(origin) if origin.import_id.as_ref() == Some(&revert_id) => reply.unchanged += 1,
-                origin => reply.later_edits.push(LaterEdit { key, origin }),
-            }
-        }
-        Ok(reply)
-    })
-    .await
-}
-
-async fn apply_operations(
-    caller: &Caller,
-    operations: Vec<Operation>,
-    revert_id: &str,
-) -> Result<(u64, Vec<usize>), ErrorReply> {
-    let (mut change, store) = (convert_edits(EditRequest { operations })?, caller.state.replica.table.store.clone());
-    let change = run_blocking(move || compress_records(&mut change, &store.get_view()?).map(|()| change)).await?;
-    let request = Request::new(change, caller.credential.clone());
-    submit_request(caller, Request { import_id: Some(revert_id.into()), is_revert: true, ..request }).await
+    let (history, _, scope) = open_history(&caller).await?;
+    Ok(Json(run_blocking(move || history.read_activity(&request, &scope)).await??))
 }
 
 /// Checks each `if_unedited_since` of `request` up to the newest version, and advances it to that version. The sequencer
@@ -147,7 +94,7 @@ pub async fn check_past_edits(caller: &Caller, mut request: Request) -> Result<R
 }
 
 /// Returns the history of the newest version once that is acknowledged, that version, and the caller's scope in it.
-async fn open_history(caller: &Caller) -> Result<(HistoryReader, View, KeyScope), ErrorReply> {
+pub async fn open_history(caller: &Caller) -> Result<(HistoryReader, View, KeyScope), ErrorReply> {
     let (view, scope) = caller.read_scoped_view().await?;
     Ok((open_history_at(caller, &view).await?, view, scope))
 }

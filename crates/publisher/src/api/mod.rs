@@ -6,6 +6,7 @@ mod error;
 mod history;
 mod reads;
 mod relayout;
+mod revert;
 mod router;
 mod scans;
 mod search_rules;

@@ -8,14 +8,14 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use tpir_protocol::edit;
-use tpir_protocol::history::{HISTORY_PATH, IMPORTS_PATH, LATER_EDITS_PATH, REVERT_PATH};
+use tpir_protocol::history::{ACTIVITY_PATH, HISTORY_PATH, IMPORTS_PATH, LATER_EDITS_PATH, REVERT_PATH};
 use tpir_protocol::relayout::RELAYOUT_PATH;
 use tpir_protocol::search_rules::SEARCH_RULES_PATH;
 
 use super::authentication::authenticate_request;
 use super::state::ApiState;
 use super::validation::validate_request;
-use super::{edits, history, reads, relayout, scans, search_rules};
+use super::{edits, history, reads, relayout, revert, scans, search_rules};
 use crate::replica::Replica;
 
 pub fn build_router(replica: &Arc<Replica>) -> Router {
@@ -34,7 +34,8 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         .route(HISTORY_PATH, post(history::read_key_history))
         .route(LATER_EDITS_PATH, post(history::find_later_edits))
         .route(IMPORTS_PATH, get(history::list_imports))
-        .route(REVERT_PATH, post(history::revert_import))
+        .route(REVERT_PATH, post(revert::revert_page))
+        .route(ACTIVITY_PATH, post(history::read_activity))
         .route_layer(map_request_with_state(state.clone(), authenticate_request))
         .route_layer(map_request(validate_request))
         .route_layer(map_response_with_state(state.clone(), count_response))

@@ -25,7 +25,7 @@ use super::authentication::Caller;
 use super::error::ApiResult;
 use super::state::run_blocking;
 use super::validation::parse_json;
-use crate::credentials::{check_key_scope, parse_credential_key, parse_scope};
+use crate::credentials::{Grant, check_key_scope, parse_credential_key, parse_grant};
 
 /// The size of the rows that one blocking task reads.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -53,13 +53,16 @@ pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Jso
     let _permit = caller.state.admit_scan()?;
     let (view, _) = caller.read_scoped_view().await?;
     let is_credential = |key: &[u8]| parse_credential_key(key).is_some();
-    let chunks = scan_records(view, is_credential, |editors: &mut Vec<(String, KeyScope)>, record| {
-        editors.extend(parse_credential_key(&record.key).map(String::from).zip(parse_scope(&record)));
+    let chunks = scan_records(view, is_credential, |editors: &mut Vec<(String, Grant)>, record| {
+        editors.extend(parse_credential_key(&record.key).map(String::from).zip(parse_grant(&record)));
     });
-    let mut key_prefixes = BTreeMap::from_iter(chunks.try_concat().await?);
-    let editors = key_prefixes.keys().cloned().collect();
-    key_prefixes.retain(|_, scope| !scope.is_unrestricted());
-    Ok(Json(EditorList { editors, key_prefixes }))
+    let mut list = EditorList::default();
+    for (name, Grant { scope, expiry_unix_time_ms }) in BTreeMap::from_iter(chunks.try_concat().await?) {
+        list.key_prefixes.extend((!scope.is_unrestricted()).then(|| (name.clone(), scope)));
+        list.expiry_unix_times_ms.extend(expiry_unix_time_ms.map(|unix_time_ms| (name.clone(), unix_time_ms)));
+        list.editors.push(name);
+    }
+    Ok(Json(list))
 }
 
 /// Replies with one JSON line for each user record in the requested scope, or else in the caller's.

@@ -1,6 +1,6 @@
 //! The routes that read and replace the search rules.
 
-use axum::extract::Request;
+use axum::extract::Request as HttpRequest;
 use axum::{Extension, Json};
 use tpir_protocol::edit::{EditReply, ErrorReply};
 use tpir_protocol::search_rules::{SearchRules, SearchRulesReply};
@@ -13,7 +13,7 @@ use super::state::run_blocking;
 use crate::credentials::require_unrestricted_scope;
 use crate::rejection::create_invalid_error;
 use crate::search_rules::{Chunk, encode_rules, read_rules};
-use crate::session::{Change, ConditionalEdit, EditAction, Put};
+use crate::session::{Change, ConditionalEdit, EditAction, Put, Request};
 
 pub async fn get_search_rules(Extension(caller): Extension<Caller>) -> ApiResult<Json<SearchRulesReply>> {
     let (view, scope) = caller.read_scoped_view().await?;
@@ -24,12 +24,15 @@ pub async fn get_search_rules(Extension(caller): Extension<Caller>) -> ApiResult
     Ok(Json(SearchRulesReply { version, rules, missing_keys: phrase_rules.list_missing_keys() }))
 }
 
-pub async fn set_search_rules(Extension(caller): Extension<Caller>, request: Request) -> ApiResult<Json<EditReply>> {
+pub async fn set_search_rules(
+    Extension(caller): Extension<Caller>,
+    request: HttpRequest,
+) -> ApiResult<Json<EditReply>> {
     require_unrestricted_scope(&caller.read_scoped_view().await?.1, "set the search rules")?;
     submit_change(caller, request, convert_rules).await
 }
 
-fn convert_rules(rules: SearchRules) -> Result<Change, ErrorReply> {
+fn convert_rules(rules: SearchRules) -> Result<Request, ErrorReply> {
     let create_edit = |(key, value): Chunk| {
         let action = match value {
             Some(value) => EditAction::Put(Put::new(Record::new(key, value), false, Default::default())),
@@ -43,5 +46,6 @@ fn convert_rules(rules: SearchRules) -> Result<Change, ErrorReply> {
             defer_index: false,
         }
     };
-    Ok(Change::Edits(encode_rules(&rules).map_err(create_invalid_error)?.into_iter().map(create_edit).collect()))
+    let chunks = encode_rules(&rules).map_err(create_invalid_error)?;
+    Ok(Request::new(Change::Edits(chunks.into_iter().map(create_edit).collect())))
 }

@@ -76,9 +76,11 @@ async fn expire_and_list_gaps(replica: &Replica) -> Result<Option<Vec<Range<u64>
         let gaps = reader.list_gaps()?.into_iter();
         let gaps =
             gaps.map(|(requests, _)| requests.start.max(reader.tables.state.expired_request_count)..requests.end);
-        anyhow::Ok((Vec::from_iter(gaps.filter(|requests| !requests.is_empty())), reader.tables.state.stored_bytes))
+        let gaps = Vec::from_iter(gaps.filter(|requests| !requests.is_empty()));
+        anyhow::Ok((gaps, reader.tables.state.stored_bytes, history.measure_disk_space()?))
     };
-    let (gaps, stored_bytes) = spawn_blocking(list_gaps).await??;
+    let (gaps, stored_bytes, disk_space) = spawn_blocking(list_gaps).await??;
+    replica.metrics.disk_available_bytes.set(disk_space.available_bytes as i64);
     replica.metrics.history_bytes.set(stored_bytes as i64);
     replica.metrics.history_missing_requests.set(gaps.iter().map(|gap| (gap.end - gap.start) as i64).sum());
     Ok(Some(gaps))

@@ -3,14 +3,18 @@
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tpir_protocol::StorageFormat;
 use tpir_protocol::edit::HexHash;
+use tpir_protocol::history::{EditNote, EditOrigin};
 use tpir_table::Record;
 
 const COMPRESSION_LEVEL: i32 = 1;
+/// Starts a Zstandard skippable frame, and is followed by its length. A chunk's note is one, so a replica of a release
+/// without notes stores, copies and decompresses the chunk like any other.
+const NOTE_FRAME_MAGIC: [u8; 4] = 0x184D_2A50u32.to_le_bytes();
 /// Of the decompressed entries of a [`Chunk`].
 const ENTRIES_FORMAT: StorageFormat = StorageFormat(2);
 
@@ -81,16 +85,37 @@ impl ImportPart {
 }
 
 impl Chunk {
-    pub fn encode(attribution: &Attribution, entries: &[Entry]) -> Self {
+    pub fn encode(attribution: &Attribution, note: &EditNote, entries: &[Entry]) -> Self {
         let content = ENTRIES_FORMAT.encode(entries);
         let mut frame = Vec::with_capacity(zstd_safe::compress_bound(content.len()));
         zstd_safe::compress(&mut frame, &content, COMPRESSION_LEVEL).expect("the buffer has the worst-case size");
+        if *note != EditNote::default() {
+            let note = ENTRIES_FORMAT.encode(&(&note.author, &note.reason));
+            frame = [&NOTE_FRAME_MAGIC[..], &(note.len() as u32).to_le_bytes(), &note, &frame].concat();
+        }
         Self {
             attribution: attribution.clone(),
             fingerprints: entries.iter().map(|entry| compute_fingerprint(&entry.key)).collect(),
             content_bytes: content.len() as u32,
             frame: Bytes::copy_from_slice(&frame),
         }
+    }
+
+    /// `header` is that of the chunk's batch.
+    pub fn decode_origin(&self, header: &BatchHeader) -> Result<EditOrigin> {
+        let (Attribution { editor, import_id }, note) = (self.attribution.clone(), self.decode_note()?);
+        Ok(EditOrigin { version: header.version, unix_time_ms: header.unix_time_ms, editor, import_id, note })
+    }
+
+    pub fn decode_note(&self) -> Result<EditNote> {
+        let Some((length, rest)) = self.frame.strip_prefix(&NOTE_FRAME_MAGIC).and_then(<[u8]>::split_first_chunk)
+        else {
+            return Ok(EditNote::default());
+        };
+        let bytes =
+            rest.get(..u32::from_le_bytes(*length) as usize).context("the note of a history chunk is truncated")?;
+        let (author, reason) = ENTRIES_FORMAT.decode(bytes)?;
+        Ok(EditNote { author, reason })
     }
 
     pub fn decode_entries(&self) -> Result<Vec<Entry>> {
@@ -121,6 +146,6 @@ pub(super) fn compute_fingerprint(key: &str) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
-pub(super) fn get_unix_time_ms() -> u64 {
+pub fn get_unix_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

@@ -6,13 +6,14 @@ use tpir_protocol::edit::{ErrorCode, ErrorReply};
 use tpir_protocol::history::create_revert_ids;
 
 use super::batch::BatchHeader;
+use super::selection::{EDITOR_REVERT_PREFIX, parse_editor_revert_id};
 use super::tables::{Access, StoredHeader, Tables, read_headers};
 use crate::config::HistorySettings;
 
 const HOUR_MS: u64 = 60 * 60 * 1000;
-/// An import is pinned for this long after each request of its revert, whose own entries would otherwise expire it.
+/// A batch is pinned for this long after each request of its revert, whose own entries would otherwise expire it.
 const PIN_DURATION_MS: u64 = HOUR_MS;
-/// A pinned import expires at this multiple of `history.max_bytes`.
+/// A pinned batch expires at this multiple of `history.max_bytes`.
 const MAX_PINNED_SIZE_RATIO: u64 = 2;
 
 impl HistorySettings {
@@ -47,7 +48,8 @@ impl<A: Access> Tables<A> {
 
     fn is_being_reverted(&self, header: &BatchHeader, unix_time_ms: u64) -> Result<bool> {
         let parts = header.import_parts.iter();
-        for revert_id in parts.flat_map(|part| create_revert_ids(&part.import_id, part.editor.as_deref())) {
+        let import_revert_ids = parts.flat_map(|part| create_revert_ids(&part.import_id, part.editor.as_deref()));
+        for revert_id in import_revert_ids.chain(self.list_editor_revert_ids(header.version)?) {
             let mut revert_parts = self.import_parts.range((&*revert_id, 0, 0)..(&*revert_id, u64::MAX, 0))?;
             if let Some(batch) = revert_parts.next_back().transpose()?.map(|(key, _)| key.value().1)
                 && let Some(newest) = read_headers(&self.headers, batch..batch + 1)?.next().transpose()?
@@ -57,5 +59,17 @@ impl<A: Access> Tables<A> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns the ids of the reverts of an editor that may cover `version`.
+    fn list_editor_revert_ids(&self, version: u64) -> Result<Vec<String>> {
+        let mut revert_ids = Vec::new();
+        for item in self.import_bytes.range((EDITOR_REVERT_PREFIX, None)..)? {
+            let key = item?.0;
+            let (revert_id, _) = key.value();
+            let Some((_, after_version)) = parse_editor_revert_id(revert_id) else { break };
+            revert_ids.extend((after_version < version).then(|| revert_id.to_owned()));
+        }
+        Ok(revert_ids)
     }
 }

@@ -4,6 +4,7 @@
 //! with the version and never reaches an operator. A batch names a range of the table's edit requests, which the
 //! manifest counts, so each replica knows exactly which batches it lacks.
 
+mod activity;
 mod backfill;
 mod batch;
 mod expiry;
@@ -11,13 +12,14 @@ mod precondition;
 mod reader;
 mod recorder;
 mod revert;
+mod selection;
 mod store;
 mod tables;
 #[cfg(test)]
 mod tests;
 
 pub use backfill::{build_router, maintain_history};
-pub use batch::{Attribution, Entry, HistoryBatch};
+pub use batch::{Attribution, Entry, HistoryBatch, get_unix_time_ms};
 pub use precondition::UneditedCondition;
 pub use reader::HistoryReader;
 pub use recorder::{MAX_HISTORY_BATCH_BYTES, Recorder, ReplacedBytes};

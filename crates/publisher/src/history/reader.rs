@@ -9,10 +9,10 @@ use rayon::prelude::*;
 use redb::{ReadTransaction, ReadableTable};
 use tpir_protocol::edit::UserRecord;
 use tpir_protocol::history::{
-    EditOrigin, HistoryGap, HistoryReply, ImportList, ImportSummary, LaterEdit, LaterEditsReply, PastEdit,
+    EditNote, EditOrigin, HistoryGap, HistoryReply, ImportList, ImportSummary, LaterEdit, LaterEditsReply, PastEdit,
 };
 
-use super::batch::{Attribution, BatchHeader, Chunk, Entry, HistoryBatch, ImportPart, compute_fingerprint};
+use super::batch::{BatchHeader, Chunk, Entry, HistoryBatch, ImportPart, compute_fingerprint};
 use super::tables::{ChunkId, Tables, read_headers};
 use crate::checked_value::decode_value;
 
@@ -34,6 +34,12 @@ pub(super) struct LocatedPart {
     pub batch: u64,
     version: u64,
     unix_time_ms: u64,
+}
+
+impl LocatedPart {
+    fn get_first_chunk_id(&self) -> ChunkId {
+        (self.batch, self.part.chunk_indices.start)
+    }
 }
 
 impl HistoryReader {
@@ -103,13 +109,19 @@ impl HistoryReader {
         while let Some(item) = self.tables.import_parts.range((&*min_id, 0, 0)..)?.next() {
             let import_id = item?.0.value().0.to_owned();
             let parts_by_editor = self.read_imports(&import_id)?.into_values();
-            let summaries = parts_by_editor.filter_map(|parts| summarize_import(&parts));
-            imports.extend(summaries.filter(|import| editor.is_none() || import.editor.as_deref() == editor));
+            let summaries =
+                parts_by_editor.filter_map(|parts| Some((summarize_import(&parts)?, parts[0].get_first_chunk_id())));
+            imports.extend(summaries.filter(|(import, _)| editor.is_none() || import.editor.as_deref() == editor));
             min_id = import_id + "\0";
         }
-        imports.sort_by_key(|import| Reverse(import.last_version));
+        imports.sort_by_key(|(import, _)| Reverse(import.last_version));
         let omitted_count = imports.len().saturating_sub(MAX_LISTED_IMPORT_COUNT) as u64;
         imports.truncate(MAX_LISTED_IMPORT_COUNT);
+        let add_note = |(import, chunk_id): (ImportSummary, ChunkId)| {
+            let note = self.find_chunk(chunk_id)?.context("a history chunk is missing")?.decode_note()?;
+            Ok(ImportSummary { note, ..import })
+        };
+        let imports = imports.into_iter().map(add_note).collect::<Result<_>>()?;
         Ok(ImportList { imports, omitted_count, gaps: self.list_gaps_after(0)? })
     }
 
@@ -208,10 +220,9 @@ impl HistoryReader {
         let (chunk_ids, keys) = (self.find_chunk_ids(keys, versions.start)?, HashSet::<&&str>::from_iter(keys));
         for chunk_id in chunk_ids.into_iter().rev() {
             let header = self.find_header(chunk_id.0)?.filter(|header| versions.contains(&header.version));
-            let Some(BatchHeader { version, unix_time_ms, .. }) = header else { continue };
+            let Some(header) = header else { continue };
             let Some(chunk) = self.find_chunk(chunk_id)? else { continue };
-            let Attribution { editor, import_id } = chunk.attribution.clone();
-            let origin = EditOrigin { version, unix_time_ms, editor, import_id };
+            let origin = chunk.decode_origin(&header)?;
             if !is_selected(&origin) {
                 continue;
             }
@@ -258,19 +269,22 @@ impl HistoryReader {
         Ok(items.map(move |item| locate_part(item?.0.value())).filter_map(Result::transpose))
     }
 
-    fn find_header(&self, batch: u64) -> Result<Option<BatchHeader>> {
+    pub(super) fn find_header(&self, batch: u64) -> Result<Option<BatchHeader>> {
         self.list_headers(batch..batch + 1)?.next().transpose()
     }
 
     /// Omits the batches that this reader's version does not include.
-    fn list_headers(&self, starts: Range<u64>) -> Result<impl DoubleEndedIterator<Item = Result<BatchHeader>>> {
+    pub(super) fn list_headers(
+        &self,
+        starts: Range<u64>,
+    ) -> Result<impl DoubleEndedIterator<Item = Result<BatchHeader>>> {
         let is_newer = |header: &BatchHeader| header.requests.end > self.request_count || header.version > self.version;
         let headers = read_headers(&self.tables.headers, starts)?.map(|stored| Ok(stored?.header));
         Ok(headers.filter(move |header| !header.as_ref().is_ok_and(is_newer)))
     }
 }
 
-/// Returns `None` if there are no `parts`.
+/// Returns `None` if there are no `parts`. Omits the note.
 pub(super) fn summarize_import(parts: &[LocatedPart]) -> Option<ImportSummary> {
     let (first, last) = (parts.first()?, parts.last()?);
     let sum_parts = |count: fn(&ImportPart) -> u64| parts.iter().map(|located| count(&located.part)).sum();
@@ -285,5 +299,6 @@ pub(super) fn summarize_import(parts: &[LocatedPart]) -> Option<ImportSummary> {
         changed: sum_parts(|part| part.changed),
         deleted: sum_parts(|part| part.deleted),
         missing: edit_count.saturating_sub(sum_parts(ImportPart::count_edits)),
+        note: EditNote::default(),
     })
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
+use tpir_protocol::history::EditNote;
 use tpir_table::Record;
 
 use super::batch::{
@@ -13,8 +14,11 @@ use super::batch::{
 use super::reader::HistoryReader;
 use super::store::ROW_OVERHEAD_BYTES;
 
-/// A chunk ends with the entry that reaches this size before compression.
-const CHUNK_BYTES: usize = 32 << 10;
+/// The limit on a chunk of several entries, before compression. redb rounds a page up to a power of two, so an
+/// incompressible chunk must stay below 32 KiB with its note and header.
+const CHUNK_BYTES: usize = 31 << 10;
+/// What the encoding and the fingerprint add to [`Entry::estimate_bytes`].
+const ENTRY_OVERHEAD_BYTES: usize = 56;
 /// The limit on the records that one request replaces or deletes, before compression.
 const MAX_REPLACED_BYTES: usize = 96 << 20;
 /// A version takes no more requests once its entries have this size before compression.
@@ -25,7 +29,7 @@ pub const MAX_HISTORY_BATCH_BYTES: usize = FULL_BATCH_BYTES + MAX_REPLACED_BYTES
 /// Collects the batch of a version.
 #[derive(Default)]
 pub struct Recorder {
-    requests: Vec<(Attribution, Vec<Entry>)>,
+    requests: Vec<(Attribution, EditNote, Vec<Entry>)>,
     byte_count: usize,
 }
 
@@ -39,22 +43,22 @@ impl Recorder {
     }
 
     pub fn list_keys(&self) -> HashSet<&str> {
-        self.requests.iter().flat_map(|(_, entries)| entries).map(|entry| &*entry.key).collect()
+        self.requests.iter().flat_map(|(.., entries)| entries).map(|entry| &*entry.key).collect()
     }
 
     /// Returns the size that the batch would have with `entries` in the history's file, without compression.
     pub fn estimate_bytes_with(&self, entries: &[Entry]) -> u64 {
-        let entry_count = entries.len() + self.requests.iter().map(|(_, entries)| entries.len()).sum::<usize>();
+        let entry_count = entries.len() + self.requests.iter().map(|(.., entries)| entries.len()).sum::<usize>();
         let byte_count = self.byte_count + entries.iter().map(Entry::estimate_bytes).sum::<usize>();
         byte_count as u64 + ROW_OVERHEAD_BYTES * entry_count as u64
     }
 
-    pub fn add_request(&mut self, attribution: Attribution, entries: Vec<Entry>) {
+    pub fn add_request(&mut self, attribution: Attribution, note: EditNote, entries: Vec<Entry>) {
         if entries.is_empty() {
             return;
         }
         self.byte_count += entries.iter().map(Entry::estimate_bytes).sum::<usize>();
-        self.requests.push((attribution, entries));
+        self.requests.push((attribution, note, entries));
     }
 
     /// Compresses the entries. It uses no thread pool, where it would wait behind the compression of queued requests.
@@ -62,9 +66,9 @@ impl Recorder {
     /// `history` is that of the previous version. Returns `None` if `request_count`, the version's own, is zero.
     pub fn finish(self, history: &HistoryReader, version: u64, request_count: u64) -> Result<Option<HistoryBatch>> {
         let (mut chunks, mut import_parts) = (Vec::new(), Vec::<ImportPart>::new());
-        for (attribution, entries) in self.requests {
+        for (attribution, note, entries) in self.requests {
             let first_index = chunks.len() as u32;
-            chunks.extend(split_into_chunks(&entries).map(|group| Chunk::encode(&attribution, group)));
+            chunks.extend(split_into_chunks(&entries).map(|group| Chunk::encode(&attribution, &note, group)));
             let Attribution { editor, import_id: Some(import_id) } = attribution else { continue };
             let is_same_import = |other: &&ImportPart| other.import_id == import_id && other.editor == editor;
             let preceding_count = match import_parts.iter().rfind(is_same_import) {
@@ -101,9 +105,14 @@ impl ReplacedBytes {
 }
 
 fn split_into_chunks(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    let count_bytes = |entry: &Entry| entry.estimate_bytes() + ENTRY_OVERHEAD_BYTES;
     let mut chunk_bytes = 0;
-    entries.split_inclusive(move |entry| {
-        chunk_bytes = if chunk_bytes < CHUNK_BYTES { chunk_bytes } else { 0 } + entry.estimate_bytes();
-        chunk_bytes >= CHUNK_BYTES
+    entries.chunk_by(move |entry, next| {
+        chunk_bytes += count_bytes(entry);
+        let does_next_fit = chunk_bytes + count_bytes(next) <= CHUNK_BYTES;
+        if !does_next_fit {
+            chunk_bytes = 0;
+        }
+        does_next_fit
     })
 }

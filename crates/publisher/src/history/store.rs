@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result};
-use redb::{Database, Durability, ReadableDatabase, ReadableTable, WriteTransaction};
+use redb::{CompactionMode, Database, Durability, ReadableDatabase, ReadableTable, WriteTransaction};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tpir_table::Manifest;
 
@@ -16,6 +16,7 @@ use super::reader::HistoryReader;
 use super::tables::{self, ChunkId, State, StoredHeader, Tables, read_headers};
 use crate::checked_value::{encode_value, is_corruption};
 use crate::config::HistorySettings;
+use crate::disk_space::DiskSpace;
 
 const FILE_NAME: &str = "history.redb";
 const CACHE_BYTES: usize = 32 << 20;
@@ -29,6 +30,7 @@ const MAX_EXPIRED_BYTES: u64 = 16 << 20;
 #[derive(Clone)]
 pub struct History {
     database: Arc<Database>,
+    path: Arc<Path>,
     pub settings: HistorySettings,
     /// Held from before a version enters the table until its batch is readable.
     insertion_lock: Arc<tokio::sync::Mutex<()>>,
@@ -46,8 +48,10 @@ impl History {
             let database =
                 Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path);
             let database = Arc::new(database.map_err(redb::Error::from)?);
-            let history = Self { database, settings, insertion_lock: Arc::default(), is_synchronized: Arc::default() };
-            history.sync_to_disk().map(|()| history)
+            let (insertion_lock, is_synchronized) = Default::default();
+            let mut history = Self { database, path: path.as_path().into(), settings, insertion_lock, is_synchronized };
+            history.sync_to_disk()?;
+            history.shrink_file().map(|()| history)
         };
         let result = match open_file() {
             Err(error) if is_corruption(&error) => {
@@ -82,6 +86,20 @@ impl History {
     /// Returns the history up to the version of `manifest`.
     pub fn begin_read(&self, manifest: &Manifest) -> Result<HistoryReader> {
         self.begin_read_at(manifest.version, manifest.request_count)
+    }
+
+    pub fn measure_disk_space(&self) -> Result<DiskSpace> {
+        DiskSpace::measure(&self.path)
+    }
+
+    /// Returns space to the file system after `max_bytes` was lowered. Expiry alone only frees pages within the file.
+    fn shrink_file(&mut self) -> Result<()> {
+        let stored_bytes = self.begin_read_at(u64::MAX, u64::MAX)?.tables.state.stored_bytes;
+        if stored_bytes > self.settings.max_bytes.get() {
+            self.remove_expired_batches(get_unix_time_ms())?;
+            Arc::get_mut(&mut self.database).context("the history is shared")?.compact(CompactionMode::Balanced)?;
+        }
+        Ok(())
     }
 
     pub fn sync_to_disk(&self) -> Result<()> {

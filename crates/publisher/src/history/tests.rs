@@ -15,7 +15,7 @@ const DAY_MS: u64 = 86_400_000;
 
 fn create_batch(history: &History, version: u64, requests: Range<u64>, entries: &[Entry]) -> HistoryBatch {
     let mut recorder = Recorder::default();
-    recorder.add_request(Attribution::default(), entries.to_vec());
+    recorder.add_request(Attribution::default(), Default::default(), entries.to_vec());
     let reader = history.begin_read_at(version - 1, requests.start).unwrap();
     recorder.finish(&reader, version, requests.end - requests.start).unwrap().unwrap()
 }

@@ -19,6 +19,7 @@ use super::pacer::VersionCost;
 use super::row_width::Growth;
 use super::scope_limits::{check_rank, check_request, limit_reservation};
 use crate::config::{EditSettings, HistorySettings};
+use crate::disk_space::DiskSpace;
 use crate::history::{Attribution, Entry, HistoryReader, Recorder, ReplacedBytes};
 use crate::local_table::{LocalTable, Planners};
 use crate::raft::Proposal;
@@ -80,6 +81,7 @@ struct BatchBuilder<'a> {
     /// Up to the version of `view`.
     earlier_history: Arc<HistoryReader>,
     history_settings: HistorySettings,
+    disk_space: DiskSpace,
 }
 
 pub fn build_batch(
@@ -103,6 +105,7 @@ pub fn build_batch(
         history: Recorder::default(),
         earlier_history: table.history.begin_read(view.get_manifest())?.into(),
         history_settings: table.history.settings,
+        disk_space: table.history.measure_disk_space()?,
     };
 
     let (mut replies, mut cumulative_bytes) = (Vec::new(), [0; 2]);
@@ -198,6 +201,10 @@ impl BatchBuilder<'_> {
         }
         check_request(request, &scope, self.plan.max_value_bytes)?;
         request.rejection.take().map_or(Ok(()), Err)?;
+        // The owner can always revoke a credential.
+        if request.credential.is_some() {
+            self.disk_space.check_reserve(self.settings, request.get_class(), 0)?;
+        }
         let decision = match &mut request.change {
             Change::Edits(edits) => {
                 let edits = std::mem::take(edits);
@@ -271,7 +278,11 @@ impl BatchBuilder<'_> {
             // The reply counts the skipped operations too.
             skipped_indices.iter().for_each(|&skipped_index| *index += usize::from(skipped_index <= *index));
         }
-        self.history.add_request(Attribution { editor, import_id: request.import_id.take() }, result?);
+        self.history.add_request(
+            Attribution { editor, import_id: request.import_id.take() },
+            std::mem::take(&mut request.note),
+            result?,
+        );
         Ok(Decision::Applied { skipped_indices })
     }
 

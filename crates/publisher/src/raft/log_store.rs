@@ -60,6 +60,16 @@ impl LogStore {
         self.content.lock().header.clone()
     }
 
+    /// Returns the index of the newest entry that is followed by more than `byte_count` bytes of proposals.
+    pub fn find_index_before(&self, byte_count: usize) -> Option<u64> {
+        let mut later_bytes = 0;
+        self.content.lock().entries.iter().rev().find_map(|(&index, entry)| {
+            let is_beyond = later_bytes > byte_count;
+            later_bytes += count_entry_bytes(entry);
+            is_beyond.then_some(index)
+        })
+    }
+
     /// Applies `update` to the header, appends `new_entries`, and waits until both are durable.
     pub async fn write_durably(&self, update: impl FnOnce(&mut Header), new_entries: Vec<Entry>) -> io::Result<()> {
         let (sender, receiver) = oneshot::channel();
@@ -106,6 +116,10 @@ fn run_writer(file: LogFile, writes: &mut mpsc::UnboundedReceiver<Option<Write>>
     }
 }
 
+fn count_entry_bytes(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(proposal) = &entry.payload { proposal.count_bytes() } else { 0 }
+}
+
 fn create_closed_error() -> io::Error {
     io::Error::other("the Raft log is closed")
 }
@@ -124,9 +138,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
         let mut entries = self.try_get_log_entries(start..end).await?;
         let mut byte_count = 0;
         let fitting_entries = entries.iter().take_while(|entry| {
-            if let EntryPayload::Normal(proposal) = &entry.payload {
-                byte_count += proposal.count_bytes();
-            }
+            byte_count += count_entry_bytes(entry);
             byte_count <= MAX_BATCH_BYTES
         });
         entries.truncate(fitting_entries.count().max(1));

@@ -24,6 +24,8 @@ use crate::config::{Config, RaftSettings};
 
 const FLOOR_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const HEARTBEAT_LIFETIME_LEASE_COUNT: u32 = 3;
+/// Compaction keeps this much of a log of large entries, and one more entry.
+const RETAINED_LOG_BYTES: usize = 16 << 20;
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Member {
@@ -131,7 +133,7 @@ impl Member {
     pub async fn run(&self, raft: &Raft) -> anyhow::Error {
         let wait = raft.wait(None);
         tokio::select! {
-            _ = async { tokio::join!(self.enable_elections_at_floor(raft), self.keep_table_current()) } => {}
+            _ = async { tokio::join!(self.enable_elections_at_floor(raft), self.keep_table_current(), self.limit_log_size(raft)) } => {}
             never = self.log.disk_monitor.run_probes(&self.data_directory) => match never {},
             _ = wait.metrics(|metrics| metrics.running_state.is_err(), "failure") => {}
         }
@@ -182,6 +184,21 @@ impl Member {
         tokio::select! {
             () = wait_for_log => raft.runtime_config().elect(true),
             _ = refresh_floor => {}
+        }
+    }
+
+    /// openraft compacts the log by entry count only. It purges no entry that follows the stored checkpoint.
+    async fn limit_log_size(&self, raft: &Raft) {
+        loop {
+            if let Some(index) = self.log.find_index_before(RETAINED_LOG_BYTES) {
+                let stored_log_id = self.log.get_header().checkpoint.and_then(|checkpoint| checkpoint.last_applied);
+                let applied_log_id = self.state_machine.checkpoint.borrow().last_applied;
+                if stored_log_id < applied_log_id && stored_log_id.is_none_or(|log_id| log_id.index < index) {
+                    let _ = raft.trigger().snapshot().await;
+                }
+                let _ = raft.trigger().purge_log(index).await;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 

@@ -17,7 +17,7 @@ use crate::index::{MANUAL_WIDTH_KEY, is_index_outdated};
 use crate::local_table::{LocalTable, Planners, apply_transition, build_planners, read_row_records};
 use crate::raft::Proposal;
 use crate::replica::Replica;
-use crate::session::Session;
+use crate::session::{RequestClass, Session};
 use crate::version_plan::{RowCache, VersionPlan};
 
 pub struct BuiltDraft {
@@ -38,6 +38,13 @@ pub async fn build_draft(
     let pool = create_thread_pool()?;
     let stage_table = move || {
         let tail = Tail::start(&replica.table.store)?;
+        // The spill file and the draft each take about the size of the records.
+        let added_bytes = 2 * tail.get_view().get_manifest().sum_record_bytes();
+        replica.table.history.measure_disk_space()?.check_reserve(
+            &replica.config.edits,
+            RequestClass::Bulk,
+            added_bytes,
+        )?;
         let table = pool.install(|| stage_draft(&replica, &session, &job, tail.get_view(), &cancellation))?;
         anyhow::Ok(table.map(|table| (table, tail)))
     };

@@ -1,6 +1,7 @@
 //! A parsed request that changes the table.
 
 use tpir_protocol::edit::{ErrorReply, ReserveRequest};
+use tpir_protocol::history::EditNote;
 use tpir_table::RequestRecord;
 
 use super::edit::ConditionalEdit;
@@ -15,8 +16,9 @@ pub struct Request {
     pub record: Option<RequestRecord>,
     /// Checked again when the request is planned, so that no edit follows its editor's revocation. `None` for the owner.
     pub credential: Option<Credential>,
-    /// Recorded in the history.
+    /// Recorded in the history, as is `note`.
     pub import_id: Option<String>,
+    pub note: EditNote,
     pub allow_history_expiry: bool,
     /// The operations whose `if_unedited_since` fails are skipped, and the others applied.
     pub is_revert: bool,
@@ -49,12 +51,14 @@ impl RequestClass {
 }
 
 impl Request {
-    pub fn new(change: Change, credential: Option<Credential>) -> Self {
+    /// Returns a request of the owner.
+    pub fn new(change: Change) -> Self {
         Self {
             change,
             record: None,
-            credential,
+            credential: None,
             import_id: None,
+            note: EditNote::default(),
             allow_history_expiry: false,
             is_revert: false,
             rejection: None,

@@ -17,6 +17,7 @@ fn a_revocation_survives_the_loss_of_every_publisher_disk() {
     assert_eq!(send_edit(&fixture), Err(ErrorCode::Unauthorized));
 
     let issue = CredentialRequest::Issue {
+        expiry_unix_time_ms: None,
         name: "second".into(),
         token_hash: compute_value_hash(token.as_bytes()),
         key_prefixes: Default::default(),

@@ -16,7 +16,7 @@ fn start_with_history_limit(max_bytes: u64) -> Fixture {
 }
 
 /// Returns puts of values that compress to about half.
-fn create_puts(prefix: &str, count: usize, value_bytes: usize) -> Vec<Operation> {
+pub fn create_puts(prefix: &str, count: usize, value_bytes: usize) -> Vec<Operation> {
     let create_value = |key: &str| {
         let mut bytes = vec![0; value_bytes / 2];
         blake3::Hasher::new().update(key.as_bytes()).finalize_xof().fill(&mut bytes);

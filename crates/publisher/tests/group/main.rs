@@ -1,6 +1,8 @@
 //! Three publisher replicas and seven mirrors on loopback sockets, driven through the edit API.
 
+mod activity;
 mod credentials;
+mod disk;
 mod edits;
 mod failover;
 mod fixture;

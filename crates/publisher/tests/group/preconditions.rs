@@ -77,7 +77,10 @@ fn a_queued_revert_keeps_a_deletion_that_overtakes_it() {
         let revert = scope.spawn(|| fixture.run_request(fixture.client.revert_page(&request)).unwrap());
         wait_until("the revert is queued", || {
             revert.is_finished()
-                || fetch_http(metrics_address, "/metrics").unwrap().body().contains("edit_requests 1\n")
+                || fetch_http(metrics_address, "/metrics")
+                    .unwrap()
+                    .body()
+                    .contains("open_edit_requests{role=\"publisher\"} 1")
         });
         fixture.apply_edits(vec![Operation::delete("key-7")], None).unwrap();
         let reply = revert.join().unwrap();

@@ -12,7 +12,7 @@ pub fn issue_token(fixture: &Fixture, name: &str, prefixes: &[&str]) -> String {
     let token = tpir_publisher::generate_editor_token(name).unwrap();
     let key_prefixes = Vec::from_iter(prefixes.iter().map(ToString::to_string)).try_into().unwrap_or_default();
     let token_hash = compute_value_hash(token.as_bytes());
-    let request = CredentialRequest::Issue { name: name.into(), token_hash, key_prefixes };
+    let request = CredentialRequest::Issue { name: name.into(), token_hash, key_prefixes, expiry_unix_time_ms: None };
     fixture.run_request(owner.update_credential(&request)).unwrap();
     token
 }

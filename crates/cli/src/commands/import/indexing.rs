@@ -35,7 +35,7 @@ pub(super) async fn index_deferred_titles(
 }
 
 /// Returns a version whose index has the records of `written_version`, or the reason why no relayout produced one.
-async fn run_relayout(client: &ApiClient, written_version: u64) -> Result<Result<u64, String>> {
+pub async fn run_relayout(client: &ApiClient, written_version: u64) -> Result<Result<u64, String>> {
     let mut table = client.get_table_info().await?;
     for _ in 0..MAX_ATTEMPT_COUNT {
         if !table.can_relayout {

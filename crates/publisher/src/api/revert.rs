@@ -1,0 +1,84 @@
+//! The route that reverts an import or an editor's edits.
+
+use axum::body::Body;
+use axum::{Extension, Json};
+use tpir_protocol::edit::{AnnotatedEditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation};
+use tpir_protocol::history::{EditNote, LaterEdit, RevertReply, RevertRequest};
+use tpir_table::MatrixId;
+
+use super::authentication::Caller;
+use super::edits::{compress_records, convert_edits, submit_request};
+use super::error::ApiResult;
+use super::history::open_history;
+use super::state::run_blocking;
+use super::validation::parse_json;
+use crate::history::{RevertPage, plan_revert_page};
+use crate::rejection::create_invalid_error;
+use crate::session::Request;
+
+pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<RevertReply>> {
+    let (body, _permit) = caller.state.read_body(body).await?;
+    let mut request: RevertRequest = parse_json(&body)?;
+    let note = EditNote { author: request.author.clone(), reason: request.reason.clone() };
+    note.validate().map_err(create_invalid_error)?;
+    let _scan_permit = caller.state.admit_scan()?;
+    let ((history, view, scope), dry_run) = (open_history(&caller).await?, request.dry_run);
+    request.defer_index &= caller.state.replica.can_relayout();
+    let record_count = view.get_manifest().matrices.records.record_count;
+    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
+    let page = run_blocking(move || plan_revert_page(&history, &request, &scope, record_count, read_record)).await??;
+    Ok(Json(if dry_run { page.reply } else { apply_page(&caller, page, &note).await? }))
+}
+
+async fn apply_page(caller: &Caller, page: RevertPage, note: &EditNote) -> Result<RevertReply, ErrorReply> {
+    let RevertPage { operations, revert_id, mut reply, .. } = page;
+    let (planned_version, mut skipped_keys) = (reply.version, Vec::new());
+    let mut parts = Vec::from_iter(operations.chunks(MAX_OPERATION_COUNT));
+    while let Some(part) = parts.pop() {
+        match apply_operations(caller, part.to_vec(), &revert_id, note.clone()).await {
+            Ok((version, skipped_indices)) => {
+                reply.version = version;
+                skipped_keys.extend(skipped_indices.into_iter().map(|index| part[index].key.clone()));
+            }
+            Err(ErrorReply { code: ErrorCode::TooLarge, operation_index: None, .. }) if part.len() > 1 => {
+                parts.extend(part.chunks(part.len().div_ceil(2)));
+            }
+            Err(ErrorReply { code, message, operation_index: Some(index) }) => {
+                return Err(ErrorReply::new(code, format!("cannot revert the key {:?}: {message}", part[index].key)));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    if skipped_keys.is_empty() {
+        return Ok(reply);
+    }
+    let (history, ..) = open_history(caller).await?;
+    run_blocking(move || {
+        let keys = Vec::from_iter(skipped_keys.iter().map(String::as_str));
+        let mut origins = history.find_newest_edits(&keys, planned_version)?;
+        reply.reverted -= keys.len() as u64;
+        for key in skipped_keys {
+            match origins.remove(&key) {
+                // Another attempt at this revert came first.
+                Some(origin) if origin.import_id.as_ref() == Some(&revert_id) => reply.unchanged += 1,
+                origin => reply.later_edits.push(LaterEdit { key, origin }),
+            }
+        }
+        Ok(reply)
+    })
+    .await
+}
+
+async fn apply_operations(
+    caller: &Caller,
+    operations: Vec<Operation>,
+    revert_id: &str,
+    EditNote { author, reason }: EditNote,
+) -> Result<(u64, Vec<usize>), ErrorReply> {
+    let mut request = convert_edits(AnnotatedEditRequest { operations, author, reason })?;
+    let store = caller.state.replica.table.store.clone();
+    let request =
+        run_blocking(move || compress_records(&mut request.change, &store.get_view()?).map(|()| request)).await?;
+    let (credential, import_id) = (caller.credential.clone(), Some(revert_id.into()));
+    submit_request(caller, Request { credential, import_id, is_revert: true, ..request }).await
+}
