@@ -16,7 +16,7 @@ use super::attempt::Attempt;
 use super::fetched_row::FetchedRow;
 use super::floor::{Floor, Registration};
 use super::request::{Event, Request};
-use super::retry::{RetryPolicy, draw_backoff};
+use super::retry::RetryPolicy;
 use super::round::Round;
 use super::secret_query::{SecretQuery, Target};
 use super::session::Session;
@@ -308,7 +308,7 @@ impl Lookup {
     }
 
     fn start_backoff(&mut self, needs_heads: bool, now: Duration) -> Phase {
-        Phase::BackingOff { until: now + draw_backoff(self.get_age(now), &mut self.rng), needs_heads }
+        Phase::BackingOff { until: now + self.retry_policy.draw_backoff(self.get_age(now), &mut self.rng), needs_heads }
     }
 
     /// Repeats a lookup that the floor has overtaken, or whose version is no longer trusted.

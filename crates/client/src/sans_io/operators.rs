@@ -42,6 +42,8 @@ struct Activity {
     head_latency: Option<Duration>,
     /// The failures since the last reply, of which concurrent ones count once, and the time of the latest.
     failures: (u32, Duration),
+    /// Whether the latest request got no reply at all, as opposed to a malformed one or one of a server that is starting.
+    is_disconnected: bool,
     advice: Option<(Advice, Duration)>,
     avoided_until: Duration,
     avoidance_duration: Duration,
@@ -76,6 +78,14 @@ impl Operators {
 
     pub(super) fn record_transfer(&mut self, operator: OperatorId, now: Duration) {
         self.get_activity_mut(operator).transfer_at = Some(now);
+    }
+
+    pub(super) fn record_connection(&mut self, operator: OperatorId, has_reply: bool) {
+        self.get_activity_mut(operator).is_disconnected = !has_reply;
+    }
+
+    pub(super) fn list_disconnected(&self) -> OperatorSet {
+        OperatorSet::ALL.filter(|operator| self.get_activity(operator).is_disconnected)
     }
 
     pub(super) fn record_advice(&mut self, operator: OperatorId, advice: Advice, now: Duration) {

@@ -19,6 +19,7 @@ impl Session {
     /// or a status other than 200. The event may be dropped if the lookup has ended.
     pub fn handle_reply(&self, context: RequestContext, body: Option<Bytes>, now: Duration) -> Event {
         let mut state = self.lock();
+        state.operators.record_connection(context.operator, body.is_some());
         let parsed = body.and_then(|body| state.process_body(&context, &body));
         let (reply, status) = parsed.unwrap_or((Reply::Failed, None));
         let health = match (&reply, &status) {

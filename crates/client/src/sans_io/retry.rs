@@ -16,7 +16,7 @@ use crate::RefusalReason;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Bounds the rounds in which a lookup tries further endpoints of three failing operators.
+/// Bounds the rounds, over about 1.5 s, in which three operators are starting or have further endpoints to try.
 const MAX_UNAVAILABLE_ROUND_COUNT: u32 = 6;
 /// Older advice sheds no lookup, so that a client learns soon that an overload has ended.
 const MAX_SHEDDING_ADVICE_AGE: Duration = Duration::from_secs(1);
@@ -170,18 +170,25 @@ impl RetryPolicy {
         }
         self.unavailable_round_count += 1;
         // Overloaded servers close new connections, so every further round from a new reader adds to their load.
-        let is_shut_out = operators.list_known().is_empty() && failed.len() >= QUORUM_SIZE;
+        let disconnected = operators.list_disconnected();
+        let is_shut_out = operators.list_known().is_empty() && (failed & disconnected).len() >= QUORUM_SIZE;
         let max_round_count = if is_shut_out { 2 } else { MAX_UNAVAILABLE_ROUND_COUNT };
-        if operators.list_down(now).len() > MAX_FAULT_COUNT || self.unavailable_round_count >= max_round_count {
+        if (operators.list_down(now) & disconnected).len() > MAX_FAULT_COUNT
+            || self.unavailable_round_count >= max_round_count
+        {
             // The round has ended at its third failure, so it may not include every unreachable operator.
             return Err(RefusalReason::Unavailable((failed | operators.list_unreachable()).iter().collect()));
         }
         Ok(true)
     }
-}
 
-/// Returns a random delay of up to a third of `lookup_age`. A lookup that waits for an operator thereby ends soon after
-/// that is ready, and the rounds of a long wait are few.
-pub(super) fn draw_backoff(lookup_age: Duration, rng: &mut StdRng) -> Duration {
-    rng.random_range(MIN_BACKOFF..=(lookup_age / 3).clamp(MIN_BACKOFF, MAX_BACKOFF))
+    /// Returns a random delay of up to a third of `lookup_age`, so that a lookup that waits for a version ends soon after
+    /// that is served. Unavailable operators get fewer rounds.
+    pub(super) fn draw_backoff(&self, lookup_age: Duration, rng: &mut StdRng) -> Duration {
+        let range = match self.unavailable_round_count {
+            0 => MIN_BACKOFF..=(lookup_age / 3).max(MIN_BACKOFF),
+            count => MIN_BACKOFF * (1 << (count - 1))..=MIN_BACKOFF * 3 * (1 << (count - 1)),
+        };
+        rng.random_range((*range.start()).min(MAX_BACKOFF / 2)..=(*range.end()).min(MAX_BACKOFF))
+    }
 }

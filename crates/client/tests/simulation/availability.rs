@@ -8,7 +8,9 @@ use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
 use tpir_pir::{OperatorId, OperatorSet, Quorum};
 use tpir_protocol::advice::Advice;
-use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH, REPORT_PATH, Refusal, Report};
+use tpir_protocol::lookup::{
+    HEAD_PATH, HeadReply, METADATA_PATH, QUERY_PATH, REPORT_PATH, Refusal, Report, ServerStatus,
+};
 
 use crate::driver::{Response, START_TIME, SentRequest, Simulation};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, alter_answer, respond_honestly};
@@ -281,5 +283,20 @@ fn readers_report_liars_and_avoid_those_that_three_operators_name() {
         };
         let report_count = (0..200).filter(has_reported).count();
         assert!(expected_range.contains(&report_count), "accuser_count {accuser_count}: {report_count}");
+    }
+}
+
+#[test]
+fn lookup_waits_for_three_operators_that_are_starting() {
+    for seed in 0..50 {
+        let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
+            1..=3 if request.time < START_TIME + Duration::from_millis(700) => {
+                let status = ServerStatus { range: None, is_draining: false, reports_fallbacks: false };
+                let reply = HeadReply { status, root_chain: Default::default(), endpoints: Vec::new() };
+                Response { body: Some(tpir_protocol::encode(&reply)), ..Response::CONNECTION_REFUSED }
+            }
+            _ => respond_honestly(request),
+        });
+        assert!(simulation.run_lookup("key-1").result.is_ok(), "seed {seed}");
     }
 }
