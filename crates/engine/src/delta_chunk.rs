@@ -3,12 +3,14 @@
 //! Delta `i` becomes the plane of that matrix that bit `i` of a mask names, so each row holds three deltas.
 
 use std::array;
+use std::sync::{Arc, OnceLock};
 
 use tpir_kernel::{Kernel, Matrix};
-use tpir_pir::{PLANE_BYTES, PLANE_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT, fold_spans};
+use tpir_pir::{PLANE_BYTES, PLANE_COUNT, SPAN_GROUP_COUNT};
 
 use crate::checked::CheckedMatrix;
-use crate::known_answer::{CheckFailure, KnownAnswers, get_share_bytes};
+use crate::delta_entries::{DeltaEntries, sum_symbols};
+use crate::known_answer::{KnownAnswers, get_share_bytes};
 use crate::part::Product;
 use crate::update::{ChecksumDelta, PieceDelta, Target};
 
@@ -32,19 +34,13 @@ pub(crate) struct Query<'a> {
 pub(crate) struct DeltaChunk {
     /// Never empty.
     pub deltas: Vec<PieceDelta>,
-    /// For each delta, the version that introduced it and the planes that it changed.
-    pub entries: Vec<(u64, Target)>,
-    /// The known answers cover only `deltas`, so `entries` needs a check of its own.
-    entry_parity: u64,
+    pub entries: DeltaEntries,
     known_answers: KnownAnswers,
     pub byte_count: usize,
+    cached_matrix: OnceLock<Arc<CheckedMatrix>>,
 }
 
 impl DeltaChunk {
-    pub fn get_newest_version(&self) -> u64 {
-        self.entries.last().map_or(0, |&(version, _)| version)
-    }
-
     /// Appends a delta of `version`, at which a row has `block_count` blocks.
     pub fn push_delta(&mut self, version: u64, block_count: usize, delta: PieceDelta, checksums: &ChecksumDelta) {
         let index = self.deltas.len();
@@ -52,14 +48,10 @@ impl DeltaChunk {
         let slot = Target::new(row_index, 1, 1 << (index / SPAN_GROUP_COUNT % PLANE_COUNT));
         self.known_answers.grow(block_count);
         self.known_answers.add_pieces(slot, checksums.skipped_block_count, &checksums.items);
-        self.entry_parity = extend_parity(self.entry_parity, &(version, checksums.target));
-        self.entries.push((version, delta.target));
+        self.entries.push_entry(version, delta.target, checksums.target);
+        self.cached_matrix.take();
         self.byte_count += delta.items.len();
         self.deltas.push(delta);
-    }
-
-    pub fn verify_entries(&self) -> Result<(), CheckFailure> {
-        if self.entries.iter().fold(0, extend_parity) == self.entry_parity { Ok(()) } else { Err(CheckFailure) }
     }
 
     pub fn get_mask_bytes(&self) -> usize {
@@ -69,7 +61,7 @@ impl DeltaChunk {
     /// Returns the masks that select the deltas between the version that each query scanned and the one it names: one
     /// mask for a binary query, and one for each plane of the answer to a full query.
     pub fn compute_masks<'a>(&self, queries: impl Iterator<Item = &'a Query<'a>>, previous_version: u64) -> Vec<u8> {
-        let factors = Vec::from_iter(self.entries.chunks(SPAN_GROUP_COUNT).map(|entries| {
+        let factors = Vec::from_iter(self.entries.items.chunks(SPAN_GROUP_COUNT).map(|entries| {
             let get_bit = |target: &Target, plane| u64::from(target.plane_mask >> plane & 1);
             array::from_fn(|plane| entries.iter().rfold(0, |word, (_, target)| word << 1 | get_bit(target, plane)))
         }));
@@ -78,7 +70,9 @@ impl DeltaChunk {
         for query in queries {
             let start = masks.len();
             masks.resize(start + word_count * query.product.item_bytes() / PLANE_BYTES, [0; 8]);
-            for (index, (entries, &[f0, f1, f2])) in self.entries.chunks(SPAN_GROUP_COUNT).zip(&factors).enumerate() {
+            for (index, (entries, &[f0, f1, f2])) in
+                self.entries.items.chunks(SPAN_GROUP_COUNT).zip(&factors).enumerate()
+            {
                 let [s0, s1, s2] = sum_symbols(entries, query, previous_version);
                 let words: &[u64] = match query.product {
                     Product::Binary => &[s0 & f0 ^ s1 & f1 ^ s2 & f2],
@@ -98,7 +92,12 @@ impl DeltaChunk {
     }
 
     /// Its scans fail unless the deltas still match the checksums that came with them.
-    pub fn create_matrix(&self, kernel: Kernel) -> CheckedMatrix {
+    pub fn get_matrix(&self, kernel: Kernel, is_cached: bool) -> Arc<CheckedMatrix> {
+        let create_matrix = || Arc::new(self.create_matrix(kernel));
+        if is_cached { self.cached_matrix.get_or_init(create_matrix).clone() } else { create_matrix() }
+    }
+
+    fn create_matrix(&self, kernel: Kernel) -> CheckedMatrix {
         let (row_count, block_count) = (self.get_row_count(), self.known_answers.block_count());
         let mut content = Matrix::new(kernel, row_count, block_count);
         let mut blocks: Vec<[[u8; PLANE_BYTES]; PLANE_COUNT]> = Vec::new();
@@ -123,21 +122,4 @@ impl DeltaChunk {
         let delta_count = self.deltas.len();
         delta_count / SPAN_DELTA_COUNT * SPAN_GROUP_COUNT + (delta_count % SPAN_DELTA_COUNT).min(SPAN_GROUP_COUNT)
     }
-}
-
-/// Returns three planes of symbols: for each entry that `query` must add, the sum of its symbols for the entry's rows.
-fn sum_symbols(entries: &[(u64, Target)], query: &Query, previous_version: u64) -> [u64; PLANE_COUNT] {
-    let spans = query.share.as_chunks::<SPAN_BYTES>().0;
-    let symbols = fold_spans(entries.iter().map(|&(version, target)| {
-        let is_scanned = version <= previous_version || target.span_index < query.first_span_index;
-        let is_requested = version <= query.version;
-        let row_mask = if is_scanned == is_requested { 0 } else { target.row_mask };
-        (spans.get(target.span_index as usize).unwrap_or(&[0; SPAN_BYTES]), row_mask)
-    }));
-    array::from_fn(|plane| u64::from_le_bytes(symbols.as_chunks().0[plane]))
-}
-
-/// Returns `parity` with one more entry. An error in any one field of any entry changes the result.
-fn extend_parity(parity: u64, &(version, target): &(u64, Target)) -> u64 {
-    parity.rotate_left(1) ^ version ^ u64::from(target.span_index) ^ target.row_mask ^ u64::from(target.plane_mask)
 }

@@ -18,11 +18,13 @@ const MAX_CHUNK_DELTA_COUNT: usize = 1152;
 pub(crate) struct DeltaLog {
     kernel: Kernel,
     chunks: VecDeque<DeltaChunk>,
+    /// Keeps each chunk's expanded matrix, which pays if the rows are narrow and the passes frequent.
+    pub caches_matrices: bool,
 }
 
 impl DeltaLog {
     pub fn new(kernel: Kernel) -> Self {
-        Self { kernel, chunks: VecDeque::new() }
+        Self { kernel, chunks: VecDeque::new(), caches_matrices: false }
     }
 
     pub fn byte_count(&self) -> usize {
@@ -38,7 +40,11 @@ impl DeltaLog {
     ) {
         let has_capacity = |chunk: &mut DeltaChunk| {
             chunk.deltas.len()
-                < if chunk.get_newest_version() == version { MAX_CHUNK_DELTA_COUNT } else { MIN_CHUNK_DELTA_COUNT }
+                < if chunk.entries.get_newest_version() == version {
+                    MAX_CHUNK_DELTA_COUNT
+                } else {
+                    MIN_CHUNK_DELTA_COUNT
+                }
         };
         for (delta, checksums) in deltas.filter(|(delta, checksums)| delta.items.len() + checksums.items.len() > 0) {
             let mut chunk = self.chunks.pop_back_if(has_capacity).unwrap_or_default();
@@ -49,8 +55,8 @@ impl DeltaLog {
 
     /// Drops the deltas that no query at `oldest_version` or later needs.
     pub fn prune_deltas(&mut self, oldest_version: u64) -> Result<(), CheckFailure> {
-        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.get_newest_version() <= oldest_version) {
-            chunk.verify_entries()?;
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.entries.get_newest_version() <= oldest_version) {
+            chunk.entries.verify_parity()?;
         }
         Ok(())
     }
@@ -66,14 +72,14 @@ impl DeltaLog {
         // The three planes of each full query's correction, one after the other.
         let mut corrections = vec![Vec::new(); queries.len()];
         for chunk in self.chunks.iter().rev() {
-            let newest_version = chunk.get_newest_version();
+            let newest_version = chunk.entries.get_newest_version();
             let is_affected = |query: &Query| query.version.min(previous_version) < newest_version;
             if !queries.iter().any(is_affected) {
-                chunk.verify_entries()?;
+                chunk.entries.verify_parity()?;
                 break;
             }
             let masks = chunk.compute_masks(queries.iter().filter(|query| is_affected(query)), previous_version);
-            chunk.verify_entries()?;
+            chunk.entries.verify_parity()?;
             let mut answers = Vec::new();
             for (query, correction) in queries.iter_mut().zip(&mut corrections).filter(|(query, _)| is_affected(query))
             {
@@ -86,7 +92,7 @@ impl DeltaLog {
             }
             let batch = masks.chunks_exact(chunk.get_mask_bytes()).zip(answers);
             let batch = batch.map(|(mask, answer)| (Product::Binary, mask, answer));
-            chunk.create_matrix(self.kernel).accumulate(batch, scratch)?;
+            chunk.get_matrix(self.kernel, self.caches_matrices).accumulate(batch, scratch)?;
         }
         queries.iter_mut().zip(corrections).for_each(|(query, planes)| add_planes(&planes, query.answer));
         Ok(())
@@ -147,10 +153,10 @@ mod tests {
         let corruptions: [fn(&mut DeltaChunk, usize); 6] = [
             |chunk, index| chunk.deltas[index].items[index % PLANE_BYTES] ^= index as u8 | 1,
             |chunk, index| chunk.deltas[index].skipped_block_count ^= 2,
-            |chunk, index| chunk.entries[index].0 ^= 1 << (index % 64),
-            |chunk, index| chunk.entries[index].1.span_index ^= 1 << (index % 32),
-            |chunk, index| chunk.entries[index].1.row_mask ^= 1 << (index * 7 % 64),
-            |chunk, index| chunk.entries[index].1.plane_mask ^= 1 << (index % 3),
+            |chunk, index| chunk.entries.items[index].0 ^= 1 << (index % 64),
+            |chunk, index| chunk.entries.items[index].1.span_index ^= 1 << (index % 32),
+            |chunk, index| chunk.entries.items[index].1.row_mask ^= 1 << (index * 7 % 64),
+            |chunk, index| chunk.entries.items[index].1.plane_mask ^= 1 << (index % 3),
         ];
         let mut log = create_log();
         for index in 0..MAX_CHUNK_DELTA_COUNT {
@@ -166,7 +172,7 @@ mod tests {
     #[test]
     fn a_chunk_that_a_corrupt_version_would_skip_or_prune_fails_the_check() {
         let mut log = create_log();
-        log.chunks.iter_mut().for_each(|chunk| chunk.entries.last_mut().unwrap().0 = 0);
+        log.chunks.iter_mut().for_each(|chunk| chunk.entries.items.last_mut().unwrap().0 = 0);
         assert!(compute_correction(&log).is_err());
         assert!(log.prune_deltas(0).is_err());
     }

@@ -31,11 +31,23 @@ impl Job {
         progress.answer[..proof.len()].copy_from_slice(proof);
         self.layout.product.scatter_items(columns, items, &mut progress.answer[self.layout.proof_bytes()..]);
         progress.missing_part_count -= 1;
-        if progress.missing_part_count == 0
-            && let Some((sender, _)) = progress.reply.take()
-        {
-            // An error means that the client has gone away.
-            let _ = sender.send(std::mem::take(&mut progress.answer));
+        if progress.missing_part_count == 0 {
+            let answer = std::mem::take(&mut progress.answer);
+            drop(progress);
+            self.submit_answer(answer);
         }
+    }
+
+    /// Sends the whole `answer`, unless it is withheld.
+    pub fn submit_answer(&self, answer: Vec<u8>) {
+        if let Some((sender, _)) = self.progress.lock().reply.take() {
+            // An error means that the client has gone away.
+            let _ = sender.send(answer);
+        }
+    }
+
+    /// Closes the reply channel.
+    pub fn withhold_answer(&self) {
+        self.progress.lock().reply = None;
     }
 }

@@ -1,5 +1,5 @@
 //! The scan threads of one process. They answer queries at any recent version of any number of matrices, over one
-//! shard's columns. `docs/architecture.md` describes the design.
+//! shard's columns, on the CPU or on a device. `docs/architecture.md` describes the design.
 //!
 //! [`Engine::create_matrix`] returns a [`MatrixLoader`], which consumes the mirror's chunks and becomes a
 //! [`MatrixWriter`] for the mirror's deltas. Queries go to the writer's [`ScanMatrix`]. To replace a matrix, load
@@ -8,9 +8,12 @@
 #![forbid(unsafe_code)]
 
 mod checked;
+mod command;
 mod count_guard;
 mod delta_chunk;
+mod delta_entries;
 mod delta_log;
+mod device;
 mod engine;
 mod job;
 mod known_answer;
@@ -24,11 +27,13 @@ mod settings;
 mod stripe;
 #[cfg(test)]
 mod tests;
+mod tiers;
 mod update;
 mod version;
 mod writer;
 
 pub use count_guard::CountGuard;
+pub use device::DeviceTooSmall;
 pub use engine::Engine;
 pub use matrix::ScanMatrix;
 pub use part::{PartLayout, Product};

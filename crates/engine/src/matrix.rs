@@ -8,29 +8,37 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
+use tpir_device::DeviceError;
 use tpir_protocol::feed::Shard;
 
+use crate::command::{Command, Statistics};
 use crate::count_guard::CountGuard;
+use crate::device::{DevicePool, DeviceQueueHandle};
 use crate::job::{Job, Progress};
 use crate::part::{PartLayout, Product, has_proof};
 use crate::pool::{MatrixKey, Pool};
 use crate::settings::EngineSettings;
-use crate::stripe::{Command, Stripe, StripeStatistics};
+use crate::stripe::Stripe;
 use crate::version::MatrixVersion;
+
+enum Backend {
+    Cpu(Arc<Pool>, MatrixKey),
+    Device(DeviceQueueHandle),
+}
 
 /// One shard of one matrix in an engine. Dropping it frees the memory and withholds the answers in progress.
 pub struct ScanMatrix {
     pub(crate) shard: Shard,
-    pool: Arc<Pool>,
-    key: MatrixKey,
-    stripe_statistics: Vec<Arc<StripeStatistics>>,
+    backend: Backend,
+    /// A device has one stripe.
+    stripe_statistics: Vec<Arc<Statistics>>,
     /// The sum of [`Product::cost`] over the queries in progress.
     pending_cost: Arc<AtomicUsize>,
     failure_token: CancellationToken,
 }
 
 impl ScanMatrix {
-    pub(crate) fn new(settings: EngineSettings, pool: Arc<Pool>) -> Self {
+    pub(crate) fn create_on_cpu(settings: EngineSettings, pool: Arc<Pool>) -> Self {
         let stripe_count = settings.get_stripe_count();
         let stripe_statistics: Vec<_> = (0..stripe_count).map(|_| Arc::default()).collect();
         let stripes = (0..).zip(&stripe_statistics).map(|(index, statistics)| {
@@ -39,7 +47,31 @@ impl ScanMatrix {
         });
         let failure_token = CancellationToken::new();
         let key = pool.add_matrix(stripes.collect(), failure_token.clone());
-        Self { shard: settings.shard, pool, key, stripe_statistics, pending_cost: Arc::default(), failure_token }
+        let backend = Backend::Cpu(pool, key);
+        Self { shard: settings.shard, backend, stripe_statistics, pending_cost: Arc::default(), failure_token }
+    }
+
+    pub(crate) fn create_on_device(settings: EngineSettings, pool: &Arc<DevicePool>) -> Self {
+        let (statistics, failure_token) = (Arc::<Statistics>::default(), CancellationToken::new());
+        let backend = Backend::Device(pool.add_matrix(settings, statistics.clone(), failure_token.clone()));
+        let stripe_statistics = vec![statistics];
+        Self { shard: settings.shard, backend, stripe_statistics, pending_cost: Arc::default(), failure_token }
+    }
+
+    /// Returns the name of the device that holds the matrix, or `None` if the CPU scans it.
+    pub fn get_device_name(&self) -> Option<&str> {
+        match &self.backend {
+            Backend::Cpu(..) => None,
+            Backend::Device(queue) => Some(queue.get_device_name()),
+        }
+    }
+
+    /// Returns the cause of the matrix's failure, unless it has not failed or a known-answer check has.
+    pub fn get_device_error(&self) -> Option<&DeviceError> {
+        match &self.backend {
+            Backend::Cpu(..) => None,
+            Backend::Device(queue) => queue.get_error(),
+        }
     }
 
     /// Starts a query at an applied version that has not been pruned. `share` must have that version's length.
@@ -63,7 +95,8 @@ impl ScanMatrix {
         self.send_command(&Command::Prune(oldest_version));
     }
 
-    /// Returns a token that is cancelled when a known-answer check has failed. This matrix then answers nothing.
+    /// Returns a token that is cancelled when a known-answer check or the device has failed. This matrix then answers
+    /// nothing.
     pub fn get_failure_token(&self) -> CancellationToken {
         self.failure_token.clone()
     }
@@ -88,16 +121,21 @@ impl ScanMatrix {
     }
 
     pub(crate) fn send_command(&self, command: &Command) {
-        self.pool.broadcast_command(self.key, command);
+        match &self.backend {
+            Backend::Cpu(pool, key) => pool.broadcast_command(*key, command),
+            Backend::Device(queue) => queue.push_command(command.clone()),
+        }
     }
 
-    fn sum_statistic(&self, select: impl Fn(&StripeStatistics) -> &AtomicU64) -> u64 {
+    fn sum_statistic(&self, select: impl Fn(&Statistics) -> &AtomicU64) -> u64 {
         self.stripe_statistics.iter().map(|statistics| select(statistics).load(Relaxed)).sum()
     }
 }
 
 impl Drop for ScanMatrix {
     fn drop(&mut self) {
-        self.pool.remove_matrix(self.key);
+        if let Backend::Cpu(pool, key) = &self.backend {
+            pool.remove_matrix(*key);
+        }
     }
 }

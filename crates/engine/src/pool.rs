@@ -10,7 +10,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 use tpir_kernel::Scratch;
 
-use crate::stripe::{Command, Stripe};
+use crate::command::Command;
+use crate::stripe::Stripe;
 
 /// With fewer queries in progress the host is probably idle, so a stripe may run on a thread beyond the core count.
 const MIN_LOADED_QUERY_COUNT: usize = 8;

@@ -10,7 +10,7 @@ use crate::checked::CheckedMatrix;
 use crate::delta_chunk::Query;
 use crate::delta_log::DeltaLog;
 use crate::known_answer::{CheckFailure, get_share_bytes};
-use crate::update::{Delta, InitialRows, MatrixUpdate};
+use crate::update::{ChecksumDelta, Delta, InitialRows, MatrixUpdate, PieceDelta};
 
 pub(crate) struct Section {
     kernel: Kernel,
@@ -18,12 +18,26 @@ pub(crate) struct Section {
     columns: Shard,
     matrix_block_count: usize,
     bands: Vec<CheckedMatrix>,
+    /// False if a device holds the content, so that only the deltas are here.
+    has_bands: bool,
     pub delta_log: DeltaLog,
 }
 
 impl Section {
     pub fn new(kernel: Kernel, columns: Shard) -> Self {
-        Self { kernel, columns, matrix_block_count: 0, bands: Vec::new(), delta_log: DeltaLog::new(kernel) }
+        Self {
+            kernel,
+            columns,
+            matrix_block_count: 0,
+            bands: Vec::new(),
+            has_bands: true,
+            delta_log: DeltaLog::new(kernel),
+        }
+    }
+
+    /// Creates a section that only logs deltas.
+    pub fn without_bands(kernel: Kernel) -> Self {
+        Self { has_bands: false, ..Self::new(kernel, Shard::WHOLE) }
     }
 
     pub fn columns(&self) -> Shard {
@@ -69,26 +83,33 @@ impl Section {
         if block_count == 0 {
             return;
         }
-        for (band_index, first_row_index) in (0..update.row_count).step_by(BAND_ROW_COUNT).enumerate() {
-            let row_count = BAND_ROW_COUNT.min(update.row_count - first_row_index);
+        let pieces = Vec::from_iter(update.pieces.iter().map(|delta| delta.select_columns(self.columns)));
+        let checksums = Vec::from_iter(update.checksums.iter().map(|delta| delta.select_columns(self.columns)));
+        if self.has_bands {
+            self.update_bands(update.row_count, &pieces, &checksums);
+        }
+        self.delta_log.append_deltas(version, block_count, pieces.into_iter().zip(checksums));
+    }
+
+    fn update_bands(&mut self, total_row_count: usize, pieces: &[PieceDelta], checksums: &[ChecksumDelta]) {
+        let block_count = self.block_count();
+        for (band_index, first_row_index) in (0..total_row_count).step_by(BAND_ROW_COUNT).enumerate() {
+            let row_count = BAND_ROW_COUNT.min(total_row_count - first_row_index);
             match self.bands.get_mut(band_index) {
                 Some(band) => band.grow(row_count, block_count),
                 None => self.bands.push(CheckedMatrix::new(self.kernel, row_count, block_count)),
             }
         }
-        let pieces = Vec::from_iter(update.pieces.iter().map(|delta| delta.select_columns(self.columns)));
         for Delta { target, skipped_block_count, items } in pieces.iter().filter(|delta| !delta.items.is_empty()) {
             let row_indices = target.get_row_indices();
             let (band, first_row_index) = self.locate_row(row_indices.start);
             let row_indices = first_row_index..first_row_index + row_indices.len();
             band.content.xor_pieces(row_indices, target.plane_mask, *skipped_block_count, items);
         }
-        let checksums = Vec::from_iter(update.checksums.iter().map(|delta| delta.select_columns(self.columns)));
         for Delta { target, skipped_block_count, items } in checksums.iter().filter(|delta| !delta.items.is_empty()) {
             let (band, _) = self.locate_row(target.get_row_indices().start);
             band.known_answers.add_pieces(*target, *skipped_block_count, items);
         }
-        self.delta_log.append_deltas(version, block_count, pieces.into_iter().zip(checksums));
     }
 
     pub fn scan_band(

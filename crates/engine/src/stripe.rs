@@ -4,58 +4,29 @@
 //! The bands change only in the version step, which also corrects every answer to its query's version.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
 use tpir_kernel::{BAND_ROW_COUNT, Scratch};
-use tpir_pir::{PLANE_BYTES, SPAN_GROUP_COUNT, fold_share};
+use tpir_pir::{PLANE_BYTES, SPAN_GROUP_COUNT};
 use tpir_protocol::feed::Shard;
 use tpir_table::TIER_COUNT;
 
+use crate::command::{Command, Statistics, VersionUpdate};
 use crate::delta_chunk::Query;
 use crate::job::Job;
 use crate::known_answer::CheckFailure;
 use crate::pacer::{Pacer, Step};
 use crate::part::Product;
-use crate::proof::TIER_BLOCK_COUNT;
 use crate::section::Section;
 use crate::settings::EngineSettings;
-use crate::update::{InitialRows, MatrixUpdate};
+use crate::tiers::scan_tiers;
 
 /// Allocations of one size start at equal offsets in their pages, so the kernel would update the same block of every
 /// answer in the same few cache sets. Answers therefore start after a varying number of pieces, below this count.
 const ANSWER_OFFSET_COUNT: usize = 32;
-
-/// A version's changes to the row matrix and, in the shard that holds them, to each proof tier's matrix.
-pub(crate) struct VersionUpdate {
-    pub version: u64,
-    pub rows: MatrixUpdate,
-    pub tiers: Vec<MatrixUpdate>,
-}
-
-/// A permit is released when every stripe has executed its command, which bounds the queued data.
-#[derive(Clone)]
-pub(crate) enum Command {
-    Update(Arc<(VersionUpdate, OwnedSemaphorePermit)>),
-    /// Initial contents of a proof tier's matrix, or of the row matrix if `tier` is `None`.
-    Load {
-        tier: Option<usize>,
-        rows: Arc<(InitialRows, OwnedSemaphorePermit)>,
-    },
-    /// No later query names a version below this one.
-    Prune(u64),
-    Query(Arc<Job>),
-}
-
-#[derive(Default)]
-pub(crate) struct StripeStatistics {
-    /// See [`Pacer::query_cost`].
-    pub query_cost_ns: AtomicU64,
-    pub matrix_bytes: AtomicU64,
-    pub delta_bytes: AtomicU64,
-}
 
 struct ActiveQuery {
     job: Arc<Job>,
@@ -87,7 +58,7 @@ impl ActiveQuery {
 
 pub(crate) struct Stripe {
     pacer: Pacer,
-    statistics: Arc<StripeStatistics>,
+    statistics: Arc<Statistics>,
     rows: Section,
     /// Empty except in the last stripe of the shard that holds the proof.
     tiers: Vec<Section>,
@@ -100,7 +71,7 @@ pub(crate) struct Stripe {
 }
 
 impl Stripe {
-    pub fn new(settings: EngineSettings, columns: Shard, has_proof: bool, statistics: Arc<StripeStatistics>) -> Self {
+    pub fn new(settings: EngineSettings, columns: Shard, has_proof: bool, statistics: Arc<Statistics>) -> Self {
         let tier_count = if has_proof { TIER_COUNT } else { 0 };
         let cores_per_stripe = settings.core_count / f64::from(columns.count);
         Self {
@@ -205,31 +176,11 @@ impl Stripe {
         self.apply_updates();
         let mut queries = collect_row_queries(&mut self.queries, &self.rows);
         self.rows.delta_log.correct_answers(&mut queries, previous_version, scratch)?;
-        self.scan_tiers(scratch)?;
-        self.prune_deltas()
-    }
-
-    /// Computes the whole proof of every query, so the tiers are scanned at one version.
-    fn scan_tiers(&mut self, scratch: &mut Scratch) -> Result<(), CheckFailure> {
-        let mut shares: Vec<Bytes> = Vec::new();
-        for (tier_index, tier) in self.tiers.iter().enumerate() {
-            shares = match tier_index {
-                0 => self.queries.iter().map(|query| query.share.clone()).collect(),
-                _ => shares.iter().map(|share| fold_share(share).into()).collect(),
-            };
-            let mut queries = Vec::with_capacity(shares.len());
-            for (query, share) in self.queries.iter_mut().zip(&shares) {
-                query.proof.resize(query.job.layout.proof_bytes(), 0);
-                let (product, tier_bytes) = (query.product, TIER_BLOCK_COUNT * query.product.item_bytes());
-                let answer = &mut query.proof[tier_index * tier_bytes..][..tier_bytes];
-                queries.push(Query { product, version: query.version, first_span_index: u32::MAX, share, answer });
-            }
-            for band_index in 0..tier.band_count() {
-                tier.scan_band(band_index, &mut queries, scratch)?;
-            }
-            tier.delta_log.correct_answers(&mut queries, self.version, scratch)?;
+        if !self.tiers.is_empty() {
+            let queries = self.queries.iter_mut().map(|query| (&*query.job, &mut query.proof));
+            scan_tiers(&self.tiers, self.version, queries, scratch)?;
         }
-        Ok(())
+        self.prune_deltas()
     }
 
     fn apply_updates(&mut self) {

@@ -1,11 +1,15 @@
 //! Runs an engine on the messages that a mirror computes, with and without memory errors on the way.
 
+mod device;
+
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use tpir_device::{CudaKernel, Device, Emulator, open_cuda_device};
 use tpir_feed::{compute_delta, encode_chunk, select_shard};
 use tpir_kernel::Kernel;
 use tpir_pir::{BLOCK_BYTES, GROUP_ROW_COUNT, OperatorId, PLANE_BYTES, add_row, compute_reference_answer};
@@ -18,6 +22,7 @@ use tpir_table::{
 };
 
 use super::*;
+use crate::device::FaultPolicy;
 
 /// Holds the proof and half of the columns.
 const SHARD: Shard = Shard { index: 1, count: 2 };
@@ -33,6 +38,60 @@ pub(crate) fn create_settings() -> EngineSettings {
         max_cpu_fraction: 1.0,
         target_pass_duration: Duration::from_millis(1),
     }
+}
+
+/// `None` is the CPU back end.
+type TestDevice = Option<Arc<dyn Device>>;
+
+/// Defines each of the named functions as a test on each back end.
+macro_rules! test_backends {
+    (cpu, $($name:ident),+ $(,)?) => {
+        test_backends!(@module cpu, None, [] $($name),+);
+        test_backends!(@devices Some, $($name),+);
+    };
+    (devices, $($name:ident),+ $(,)?) => {
+        test_backends!(@devices std::convert::identity, $($name),+);
+    };
+    (@devices $wrap:expr, $($name:ident),+) => {
+        test_backends!(@module emulator, $wrap(Arc::new(Emulator) as Arc<dyn Device>), [] $($name),+);
+        test_backends!(@module gpu, $wrap(open_cuda_device(0, None).unwrap()), [ignore = "needs a GPU"] $($name),+);
+        test_backends!(
+            @module gpu_portable, $wrap(open_cuda_device(0, Some(CudaKernel::Mma)).unwrap()), [ignore = "needs a GPU"]
+            $($name),+
+        );
+    };
+    (@module $module:ident, $device:expr, $attribute:tt $($name:ident),+) => {
+        mod $module {
+            #[allow(unused_imports)]
+            use super::*;
+            $(test_backends!(@test $name, $device, $attribute);)+
+        }
+    };
+    (@test $name:ident, $device:expr, [$($attribute:meta)?]) => {
+        #[tokio::test]
+        $(#[$attribute])?
+        async fn $name() {
+            super::$name($device).await;
+        }
+    };
+}
+use test_backends;
+
+test_backends!(
+    cpu,
+    both_products_match_the_reference_at_every_version_in_every_shard,
+    no_corrupt_byte_of_a_cached_delta_changes_an_answer,
+    a_delta_that_is_missing_or_moved_to_another_row_is_detected,
+    every_corrupt_byte_of_a_row_that_the_mirror_reads_is_detected,
+    a_corrupt_byte_in_any_block_of_a_load_chunk_is_detected,
+    a_corrupt_merkle_node_on_or_beside_a_changed_path_is_detected,
+    a_matrix_answers_while_others_are_loaded_fail_and_are_dropped,
+);
+
+/// The device stays in use however many checks fail.
+fn start_engine(settings: EngineSettings, device: &TestDevice) -> Engine {
+    let policy = FaultPolicy { max_failure_count: usize::MAX, ..FaultPolicy::default() };
+    Engine::start_with_policy(settings, device.clone(), policy).unwrap()
 }
 
 fn get_operator() -> OperatorId {
@@ -146,13 +205,13 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new() -> Self {
+    fn new(device: &TestDevice) -> Self {
         let old = Snapshot::generate(GEOMETRY);
         let mut rows = old.rows.clone();
         rows[CHANGED_ROW_INDEX] = generate_value(u64::MAX, 4 * PLANE_BYTES - 5);
         let new = Snapshot::new(2, GEOMETRY, rows);
         let (chunks, delta) = (old.encode_chunks(SHARD), compute_cached_delta(old.list_changes(&new)));
-        Self { engine: Engine::start(create_settings()).unwrap(), snapshots: [old, new], chunks, delta }
+        Self { engine: start_engine(create_settings(), device), snapshots: [old, new], chunks, delta }
     }
 
     async fn load_matrix(&self, chunks: &[Bytes]) -> Result<MatrixWriter> {
@@ -170,8 +229,7 @@ impl Fixture {
     }
 }
 
-#[tokio::test]
-async fn both_products_match_the_reference_at_every_version_in_every_shard() {
+async fn both_products_match_the_reference_at_every_version_in_every_shard(device: TestDevice) {
     let mut snapshots = vec![Snapshot::generate(Geometry { group_count: 2048 + 64, row_block_count: 4 })];
     for (version, group_count, row_block_count) in [(2, 2048 + 64, 4), (3, 4096 + 64, 4), (4, 4096 + 64, 7)] {
         let (geometry, mut rows) = (Geometry { group_count, row_block_count }, snapshots.last().unwrap().rows.clone());
@@ -184,9 +242,10 @@ async fn both_products_match_the_reference_at_every_version_in_every_shard() {
     for (count, thread_count) in [(1, 1), (2, 2)] {
         let mut shards = Vec::new();
         for shard in (0..count).map(|index| Shard { index, count }) {
-            let engine = Engine::start(EngineSettings { shard, thread_count, ..create_settings() }).unwrap();
+            let engine = start_engine(EngineSettings { shard, thread_count, ..create_settings() }, &device);
             let mut writer =
                 load_matrix(&engine, snapshots[0].version, &snapshots[0].encode_chunks(shard)).await.unwrap();
+            assert_eq!(writer.matrix().get_device_name(), device.as_ref().map(|device| device.name()));
             for [old, new] in snapshots.array_windows() {
                 let delta = select_shard(&compute_cached_delta(old.list_changes(new)), shard);
                 writer.apply_version(new.version, delta).await.unwrap();
@@ -207,9 +266,8 @@ async fn both_products_match_the_reference_at_every_version_in_every_shard() {
     }
 }
 
-#[tokio::test]
-async fn no_corrupt_byte_of_a_cached_delta_changes_an_answer() {
-    let fixture = Fixture::new();
+async fn no_corrupt_byte_of_a_cached_delta_changes_an_answer(device: TestDevice) {
+    let fixture = Fixture::new(&device);
     let (delta, expected) = (&fixture.delta, fixture.compute_answers(&fixture.delta).await.unwrap());
     assert_ne!(expected[0], expected[1]);
     let bytes = encode(&(&delta.leaves, &delta.pieces, &delta.checksums));
@@ -227,9 +285,8 @@ async fn no_corrupt_byte_of_a_cached_delta_changes_an_answer() {
     assert!(detected_count > bytes.len() / 2, "{detected_count} of {}", bytes.len());
 }
 
-#[tokio::test]
-async fn a_delta_that_is_missing_or_moved_to_another_row_is_detected() {
-    let fixture = Fixture::new();
+async fn a_delta_that_is_missing_or_moved_to_another_row_is_detected(device: TestDevice) {
+    let fixture = Fixture::new(&device);
     let corruptions: [fn(&mut MatrixDelta); 6] = [
         |delta| delta.pieces[0].row_index ^= 1,
         |delta| delta.pieces[0].row_index += 6,
@@ -245,9 +302,8 @@ async fn a_delta_that_is_missing_or_moved_to_another_row_is_detected() {
     }
 }
 
-#[tokio::test]
-async fn every_corrupt_byte_of_a_row_that_the_mirror_reads_is_detected() {
-    let fixture = Fixture::new();
+async fn every_corrupt_byte_of_a_row_that_the_mirror_reads_is_detected(device: TestDevice) {
+    let fixture = Fixture::new(&device);
     let [old, new] = &fixture.snapshots;
     let old_bytes = old.rows[CHANGED_ROW_INDEX].len();
     for index in 0..old_bytes + new.rows[CHANGED_ROW_INDEX].len() {
@@ -266,9 +322,8 @@ async fn every_corrupt_byte_of_a_row_that_the_mirror_reads_is_detected() {
     }
 }
 
-#[tokio::test]
-async fn a_corrupt_byte_in_any_block_of_a_load_chunk_is_detected() {
-    let fixture = Fixture::new();
+async fn a_corrupt_byte_in_any_block_of_a_load_chunk_is_detected(device: TestDevice) {
+    let fixture = Fixture::new(&device);
     for index in (0..fixture.chunks[1].len()).step_by(BLOCK_BYTES / 4 - 1) {
         let mut chunk = fixture.chunks[1].to_vec();
         corrupt_byte(&mut chunk, index);
@@ -276,9 +331,8 @@ async fn a_corrupt_byte_in_any_block_of_a_load_chunk_is_detected() {
     }
 }
 
-#[tokio::test]
-async fn a_corrupt_merkle_node_on_or_beside_a_changed_path_is_detected() {
-    let fixture = Fixture::new();
+async fn a_corrupt_merkle_node_on_or_beside_a_changed_path_is_detected(device: TestDevice) {
+    let fixture = Fixture::new(&device);
     for (level, sibling_bit) in (0..TREE_DEPTH).flat_map(|level| [(level, 0), (level, 1)]) {
         let index = (CHANGED_ROW_INDEX / GROUP_ROW_COUNT) as u32 >> level ^ sibling_bit;
         let mut change = NodeChange { level: level as u8, index, delta: [0; 32] };
@@ -289,9 +343,8 @@ async fn a_corrupt_merkle_node_on_or_beside_a_changed_path_is_detected() {
     }
 }
 
-#[tokio::test]
-async fn a_matrix_answers_while_others_are_loaded_fail_and_are_dropped() {
-    let fixture = Fixture::new();
+async fn a_matrix_answers_while_others_are_loaded_fail_and_are_dropped(device: TestDevice) {
+    let fixture = Fixture::new(&device);
     let [old, new] = fixture.snapshots.each_ref().map(|snapshot| snapshot.version);
     let mut corrupt_delta = select_shard(&fixture.delta, SHARD);
     corrupt_byte(&mut corrupt_delta.pieces[0].items, 0);

@@ -12,10 +12,10 @@ use tpir_protocol::decode;
 use tpir_protocol::feed::{BLOCK_CHECKSUM_BYTES, CHUNK_GROUP_COUNT, LoadChunk, MatrixDelta, RowDelta};
 use tpir_table::{Geometry, Hash};
 
+use crate::command::{Command, VersionUpdate};
 use crate::matrix::ScanMatrix;
 use crate::part::{Product, count_blocks, has_proof};
 use crate::proof::{ProofTrees, create_empty_updates};
-use crate::stripe::{Command, VersionUpdate};
 use crate::update::{Delta, InitialRows, MatrixUpdate, Target};
 use crate::version::MatrixVersion;
 
@@ -105,7 +105,10 @@ impl MatrixLoader {
             }
         }
         let reply = queue.matrix.submit_query(target, Product::Binary, vec![0; target.geometry.share_bytes()].into());
-        reply.await.context("the loaded matrix failed its known-answer check")?;
+        reply.await.with_context(|| match queue.matrix.get_device_error() {
+            Some(error) => format!("the device failed during the load: {error}"),
+            None => "the loaded matrix failed its known-answer check".into(),
+        })?;
         Ok(MatrixWriter { queue, operator, trees })
     }
 }

@@ -13,7 +13,7 @@ use crate::job::Progress;
 use crate::known_answer::get_share_bytes;
 use crate::part::PartLayout;
 use crate::tests::{compute_binary_answer, create_settings};
-use crate::update::{Delta, Target, create_checksum_delta};
+use crate::update::{Delta, MatrixUpdate, Target, create_checksum_delta};
 
 fn generate_bytes(rng: &mut StdRng, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
