@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tpir_device::DeviceName;
 use tpir_kernel::Kernel;
 use tpir_net::load_config;
 use tpir_node::NodeConfig;
@@ -60,6 +61,7 @@ pub enum RoleOptions {
         thread_count: Option<NonZeroUsize>,
         core_share: Option<f64>,
         kernel: Option<Kernel>,
+        device: Option<DeviceName>,
         advertised_address: Option<String>,
     },
 }
@@ -89,7 +91,7 @@ impl RoleOptions {
             Self::Mirror { data_directory } => {
                 RoleConfig::Mirror(tpir_mirror::Config::new(node, data_directory.unwrap_or(DATA_DIRECTORY.into())))
             }
-            Self::Scan { shard, thread_count, core_share, kernel, advertised_address } => {
+            Self::Scan { shard, thread_count, core_share, kernel, device, advertised_address } => {
                 ensure!(shard.is_valid(), "shard index {} must be below the shard count {}", shard.index, shard.count);
                 ensure!(
                     advertised_address.is_some() || !node.listen.ip().is_unspecified(),
@@ -103,6 +105,7 @@ impl RoleOptions {
                     thread_count,
                     core_share,
                     kernel: kernel.map(|kernel| kernel.name().into()),
+                    device,
                     public_address: Some(public_address),
                     ..ScanSettings::default()
                 };

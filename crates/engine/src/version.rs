@@ -5,9 +5,9 @@ use tpir_table::{GROUP_ROW_COUNT, Geometry, Hash, MatrixId, MatrixManifest, Veri
 /// One version of one matrix.
 #[derive(Clone, Copy, Debug)]
 pub struct MatrixVersion {
-    pub(crate) version: u64,
-    pub(crate) geometry: Geometry,
-    pub(crate) roots: [Hash; GROUP_ROW_COUNT],
+    pub version: u64,
+    pub geometry: Geometry,
+    pub roots: [Hash; GROUP_ROW_COUNT],
 }
 
 impl MatrixVersion {

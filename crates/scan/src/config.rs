@@ -4,6 +4,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use tpir_device::DeviceName;
 use tpir_net::ResolvePaths;
 use tpir_node::NodeConfig;
 use tpir_protocol::feed::Shard;
@@ -36,6 +37,8 @@ pub struct ScanSettings {
     pub core_share: Option<f64>,
     /// Name of the scan kernel. Default: the fastest that the CPU supports.
     pub kernel: Option<String>,
+    /// `auto`, `cpu` or a GPU such as `cuda:0`. Default: [`DeviceName::default`].
+    pub device: Option<DeviceName>,
     /// The delay in all of the server's queues above which it refuses queries. From 60% of it, clients are told to send less.
     pub max_backlog_ms: NonZeroU32,
     /// Bounds the shares and answers of the queries in progress.
@@ -53,6 +56,7 @@ impl Default for ScanSettings {
             thread_count: None,
             core_share: None,
             kernel: None,
+            device: None,
             max_backlog_ms: const { NonZeroU32::new(400).unwrap() },
             max_query_memory_mib: const { NonZeroU32::new(512).unwrap() },
             shard: Shard::WHOLE,

@@ -30,7 +30,7 @@ impl DraftSlot {
             (Some(draft), Some(hash)) if draft.hash == hash => draft.announced_at = Instant::now(),
             (_, Some(hash)) => {
                 let loader = loader.clone();
-                let task = tokio::spawn(async move { loader.load_layout(Some(hash)).await });
+                let task = tokio::spawn(async move { loader.load_layout(Some(hash), false).await });
                 let load = maybe_done(AbortOnDropHandle::new(task));
                 self.0 = Some(Draft { hash, announced_at: Instant::now(), load });
             }

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use futures::future::select_all;
 use tokio::time::{sleep, timeout};
+use tpir_device::DeviceError;
+use tpir_engine::DeviceTooSmall;
 use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta};
 use tpir_protocol::{decode, encode};
 use tpir_table::Hash;
@@ -45,10 +47,14 @@ impl WarningLog {
 }
 
 impl Feed {
-    pub async fn run(self) -> Infallible {
+    /// Returns only if `requires_device` is set and the first table does not fit there. Later ones go to the CPU.
+    pub async fn run(self, requires_device: bool) -> anyhow::Error {
         let mut warnings = WarningLog::default();
         loop {
-            let Err(error) = self.serve_table().await;
+            let Err(error) = self.serve_table(requires_device && self.metrics.matrix_loads.get() == 0).await;
+            if error.is::<DeviceTooSmall>() {
+                return error;
+            }
             if self.local.table.send_replace(None).is_some() {
                 warnings = WarningLog::default();
             }
@@ -58,8 +64,8 @@ impl Feed {
     }
 
     /// Loads the table and keeps it current until it must be rebuilt.
-    async fn serve_table(&self) -> Result<Infallible> {
-        let mut writer = self.loader.load_layout(None).await?;
+    async fn serve_table(&self, requires_device: bool) -> Result<Infallible> {
+        let mut writer = self.loader.load_layout(None, requires_device).await?;
         self.metrics.matrix_loads.inc();
         let window = VersionWindow::new(writer.newest.clone());
         self.local.table.send_replace(Some(LoadedTable { window, layouts: [writer.get_layout()].into() }));
@@ -67,7 +73,11 @@ impl Feed {
         loop {
             tokio::select! {
                 biased;
-                () = self.wait_for_check_failure() => {
+                () = self.wait_for_failure() => {
+                    if let Some(error) = self.get_device_error() {
+                        self.metrics.device_errors.inc();
+                        bail!("the device failed: {error}")
+                    }
                     self.metrics.check_failures.inc();
                     bail!("a known-answer check failed")
                 }
@@ -77,13 +87,17 @@ impl Feed {
     }
 
     /// Watches the matrices that are loaded now.
-    async fn wait_for_check_failure(&self) {
+    async fn wait_for_failure(&self) {
         let futures = self.local.read_table(|table| {
             Vec::from_iter(
                 table.iterate_matrices().map(|matrix| Box::pin(matrix.get_failure_token().cancelled_owned())),
             )
         });
         select_all(futures.expect("only the feed unloads the table")).await;
+    }
+
+    fn get_device_error(&self) -> Option<DeviceError> {
+        self.local.read_table(|table| table.iterate_matrices().find_map(|matrix| matrix.get_device_error().cloned()))?
     }
 
     /// Polls the mirror once and applies its reply.

@@ -51,8 +51,9 @@ pub(crate) struct LayoutLoader {
 }
 
 impl LayoutLoader {
-    /// Loads the draft with `draft_hash`, or else the mirror's newest version.
-    pub async fn load_layout(&self, draft_hash: Option<Hash>) -> Result<LayoutWriter> {
+    /// Loads the draft with `draft_hash`, or else the mirror's newest version. A layout that does not fit on the
+    /// engine's device is an error if `requires_device` is set.
+    pub async fn load_layout(&self, draft_hash: Option<Hash>, requires_device: bool) -> Result<LayoutWriter> {
         let started_at = Instant::now();
         let request = encode(&LoadRequest { shard: self.shard, draft_hash }).into();
         let mut frames =
@@ -65,6 +66,9 @@ impl LayoutLoader {
         };
         ensure!(draft_hash.is_none_or(|hash| hash == manifest.hash()), "the mirror sent another draft");
         let newest = Arc::new(Version::new(manifest, metadata)?);
+        if requires_device {
+            self.engine.check_device_capacity(&MatrixId::ALL.map(|id| MatrixVersion::new(&newest.manifest, id)))?;
+        }
         let mut writers = Vec::new();
         for matrix in MatrixId::ALL {
             let target = MatrixVersion::new(&newest.manifest, matrix);
@@ -76,7 +80,8 @@ impl LayoutLoader {
             writers.push(loader.finish().await?);
         }
         let elapsed_ms = started_at.elapsed().as_millis() as u64;
-        tracing::info!(version = newest.manifest.version, is_draft = draft_hash.is_some(), elapsed_ms, "matrix loaded");
+        let (version, device) = (newest.manifest.version, writers[0].matrix().get_device_name().unwrap_or("cpu"));
+        tracing::info!(version, is_draft = draft_hash.is_some(), device, elapsed_ms, "matrix loaded");
         Ok(LayoutWriter { newest, matrices: PerMatrix::from_fn(|_| writers.remove(0)) })
     }
 }

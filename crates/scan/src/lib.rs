@@ -5,6 +5,7 @@
 mod admission;
 mod balance;
 mod config;
+mod device;
 mod directory_history;
 mod dispatch;
 mod draft;

@@ -15,6 +15,8 @@ pub(crate) struct Metrics {
     pub query_duration: Histogram,
     pub forwarded_queries: Counter,
     pub check_failures: Counter,
+    pub device_errors: Counter,
+    device: Family<[(&'static str, String); 1], Gauge>,
     pub matrix_loads: Counter,
     pub version: Gauge,
     pub queries_in_progress: Gauge,
@@ -39,6 +41,8 @@ impl Metrics {
             ),
             forwarded_queries: register_counter("scan_forwarded_queries", "Queries sent to another shard or replica"),
             check_failures: register_counter("scan_check_failures", "Failed known-answer checks"),
+            device_errors: register_counter("scan_device_errors", "Reloads after an error or the loss of the GPU"),
+            device: node.register_metric("scan_device", "1 for the device that scans the records", Family::default()),
             matrix_loads: register_counter("scan_matrix_loads", "Completed loads of the matrix from the mirror"),
             version: register_gauge("scan_version", "Newest version in the matrix"),
             queries_in_progress: node.register_metric(
@@ -49,6 +53,12 @@ impl Metrics {
             matrix_bytes: register_gauge("scan_matrix_bytes", "Size of this shard's matrix"),
             delta_bytes: register_gauge("scan_delta_bytes", "Size of the row deltas kept for older versions"),
         }
+    }
+
+    /// `device_name` is `None` while no table is loaded.
+    pub fn set_device(&self, device_name: Option<String>) {
+        self.device.clear();
+        device_name.into_iter().for_each(|name| _ = self.device.get_or_create(&[("device", name)]).set(1));
     }
 
     pub fn count_query(&self, refusal: Option<Refusal>) {

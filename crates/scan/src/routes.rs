@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -16,8 +16,8 @@ use tpir_node::{GateFraction, PeerIdentity};
 use tpir_pir::{MAX_FAULT_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::{
-    HEAD_PATH, HeadReply, HeadRequest, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest, QUERY_PATH,
-    QueryOutcome, QueryReply, QueryRequest, REPORT_PATH, Refusal, Report, ServerStatus,
+    DEVICE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest,
+    QUERY_PATH, QueryOutcome, QueryReply, QueryRequest, REPORT_PATH, Refusal, Report, ServerStatus,
 };
 use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
 use tpir_protocol::{decode, encode};
@@ -62,6 +62,7 @@ pub(crate) fn create_router(dispatcher: Arc<Dispatcher>) -> Router {
         .route(HEAD_PATH, post(handle_head))
         .route(METADATA_PATH, post(handle_metadata))
         .route(REPORT_PATH, post(handle_report))
+        .route(DEVICE_PATH, get(handle_device))
         .route(HEARTBEAT_PATH, post(handle_heartbeat))
         .route(FORWARD_PATH, post(handle_forward))
         .with_state(dispatcher)
@@ -77,6 +78,10 @@ pub(crate) fn get_status(dispatcher: &Dispatcher, known_hash: Option<&Hash>) -> 
 
 fn add_advice(dispatcher: &Dispatcher, gate_fraction: GateFraction, body: Bytes) -> AdvisedReply {
     ([(ADVICE_HEADER, dispatcher.get_advice(gate_fraction).to_string())], body)
+}
+
+async fn handle_device(State(dispatcher): State<Arc<Dispatcher>>) -> Result<String, StatusCode> {
+    dispatcher.local.read_table(LoadedTable::get_device_name).ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }
 
 async fn handle_head(

@@ -17,11 +17,12 @@ use tpir_protocol::peer::{Heartbeat, ReplicaLoad};
 use crate::admission::Admission;
 use crate::balance::BalancePolicy;
 use crate::config::{Config, ScanSettings};
+use crate::device::DeviceSelection;
 use crate::dispatch::Dispatcher;
 use crate::fallback_monitor::FallbackMonitor;
 use crate::feed::Feed;
 use crate::layout::LayoutLoader;
-use crate::local::LocalShard;
+use crate::local::{LoadedTable, LocalShard};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
 use crate::routes::{create_router, get_status};
@@ -29,6 +30,8 @@ use crate::routes::{create_router, get_status};
 /// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. An I/O
 /// thread that runs out of work therefore waits this long before it polls again.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(8);
+/// A pass on a device takes about this long, and no scan thread needs the cache.
+const DEVICE_BUSY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_BUSY_QUERY_COUNT: i64 = 32;
 /// The rest of `core_share` is for connections, and for the host's other processes.
 const SHARED_HOST_CPU_FRACTION: f64 = 0.5;
@@ -48,22 +51,31 @@ pub fn run(config: Config) -> Result<()> {
     let max_delay = Duration::from_millis(scan.max_backlog_ms.get().into());
     let settings = create_engine_settings(scan, max_delay)?;
     let query_gauge = Gauge::default();
-    create_runtime(settings.core_count, query_gauge.clone())?.block_on(serve(config, settings, max_delay, query_gauge))
+    let selection = DeviceSelection::open(scan.device.unwrap_or_default())?;
+    let poll_interval = if selection.device.is_some() { DEVICE_BUSY_POLL_INTERVAL } else { BUSY_POLL_INTERVAL };
+    let runtime = create_runtime(settings.core_count, poll_interval, query_gauge.clone())?;
+    runtime.block_on(serve(config, settings, selection, max_delay, query_gauge))
 }
 
 /// With new readers, handshakes can need as much CPU time as the scan, whose threads yield to these.
-fn create_runtime(core_count: f64, query_gauge: Gauge) -> Result<Runtime> {
+fn create_runtime(core_count: f64, poll_interval: Duration, query_gauge: Gauge) -> Result<Runtime> {
     let thread_count = (core_count as usize).max(1);
     let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     builder.on_thread_park(move || {
         if query_gauge.get() >= MIN_BUSY_QUERY_COUNT {
-            std::thread::sleep(BUSY_POLL_INTERVAL);
+            std::thread::sleep(poll_interval);
         }
     });
     builder.worker_threads(thread_count).enable_all().build().context("cannot start the async runtime")
 }
 
-async fn serve(config: Config, settings: EngineSettings, max_delay: Duration, query_gauge: Gauge) -> Result<()> {
+async fn serve(
+    config: Config,
+    settings: EngineSettings,
+    selection: DeviceSelection,
+    max_delay: Duration,
+    query_gauge: Gauge,
+) -> Result<()> {
     let scan = config.scan;
     let node = Node::start("scan", &config.node).await?;
     *node.load_controller().lock() = LoadController::new(max_delay, Instant::now());
@@ -74,6 +86,7 @@ async fn serve(config: Config, settings: EngineSettings, max_delay: Duration, qu
     let (operator, deployment) = (node.get_operator_id()?, node.deployment());
     let descriptor = deployment.get_operator(operator);
     tracing::info!(kernel = settings.kernel.name(), thread_count = settings.thread_count, "kernel selected");
+    selection.log_selection();
 
     let metrics = Metrics::register(&node, query_gauge);
     let loader = LayoutLoader {
@@ -82,12 +95,12 @@ async fn serve(config: Config, settings: EngineSettings, max_delay: Duration, qu
         operator,
         shard: scan.shard,
         verifier: node.verifier().clone(),
-        engine: Engine::start(settings).context("cannot start the scan threads")?,
+        engine: Engine::start_with_device(settings, selection.device).context("cannot start the scan threads")?,
     };
     node.follow_root(loader.mirror.clone());
     let instance_id = rand::random();
     let feed = Feed { loader: Arc::new(loader), instance_id, local: local.clone(), metrics: metrics.clone() };
-    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(feed.run()));
+    let feed_task = tokio::spawn(node.shutdown_token().run_until_cancelled_owned(feed.run(selection.is_required)));
 
     let identity = Heartbeat {
         instance_id,
@@ -118,7 +131,10 @@ async fn serve(config: Config, settings: EngineSettings, max_delay: Duration, qu
         update_gauges(&dispatcher);
         get_status(&dispatcher, None).range.is_some()
     });
-    node.serve(router).await
+    tokio::select! {
+        result = node.serve(router) => result,
+        Ok(Some(error)) = feed_task => Err(error),
+    }
 }
 
 fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<EngineSettings> {
@@ -137,6 +153,7 @@ fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<En
 }
 
 fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {
+    metrics.set_device(local.read_table(LoadedTable::get_device_name));
     local.read_table(|table| {
         metrics.version.set(table.window.newest().manifest.version as i64);
         metrics.matrix_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_matrix_bytes() as i64).sum());

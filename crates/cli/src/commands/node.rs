@@ -9,6 +9,7 @@ use anyhow::Result;
 use tpir_deploy::{
     CertificateOptions, NodeOptions, Role, RoleConfig, RoleOptions, create_node_directory, renew_certificate,
 };
+use tpir_device::DeviceName;
 use tpir_kernel::Kernel;
 use tpir_protocol::feed::Shard;
 
@@ -67,6 +68,9 @@ pub enum CreateArguments {
         /// The scan kernel [default: the fastest that the CPU supports].
         #[arg(long)]
         kernel: Option<Kernel>,
+        /// Where to scan: auto, cpu, or a GPU such as cuda:0 [default: cpu].
+        #[arg(long)]
+        device: Option<DeviceName>,
     },
 }
 
@@ -136,9 +140,9 @@ fn create_node(arguments: CreateArguments) -> Result<()> {
         CreateArguments::Mirror { node, storage } => {
             (node, RoleOptions::Mirror { data_directory: storage.data_directory })
         }
-        CreateArguments::Scan { node, advertised_address, shard_index, shard_count, thread_count, kernel } => {
+        CreateArguments::Scan { node, advertised_address, shard_index, shard_count, thread_count, kernel, device } => {
             let shard = Shard { index: shard_index, count: shard_count };
-            (node, RoleOptions::Scan { shard, thread_count, core_share: None, kernel, advertised_address })
+            (node, RoleOptions::Scan { shard, thread_count, core_share: None, kernel, device, advertised_address })
         }
     };
     let (directory, certificate) = node.identity.into_parts();

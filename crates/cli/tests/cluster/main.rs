@@ -4,6 +4,7 @@ mod bad_input;
 mod bench;
 mod corrections;
 mod deployment;
+mod device;
 mod editing;
 mod fixture;
 mod history;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, getrlimit};
+use tpir_device::DeviceName;
 use tpir_kernel::Kernel;
 use tpir_node::Limits;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
@@ -39,6 +40,7 @@ pub struct ClusterOptions {
     /// Threads of each scan server. By default the servers divide the cores: more threads evict each other's caches.
     pub scan_thread_count: Option<NonZeroUsize>,
     pub kernel: Option<Kernel>,
+    pub device: Option<DeviceName>,
     /// Lists TLS listeners with a benchmark chain as the browser URLs, instead of the plaintext listeners.
     pub has_browser_tls: bool,
 }
@@ -160,6 +162,7 @@ fn plan_nodes(
                 thread_count: options.scan_thread_count.or(default_thread_count),
                 core_share: Some(core_share),
                 kernel: options.kernel,
+                device: options.device,
                 advertised_address: None,
             };
             let name = format!("scan-{id}-r{}-s{}", scan_index / shard_count, shard.index);

@@ -7,11 +7,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
 use tpir_client::{ClientFactory, ClientOptions};
 use tpir_deploy::file_names::CLIENT_CONFIG;
 use tpir_deploy::local::{Cluster, ClusterOptions, Launcher};
+use tpir_device::DeviceName;
 use tpir_kernel::Kernel;
 
 use crate::commands::migrate::describe_migration;
@@ -70,6 +71,9 @@ struct LayoutArguments {
     /// The scan kernel [default: the fastest that the CPU supports].
     #[arg(long)]
     kernel: Option<Kernel>,
+    /// Where to scan: auto, cpu, or a GPU such as cuda:0 [default: cpu].
+    #[arg(long, env = "TPIR_CLUSTER_DEVICE")]
+    device: Option<DeviceName>,
     /// Serve the browser URLs over TLS, for `tpir bench --browser`. Real browsers do not trust the certificates.
     #[arg(long = "browser-tls")]
     has_browser_tls: bool,
@@ -120,16 +124,29 @@ fn create_cluster(directory: PathBuf, layout: LayoutArguments) -> Result<Cluster
         host,
         scan_thread_count,
         kernel,
+        device,
         has_browser_tls,
     } = layout;
+    // Reports a missing GPU before the table is created, which can take minutes.
+    if let Some(name @ DeviceName::Cuda(_)) = device {
+        name.open().with_context(|| format!("cannot use --device {name}"))?;
+    }
     let mut demo_file;
     if table_source.import.is_none() && table_source.synthetic.is_none() {
         demo_file = tempfile::NamedTempFile::with_suffix(".jsonl")?;
         demo_file.write_all(DEMO_TABLE)?;
         table_source.import = Some(demo_file.path().into());
     }
-    let options =
-        ClusterOptions { shard_count, replica_count, host, base_port, scan_thread_count, kernel, has_browser_tls };
+    let options = ClusterOptions {
+        shard_count,
+        replica_count,
+        host,
+        base_port,
+        scan_thread_count,
+        kernel,
+        device,
+        has_browser_tls,
+    };
     Cluster::create(&directory, &options, |config, token| table_source.create_table(config, vec![token]).map(drop))
 }
 

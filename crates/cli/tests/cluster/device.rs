@@ -1,0 +1,44 @@
+//! The `device` setting, with the emulator in place of a GPU.
+
+use rustix::process::Signal;
+use tpir_deploy::Role;
+use tpir_testing::fetch_http;
+
+use crate::fixture::{Fixture, get_metrics_address};
+use crate::load::run_under_load;
+
+#[test]
+fn a_device_serves_both_queries_through_edits_and_a_relayout() {
+    let fixture = Fixture::with_synthetic_cluster("--shards 2 --device emulator");
+    run_under_load(&fixture, || {
+        let relayout = fixture.run_json_command("table relayout --config editor.toml --row-bytes 16384");
+        fixture.get_value("key-499", relayout["version"].as_u64().unwrap());
+    });
+    let report = fixture.run_json_command(
+        "bench --config client.toml --editor-config editor.toml --rate 20 --duration 2 --warmup 0 \
+         --edits-per-hour 100000 --corrupt-operators 1,2",
+    );
+    assert!(report["checked"].as_u64() > Some(0) && report["wrong"] == 0 && report["refused"] == 0, "{report}");
+    for process in fixture.list_processes().iter().filter(|process| process.role == Role::Scan) {
+        let metrics = fetch_http(get_metrics_address(process), "/metrics").unwrap().into_body();
+        for line in ["tpir_scan_device{device=\"emulator\"} 1", "tpir_scan_matrix_loads_total 1"] {
+            assert!(metrics.lines().any(|actual| actual == line), "{line} is not in {metrics}");
+        }
+    }
+}
+
+#[test]
+fn a_missing_or_misspelled_device_is_an_error() {
+    let fixture = Fixture::new();
+    fixture.assert_usage_error(&fixture.format_up_command("--device cuda:999"), "cannot use --device cuda:999: ");
+    fixture.assert_usage_error(&fixture.format_up_command("--device gpu"), "a GPU such as \"cuda:0\"");
+
+    fixture.start_cluster("--device auto");
+    fixture.stop_processes(Signal::KILL, |process| process.name == "scan-1-r0-s0");
+    assert!(fixture.read_file("scan-1-r0-s0/node.log").contains("device selected"));
+    let config_path = fixture.find_process("scan-1-r0-s0").get_config_file();
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(&config_path, config.replace("device = \"auto\"", "device = \"cuda:999\"")).unwrap();
+    let command = format!("scan --config {}", config_path.display());
+    fixture.assert_usage_error(&command, "cannot use scan.device \"cuda:999\": ");
+}
