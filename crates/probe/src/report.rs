@@ -86,6 +86,8 @@ pub struct EndpointReport {
     pub version: Option<u64>,
     /// The serial of its newest root document.
     pub root_serial: Option<u64>,
+    /// The device on which it claims to scan, such as `cpu` or `cuda:0`.
+    pub device: Option<String>,
     /// Of its slowest reply.
     pub latency_ms: Option<u64>,
     /// Zero if no reader's quorum included the endpoint, which then has not been checked for lies.

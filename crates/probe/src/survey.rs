@@ -10,7 +10,7 @@ use tpir_client::Transport;
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{
-    HEAD_PATH, HeadReply, HeadRequest, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES,
+    DEVICE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT, MAX_HEAD_REPLY_BYTES,
 };
 
 use crate::{EndpointReport, Fault, OperatorReport, Probe, Report};
@@ -49,6 +49,7 @@ impl Probe {
                 Ok(Head { version, root_serial, advertised }) => {
                     (endpoint.version, endpoint.root_serial) = (Some(version), Some(root_serial));
                     endpoint.record_latency(started_at.elapsed());
+                    endpoint.device = fetch_device_name(transport, operator.id, address).await;
                     (endpoint, advertised)
                 }
                 Err(error) => {
@@ -120,6 +121,14 @@ impl Probe {
         let advertised = endpoints.into_iter().map(|endpoint| endpoint.address).collect();
         Ok(Head { version: manifest.version, root_serial, advertised })
     }
+}
+
+/// Returns `None` for a server of an earlier release, which has no such route.
+async fn fetch_device_name(transport: &dyn Transport, operator: OperatorId, address: &str) -> Option<String> {
+    let request = transport.post(operator, address, DEVICE_PATH, Bytes::new(), MAX_ADDRESS_BYTES);
+    let reply = timeout(HEAD_TIMEOUT, request).await.ok()?.ok()?;
+    // The name is as untrusted as an address, and has the same characters.
+    String::from_utf8(reply.body.into()).ok().filter(|name| is_valid_address(name))
 }
 
 /// Serial zero makes the endpoint show its own chain, however old.

@@ -15,7 +15,7 @@ pub const METADATA_PATH: &str = "/v1/metadata";
 pub const QUERY_PATH: &str = "/v1/query";
 /// [`Report`], answered with `()`.
 pub const REPORT_PATH: &str = "/v1/report";
-/// A GET returns the name of the device that scans the records, as text. Lookups do not use it.
+/// An empty request returns the name of the device that scans the records, as text. Lookups do not use it.
 pub const DEVICE_PATH: &str = "/v1/device";
 
 /// Upper bound on the bytes of a request or reply other than its share, answer or metadata.

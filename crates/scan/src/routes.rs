@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::{get, post};
+use axum::routing::post;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -62,7 +62,7 @@ pub(crate) fn create_router(dispatcher: Arc<Dispatcher>) -> Router {
         .route(HEAD_PATH, post(handle_head))
         .route(METADATA_PATH, post(handle_metadata))
         .route(REPORT_PATH, post(handle_report))
-        .route(DEVICE_PATH, get(handle_device))
+        .route(DEVICE_PATH, post(handle_device))
         .route(HEARTBEAT_PATH, post(handle_heartbeat))
         .route(FORWARD_PATH, post(handle_forward))
         .with_state(dispatcher)

@@ -1,5 +1,6 @@
 //! `tpir status`: each operator's version and faults, as any reader sees them, and whether the publisher accepts edits.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -137,6 +138,7 @@ fn format_error<T>(result: &Result<T>) -> Option<String> {
 fn print_report(report: &Report) -> Result<()> {
     let operator_rows = report.lookups.operators.iter().map(|operator| {
         let serving_count = operator.serving_endpoint_count;
+        let devices = BTreeSet::from_iter(operator.endpoints.iter().filter_map(|endpoint| endpoint.device.as_deref()));
         [
             format!("operator {}", operator.id),
             operator.name.clone(),
@@ -144,6 +146,7 @@ fn print_report(report: &Report) -> Result<()> {
             format_optional(operator.version),
             format_optional(operator.lag),
             format_optional(operator.endpoints.iter().filter_map(|endpoint| endpoint.root_serial).min()),
+            if devices.is_empty() { "-".into() } else { Vec::from_iter(devices).join(",") },
             format_optional(
                 operator
                     .iterate_all_endpoints()
@@ -161,10 +164,14 @@ fn print_report(report: &Report) -> Result<()> {
             format_optional(publisher.status.and_then(|status| status.version)),
             "-".into(),
             "-".into(),
+            "-".into(),
             format_optional(publisher.error.as_ref()),
         ]
     });
-    print_table(["NODE", "NAME", "STATE", "VERSION", "LAG", "ROOT", "FAULT"], operator_rows.chain(publisher_rows))?;
+    print_table(
+        ["NODE", "NAME", "STATE", "VERSION", "LAG", "ROOT", "DEVICE", "FAULT"],
+        operator_rows.chain(publisher_rows),
+    )?;
     writeln!(stdout())?;
     for operator in &report.lookups.operators {
         for endpoint in operator.iterate_all_endpoints() {

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 use tpir_deploy::Role;
-use tpir_testing::fetch_http;
+use tpir_testing::{fetch_http, fetch_metric};
 
 use crate::fixture::{Fixture, get_metrics_address};
 use crate::load::run_under_load;
@@ -21,10 +21,12 @@ fn a_device_serves_both_queries_through_edits_and_a_relayout() {
     assert!(report["checked"].as_u64() > Some(0) && report["wrong"] == 0 && report["refused"] == 0, "{report}");
     for process in fixture.list_processes().iter().filter(|process| process.role == Role::Scan) {
         let metrics = fetch_http(get_metrics_address(process), "/metrics").unwrap().into_body();
-        for line in ["tpir_scan_device{device=\"emulator\"} 1", "tpir_scan_matrix_loads_total 1"] {
-            assert!(metrics.lines().any(|actual| actual == line), "{line} is not in {metrics}");
-        }
+        let device_line = metrics.lines().find(|line| line.starts_with("tpir_scan_device{")).unwrap();
+        assert!(device_line.contains("device=\"emulator\"") && device_line.ends_with(" 1"), "{device_line}");
+        assert_eq!(fetch_metric(get_metrics_address(process), "tpir_scan_matrix_loads_total"), Some(1.0));
     }
+    let status = String::from_utf8(fixture.run_command("status --config client.toml")).unwrap();
+    assert_eq!(status.matches(" emulator ").count(), 7, "{status}");
 }
 
 #[test]
