@@ -136,6 +136,13 @@ groups:
         annotations:
           summary: The endpoint is down, failing, lagging or slow, or its certificate is expiring, in most probe rounds.
 
+      - alert: TpirClientConfigOutdated
+        expr: tpir_probe_config_outdated == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The owner has changed operators since the probe's client.toml was written.
+
       - alert: TpirProbeStalled
         expr: time() - tpir_probe_completion_timestamp_seconds > 600
         labels: { severity: warning }

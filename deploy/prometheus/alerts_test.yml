@@ -254,6 +254,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tpir_probe_config_outdated{instance="faulty"}', values: "0+0x5 1+0x14" }
+      - { series: 'tpir_probe_config_outdated{instance="healthy"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirClientConfigOutdated
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The owner has changed operators since the probe's client.toml was written.
+
+  - interval: 1m
+    input_series:
       - { series: 'tpir_probe_completion_timestamp_seconds{instance="faulty"}', values: "60+0x20" }
       - { series: 'tpir_probe_completion_timestamp_seconds{instance="healthy"}', values: "0+60x20" }
     alert_rule_test:
