@@ -4,6 +4,7 @@ use std::fmt;
 
 use crate::entry_codec::{decode_entries, list_coded_words};
 use crate::list::{Entry, ListKey, ListKind, OwnedEntry, PostingList};
+use crate::namespaces::interleave_namespaces;
 use crate::query::{Query, take_best};
 use crate::ranking::{Candidate, Rating, rate_candidate};
 use crate::selection::select_hits;
@@ -88,7 +89,7 @@ impl Search {
         vocabulary: &Vocabulary,
     ) -> Result<SearchResults, IndexError> {
         let queries = || [&self.query].into_iter().chain(&self.synonym_query).filter(|query| !query.words.is_empty());
-        let (mut lists, mut complete_keys, mut paged_entries) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut lists, mut complete_keys, mut pages) = (Vec::new(), Vec::new(), Vec::new());
         for (index, (key, value)) in self.keys.iter().zip(values).enumerate() {
             if self.keys[..index].contains(key) {
                 continue;
@@ -100,13 +101,12 @@ impl Search {
                     postings.iter().map(|posting| (posting.entry, posting.relevance.text_strength)).collect(),
                 ));
             } else if let Some(value) = value {
-                let entries = decode_entries(value, &list_coded_words(vocabulary))?;
-                let count_words =
-                    |entry: &_| queries().map(|query| query.count_matching_words(entry)).fold(0.0, f32::max);
-                paged_entries.extend(select_paged_entries(entries, count_words));
+                pages.push(decode_entries(value, &list_coded_words(vocabulary))?);
             }
         }
-        lists.push((&self.query.title_list_key, paged_entries.iter().map(|entry| (entry.to_ref(), 0)).collect()));
+        let count_words = |entry: &_| queries().map(|query| query.count_matching_words(entry)).fold(0.0, f32::max);
+        let paged_entries = pages.iter().flat_map(|entries| select_paged_entries(entries, count_words));
+        lists.push((&self.query.title_list_key, paged_entries.map(|entry| (entry, 0)).collect()));
 
         let mut ratings = queries().map(|query| rate_lists(&lists, query, vocabulary));
         let mut best_ratings = ratings.next().unwrap_or_default();
@@ -124,14 +124,17 @@ impl Search {
 }
 
 /// Returns the entries of a pair page that have most words of the term, then the highest ranks and shortest titles.
-fn select_paged_entries(entries: Vec<OwnedEntry>, count_words: impl Fn(&OwnedEntry) -> f32) -> Vec<OwnedEntry> {
-    let estimate_score = |entry: OwnedEntry| {
-        let word_count = Some(count_words(&entry)).filter(|&word_count| word_count > 1.5)?;
+fn select_paged_entries<'a>(entries: &'a [OwnedEntry], count_words: impl Fn(&OwnedEntry) -> f32) -> Vec<Entry<'a>> {
+    let estimate_score = |entry: &'a OwnedEntry| {
+        let word_count = Some(count_words(entry)).filter(|&word_count| word_count > 1.5)?;
         let tie_breaker = 32.0 * f32::from(entry.rank.clamp(-16, 16)) - entry.title.len() as f32;
-        Some((word_count + tie_breaker / 20_000.0, entry))
+        Some((word_count + tie_breaker / 20_000.0, entry.to_ref()))
     };
-    let mut entries = Vec::from_iter(entries.into_iter().filter_map(estimate_score));
-    (0..MAX_PAGED_CANDIDATE_COUNT).map_while(|_| Some(take_best(&mut entries, |&(score, _)| score)?.1)).collect()
+    let mut entries = Vec::from_iter(entries.iter().filter_map(estimate_score));
+    let mut selected = Vec::from_iter(std::iter::from_fn(|| Some(take_best(&mut entries, |&(score, _)| score)?.1)));
+    interleave_namespaces(&mut selected, |&entry| entry);
+    selected.truncate(MAX_PAGED_CANDIDATE_COUNT);
+    selected
 }
 
 /// Rates each record of `lists` once, in an order that does not depend on `query`.

@@ -1,6 +1,7 @@
 //! The choice and order of the hits among the rated records.
 
 use crate::list::Entry;
+use crate::namespaces::interleave_namespaces;
 use crate::query::take_best;
 use crate::ranking::{EXACT_TITLE_BONUS, Rating};
 use crate::{MAX_HIT_COUNT, SearchHit, SearchResults};
@@ -31,18 +32,16 @@ pub(crate) fn select_hits(mut ratings: Vec<(Entry, Rating)>, pins: &[(&str, &str
         ratings.retain(|(entry, _)| entry.key != key.as_bytes());
         hits.push(SearchHit { key: key.into(), title: title.to_owned() });
     }
-    let (mut has_complete_hit, mut first_share) = (!pins.is_empty(), None);
-    while hits.len() < MAX_HIT_COUNT {
+    let mut ordered = Vec::new();
+    for position in hits.len().. {
         // After the first screens, titles with all the words precede the others.
-        let bonus = if hits.len() < 3 * FIRST_SCREEN_HIT_COUNT { 0.0 } else { EXACT_TITLE_BONUS };
+        let bonus = if position < 3 * FIRST_SCREEN_HIT_COUNT { 0.0 } else { EXACT_TITLE_BONUS };
         let get_score =
             |(_, rating): &(_, Rating)| rating.score + if rating.has_all_words_in_title { bonus } else { 0.0 };
         let Some((entry, rating)) = take_best(&mut ratings, get_score) else { break };
-        hits.push(SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned() });
-        has_complete_hit |= rating.has_all_words;
-        first_share.get_or_insert(rating.query_share);
-        for (_, other) in ratings.iter_mut().filter(|(_, other)| other.score < EXACT_TITLE_BONUS) {
-            if other.match_pattern.1 == rating.match_pattern.1 && hits.len() < FIRST_SCREEN_HIT_COUNT {
+        let is_affected = |other: &Rating| position < MAX_HIT_COUNT && other.score < EXACT_TITLE_BONUS;
+        for (_, other) in ratings.iter_mut().filter(|(_, other)| is_affected(other)) {
+            if other.match_pattern.1 == rating.match_pattern.1 && position + 1 < FIRST_SCREEN_HIT_COUNT {
                 other.score *= SAME_WORDS_FACTOR;
             }
             if other.match_pattern == rating.match_pattern && other.repeat_count < MAX_REPEAT_COUNT {
@@ -50,8 +49,14 @@ pub(crate) fn select_hits(mut ratings: Vec<(Entry, Rating)>, pins: &[(&str, &str
                 other.score *= REPEAT_FACTOR;
             }
         }
+        ordered.push((entry, rating));
     }
-    let is_exhaustive = ratings.iter().all(|(_, rating)| !rating.has_all_words_in_title);
+    interleave_namespaces(&mut ordered, |&(entry, _)| entry);
+    let (listed, omitted) = ordered.split_at(ordered.len().min(MAX_HIT_COUNT - hits.len()));
+    hits.extend(listed.iter().map(|(entry, _)| SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned() }));
+    let has_complete_hit = !pins.is_empty() || listed.iter().any(|(_, rating)| rating.has_all_words);
+    let first_share = listed.first().map(|(_, rating)| rating.query_share);
+    let is_exhaustive = omitted.iter().all(|(_, rating)| !rating.has_all_words_in_title);
     let is_approximate = !hits.is_empty() && !has_complete_hit;
     let is_weak = is_approximate && first_share < Some(MIN_STRONG_SHARE);
     SearchResults { hits, is_exhaustive, is_approximate, is_weak }

@@ -85,3 +85,16 @@ fn very_large_table_has_three_lookups_for_every_term() {
         assert!(matches!(error, None | Some(IndexError::MalformedRecord)));
     }
 }
+
+#[test]
+fn titles_under_one_key_prefix_do_not_fill_a_pair_page() {
+    let mut rng = StdRng::seed_from_u64(7);
+    let mut records = Vec::from_iter((0..RECORD_COUNT).map(|index| generate_record(&mut rng, index)));
+    records.retain(|record| !split_words(record.title.as_ref().unwrap()).contains(&"w10z".into()));
+    records.push(create_record("guide/a", "w10z w11z w12z w13z", ""));
+    let create_copy = |index| create_record(&format!("es/{index:0200}"), "w10z w11z w12z w13z", "");
+    records.extend((0..1000).map(create_copy));
+    let index = MemoryIndex::build(&records);
+    assert!(index.values.keys().any(|key| key[1] == PAIR_PAGE_KIND));
+    assert!(index.run_search("w10z w11z").hits.iter().any(|hit| hit.key == b"guide/a"));
+}

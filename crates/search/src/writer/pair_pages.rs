@@ -16,6 +16,7 @@ use super::term_table::TermTable;
 use crate::Vocabulary;
 use crate::entry_codec::{CodedEntry, EntryCoder, MAX_ENTRY_COUNT, Symbol, apply_case, list_coded_words};
 use crate::list::{ListKey, OwnedEntry};
+use crate::namespaces::interleave_namespaces;
 use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids};
 use crate::text::{select_content_words, split_words};
 
@@ -182,6 +183,7 @@ impl PageEncoder {
 /// first. Also returns the number of the former.
 fn select_entries(page_id: u64, mut entries: Vec<&PagedEntry>) -> (Vec<&OwnedEntry>, usize) {
     entries.sort_unstable_by_key(|entry| entry.get_order());
+    interleave_namespaces(&mut entries, |&entry| entry.entry.to_ref());
     let mut counts: HashMap<[u32; 3], u32> = HashMap::default();
     let (mut selected, mut word_sets, mut short_titles) = (Vec::new(), Vec::new(), HashSet::default());
     for entry in entries {

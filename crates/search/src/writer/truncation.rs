@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use tpir_table::MAX_INDEX_VALUE_BYTES;
 
 use crate::list::{ABBREVIATION_STRENGTH, Entry, ListKey, ListKind, Posting};
+use crate::namespaces::interleave_namespaces;
 
 /// The capacity of every list but a title list, before compression.
 pub(super) const LIST_BYTES: usize = 4096;
@@ -50,6 +51,7 @@ pub(super) fn select_postings(key: &ListKey, postings: &[Posting]) -> Selection 
         let Posting { entry, relevance } = &postings[index];
         (Reverse((relevance.weight, entry.rank)), entry.title.len(), entry.key)
     });
+    interleave_namespaces(&mut order, |&index| postings[index].entry);
     let mut group_sizes: HashMap<(u8, bool, &str), usize> = HashMap::default();
     let mut turns: Vec<(usize, usize)> = Vec::with_capacity(postings.len());
     for index in order {
@@ -65,16 +67,24 @@ pub(super) fn select_postings(key: &ListKey, postings: &[Posting]) -> Selection 
         *group_size += 1;
     }
     turns.sort_by_key(|&(turn, _)| turn);
+    // One namespace may have most of the groups.
+    interleave_namespaces(&mut turns, |&(_, index)| postings[index].entry);
 
     // A title list is built about a third full, so that a distinct title practically always fits.
     let capacity = if is_title_list { MAX_INDEX_VALUE_BYTES } else { LIST_BYTES };
     let mut selection = Selection { is_kept: vec![false; postings.len()], is_truncated: false, loses_title: false };
-    let mut list_bytes = HEADER_BYTES;
-    for (position, (turn, index)) in turns.into_iter().enumerate() {
-        list_bytes += measure_posting(&postings[index].entry);
+    let (mut list_bytes, mut posting_count, mut accepts_copies) = (HEADER_BYTES, 0, true);
+    for (turn, index) in turns {
+        let posting_bytes = measure_posting(&postings[index].entry);
         // Copies of a title do not take the reserve of a title list, since the largest list sets the row width.
-        let limit = if is_title_list && turn > 0 { LIST_BYTES } else { capacity };
-        if list_bytes <= limit && position < MAX_POSTING_COUNT {
+        let is_copy = is_title_list && turn > 0;
+        accepts_copies &= list_bytes + posting_bytes <= LIST_BYTES;
+        if is_copy && !accepts_copies {
+            selection.is_truncated = true;
+            continue;
+        }
+        (list_bytes, posting_count) = (list_bytes + posting_bytes, posting_count + 1);
+        if list_bytes <= capacity && posting_count <= MAX_POSTING_COUNT {
             selection.is_kept[index] = true;
         } else {
             selection.is_truncated |= !is_text_posting(&postings[index]);
