@@ -158,3 +158,42 @@ fn an_import_keeps_a_correction_that_follows_its_comparison() {
     assert_eq!((list_keys(&json!(outcome.concurrent_edits)), plan.counts.changed), (vec!["dose"], 2));
     assert_eq!(["a", "b", "dose"].map(|key| fixture.get_value(key, outcome.version)), [&b"uno"[..], b"dos", b"650mg"]);
 }
+
+#[test]
+fn an_import_reports_a_gap_that_may_hide_corrections() {
+    let fixture = start_fixture();
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    fixture.write_file("feed.csv", TABLE.replace("one", "uno"));
+    assert_eq!(run_editor(&fixture, "import feed.csv --dry-run")["history_gaps"], json!([]));
+
+    fixture.run_command("cluster down --dir .");
+    for path in [0, 1, 2].map(|index| format!("publisher-{index}/config.toml")) {
+        let mut config: tpir_publisher::Config = toml::from_str(&fixture.read_file(&path)).unwrap();
+        config.history.max_bytes = std::num::NonZero::<u64>::MIN;
+        fixture.write_file(&path, toml::to_string(&config).unwrap());
+    }
+    fixture.start_cluster("");
+    run_pharmacy(&fixture, "put c --value tres");
+    let output =
+        fixture.assert_exit_code("import feed.csv --dry-run --allow-history-expiry --json --config editor.toml", 0);
+    assert!(String::from_utf8(output.stderr).unwrap().contains("cannot find or keep corrections"));
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["history_gaps"][0]["after_version"], 0);
+}
+
+#[test]
+fn a_restore_undoes_the_fields_that_a_later_edit_only_carried_over() {
+    let fixture = start_fixture();
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    let mut expected = export_records(&fixture);
+    fixture.write_file("bad.csv", "id,name,text\na,Wrong,one\ndose,Dosage,5000mg\n");
+    run_editor(&fixture, "import bad.csv");
+    run_pharmacy(&fixture, "put a --value uno");
+    run_pharmacy(&fixture, "put dose --value 5000mg --title Doses");
+
+    let report = run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version}"));
+    expected.get_mut("a").unwrap()["value"] = "uno".into();
+    expected.get_mut("dose").unwrap()["title"] = "Doses".into();
+    assert_eq!(export_records(&fixture), expected);
+    assert_eq!(list_keys(&report["repeated_edits"]), ["a", "dose"]);
+    fixture.assert_exit_code("import table.csv --config editor.toml", 3);
+}

@@ -7,10 +7,10 @@ use std::collections::HashSet;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::{HexHash, UserRecord, compute_content_hash, compute_value_hash};
-use tpir_protocol::history::{EditOrigin, LaterEdit, LaterEditsRequest, PastEdit};
+use tpir_protocol::history::{EditOrigin, HistoryGap, LaterEdit, LaterEditsReply, LaterEditsRequest, PastEdit};
 use tpir_table::SearchHints;
 
-use super::key_history::{CONCURRENT_KEY_COUNT, find_later_edits, read_edits_until};
+use super::key_history::{CONCURRENT_KEY_COUNT, compare_fields, find_later_edits, list_results, read_edits_until};
 use super::plan::{ImportPlan, PendingEdit};
 use crate::{ApiClient, TableFile};
 
@@ -23,6 +23,8 @@ pub struct Corrections {
     pub conflicts: Vec<LaterEdit>,
     /// The row has a new value for a record that the importing editor corrected.
     pub superseded: Vec<LaterEdit>,
+    /// Corrections in these parts of the history cannot be found.
+    pub gaps: Vec<HistoryGap>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -37,12 +39,12 @@ impl ImportPlan {
     pub async fn find_corrections(&self, client: &ApiClient, file: &TableFile) -> Result<Corrections> {
         let request = LaterEditsRequest { include_other_imports: true, ..Default::default() };
         let keys = Vec::from_iter(self.list_edits().map(|edit| &*edit.key));
-        let later_edits = find_later_edits(client, &keys, request).await?.later_edits;
+        let LaterEditsReply { later_edits, gaps } = find_later_edits(client, &keys, request).await?;
         let edited_keys = HashSet::<&str>::from_iter(later_edits.iter().map(|edit| &*edit.key));
         let mut verdicts = stream::iter(self.list_edits().filter(|edit| edited_keys.contains(&*edit.key)))
             .map(|edit| self.judge_edit(client, file, edit))
             .buffer_unordered(CONCURRENT_KEY_COUNT);
-        let mut corrections = Corrections::default();
+        let mut corrections = Corrections { gaps, ..Corrections::default() };
         let is_import = |edit: &LaterEdit| edit.origin.as_ref().is_some_and(|origin| origin.import_id.is_some());
         while let Some(verdict) = verdicts.try_next().await? {
             match verdict {
@@ -95,10 +97,11 @@ fn compare_row<'a>(
     }
     let new_record = apply_row(current);
     let written_fields = compare_fields(current, new_record.as_ref());
-    let overwritten_edits = Vec::from_iter(corrections.into_iter().filter(|edit| {
+    let mut overwritten_edits = Vec::from_iter(corrections.into_iter().filter(|edit| {
         let corrected_fields = compare_fields(current, edit.previous.as_ref());
         std::iter::zip(written_fields, corrected_fields).any(|(is_written, is_corrected)| is_written && is_corrected)
     }));
+    overwritten_edits.extend(list_surviving_corrections(past_edits, current, editor, written_fields));
     let restores_value =
         |edit: &PastEdit| written_fields[0] && !compare_fields(new_record.as_ref(), edit.previous.as_ref())[0];
     match overwritten_edits.iter().find(|edit| edit.origin.editor.as_deref() != editor || restores_value(edit)) {
@@ -129,14 +132,28 @@ fn list_standing_corrections<'a>(
     (corrections, undoing_edits)
 }
 
-fn is_own_import(origin: &EditOrigin, editor: Option<&str>) -> bool {
-    origin.import_id.is_some() && origin.editor.as_deref() == editor
+/// Returns the corrections before an import of `editor` that changed one of `fields`, which its imports left alone.
+fn list_surviving_corrections<'a>(
+    edits: &'a [PastEdit],
+    current: Option<&UserRecord>,
+    editor: Option<&str>,
+    mut fields: [bool; 4],
+) -> Vec<&'a PastEdit> {
+    let (mut corrections, mut precedes_own_import) = (Vec::new(), false);
+    for (edit, result) in list_results(edits, current).take_while(|(edit, _)| edit.previous.is_some()) {
+        let changes = compare_fields(edit.previous.as_ref(), result);
+        if is_own_import(&edit.origin, editor) {
+            precedes_own_import = true;
+            fields = std::array::from_fn(|index| fields[index] && !changes[index]);
+        } else if precedes_own_import && (0..fields.len()).any(|index| fields[index] && changes[index]) {
+            corrections.push(edit);
+        }
+    }
+    corrections
 }
 
-/// Returns whether the value, the title, the keywords and the rank differ.
-fn compare_fields(left: Option<&UserRecord>, right: Option<&UserRecord>) -> [bool; 4] {
-    let (Some(left), Some(right)) = (left, right) else { return [left.is_some() != right.is_some(); 4] };
-    [left.value != right.value, left.title != right.title, left.keywords != right.keywords, left.rank != right.rank]
+fn is_own_import(origin: &EditOrigin, editor: Option<&str>) -> bool {
+    origin.import_id.is_some() && origin.editor.as_deref() == editor
 }
 
 fn hash_record(record: &UserRecord) -> HexHash {
@@ -197,6 +214,8 @@ mod tests {
             ("500 kim.put=650 cms.import=5000 cms.import=650", "500", Some(OutdatedRow)),
             ("500 cms.import=5000 kim.import=500", "5000", Some(OutdatedRow)),
             ("500 cms.import=5000 kim.import=500", "550", None),
+            ("500 kim.put=650 cms.import=650#3", "500", Some(Conflict)),
+            ("500 kim.put=500#3 cms.import=550#3", "500", None),
         ] {
             assert_eq!(judge_row(history, row), expected, "{history}; row {row}");
         }

@@ -1,7 +1,7 @@
 //! Reads the history of many keys.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tpir_protocol::edit::MAX_OPERATION_COUNT;
+use tpir_protocol::edit::{MAX_OPERATION_COUNT, UserRecord};
 use tpir_protocol::history::{HistoryRequest, LaterEditsReply, LaterEditsRequest, PastEdit};
 
 use crate::{ApiClient, ApiError};
@@ -29,6 +29,8 @@ pub(super) async fn find_later_edits(
     }
     result.later_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
     result.later_edits.dedup_by(|left, right| left.key == right.key);
+    result.gaps.sort_unstable_by_key(|gap| gap.before_version);
+    result.gaps.dedup();
     Ok(result)
 }
 
@@ -47,4 +49,22 @@ pub(super) async fn read_edits_until(
             return Ok(edits);
         }
     }
+}
+
+/// Pairs each of `edits`, which are newest first and end in `current`, with the record that it wrote.
+pub(super) fn list_results<'a, 'b>(
+    edits: &'a [PastEdit],
+    current: Option<&'b UserRecord>,
+) -> impl DoubleEndedIterator<Item = (&'a PastEdit, Option<&'b UserRecord>)>
+where
+    'a: 'b,
+{
+    let get_result = move |index: usize| index.checked_sub(1).map_or(current, |newer| edits[newer].previous.as_ref());
+    edits.iter().enumerate().map(move |(index, edit)| (edit, get_result(index)))
+}
+
+/// Returns whether the value, the title, the keywords and the rank differ.
+pub(super) fn compare_fields(left: Option<&UserRecord>, right: Option<&UserRecord>) -> [bool; 4] {
+    let (Some(left), Some(right)) = (left, right) else { return [left.is_some() != right.is_some(); 4] };
+    [left.value != right.value, left.title != right.title, left.keywords != right.keywords, left.rank != right.rank]
 }

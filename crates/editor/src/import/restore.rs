@@ -2,12 +2,13 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tpir_protocol::history::{LaterEdit, LaterEditsRequest};
+use tpir_protocol::edit::UserRecord;
+use tpir_protocol::history::{LaterEdit, LaterEditsRequest, PastEdit};
 use tpir_protocol::scope::KeyScope;
 
-use super::key_history::{CONCURRENT_KEY_COUNT, find_later_edits, read_edits_until};
+use super::key_history::{CONCURRENT_KEY_COUNT, compare_fields, find_later_edits, list_results, read_edits_until};
 use super::plan::{EditSource, ImportPlan, PendingEdit};
 use crate::ApiClient;
 
@@ -16,7 +17,7 @@ use crate::ApiClient;
 pub struct PreservedEdits {
     /// The record is still what the edit wrote, and differs from the export.
     pub kept: Vec<LaterEdit>,
-    /// An import has overwritten the edit, so the restore repeats it.
+    /// An import has overwritten or preceded the edit, so the restore repeats it on the exported record.
     pub repeated: Vec<LaterEdit>,
 }
 
@@ -42,7 +43,8 @@ impl ImportPlan {
             );
         }
         reply.later_edits.retain(|edit| scope.contains_key(edit.key.as_bytes()));
-        let repetitions = stream::iter(&reply.later_edits).map(|edit| plan_repetition(client, &edit.key));
+        let repetitions =
+            stream::iter(&reply.later_edits).map(|edit| plan_repetition(client, &edit.key, after_version));
         let repetitions: Vec<_> = repetitions.buffered(CONCURRENT_KEY_COUNT).try_collect().await?;
 
         let removed_keys = self.remove_edits(&reply.later_edits);
@@ -62,15 +64,44 @@ impl ImportPlan {
     }
 }
 
-/// Returns what repeats the newest edit of `key` outside an import, unless the record is still what that wrote.
-async fn plan_repetition(client: &ApiClient, key: &str) -> Result<Option<PendingEdit>> {
-    let mut edits = read_edits_until(client, key, |edit| edit.origin.import_id.is_none()).await?;
-    let index = edits.iter().position(|edit| edit.origin.import_id.is_none());
-    let index = index.with_context(|| format!("the history of {key:?} expired during the comparison"))?;
-    if edits[0].content_hash == edits[index].content_hash {
+/// Returns the record as it would be without the imports among `edits`, which are newest first.
+fn replay_single_edits(edits: &[PastEdit], current: Option<&UserRecord>) -> Option<UserRecord> {
+    let mut record = edits.last()?.previous.clone();
+    for (edit, result) in list_results(edits, current).rev().filter(|(edit, _)| edit.origin.import_id.is_none()) {
+        let changes = compare_fields(edit.previous.as_ref(), result);
+        record = match (record, result) {
+            // A put carries over the fields that it does not change, and an import may have written those.
+            (Some(old), Some(new)) if changes.contains(&true) => {
+                let [value, title, keywords, rank] = changes.map(|is_changed| if is_changed { new } else { &old });
+                Some(UserRecord {
+                    key: new.key.clone(),
+                    value: value.value.clone(),
+                    title: title.title.clone(),
+                    keywords: keywords.keywords.clone(),
+                    rank: rank.rank,
+                })
+            }
+            _ => result.cloned(),
+        };
+    }
+    record
+}
+
+/// Returns what repeats the edits of `key` outside imports, unless the record is still what they made it.
+async fn plan_repetition(client: &ApiClient, key: &str, after_version: u64) -> Result<Option<PendingEdit>> {
+    // An edit between the two reads fails the import's precondition.
+    let current = client.read_record(key).await?;
+    let mut edits = read_edits_until(client, key, |edit| edit.origin.version <= after_version).await?;
+    edits.retain(|edit| (after_version + 1..=current.version).contains(&edit.origin.version));
+    ensure!(
+        edits.iter().any(|edit| edit.origin.import_id.is_none()),
+        "the history of {key:?} expired during the comparison"
+    );
+    let record = replay_single_edits(&edits, current.record.as_ref());
+    if record == current.record {
         return Ok(None);
     }
-    let (is_addition, record) = (edits[0].content_hash.is_none(), edits[index - 1].previous.take());
+    let is_addition = current.record.is_none();
     let content_bytes =
         record.as_ref().map_or(0, |record| record.value.len() + record.title.as_ref().map_or(0, String::len));
     Ok(Some(PendingEdit {

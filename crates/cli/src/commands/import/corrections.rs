@@ -8,7 +8,7 @@ use tpir_protocol::scope::KeyScope;
 
 use super::Details;
 use crate::editing::{Refusal, start_progress};
-use crate::history_format::{format_import, format_origin};
+use crate::history_format::{format_gap, format_import, format_origin};
 
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
@@ -45,8 +45,12 @@ impl CorrectionArguments {
             details.text.extend(imports.iter().map(|import| format!("overrides {}\n", format_import(import))));
             details.report.insert("later_imports".into(), json!(imports));
         } else if !self.overwrite_corrections && plan.counts.count_edits() > 0 {
-            let Corrections { outdated_rows: mut kept, conflicts, mut superseded } =
+            let Corrections { outdated_rows: mut kept, conflicts, mut superseded, gaps } =
                 plan.find_corrections(client, file).await?;
+            for gap in &gaps {
+                eprintln!("warning: {}; the import cannot find or keep corrections among them", format_gap(gap));
+            }
+            details.report.insert("history_gaps".into(), json!(gaps));
             if self.keep_corrections {
                 kept.extend(conflicts.into_iter().chain(superseded.drain(..)));
             } else if !conflicts.is_empty() {
