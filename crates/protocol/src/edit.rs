@@ -431,7 +431,7 @@ impl ReplicaStatus {
     }
 }
 
-/// Issues, replaces or revokes the credential of the editor `name`.
+/// Issues, replaces or revokes the credential of the editor `name`, or changes its quota.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
 pub enum CredentialRequest {
@@ -448,6 +448,23 @@ pub enum CredentialRequest {
     Revoke {
         name: String,
     },
+    /// For a credential with key prefixes. An absent limit stays as it is.
+    SetQuota {
+        name: String,
+        #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+        max_record_count: Option<u64>,
+        #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+        max_bytes: Option<u64>,
+    },
+}
+
+/// What the edits of a credential with key prefixes may add to the table, and have added, less what they removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditorQuota {
+    pub max_record_count: u64,
+    pub max_bytes: u64,
+    pub added_record_count: i64,
+    pub added_bytes: i64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -459,6 +476,9 @@ pub struct EditorList {
     /// By name, for the editors whose credentials expire or have expired.
     #[serde(default)]
     pub expiry_unix_times_ms: BTreeMap<String, u64>,
+    /// By name, for the editors whose credentials have prefixes.
+    #[serde(default)]
+    pub quotas: BTreeMap<String, EditorQuota>,
 }
 
 /// The body of every reply whose status is not 200.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use tpir_editor::{ApiClient, ApiError};
 use tpir_net::{Identity, load_config, load_toml};
 use tpir_protocol::deployment::Deployment;
-use tpir_protocol::edit::{CredentialRequest, ErrorCode, compute_value_hash};
+use tpir_protocol::edit::{CredentialRequest, EditorQuota, ErrorCode, compute_value_hash};
 use tpir_protocol::scope::KeyScope;
 
 use crate::editing::{ScopeArguments, run_editor_task};
@@ -40,6 +40,18 @@ pub enum Arguments {
         #[command(flatten)]
         owner: OwnerArguments,
     },
+    /// Print or change how much a credential with key prefixes may add to the table. Its token stays valid.
+    Quota {
+        name: String,
+        /// The limit on the records that the editor adds, less those that it deletes.
+        #[arg(long, value_name = "COUNT")]
+        max_records: Option<u64>,
+        /// The same limit in bytes, before compression and with an estimate for the search index.
+        #[arg(long, value_name = "BYTES")]
+        max_bytes: Option<u64>,
+        #[command(flatten)]
+        owner: OwnerArguments,
+    },
     /// Print the names of the editors that have a credential, with its key prefixes and expiry time.
     List {
         #[command(flatten)]
@@ -55,7 +67,10 @@ pub struct OwnerArguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let (Arguments::Add { owner, .. } | Arguments::Revoke { owner, .. } | Arguments::List { owner }) = &arguments;
+    let (Arguments::Add { owner, .. }
+    | Arguments::Revoke { owner, .. }
+    | Arguments::Quota { owner, .. }
+    | Arguments::List { owner }) = &arguments;
     let config: tpir_publisher::Config = load_config(&owner.config)?;
     let deployment: Deployment = load_toml(&config.node.deployment_file)?;
     let client = ApiClient::for_owner(&deployment, &Identity::load(&config.node.identity)?)?;
@@ -70,6 +85,18 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
                     bail!("no editor named {name} has a credential");
                 }
                 println!("revoked {name} in version {}", reply?.version);
+            }
+            Arguments::Quota { name, max_records: None, max_bytes: None, .. } => {
+                let quota = client.list_editors().await?.quotas.remove(&name);
+                let EditorQuota { max_record_count, max_bytes, added_record_count, added_bytes } =
+                    quota.with_context(|| format!("no editor named {name} has a credential with key prefixes"))?;
+                println!(
+                    "added {added_record_count} of {max_record_count} records, {added_bytes} of {max_bytes} bytes"
+                );
+            }
+            Arguments::Quota { name, max_records: max_record_count, max_bytes, .. } => {
+                let request = CredentialRequest::SetQuota { name: name.clone(), max_record_count, max_bytes };
+                println!("set the quota of {name} in version {}", client.update_credential(&request).await?.version);
             }
             Arguments::List { .. } => {
                 let list = client.list_editors().await?;
@@ -97,6 +124,12 @@ async fn add_editor(
     output_file: &Path,
 ) -> Result<()> {
     let token = tpir_publisher::generate_editor_token(&name)?;
+    for prefix in key_prefixes.get_prefixes().iter().filter(|prefix| !tpir_publisher::is_namespace(prefix)) {
+        eprintln!(
+            "warning: records under {prefix:?} can displace others from searches; use a prefix with one to three of / \
+             and :, that ends in one"
+        );
+    }
     let unix_time = UNIX_EPOCH.elapsed()?;
     let expiry_unix_time_ms = lifetime.map(|lifetime| u64::try_from(unix_time.saturating_add(lifetime).as_millis()));
     let expiry_unix_time_ms = expiry_unix_time_ms.transpose().context("--expires-in is too long")?;

@@ -115,6 +115,12 @@ fn prefixes_confine_imports_exports_and_credentials() {
     assert_eq!(fixture.run_json_command("import fr.csv --delete-missing --config fr.toml")["deleted"], 1);
     assert_eq!(run_editor(&fixture, "history fr/b")["edits"][0]["editor"], "translator");
     assert_eq!(export_sorted_lines(&fixture).len(), 3);
+
+    fixture.run_command(&format!("editor quota translator --max-records 0 {owner}"));
+    fixture.run_command("put fr/b --value deux --config fr.toml");
+    fixture.assert_exit_code("put fr/c --value trois --config fr.toml", 3);
+    let quota = fixture.run_command(&format!("editor quota translator {owner}"));
+    assert_eq!(String::from_utf8(quota).unwrap(), "added 0 of 0 records, 1 of 8388608 bytes\n");
 }
 
 #[test]

@@ -24,6 +24,7 @@ use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::{Credential, Grant, create_credential_key, validate_name};
 use crate::history::get_unix_time_ms;
+use crate::quota::create_quota_key;
 use crate::rejection::{convert_table_error, create_invalid_error};
 use crate::session::{Change, ConditionalEdit, EditAction, Put, Request};
 
@@ -78,23 +79,36 @@ pub fn convert_edits(
 }
 
 fn convert_credential(request: CredentialRequest) -> Result<Request, ErrorReply> {
-    let (CredentialRequest::Issue { name, .. } | CredentialRequest::Revoke { name }) = &request;
+    let (CredentialRequest::Issue { name, .. }
+    | CredentialRequest::Revoke { name }
+    | CredentialRequest::SetQuota { name, .. }) = &request;
     validate_name(name).map_err(create_invalid_error)?;
-    let (action, precondition) = match request {
+    let actions = match request {
         CredentialRequest::Issue { expiry_unix_time_ms: Some(expiry), .. } if expiry <= get_unix_time_ms() => {
             return Err(create_invalid_error(format!("expiry_unix_time_ms is {expiry}, which is in the past")));
         }
         CredentialRequest::Issue { name, token_hash, key_prefixes: scope, expiry_unix_time_ms } => {
             let record = Credential { name, token_hash }.to_record(&Grant { scope, expiry_unix_time_ms });
-            (EditAction::Put(Put::new(record, false, Default::default())), None)
+            vec![(EditAction::Put(Put::new(record, false, Default::default())), None)]
         }
         CredentialRequest::Revoke { name } => {
-            (EditAction::Delete(create_credential_key(&name)), Some(Precondition::Present))
+            vec![
+                (EditAction::Delete(create_credential_key(&name)), Some(Precondition::Present)),
+                (EditAction::Delete(create_quota_key(&name)), None),
+            ]
+        }
+        CredentialRequest::SetQuota { name: editor, max_record_count, max_bytes } => {
+            return Ok(Request::new(Change::SetQuota { editor, max_record_count, max_bytes }));
         }
     };
-    let edit =
-        ConditionalEdit { action, precondition, if_unedited_since: None, allow_wider_rows: false, defer_index: false };
-    Ok(Request::new(Change::Edits(vec![edit])))
+    let create_edit = |(action, precondition)| ConditionalEdit {
+        action,
+        precondition,
+        if_unedited_since: None,
+        allow_wider_rows: false,
+        defer_index: false,
+    };
+    Ok(Request::new(Change::Edits(actions.into_iter().map(create_edit).collect())))
 }
 
 pub fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> {

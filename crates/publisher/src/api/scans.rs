@@ -26,6 +26,7 @@ use super::error::ApiResult;
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::{Grant, check_key_scope, parse_credential_key, parse_grant};
+use crate::quota::{Quota, create_quota_key};
 
 /// The size of the rows that one blocking task reads.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -53,7 +54,7 @@ pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Jso
     let _permit = caller.state.admit_scan()?;
     let (view, _) = caller.read_scoped_view().await?;
     let is_credential = |key: &[u8]| parse_credential_key(key).is_some();
-    let chunks = scan_records(view, is_credential, |editors: &mut Vec<(String, Grant)>, record| {
+    let chunks = scan_records(view.clone(), is_credential, |editors: &mut Vec<(String, Grant)>, record| {
         editors.extend(parse_credential_key(&record.key).map(String::from).zip(parse_grant(&record)));
     });
     let mut list = EditorList::default();
@@ -62,7 +63,14 @@ pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Jso
         list.expiry_unix_times_ms.extend(expiry_unix_time_ms.map(|unix_time_ms| (name.clone(), unix_time_ms)));
         list.editors.push(name);
     }
-    Ok(Json(list))
+    let add_quotas = move || {
+        for name in list.key_prefixes.keys() {
+            let record = view.read_record(MatrixId::Records, &create_quota_key(name))?;
+            list.quotas.insert(name.clone(), Quota::load(record, view.get_manifest())?.into());
+        }
+        Ok(list)
+    };
+    Ok(Json(run_blocking(add_quotas).await?))
 }
 
 /// Replies with one JSON line for each user record in the requested scope, or else in the caller's.

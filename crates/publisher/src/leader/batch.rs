@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Add;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,15 +14,17 @@ use tpir_protocol::edit::{ErrorCode, ErrorReply, Precondition, ReserveRequest, c
 use tpir_protocol::scope::KeyScope;
 use tpir_search::is_searchable;
 use tpir_store::{Position, View};
-use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, TableError};
+use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, StoredRecord, TableError};
 
 use super::pacer::VersionCost;
 use super::row_width::Growth;
 use super::scope_limits::{check_rank, check_request, limit_reservation};
 use crate::config::{EditSettings, HistorySettings};
+use crate::credentials::{create_credential_key, parse_grant};
 use crate::disk_space::DiskSpace;
 use crate::history::{Attribution, Entry, HistoryReader, Recorder, ReplacedBytes};
 use crate::local_table::{LocalTable, Planners};
+use crate::quota::{Quota, Usage, create_quota_key};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
 use crate::session::{Change, ConditionalEdit, EditAction, Outcome, Request, RequestClass, RequestQueue};
@@ -217,6 +220,9 @@ impl BatchBuilder<'_> {
                 }
                 self.add_reservation(*reservation)?
             }
+            Change::SetQuota { editor, max_record_count, max_bytes } => {
+                self.set_quota(editor, *max_record_count, *max_bytes)?
+            }
         };
         if let Decision::Applied { .. } = decision {
             // Every version with an edit extends the request chain, by which a store tells that a table is superseded.
@@ -273,7 +279,7 @@ impl BatchBuilder<'_> {
             request.import_id.as_ref().filter(|_| !request.is_revert && !request.allow_history_expiry);
         let import_bytes = limited_import_id.map(|id| self.earlier_history.count_import_bytes(id, editor.as_deref()));
         let import_bytes = import_bytes.transpose().map_err(RequestError::Internal)?;
-        let mut result = self.plan_edits(edits, class, scope, import_bytes);
+        let mut result = self.plan_edits(edits, class, scope, editor.as_deref(), import_bytes);
         if let Err(RequestError::Rejected(ErrorReply { operation_index: Some(index), .. })) = &mut result {
             // The reply counts the skipped operations too.
             skipped_indices.iter().for_each(|&skipped_index| *index += usize::from(skipped_index <= *index));
@@ -292,6 +298,7 @@ impl BatchBuilder<'_> {
         conditional_edits: Vec<ConditionalEdit>,
         class: RequestClass,
         scope: &KeyScope,
+        editor: Option<&str>,
         import_bytes: Option<u64>,
     ) -> Result<Vec<Entry>, RequestError> {
         self.check_row_bytes(&conditional_edits)?;
@@ -303,7 +310,8 @@ impl BatchBuilder<'_> {
             .map(|(operation_index, edit)| self.resolve_edit(edit, operation_index, scope, &replaced_bytes))
             .collect();
         // Collected in order, so that the error is that of the first invalid operation.
-        let (edits, entries): (Vec<RecordEdit>, Vec<_>) = edits.into_iter().collect::<Result<_, _>>()?;
+        let (mut edits, entries, usages): (Vec<RecordEdit>, Vec<_>, Vec<Usage>) =
+            edits.into_iter().collect::<Result<_, _>>()?;
         let entries = Vec::from_iter(entries.into_iter().flatten());
         if let Some(import_bytes) = import_bytes {
             self.history_settings.check_import_bytes(import_bytes + self.history.estimate_bytes_with(&entries))?;
@@ -313,6 +321,9 @@ impl BatchBuilder<'_> {
             _ => None,
         });
         let largest_unconfirmed_put = unconfirmed_puts.max();
+        if let Some(editor) = editor.filter(|_| !scope.is_unrestricted()) {
+            edits.extend(self.charge_quota(editor, usages.into_iter().fold(Usage::default(), Add::add))?);
+        }
 
         let mut prepared = self.plan.prepare_edits(edits)?;
         let old_plan = self.plan.get_records_plan();
@@ -347,13 +358,13 @@ impl BatchBuilder<'_> {
         operation_index: usize,
         scope: &KeyScope,
         replaced_bytes: &ReplacedBytes,
-    ) -> Result<(RecordEdit, Option<Entry>), RequestError> {
+    ) -> Result<(RecordEdit, Option<Entry>, Usage), RequestError> {
         let old_record = self.plan.get_record(MatrixId::Records, edit.get_key())?;
         check_precondition(edit.precondition, old_record.as_ref())
             .map_err(|error| error.with_operation_index(operation_index))?;
         old_record.iter().try_for_each(|record| replaced_bytes.add_record(record))?;
         let (defer_index, user_key) = (edit.defer_index, String::from_utf8(edit.get_key().to_vec()).ok());
-        let (edit, new_record, content_hash) = match edit.action {
+        let (edit, new_record, content_hash, usage) = match edit.action {
             EditAction::Put(mut put) => {
                 let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
                 put.inherit_fields(old_record.as_ref());
@@ -362,13 +373,48 @@ impl BatchBuilder<'_> {
                     .map_err(|error| error.with_operation_index(operation_index))?;
                 let new_record = is_searchable(&put.record).then(|| put.record.clone());
                 let content_hash = compute_record_hash(&put.record);
-                (Edit::Put(put.into_stored_record(self.view).map_err(convert_error)?), new_record, Some(content_hash))
+                let usage = Usage::from_edit(old_record.as_ref(), Some(&put.record));
+                let stored = put.into_stored_record(self.view).map_err(convert_error)?;
+                (Edit::Put(stored), new_record, Some(content_hash), usage)
             }
-            EditAction::Delete(key) => (Edit::Delete(key), None, None),
+            EditAction::Delete(key) => (Edit::Delete(key), None, None, Usage::from_edit(old_record.as_ref(), None)),
         };
         let searchable_record = old_record.as_ref().filter(|record| is_searchable(record)).cloned();
         let entry = user_key.map(|key| Entry { key, previous: old_record, content_hash });
-        Ok((RecordEdit { edit, old_record: searchable_record, new_record, defer_index }, entry))
+        Ok((RecordEdit { edit, old_record: searchable_record, new_record, defer_index }, entry, usage))
+    }
+
+    fn read_quota(&self, editor: &str) -> Result<Quota, RequestError> {
+        let record = self.plan.get_record(MatrixId::Records, &create_quota_key(editor))?;
+        Quota::load(record, self.view.get_manifest()).map_err(RequestError::Internal)
+    }
+
+    /// Returns the edit that adds `usage` to the quota of `editor`, if that changes it.
+    fn charge_quota(&self, editor: &str, usage: Usage) -> Result<Option<RecordEdit>, RequestError> {
+        if usage == Usage::default() {
+            return Ok(None);
+        }
+        let record = self.read_quota(editor)?.charge_usage(usage, editor)?.to_record(editor);
+        let edit = Edit::Put(StoredRecord::from_uncompressed(&record));
+        Ok(Some(RecordEdit { edit, old_record: None, new_record: None, defer_index: false }))
+    }
+
+    fn set_quota(
+        &mut self,
+        editor: &str,
+        max_record_count: Option<u64>,
+        max_bytes: Option<u64>,
+    ) -> Result<Decision, RequestError> {
+        let credential = self.plan.get_record(MatrixId::Records, &create_credential_key(editor))?;
+        if credential.as_ref().and_then(parse_grant).is_none_or(|grant| grant.scope.is_unrestricted()) {
+            let message = format!("no editor named {editor} has a credential with key prefixes");
+            return Err(ErrorReply::new(ErrorCode::PreconditionFailed, message).into());
+        }
+        let mut quota = self.read_quota(editor)?;
+        quota.max_record_count = max_record_count.unwrap_or(quota.max_record_count);
+        quota.max_bytes = max_bytes.unwrap_or(quota.max_bytes);
+        self.plan.write_records(vec![(create_quota_key(editor), Some(quota.to_record(editor)))])?;
+        Ok(Decision::Applied { skipped_indices: Vec::new() })
     }
 
     /// Runs before the first step only, since the steps themselves raise the row count.

@@ -32,6 +32,12 @@ pub enum Change {
     /// The keys are distinct.
     Edits(Vec<ConditionalEdit>),
     Reserve(ReserveRequest),
+    /// An absent limit stays as it is.
+    SetQuota {
+        editor: String,
+        max_record_count: Option<u64>,
+        max_bytes: Option<u64>,
+    },
 }
 
 /// Requests are queued and paced by class, so that a bulk release does not delay single edits.
@@ -70,6 +76,7 @@ impl Request {
         match &self.change {
             Change::Edits(edits) => RequestClass::from_operation_count(edits.len()),
             Change::Reserve(_) => RequestClass::Bulk,
+            Change::SetQuota { .. } => RequestClass::Interactive,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tpir_editor::ApiClient;
-use tpir_protocol::edit::{CredentialRequest, Operation, ReserveRequest, compute_value_hash};
+use tpir_protocol::edit::{CredentialRequest, ErrorCode, Operation, ReserveRequest, compute_value_hash};
 use tpir_protocol::relayout::RelayoutRequest;
 
 use crate::fixture::{Fixture, create_put};
@@ -130,4 +130,60 @@ fn a_credential_with_prefixes_reaches_no_other_key_on_any_route() {
     (0..3).for_each(|index| fixture.erase_publisher(index));
     (0..3).for_each(|index| fixture.start_publisher(index));
     assert_eq!(post(&fixture, "/v1/edits", json!({"operations": [put("dose/a")]})).0, 403);
+}
+
+fn create_large_puts(indices: std::ops::Range<u64>) -> Value {
+    let create_put =
+        |index| Operation::put(format!("es/{index}"), None, tpir_table::synthetic::generate_record(index, 4096).value);
+    json!({"operations": Vec::from_iter(indices.map(create_put))})
+}
+
+#[test]
+fn a_credential_with_prefixes_has_a_default_quota() {
+    let (fixture, post) = start_with_translator();
+    let tiny_puts = |indices: std::ops::Range<u64>| json!({"operations": Vec::from_iter(indices.map(|index| create_put(&format!("es/tiny/{index}"), "")))});
+    assert_eq!(post(&fixture, "/v1/edits", create_large_puts(0..2100)), 403, "over 8 MiB");
+    assert_eq!(post(&fixture, "/v1/edits", tiny_puts(0..1)), 200);
+    assert_eq!(post(&fixture, "/v1/edits", tiny_puts(1..10_001)), 403, "over 10,000 records");
+
+    // Each word gets index lists that repeat the whole title.
+    let create_titled_put = |index| {
+        let title = Vec::from_iter((0..60).map(|word| format!("w{index}x{word}"))).join(" ");
+        Operation::put(format!("es/titled/{index}"), Some(title), Vec::new())
+    };
+    assert_eq!(
+        post(&fixture, "/v1/edits", json!({"operations": Vec::from_iter((0..500).map(create_titled_put))})),
+        403
+    );
+}
+
+#[test]
+fn a_quota_counts_net_growth_across_tokens_and_leaders() {
+    let (mut fixture, post) = start_with_translator();
+    let set_quota = |fixture: &Fixture, name: &str, max_bytes| {
+        let owner = ApiClient::for_owner(&fixture.deployment, &fixture.load_owner_identity()).unwrap();
+        let request = CredentialRequest::SetQuota { name: name.into(), max_record_count: None, max_bytes };
+        fixture.run_request(owner.update_credential(&request)).map(drop).map_err(|error| error.code)
+    };
+    assert_eq!(set_quota(&fixture, "mistyped", Some(1)), Err(ErrorCode::PreconditionFailed));
+    assert_eq!(set_quota(&fixture, "first", Some(1)), Err(ErrorCode::PreconditionFailed), "it has no prefixes");
+    set_quota(&fixture, "translator", Some(10_000)).unwrap();
+    for (indices, expected_status) in [(0..1, 200), (1..2, 200), (0..2, 200), (2..3, 403)] {
+        assert_eq!(post(&fixture, "/v1/edits", create_large_puts(indices)), expected_status);
+    }
+
+    let token = issue_token(&fixture, "translator", &["es/"]);
+    (0..3).for_each(|index| fixture.erase_publisher(index));
+    (0..3).for_each(|index| fixture.start_publisher(index));
+    let post = |body: Value| fixture.send_raw_request("POST", "/v1/edits", &token, &body.to_string());
+    let (status, reply) = post(create_large_puts(2..3));
+    assert!(status == 403 && reply.contains("tpir editor quota translator --max-bytes"), "{reply}");
+    assert_eq!(fixture.read_value("es/2"), None);
+
+    set_quota(&fixture, "translator", Some(0)).unwrap();
+    assert_eq!(post(json!({"operations": [{"op": "delete", "key": "es/0"}]})).0, 200, "shrinking is always allowed");
+    set_quota(&fixture, "translator", Some(10_000)).unwrap();
+    assert_eq!(post(create_large_puts(2..3)).0, 200);
+    let owner = ApiClient::for_owner(&fixture.deployment, &fixture.load_owner_identity()).unwrap();
+    assert_eq!(fixture.run_request(owner.list_editors()).unwrap().quotas["translator"].added_record_count, 2);
 }
