@@ -6,6 +6,7 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 PATH="$PATH:${CARGO_HOME:-$HOME/.cargo}/bin"
 export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$PWD/target}"
+TOOL_DIRECTORY="${XDG_CACHE_HOME:-$HOME/.cache}/tpir"
 
 # Takes COMMAND:PACKAGE pairs, and installs the Debian package of each command that is not on PATH.
 install_missing_commands() {
@@ -22,6 +23,22 @@ install_missing_commands() {
   [[ $EUID -eq 0 ]] || command_prefix=(sudo "${command_prefix[@]}")
   "${command_prefix[@]}" apt-get update -qq
   "${command_prefix[@]}" apt-get install -qq --yes --no-install-recommends "${packages[@]}"
+}
+
+# Takes an environment name and conda-forge packages. Installs them once, and puts the environment first on PATH.
+use_conda_environment() {
+  local prefix="$TOOL_DIRECTORY/$1"
+  shift
+  if [[ ! -e $prefix/.installed ]]; then
+    if ! command -v micromamba >/dev/null; then
+      echo "error: install these tools, or install micromamba so that this script can fetch them: $*" >&2
+      return 1
+    fi
+    rm -rf "$prefix"
+    micromamba create --quiet --yes --prefix "$prefix" --override-channels --channel conda-forge "$@" >&2
+    touch "$prefix/.installed"
+  fi
+  PATH="$prefix/bin:$PATH"
 }
 
 prepare_rust_build() {

@@ -5,24 +5,6 @@ source "$(dirname "${BASH_SOURCE[0]}")/../scripts/common.sh"
 
 WASM_TARGET=wasm32-unknown-unknown
 CONDA_RUST_VERSION=1.96.0
-TOOL_DIRECTORY="${XDG_CACHE_HOME:-$HOME/.cache}/tpir"
-
-# Takes an environment name and conda-forge packages. Installs them once, and puts the environment first on PATH.
-use_conda_environment() {
-  local prefix="$TOOL_DIRECTORY/$1"
-  shift
-  if [[ ! -e $prefix/.installed ]]; then
-    if ! command -v micromamba >/dev/null; then
-      echo "error: the browser client needs Node.js 20 or later and Rust's $WASM_TARGET target." >&2
-      echo "Install them, or install micromamba so that this script can fetch: $*" >&2
-      return 1
-    fi
-    rm -rf "$prefix"
-    micromamba create --quiet --yes --prefix "$prefix" --override-channels --channel conda-forge "$@" >&2
-    touch "$prefix/.installed"
-  fi
-  PATH="$prefix/bin:$PATH"
-}
 
 prepare_node() {
   node --eval 'process.exit(parseInt(process.versions.node) >= 20 ? 0 : 1)' 2>/dev/null ||
