@@ -9,6 +9,7 @@ import {
   createClient,
   DirectoryFloorStore,
   loadConfig,
+  type RefusalError,
 } from "tpir-client/node";
 import { runProgram, TestCluster } from "./support/cluster.js";
 import { BINARY_VALUE, KIDNEY_GUIDE, LEAFLETS } from "./support/records.js";
@@ -123,7 +124,7 @@ describe("the Node.js client", () => {
     await writeFile(join(cwd, "package.json"), '{ "type": "module" }');
     await writeFile(
       join(cwd, "main.ts"),
-      `import { createClient, loadConfig } from "tpir-client/node";
+      `import { createClient, loadConfig, type RefusalError } from "tpir-client/node";
        const client = await createClient(await loadConfig(${JSON.stringify(cluster.configFile)}));
        const result = await client.get((await client.search("kidney")).hits[0].key);
        if (result.status === "found") console.log(new TextDecoder().decode(result.value));`,
@@ -152,6 +153,8 @@ describe("the Node.js client", () => {
     assert.deepEqual(await client.get("binary"), expected);
     await cluster.killOperators(3);
     await client.prepare();
-    await assert.rejects(client.get("binary"), { code: "unavailable" });
+    await assert.rejects(client.get("binary"), ({ code, retryAfterMs = 0 }: RefusalError) => {
+      return code === "unavailable" && retryAfterMs > 0;
+    });
   });
 });

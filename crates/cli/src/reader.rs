@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::{Instant, timeout_at};
-use tpir_client::{Client, ClientConfig, ClientFactory, ClientOptions, OUTDATED_CONFIG_MESSAGE};
+use tpir_client::{Client, ClientConfig, ClientFactory, ClientOptions, OUTDATED_CONFIG_MESSAGE, Refusal};
 
 use crate::exit_code;
 use crate::runtime::block_on_threads;
@@ -55,4 +55,9 @@ pub fn run_reader<T: Send>(
         }
         Ok(exit_code)
     })
+}
+
+pub fn describe_refusal(refusal: &Refusal) -> String {
+    let advice = refusal.retry_after.map(|duration| format!("; retry after {:.1} s", duration.as_secs_f64()));
+    format!("refused: {refusal}{}", advice.unwrap_or_default())
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 use tpir_client::{FetchedRow, Outcome, Refusal, RefusalReason};
 
 use crate::exit_code;
-use crate::reader::{ReaderArguments, run_reader};
+use crate::reader::{ReaderArguments, describe_refusal, run_reader};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,7 +49,7 @@ fn print_value(result: &Result<Outcome, Refusal>) -> io::Result<()> {
     match result.as_ref().map(|outcome| (outcome.record(), outcome.version())) {
         Ok((Some(record), _)) => io::stdout().write_all(&record.value)?,
         Ok((None, version)) => eprintln!("not found in version {version}"),
-        Err(refusal) => eprintln!("refused: {refusal}"),
+        Err(refusal) => eprintln!("{}", describe_refusal(refusal)),
     }
     io::stdout().flush()
 }
@@ -69,6 +69,7 @@ fn print_json(result: &Result<Outcome, Refusal>) -> io::Result<()> {
             "value_base64": null,
             "code": refusal.reason.get_code(),
             "reason": refusal.to_string(),
+            "retry_after_ms": refusal.retry_after.map(|duration| duration.as_millis()),
         }),
     };
     writeln!(io::stdout(), "{report}")
