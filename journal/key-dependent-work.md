@@ -35,3 +35,40 @@ A repetition can depend on the parsing time only if parsing exceeds its delay ju
 
 `rand::random()` does not reseed after `fork`, so two children sent the same share. Each lookup now seeds its generator
 from the operating system. `tests/fork.rs` fails on the old code.
+
+## A hard deadline
+
+The delay above was a margin: on a contended core a long term overran it in 2 of 25 searches and a short one never, and
+three liars that claimed expiry made one search repeat that step 354 times. Rust and TypeScript also each had a search
+loop. One planner now orders the lookups without the term, reuses the chosen keys for each vocabulary, and sends dummy
+queries if they are late. The drivers continue at the deadline and report late work as `decoding_timed_out`.
+
+A hard deadline turns every stall of the decoding thread into a refusal, so the work was to make those rare. The figures
+are from `tpir bench` with the default client options, a development build, 2,173 guides and one core of a shared virtual
+machine, alone or beside four spinning processes. Each is one run of 10 s: 4,000 lookups or 300 visits.
+
+| Deadline | Refused lookups: alone, contended | Refused visits: alone, contended |
+|---|---|---|
+| 4 ms for a record, counted once the thread has started and has done the work that is the same for all keys | 1, 1 | 0, 13 |
+| The same, but the thread first yields, and the deadline grows by four times what that took | 6, 5 | 0, 1 |
+| **The same with 20 ms for a record** | 0, 0 | 0, 1 |
+
+Decoding a record took 35 µs at the median and 10 to 20 ms three times in 4,358, when the thread lost its core. My guess
+that a few milliseconds would cover microseconds of work was wrong for that reason. The yield measures what one
+preemption costs at that moment, without the key and without history, so it works for a new client too. Its price is
+latency on a contended core: the median lookup took 584 ms at 400 a second, against 44 ms in the first row. Alone, the
+median went from 15 to 31 ms.
+
+`accepts_late_results` keeps the margin for the last step. It suits a page, where a person's tap follows the result and a
+repeated search would show more than the delay, and a load generator, whose readers share cores.
+
+| Option | Why not |
+|---|---|
+| Pad the work to a fixed CPU time, so that preemption hits all keys alike | WebAssembly has no CPU clock, and the waiting thread cannot portably read another's. Not built |
+| Double the deadline after a miss | The next search would show that the previous term was late |
+| Decode on the network thread after a miss | It delays pings by a time that depends on the key |
+
+The decoder worker is one thread, so jobs that arrive before a deadline run as the next batch, and a batch behind a late
+job does not wait for its start. The worker's reply now reaches the network worker before the deadline, whose last 2 ms
+are a spin, so that the reply does not shift it. Copying that reply still takes the network worker a time that grows with
+the value's size.
