@@ -79,6 +79,6 @@ describe("the command line", () => {
     });
     await assert.rejects(runSearch("xylophone"), { code: 1, stdout: "" });
     await cluster.killOperators(1, 2, 3);
-    await assert.rejects(runSearch("kidney"), { code: 3, stderr: /^refused: / });
+    await assert.rejects(runSearch("kidney"), { code: 3, stderr: /^refused: .*; retry after [\d.]+ s/ });
   });
 });

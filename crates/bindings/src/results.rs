@@ -25,6 +25,8 @@ pub struct SearchResults {
     pub is_exhaustive: bool,
     /// Whether every hit lacks a word of the term, or has it only after a spelling correction.
     pub is_approximate: bool,
+    /// Whether the hits are approximate and the first matches less than half of the term. Tell the reader.
+    pub is_weak: bool,
 }
 
 impl From<Outcome> for LookupResult {
@@ -36,11 +38,10 @@ impl From<Outcome> for LookupResult {
 }
 
 impl From<tpir_client::SearchResults> for SearchResults {
-    fn from(
-        tpir_client::SearchResults { hits, is_exhaustive, is_approximate, .. }: tpir_client::SearchResults,
-    ) -> Self {
+    fn from(results: tpir_client::SearchResults) -> Self {
+        let tpir_client::SearchResults { hits, is_exhaustive, is_approximate, is_weak } = results;
         let hits =
             hits.into_iter().map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title });
-        Self { hits: hits.collect(), is_exhaustive, is_approximate }
+        Self { hits: hits.collect(), is_exhaustive, is_approximate, is_weak }
     }
 }

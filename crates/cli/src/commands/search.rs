@@ -8,7 +8,7 @@ use serde_json::json;
 use tpir_client::{FetchedSearch, Refusal, SearchError, SearchResults};
 
 use crate::exit_code;
-use crate::reader::{ReaderArguments, run_reader};
+use crate::reader::{ReaderArguments, describe_refusal, run_reader};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -75,8 +75,13 @@ fn print_json(results: &SearchResults) -> io::Result<()> {
 
 fn print_refusal(refusal: &Refusal, as_json: bool) -> io::Result<()> {
     if !as_json {
-        return writeln!(io::stderr(), "refused: {refusal}");
+        return writeln!(io::stderr(), "{}", describe_refusal(refusal));
     }
-    let report = json!({"status": "refused", "code": refusal.reason.get_code(), "reason": refusal.to_string()});
+    let report = json!({
+        "status": "refused",
+        "code": refusal.reason.get_code(),
+        "reason": refusal.to_string(),
+        "retry_after_ms": refusal.retry_after.map(|duration| duration.as_millis()),
+    });
     writeln!(io::stdout(), "{report}")
 }
