@@ -8,7 +8,7 @@ prepare_clang
 
 run_with_wasm_toolchain cargo build --package tpir-wasm --target "$WASM_TARGET" --profile wasm \
   --target-dir "$CARGO_TARGET_DIR/web" \
-  --config "target.$WASM_TARGET.rustflags = ['--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo']"
+  --config "target.$WASM_TARGET.rustflags = ['--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo', '--cfg=sha2_backend_soft=\"compact\"']"
 rm -rf web/generated web/lib web/wasm web/dist/site
 cargo run --package tpir-wasm-bindings --target-dir "$CARGO_TARGET_DIR/web" --config profile.dev.opt-level=0 -- \
   "$CARGO_TARGET_DIR/web/$WASM_TARGET/wasm/tpir_wasm.wasm" web/wasm

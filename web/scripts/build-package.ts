@@ -32,6 +32,8 @@ await build({
   outdir: "lib",
   bundle: true,
   splitting: true,
+  minify: true,
+  keepNames: true,
   packages: "external",
   format: "esm",
   target: "es2022",

@@ -10,12 +10,20 @@ fn main() -> Result<()> {
     let [module_path, output_directory] = &arguments[..] else {
         bail!("usage: tpir-wasm-bindings MODULE OUTPUT_DIRECTORY");
     };
-    Bindgen::new()
+    let mut output = Bindgen::new()
         .input_path(module_path)
         .web(true)?
         .typescript(true)
         .omit_default_module_path(false)
         .remove_name_section(true)
         .remove_producers_section(true)
-        .generate(output_directory)
+        .generate_output()?;
+    // The linker exports Zstandard's substitutes for the C library, and thereby keeps those that nothing calls.
+    let module = output.wasm_mut();
+    let shims = module.exports.iter().filter(|export| export.name.starts_with("rust_zstd_wasm_shim_"));
+    for id in Vec::from_iter(shims.map(walrus::Export::id)) {
+        module.exports.delete(id);
+    }
+    walrus::passes::gc::run(module);
+    output.emit(output_directory)
 }

@@ -7,6 +7,8 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tpir_protocol::lookup::{Endpoint, MAX_ADDRESS_BYTES, MAX_ENDPOINT_COUNT};
 
+use super::sorting::sort_short_slice;
+
 /// A sticky client draws its endpoint again after this long, so that added replicas receive traffic.
 const STICKY_DURATION: Duration = Duration::from_secs(60);
 /// An unhealthy endpoint is avoided for this long, unless it serves a request first.
@@ -101,7 +103,7 @@ impl EndpointPool {
         }
         let is_unhealthy = |entry: &&Entry| entry.health != Health::Serving || entry.is_stalled(progress_time);
         let mut entries: Vec<_> = self.entries.iter().filter(is_unhealthy).collect();
-        entries.sort_unstable_by_key(|entry| entry.health_updated_at);
+        sort_short_slice(&mut entries, |left, right| left.health_updated_at < right.health_updated_at);
         entries.iter().take(MAX_PROBE_COUNT).map(|entry| entry.address.clone()).collect()
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_bytes::Bytes;
 use tpir_protocol::{decode, encode};
-use tpir_table::{Blob, Dictionary, INDEX_KEY_PREFIX, PROOF_BYTES, Record, StoredRecordRef, VerifiedRow, encode_row};
+use tpir_table::{Blob, Dictionary, INDEX_KEY_PREFIX, PROOF_BYTES, Record, VerifiedRow};
 
 use crate::{Outcome, Refusal, RefusalReason};
 
@@ -16,8 +16,10 @@ pub const PUBLIC_PAGE_KEY: [u8; 1] = [INDEX_KEY_PREFIX];
 /// The assumed rate at which a slow phone parses a row and decompresses a record: 50 MB/s.
 const DECODED_BYTES_PER_MILLISECOND: u64 = 50_000;
 
-/// One Zstandard block that repeats a zero byte 31 times, which is an untitled record under any dictionary.
-const SAMPLE_RECORD: StoredRecordRef = StoredRecordRef { key: b"sample", saved_bytes: 27, payload: &[0xFB, 0, 0, 0] };
+const SAMPLE_KEY: &[u8] = b"sample";
+/// A row with one record of 27 saved bytes. Its payload is one Zstandard block that repeats a zero byte 31 times, which
+/// is an untitled record under any dictionary.
+const SAMPLE_ROW: &[u8] = b"\x06sample\x1B\x04\xFB\0\0\0";
 
 /// The verified row that holds the requested key if any row does. Nothing has parsed it yet.
 ///
@@ -90,9 +92,9 @@ impl FetchedRow {
     #[must_use]
     pub fn into_sample(self) -> Self {
         let Content::Row(_, dictionary) = self.content else { return self };
-        let answer = [&[0; PROOF_BYTES][..], &encode_row([SAMPLE_RECORD])].concat();
+        let answer = [&[0; PROOF_BYTES][..], SAMPLE_ROW].concat();
         let row = VerifiedRow::from_trusted_bytes(&answer).expect("the answer has a path");
-        Self { key: SAMPLE_RECORD.key.to_vec(), content: Content::Row(row, dictionary), ..self }
+        Self { key: SAMPLE_KEY.to_vec(), content: Content::Row(row, dictionary), ..self }
     }
 
     /// Serialises the row with its key, for a thread that shares no memory with this one, such as a Web Worker.

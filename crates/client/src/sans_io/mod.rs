@@ -29,6 +29,7 @@ mod root_record;
 mod round;
 mod secret_query;
 mod session;
+mod sorting;
 mod statuses;
 mod title_search;
 mod trust;

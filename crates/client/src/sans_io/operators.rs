@@ -9,6 +9,7 @@ use tpir_protocol::advice::Advice;
 
 use super::endpoints::{EndpointPool, Health, STALL_MARGIN};
 use super::request::{Reply, RequestContext, RequestKind};
+use super::sorting::sort_short_slice;
 use super::statuses::MAX_STATUS_AGE;
 
 /// Requests that are sent within this time of each other count as concurrent.
@@ -265,7 +266,7 @@ impl Operators {
             let health = (answered_request_at.is_none(), !is_contacted, self.is_avoided(operator, now), is_stale);
             (get_penalty(operator), health, rng.random::<u32>(), operator)
         }));
-        ranked.sort_unstable();
+        sort_short_slice(&mut ranked, |left, right| left < right);
         Quorum::new(ranked.into_iter().take(QUORUM_SIZE).map(|(.., operator)| operator).collect())
     }
 }
@@ -273,7 +274,7 @@ impl Operators {
 fn sort_values(get_value: impl Fn(OperatorId) -> Option<Duration>) -> [Option<Duration>; OPERATOR_COUNT] {
     let mut values = [None; OPERATOR_COUNT];
     OperatorId::all().for_each(|operator| values[operator.index()] = get_value(operator));
-    values.sort_unstable();
+    sort_short_slice(&mut values, |left, right| left < right);
     values
 }
 
