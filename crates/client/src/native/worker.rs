@@ -31,15 +31,17 @@ pub(super) async fn run_before_deadline<P, T: Send + 'static>(
         _ = start_sender.send(yielded_at.elapsed());
         work(prepared)
     });
+    // Timers round up to whole milliseconds, so two exact halves of an odd timeout would exceed it.
+    let check_interval = Duration::from_millis(timeout.as_millis() as u64 / 2);
     // Awaiting the receiver would let this thread preempt the work as it begins.
     let preemption_duration = loop {
-        sleep(timeout / 2).await;
+        sleep(check_interval).await;
         match start_receiver.try_recv() {
             Err(TryRecvError::Empty) => {}
             result => break result.unwrap_or_default(),
         }
     };
-    sleep(timeout / 2 + PREEMPTION_COUNT * preemption_duration.min(MAX_PREEMPTION_DURATION)).await;
+    sleep(timeout - check_interval + PREEMPTION_COUNT * preemption_duration.min(MAX_PREEMPTION_DURATION)).await;
     if task.is_finished() { Some(join_task(task).await) } else { None }
 }
 
@@ -75,9 +77,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn work_that_is_in_time_returns_at_the_deadline() {
-        let started_at = Instant::now();
-        assert_eq!(run_before_deadline(TIMEOUT, || 1, |value| value + 1).await, Some(2));
-        assert_eq!(started_at.elapsed(), TIMEOUT);
+        for timeout in [TIMEOUT, Duration::from_millis(25)] {
+            let started_at = Instant::now();
+            assert_eq!(run_before_deadline(timeout, || 1, |value| value + 1).await, Some(2));
+            assert_eq!(started_at.elapsed(), timeout);
+        }
     }
 
     #[tokio::test(start_paused = true)]
