@@ -71,6 +71,16 @@ The limit is 220 KB, with about 50 KB reserved for zstd.
 | `wasm-opt -Oz` | 3.5 KB less, for a 104 MB build dependency; not used |
 | `opt-level = "z"` | 1.1 KB less; not used |
 
+The planner, admission and the new search took the package to 251 KB. I blamed the client's own calls of `sort_unstable`,
+but most of the sorting code was Zstandard's `qsort` substitute, which the linker exports and nothing calls.
+
+| Change | Package |
+|---|---|
+| An insertion sort for lists of operators | 249.0 KB |
+| Remove the exports of Zstandard's substitutes; `opt-level = "z"` for search, table and serialisation | 231.7 KB |
+| No precomputed Ed25519 tables; a literal sample row; no whitespace in the entry points | 220.7 KB |
+| Compact SHA-512; minified entry points; `"z"` for four more crates | 211.4 KB |
+
 ## Floors
 
 The Node.js floor is a file name, and `v1-TABLE-1234` cut by one character read as 123. Names now end with a checksum,

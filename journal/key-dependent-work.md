@@ -72,3 +72,7 @@ The decoder worker is one thread, so jobs that arrive before a deadline run as t
 job does not wait for its start. The worker's reply now reaches the network worker before the deadline, whose last 2 ms
 are a spin, so that the reply does not shift it. Copying that reply still takes the network worker a time that grows with
 the value's size.
+
+In Node.js, three alternated runs on two cores of the same host took the median lookup from 10 or 11 ms to 30 or 31, and
+the median search from 119 to 140 ms, for a short and a long term alike (one old run of the short term had 68). On one core
+beside four spinning processes, no lookup of 120, no short search of 24 and one long search of 24 was refused.
