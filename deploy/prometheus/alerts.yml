@@ -67,6 +67,12 @@ groups:
         annotations:
           summary: The matrix failed a known-answer check. Suspect the host's memory.
 
+      - alert: TpirScanDeviceFailed
+        expr: increase(tpir_scan_device_errors_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The GPU failed. The server may be scanning on its CPU, with a fraction of its capacity.
+
       - alert: TpirMirrorIsolated
         expr: count without (source) (rate(tpir_mirror_pull_failures_total[2m]) > 0) >= 6
         for: 5m

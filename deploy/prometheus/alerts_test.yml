@@ -112,6 +112,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tpir_scan_device_errors_total{instance="faulty"}', values: "0+0x5 1+0x15" }
+      - { series: 'tpir_scan_device_errors_total{instance="healthy"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirScanDeviceFailed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The GPU failed. The server may be scanning on its CPU, with a fraction of its capacity.
+
+  - interval: 1m
+    input_series:
       - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="0"}', values: "0+5x20" }
       - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="1"}', values: "0+5x20" }
       - { series: 'tpir_mirror_pull_failures_total{instance="faulty",source="2"}', values: "0+5x20" }

@@ -3,9 +3,11 @@
 #![forbid(unsafe_code)]
 
 mod calibration;
+mod device;
 mod plan;
 mod sample;
 
 pub use calibration::measure_scan_rate;
+pub use device::{DeviceCapacity, measure_device};
 pub use plan::{Faults, Plan, Requirements, compute_plan};
 pub use sample::estimate_table_size;

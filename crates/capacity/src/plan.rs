@@ -5,6 +5,8 @@ use serde::Serialize;
 use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_table::Geometry;
 
+use crate::device::DeviceCapacity;
+
 /// The mean duration of a pass at which lookups still meet p99 <= 250 ms.
 const PASS_SECONDS: f64 = 0.16;
 /// A shard must be small enough that reading it from memory takes at most this fraction of a pass.
@@ -20,6 +22,8 @@ const CONNECTION_CPU_SECONDS: f64 = 450e-6;
 const ENVELOPE_BYTES: f64 = 900.0;
 /// What a server sends in a TLS handshake, with a public certificate chain, and in a head reply.
 const CONNECTION_BYTES: f64 = 6000.0;
+/// CPU time of a query's proof and copies when a device scans.
+const DEVICE_QUERY_CPU_SECONDS: f64 = 50e-6;
 const MAX_BATCH_SIZE: usize = 1024;
 
 /// What the other operators do at the peak.
@@ -46,6 +50,8 @@ pub struct Requirements {
     pub host_memory_bytes: f64,
     /// Traffic, both directions together, that occupies one core with TLS and the network stack.
     pub network_bytes_per_core_second: f64,
+    /// Each scan host's device, or `None` if its CPU scans.
+    pub device: Option<DeviceCapacity>,
 }
 
 /// What each operator needs. Every scan server has a host of its own.
@@ -58,7 +64,9 @@ pub struct Plan {
     pub provisioned_cores: u64,
     /// Capacity of the provisioned cores.
     pub max_lookups_per_second: f64,
-    /// In binary queries, of which a full query counts as two.
+    /// The fraction of each device's time that the peak rate occupies. Zero without a device.
+    pub device_utilization: f64,
+    /// In binary queries, of which a full query counts as two. Zero with a device.
     pub batch_size: usize,
     /// Matrix bytes times binary queries, at `batch_size`.
     pub scan_bytes_per_core_second: f64,
@@ -75,9 +83,12 @@ pub fn compute_plan(requirements: Requirements, mut get_scan_rate: impl FnMut(us
         requirements;
     ensure!((0.0..=1.0).contains(&cold_share), "the cold share must be from 0 to 1, got {cold_share}");
     let (matrix_bytes, host_cores) = (geometry.matrix_bytes() as f64 / 2.0, f64::from(host_core_count));
-    let read_rate = get_scan_rate(geometry.row_block_count as usize, 1);
-    let read_limit_bytes = read_rate * host_cores * PASS_SECONDS * MAX_READ_FRACTION;
-    let max_shard_bytes = read_limit_bytes.min((host_memory_bytes - PROCESS_BYTES) / MEMORY_FACTOR);
+    let scan_limit_bytes = match requirements.device {
+        Some(device) => device.memory_bytes / MEMORY_FACTOR,
+        None => get_scan_rate(geometry.row_block_count as usize, 1) * host_cores * PASS_SECONDS * MAX_READ_FRACTION,
+    };
+    // A server whose device fails needs the host's memory instead.
+    let max_shard_bytes = scan_limit_bytes.min((host_memory_bytes - PROCESS_BYTES) / MEMORY_FACTOR);
     let shards = (matrix_bytes / max_shard_bytes).ceil();
     ensure!(
         (1.0..=f64::from(geometry.row_block_count)).contains(&shards),
@@ -106,20 +117,31 @@ pub fn compute_plan(requirements: Requirements, mut get_scan_rate: impl FnMut(us
     let replica_cores = shards * host_cores;
     let block_count = (f64::from(geometry.row_block_count) / replica_cores).ceil() as usize;
     let (mut batch_size, mut scan_rate, mut lookup_seconds) = (0, 0.0, 0.0);
-    for _ in 0..4 {
-        batch_size = ((PASS_SECONDS * replica_cores * scan_count / lookup_seconds) as usize).clamp(1, MAX_BATCH_SIZE);
-        scan_rate = get_scan_rate(block_count, batch_size);
-        lookup_seconds = scan_count * matrix_bytes / scan_rate + network_seconds;
+    let mut device_seconds = 0.0;
+    if let Some(device) = requirements.device {
+        let has_liars = requirements.faults == Faults::TwoLiars;
+        let device_rate = if has_liars { device.full_query_bytes_per_second } else { device.mask_bytes_per_second };
+        device_seconds = query_count * matrix_bytes / shards / device_rate;
+        lookup_seconds = query_count * shards * DEVICE_QUERY_CPU_SECONDS + network_seconds;
+    } else {
+        for _ in 0..4 {
+            batch_size =
+                ((PASS_SECONDS * replica_cores * scan_count / lookup_seconds) as usize).clamp(1, MAX_BATCH_SIZE);
+            scan_rate = get_scan_rate(block_count, batch_size);
+            lookup_seconds = scan_count * matrix_bytes / scan_rate + network_seconds;
+        }
     }
 
     let required_cores = lookups_per_second * lookup_seconds;
-    let replicas = (required_cores / replica_cores).ceil();
+    let replica_seconds = (lookup_seconds / replica_cores).max(device_seconds);
+    let replicas = (lookups_per_second * replica_seconds).ceil();
     Ok(Plan {
         shard_count: shards as u32,
         replica_count: replicas as u32,
         required_cores,
         provisioned_cores: (replicas * replica_cores) as u64,
-        max_lookups_per_second: replicas * replica_cores / lookup_seconds,
+        max_lookups_per_second: replicas / replica_seconds,
+        device_utilization: lookups_per_second * device_seconds / replicas,
         batch_size,
         scan_bytes_per_core_second: scan_rate,
         scan_server_memory_bytes: matrix_bytes / shards * MEMORY_FACTOR + PROCESS_BYTES,
@@ -143,6 +165,7 @@ mod tests {
         host_core_count: 8,
         host_memory_bytes: 32e9,
         network_bytes_per_core_second: 1e9,
+        device: None,
     };
 
     fn get_scan_rate(_: usize, batch_size: usize) -> f64 {
@@ -162,6 +185,23 @@ mod tests {
             assert!((plan.required_cores - expected_cores).abs() < 1e-6, "{faults:?}: {plan:?}");
             assert_eq!((plan.shard_count, plan.replica_count), (1, expected_replica_count));
         }
+    }
+
+    #[test]
+    fn a_device_replaces_the_scan_cores_and_bounds_the_replicas_and_shards() {
+        let device =
+            DeviceCapacity { mask_bytes_per_second: 98.304e12, full_query_bytes_per_second: 2e13, memory_bytes: 24e9 };
+        let plan_with = |faults, device| {
+            compute_plan(Requirements { faults, device: Some(device), ..REQUIREMENTS }, |_, _| unreachable!()).unwrap()
+        };
+        let plan = plan_with(Faults::TwoDown, device);
+        assert_eq!((plan.shard_count, plan.replica_count), (1, 1));
+        assert!(
+            (plan.required_cores - 1.51076).abs() < 1e-6 && (plan.device_utilization - 0.5).abs() < 1e-6,
+            "{plan:?}"
+        );
+        assert_eq!(plan_with(Faults::TwoLiars, device).replica_count, 3);
+        assert_eq!(plan_with(Faults::TwoDown, DeviceCapacity { memory_bytes: 8e9, ..device }).shard_count, 2);
     }
 
     #[test]

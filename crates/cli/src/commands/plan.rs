@@ -5,8 +5,9 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
-use tpir_capacity::{Faults, Requirements, compute_plan, estimate_table_size, measure_scan_rate};
+use anyhow::{Context, Result};
+use tpir_capacity::{Faults, Requirements, compute_plan, estimate_table_size, measure_device, measure_scan_rate};
+use tpir_device::DeviceName;
 use tpir_editor::{TableFile, TableFileArgs};
 use tpir_kernel::Kernel;
 use tpir_table::{Dictionary, Geometry, MAX_VALUE_BYTES, MatrixSize, Record};
@@ -51,6 +52,9 @@ pub struct Arguments {
     /// The scan kernel [default: the fastest that the CPU supports].
     #[arg(long)]
     kernel: Option<Kernel>,
+    /// Where to scan: auto, cpu, or a GPU such as cuda:0. Every scan host is taken to have one like it.
+    #[arg(long, default_value_t)]
+    device: DeviceName,
     /// Print the plan as JSON.
     #[arg(long)]
     json: bool,
@@ -68,6 +72,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         ),
     };
     let geometry = Geometry::choose(size, None)?;
+    let device = match (arguments.device, arguments.device.open()) {
+        (DeviceName::Auto, Err(error)) => {
+            eprintln!("Planning for the CPU: {error}.");
+            None
+        }
+        (name, result) => result.with_context(|| format!("cannot use --device {name}"))?,
+    };
     let requirements = Requirements {
         geometry,
         metadata_bytes: (geometry.row_count() + dictionary_bytes) as f64,
@@ -77,6 +88,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         host_core_count: arguments.host_core_count.get(),
         host_memory_bytes: f64::from(arguments.host_memory_gb.get()) * 1e9,
         network_bytes_per_core_second: f64::from(arguments.network_per_core.get()) * 1e6,
+        device: device.as_deref().map(|device| measure_device(device, geometry)).transpose()?,
     };
     let kernel = arguments.kernel.unwrap_or_else(Kernel::detect);
     let mut scan_rates = HashMap::new();
@@ -91,6 +103,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if arguments.json {
         let json = serde_json::json!({
             "kernel": kernel.name(),
+            "device": device.as_ref().map_or("cpu", |device| device.name()),
+            "device_capacity": requirements.device,
             "geometry": geometry,
             "operator": plan,
             "operator_without_liars": two_down,
@@ -100,11 +114,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let format_bandwidth = |bytes_per_second: f64| format!("{:.0} Mbit/s", bytes_per_second * 8.0 / 1e6);
-    let scan_rate = plan.scan_bytes_per_core_second / 1e9;
+    let scan_rate = match device.zip(requirements.device) {
+        Some((device, capacity)) => {
+            let (rate, percent) = (capacity.mask_bytes_per_second / 1e9, plan.device_utilization * 100.0);
+            format!("{rate:.0} GB/s per device ({}), {percent:.0}% busy at the peak", device.description())
+        }
+        None => {
+            let rate = plan.scan_bytes_per_core_second / 1e9;
+            format!("{rate:.0} GB/s per core ({kernel}, batch of {})", plan.batch_size)
+        }
+    };
     let rows = [
         ("geometry", format!("{} rows of {} bytes", geometry.row_count(), geometry.row_bytes())),
         ("share, answer", format!("{} bytes, {} bytes", geometry.share_bytes(), geometry.answer_bytes())),
-        ("measured scan rate", format!("{scan_rate:.0} GB/s per core ({kernel}, batch of {})", plan.batch_size)),
+        ("measured scan rate", scan_rate),
         ("shards", plan.shard_count.to_string()),
         ("replicas", format!("{}, and one more to tolerate the loss of a host", plan.replica_count)),
         ("cores", format!("{:.1} required, {} in whole hosts", plan.required_cores, plan.provisioned_cores)),

@@ -44,3 +44,12 @@ fn a_missing_or_misspelled_device_is_an_error() {
     let command = format!("scan --config {}", config_path.display());
     fixture.assert_usage_error(&command, "cannot use scan.device \"cuda:999\": ");
 }
+
+#[test]
+fn plan_measures_the_device() {
+    let (fixture, command) = (Fixture::new(), "plan --records 20000 --record-bytes 1024 --rate 1000 --device");
+    let plan = fixture.run_json_command(&format!("{command} emulator"));
+    let utilization = plan["operator"]["device_utilization"].as_f64().unwrap();
+    assert!(plan["device"] == "emulator" && utilization > 0.0 && utilization <= 1.0, "{plan}");
+    fixture.assert_usage_error(&format!("{command} cuda:999"), "cannot use --device cuda:999: ");
+}
