@@ -1,5 +1,7 @@
 # Ranked search in one round
 
+Large tables have since gained [pair pages](search-pair-pages.md).
+
 ## Problem
 
 The [B+ tree](search-tree.md) matched word prefixes exactly, and every word had to match. Of 84 realistic searches, 28

@@ -134,10 +134,13 @@ impl Query {
         let mut keys = choose_page_ids(&terms).map(ListKey::for_pair_page);
         let Some(key) = keys.next() else { return };
         // Few titles have all words of a longer term, and a rare or misspelt word needs the lookups for its own lists.
+        let is_known = |word: &QueryWord| word.is_known || word.token.is_designation;
+        let is_unfinished =
+            |QueryWord { token, root, .. }: &QueryWord| token.text.len() > 3 && root.starts_with(&token.text);
         let is_short = terms.len() <= MAX_SHORT_TITLE_TERM_COUNT
             && terms.len() == self.count_indexed_words()
-            && self.words.iter().all(|word| word.is_known || word.token.is_designation);
-        if !is_short || !vocabulary.extension.pages_have_short_titles {
+            && self.words.iter().all(|word| is_known(word) || is_unfinished(word));
+        if !is_short || !self.words.iter().all(is_known) || !vocabulary.extension.pages_have_short_titles {
             return self.add_choice_for_all_words(key, if is_short { 1.1 } else { 0.5 });
         }
         self.title_list_key = key;

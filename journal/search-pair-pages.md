@@ -1,0 +1,81 @@
+# Common words in a large table, and revisions of the index
+
+## Problem
+
+Among 2M generated titles, [the ranked index](search.md) had a recall of 36% for two words and 16% for three. The target
+was 90% in 200 KB, in one round, with readers of df4192e still working. A lookup costs about 2.6 sqrt(I), and the old
+lists (99 MB) had to stay. Four lookups leave room for I = 117 MB, and three for about 200 MB.
+
+## Revisions
+
+Old readers reject any new field of the public page, so the extension is stored as vocabulary entries that no term can
+match. New postings are only additions. An old publisher cannot maintain them, so the statistics that it reads say that
+one more change needs a rebuild; that change also drops the revision, which makes a new publisher rebuild in turn. Both
+directions were run with the released binary.
+
+Signs and numerals need no new terms: postings carry titles, so the reader compares them. Inner words do.
+
+## Which titles to keep
+
+A prototype counted postings among the 2M titles, with unbounded pages and without stop words in the terms:
+
+| Kept for each pair of words | Postings | Recall, 2 / 3 words |
+|---|---|---|
+| All | 25.3M | |
+| 10 titles | 6.9M | 99.8 / 72.5 |
+| 32 titles | 10.6M | 99.8 / 86.6 |
+| 10, and 2 for each more frequent third word | 9.1M | 99.8 / 90.6 |
+| 10, and 5 | 10.3M | 99.8 / 97.1 |
+| **10, and 10** | 11.3M | 99.8 / 99.9 |
+
+Only a code of about 8 bytes a posting fits, so pages are range-coded with the vocabulary's words: 84 MB. `cabac` has the
+right interface but is LGPL, so `constriction` codes the bits. Two rounds were rejected on paper, at five lookups or more.
+
+Real pages stop at 3 KB, which sets the row width, and some sampled terms have a stop word. Three-word recall:
+
+| Variant | Pages | Recall |
+|---|---|---|
+| The page of the two rarest words | 81 MB | 89.3 |
+| Of the rarest and the most frequent | 82 MB | 83.7 |
+| Either, by hash | 84 MB | 87.3 |
+| By hash, with 1.6 times the pages | 102 MB | 91.0 |
+| **The two rarest, and the other page as a second lookup** | 81 MB | 91.4 |
+
+A wrong guess: spreading the triples of words that always occur together ("spina bifida") would relieve full pages.
+
+## Relevance with three lookups
+
+Successes of the development / tuning searches among 2M titles. df4192e has 63 / 110.
+
+| Change, cumulative | |
+|---|---|
+| A pair page takes one of three lookups | 56 / 100 |
+| Short titles are certain to be in their page, which replaces the title list; long or misspelt terms skip the page | 59 / 105 |
+| The first screen demotes titles with the same words of the term | 60 / 108 |
+| Lower priority for initial lists | 61 / 109 |
+
+Exempting fully covered titles from demotion changed nothing clearly. Skipping the page for unfinished words too cut the
+recall of two five-letter beginnings to 40%; with the page it is 82%.
+
+## Results
+
+The held-out searches were first run after this tuning, and once more at 2M after the change for unfinished words.
+
+| Held-out successes of 220 | df4192e | Now | With the starter synonyms |
+|---|---|---|---|
+| 2,173 guides | 206 | 206 | 216 |
+| Among 1M titles | 177 | 179 | 197 |
+| Among 2M titles | 173 | 176 | 194 |
+
+The starter rules were written after seeing the tuning searches' failures, and without seeing the held-out ones.
+On 1,000 newly sampled titles of 2M, recall is 95.5% for two words and 92.7% for three.
+
+The index grows from 99 to 182 MB, and a new title rewrites 9 records instead of 3. A lookup takes 44 KB instead of 32,
+which old readers pay four times. A cold `tpir search` moved 220 KB, TLS handshakes included: 133 KB of lookups, 32 KB of
+vocabulary, and the directory and connections. The browser package grows by 22 KB with both changes.
+
+## Left open
+
+- `is_weak` has no tuned threshold. On the guides, 8 of 12 weak results had a fitting hit, against 95% of the others.
+- A word outside the vocabulary has no pair pages, and its own list can overflow.
+- Deletions thin a pair's ten titles until the next rebuild.
