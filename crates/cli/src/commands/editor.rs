@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tpir_editor::{ApiClient, ApiError};
 use tpir_net::{Identity, load_config, load_toml};
 use tpir_protocol::deployment::Deployment;
@@ -29,6 +29,10 @@ pub enum Arguments {
         /// Make the credential invalid after this time, such as 90d or 12h [default: never]
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         expires_in: Option<Duration>,
+        /// Accept a --prefix that does not end in its first, second or third / or :. Its records can displace others
+        /// from searches.
+        #[arg(long)]
+        allow_any_prefix: bool,
         #[command(flatten)]
         scope: ScopeArguments,
         #[command(flatten)]
@@ -76,8 +80,16 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = ApiClient::for_owner(&deployment, &Identity::load(&config.node.identity)?)?;
     run_editor_task(async {
         match arguments {
-            Arguments::Add { name, output, expires_in, scope, .. } => {
-                add_editor(&client, &deployment, name, scope.to_scope()?, expires_in, &output).await?
+            Arguments::Add { name, output, expires_in, allow_any_prefix, scope, .. } => {
+                let scope = scope.to_scope()?;
+                for prefix in scope.get_prefixes() {
+                    ensure!(
+                        allow_any_prefix || tpir_publisher::is_namespace(prefix),
+                        "records under --prefix {prefix:?} could displace others from searches; use a prefix that \
+                         ends in its first, second or third / or :, or pass --allow-any-prefix"
+                    );
+                }
+                add_editor(&client, &deployment, name, scope, expires_in, &output).await?
             }
             Arguments::Revoke { name, .. } => {
                 let reply = client.update_credential(&CredentialRequest::Revoke { name: name.clone() }).await;
@@ -124,12 +136,6 @@ async fn add_editor(
     output_file: &Path,
 ) -> Result<()> {
     let token = tpir_publisher::generate_editor_token(&name)?;
-    for prefix in key_prefixes.get_prefixes().iter().filter(|prefix| !tpir_publisher::is_namespace(prefix)) {
-        eprintln!(
-            "warning: records under {prefix:?} can displace others from searches; use a prefix with one to three of / \
-             and :, that ends in one"
-        );
-    }
     let unix_time = UNIX_EPOCH.elapsed()?;
     let expiry_unix_time_ms = lifetime.map(|lifetime| u64::try_from(unix_time.saturating_add(lifetime).as_millis()));
     let expiry_unix_time_ms = expiry_unix_time_ms.transpose().context("--expires-in is too long")?;
