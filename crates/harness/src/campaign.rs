@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tpir_bench::check::Verdict;
@@ -15,7 +16,8 @@ use tpir_bench::report::Percentiles;
 
 use crate::cluster::{ClusterArguments, QueryCounts};
 use crate::evaluation::RunResult;
-use crate::run::run_schedule;
+use crate::fault::Fault;
+use crate::run::{Executables, run_schedule};
 use crate::scenario::Scenario;
 use crate::schedule::Schedule;
 
@@ -36,6 +38,9 @@ pub struct Arguments {
     /// Schedules that run side by side [default: one for every eight cores]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
+    /// The previous release's tpir executable, from which the upgrade scenarios start
+    #[arg(long, value_name = "FILE")]
+    previous_tpir: Option<PathBuf>,
     /// Also keep the directories of schedules that pass
     #[arg(long)]
     keep: bool,
@@ -78,7 +83,12 @@ pub async fn run_campaign(arguments: Arguments) -> Result<bool> {
 async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Option<RunResult>> {
     let directory = arguments.cluster.create_directory(&format!("seed-{}", schedule.seed))?;
     let executable = arguments.cluster.find_executable()?;
-    let result = run_schedule(schedule, &executable, directory.path(), arguments.rate.into(), arguments.keep).await;
+    let result = async {
+        let first_executable = &choose_first_executable(schedule, arguments)?;
+        let executables = Executables { first: first_executable, current: &executable };
+        run_schedule(schedule, executables, directory.path(), arguments.rate.into(), arguments.keep).await
+    };
+    let result = result.await;
     let has_passed = result.as_ref().is_ok_and(RunResult::has_passed);
     let scenarios: Vec<_> = schedule.episodes.iter().map(|episode| episode.scenario).collect();
     let mut lines =
@@ -100,6 +110,14 @@ async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Op
     }
     println!("{}", lines.join("\n  "));
     Ok(result.ok())
+}
+
+fn choose_first_executable(schedule: &Schedule, arguments: &Arguments) -> Result<PathBuf> {
+    if !schedule.iterate_faults().any(|fault| *fault == Fault::Upgrade) {
+        return arguments.cluster.find_executable();
+    }
+    let path = arguments.previous_tpir.as_ref().context("an upgrade scenario needs --previous-tpir")?;
+    path.canonicalize().with_context(|| format!("cannot find {}", path.display()))
 }
 
 fn print_totals(results: &[RunResult]) {

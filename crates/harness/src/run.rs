@@ -13,6 +13,7 @@ use tpir_editor::ApiClient;
 
 use crate::cluster::TestCluster;
 use crate::evaluation::{LATENCY_LIMIT, RunResult, describe_failures, evaluate_history, list_available_intervals};
+use crate::fault::import::audit_imported_records;
 use crate::fault::{Fault, Injector, clock, power_loss};
 use crate::history_audit::audit_edit_history;
 use crate::scenario::Episode;
@@ -31,15 +32,22 @@ const COLD_SHARE: f64 = 0.02;
 const RESTARTING_CLIENT_ID: u64 = u64::MAX;
 const CLIENT_RESTART_DELAY: Duration = Duration::from_millis(200);
 
+pub struct Executables<'a> {
+    /// Creates the cluster, and runs each node until it is upgraded.
+    pub first: &'a Path,
+    pub current: &'a Path,
+}
+
 /// Leaves `events.log` in `directory`, and `history.jsonl` if the run fails or `saves_history` is set.
 pub async fn run_schedule(
     schedule: &Schedule,
-    executable: &Path,
+    executables: Executables<'_>,
     directory: &Path,
     rate: f64,
     saves_history: bool,
 ) -> Result<RunResult> {
-    let mut cluster = TestCluster::create(executable, directory, schedule.shape).await?;
+    let mut cluster = TestCluster::create(executables.first, directory, schedule.shape).await?;
+    cluster.executable = executables.current.into();
     if schedule.iterate_faults().any(|fault| matches!(fault, Fault::StepClock { .. })) {
         cluster.nodes.iter_mut().try_for_each(clock::enable_steps)?;
     }
@@ -48,7 +56,10 @@ pub async fn run_schedule(
     }
     cluster.log.write_line("harness", format_args!("seed {}, {:?}", schedule.seed, schedule.shape));
     cluster.start(&schedule.late_operators).await?;
-    let generator = cluster.prepare_generator(create_load_options(schedule, rate)).await?;
+    let load_options = create_load_options(schedule, rate);
+    // These readers keep the hard deadlines for key-dependent work, which the generator's clients waive.
+    let reader_options = ClientOptions { lookup_timeout: load_options.lookup_timeout, ..ClientOptions::default() };
+    let generator = cluster.prepare_generator(load_options).await?;
 
     let mut timeline = Vec::new();
     let episodes = async {
@@ -57,13 +68,14 @@ pub async fn run_schedule(
     };
     let (history, restarted_lookups, searches, episodes_result) = tokio::join!(
         generator.run_stages(),
-        run_restarting_client(&generator, directory),
-        run_searches(&generator, schedule),
+        run_restarting_client(&cluster, &generator, &reader_options),
+        run_searches(&cluster, &generator, schedule, &reader_options),
         episodes
     );
     let mut history = history?;
     let allows_gaps = schedule.episodes.iter().any(Episode::damages_publisher_majority);
     let differences = audit_edit_history(&ApiClient::new(&cluster.editor_config)?, &history, allows_gaps).await;
+    let import_audit = audit_imported_records(&cluster).await;
     cluster.stop().await?;
 
     history.lookups.extend(restarted_lookups?);
@@ -72,7 +84,7 @@ pub async fn run_schedule(
     history.lookups.extend(searches.lookups);
     history.available_intervals = list_available_intervals(&timeline);
     let mut result = evaluate_history(&history, &timeline, &cluster.quorum_log.list_changes())?;
-    result.errors.extend(episodes_result.err().map(|error| format!("{error:#}")));
+    result.errors.extend(episodes_result.err().into_iter().chain(import_audit.err()).map(|error| format!("{error:#}")));
     result.errors.extend(match differences {
         Ok(differences) => describe_failures("keys have a wrong edit history", differences.iter()),
         Err(error) => Some(format!("cannot read the edit history: {error:#}")),
@@ -124,6 +136,9 @@ async fn run_episodes<'a>(
         let start_us = clock.get_time_us();
         let result = async {
             futures::future::try_join_all(faults.iter().map(|fault| run_fault(&injector, fault))).await?;
+            // A fast recovery of the nodes does not shorten the time that the scenario gives to lookups.
+            let outage = Some(scenario.get_lookup_outage()).filter(|&outage| outage != Duration::MAX);
+            clock.sleep_until(start_us + outage.unwrap_or_default().as_micros() as u64).await;
             cluster.wait_until_recovered().await
         };
         let result = result.await;
@@ -138,7 +153,7 @@ async fn run_episodes<'a>(
 async fn run_fault(injector: &Injector<'_>, TimedFault { step, delay, duration, fault }: &TimedFault) -> Result<()> {
     if let Some(step) = step {
         let line = injector.cluster.log.wait_for_line(step.get_log_pattern());
-        timeout(STEP_TIMEOUT, line).await.with_context(|| format!("no relayout reached the step {step:?}"))?;
+        timeout(STEP_TIMEOUT, line).await.with_context(|| format!("no command reached the step {step:?}"))?;
     }
     if !delay.is_zero() {
         sleep(*delay).await;
@@ -150,14 +165,18 @@ async fn run_fault(injector: &Injector<'_>, TimedFault { step, delay, duration, 
 }
 
 /// One reader whose client restarts before every lookup and keeps only its floor file.
-async fn run_restarting_client(generator: &Generator, directory: &Path) -> Result<Vec<Lookup>> {
+async fn run_restarting_client(
+    cluster: &TestCluster,
+    generator: &Generator,
+    options: &ClientOptions,
+) -> Result<Vec<Lookup>> {
     let options =
-        ClientOptions { floor_file: Some(directory.join("restarting-floor.toml")), ..ClientOptions::default() };
+        ClientOptions { floor_file: Some(cluster.layout.directory.join("restarting-floor.toml")), ..options.clone() };
     let (clock, mut lookups) = (generator.clock(), Vec::new());
     while generator.stop_token().run_until_cancelled(sleep(CLIENT_RESTART_DELAY)).await.is_some() {
         let (key, scheduled_us) = ("absent".into(), clock.get_time_us());
         let lookup = ScheduledLookup { client: RESTARTING_CLIENT_ID, key, is_cold: true, scheduled_us };
-        lookups.push(lookup.run_lookup(&generator.create_cold_client(options.clone())?, clock).await);
+        lookups.push(lookup.run_lookup(&cluster.create_reader(options.clone())?, clock).await);
     }
     Ok(lookups)
 }

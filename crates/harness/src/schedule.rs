@@ -52,9 +52,13 @@ impl Schedule {
             required.iter().map(|&scenario| generate_episode(scenario, shape, &mut rng)).collect();
         while scenarios.is_empty() && episodes.iter().map(Episode::get_duration).sum::<Duration>() < min_duration {
             let scenario = if rng.random_bool(0.3) { Scenario::Combined } else { choose_one(&mut rng, all_scenarios) };
-            if scenario.supports_shape(shape) && !scenario.is_long() {
+            if scenario.supports_shape(shape) && scenario.may_be_added() {
                 episodes.push(generate_episode(scenario, shape, &mut rng));
             }
+        }
+        // Clients keep their first configuration, so after a replacement a new one tolerates only one faulty operator.
+        if scenarios.is_empty() {
+            episodes.sort_by_key(|episode| episode.scenario == Scenario::OperatorReplacement);
         }
         let (edits_per_second, insert_share) =
             (choose_one(&mut rng, &[10.0, 30.0]), choose_one(&mut rng, &[0.15, 0.7]));
@@ -99,6 +103,6 @@ mod tests {
             generate_campaign().iter().flat_map(Schedule::iterate_faults).map(Fault::get_kind).collect();
         let count_kinds = |prefix| kinds.iter().filter(|kind| kind.starts_with(prefix)).count();
         assert_eq!(["kill", "terminate", "pause", "power loss", "clock step"].map(count_kinds), [3; 5]);
-        assert_eq!(["disk", "lie"].map(count_kinds), [15, Lie::value_variants().len()]);
+        assert_eq!(["disk", "lie"].map(count_kinds), [17, Lie::value_variants().len()]);
     }
 }

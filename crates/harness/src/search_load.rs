@@ -11,6 +11,7 @@ use tpir_bench::history::{Lookup, LookupOutcome};
 use tpir_bench::load::Generator;
 use tpir_client::{ClientOptions, SearchError};
 
+use crate::cluster::TestCluster;
 use crate::cluster::text_table::{TextRecord, generate_records};
 use crate::random::SeededRng;
 use crate::schedule::Schedule;
@@ -28,21 +29,24 @@ pub struct SearchLog {
 }
 
 /// Searches until the load stops, alternately with one warm client and a new one.
-pub async fn run_searches(generator: &Generator, schedule: &Schedule) -> Result<SearchLog> {
+pub async fn run_searches(
+    cluster: &TestCluster,
+    generator: &Generator,
+    schedule: &Schedule,
+    options: &ClientOptions,
+) -> Result<SearchLog> {
     let (mut log, clock) = (SearchLog::default(), generator.clock());
     if !schedule.shape.is_text {
         return Ok(log);
     }
     let (records, mut rng) = (generate_records(schedule.shape), SeededRng::seed_from_u64(schedule.seed));
     let titles: HashMap<_, _> = records.iter().map(|record| (record.key.as_bytes(), record.title.trim())).collect();
-    let warm_client = generator.create_cold_client(ClientOptions::default())?;
+    let warm_client = cluster.create_reader(options.clone())?;
     while generator.stop_token().run_until_cancelled(sleep(SEARCH_DELAY)).await.is_some() {
         let TextRecord { key, title, .. } = records.choose(&mut rng).expect("a text table has records");
         let is_cold = log.lookups.len() % 2 == 1;
         let (client_id, client) = match is_cold {
-            true => {
-                (WARM_CLIENT_ID - log.lookups.len() as u64, generator.create_cold_client(ClientOptions::default())?)
-            }
+            true => (WARM_CLIENT_ID - log.lookups.len() as u64, cluster.create_reader(options.clone())?),
             false => (WARM_CLIENT_ID, warm_client.clone()),
         };
         let started_us = clock.get_time_us();

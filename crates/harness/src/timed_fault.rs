@@ -6,26 +6,28 @@ use crate::fault::Fault;
 
 #[derive(Debug, PartialEq)]
 pub struct TimedFault {
-    pub step: Option<RelayoutStep>,
+    pub step: Option<Step>,
     /// From `step`, or else from the start of the episode.
     pub delay: Duration,
     pub duration: Duration,
     pub fault: Fault,
 }
 
-/// A moment in a relayout, recognised by the first node that logs it.
+/// A moment in a relayout or another command, recognised by the first log line about it.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum RelayoutStep {
+pub enum Step {
     Build,
     Download,
     /// The pause and the commit follow at the leader's next poll.
     Load,
     Switch,
     End,
+    SecondImport,
+    Revert,
 }
 
-impl RelayoutStep {
-    pub const ALL: [Self; 5] = [Self::Build, Self::Download, Self::Load, Self::Switch, Self::End];
+impl Step {
+    pub const RELAYOUT: [Self; 5] = [Self::Build, Self::Download, Self::Load, Self::Switch, Self::End];
 
     pub fn get_log_pattern(self) -> &'static str {
         match self {
@@ -34,6 +36,8 @@ impl RelayoutStep {
             Self::Load => r#""is_draft":true"#,
             Self::Switch => "switching to a new layout",
             Self::End => "the relayout has ended",
+            Self::SecondImport => "starting the second import",
+            Self::Revert => "starting the revert",
         }
     }
 }

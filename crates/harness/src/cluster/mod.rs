@@ -14,11 +14,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tpir_bench::load::{Generator, LoadOptions};
+use tpir_client::{Client, ClientFactory, ClientOptions};
 use tpir_deploy::Role;
-use tpir_deploy::file_names::{CLIENT_CONFIG, EDITOR_CONFIG};
+use tpir_deploy::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG};
 use tpir_deploy::local::Cluster;
 use tpir_net::{HttpClient, TlsClientConfig, load_config, load_toml};
 use tpir_pir::OperatorId;
@@ -32,6 +34,7 @@ pub use self::process::NodeProcess;
 use self::quorum_log::QuorumLog;
 pub use self::recovery::fetch_served_manifest;
 pub use self::share_log::QueryCounts;
+use crate::fault::import::Records;
 
 pub const PUBLISHER_COUNT: usize = 3;
 
@@ -66,9 +69,14 @@ pub struct TestCluster {
     ports: PortRange,
     pub log: Arc<EventLog>,
     pub layout: Cluster,
+    /// The first configuration, which clients keep.
     pub client_config: ClientConfig,
+    client_factory: ClientFactory,
     pub editor_config: EditorConfig,
-    executable: PathBuf,
+    /// What the imports and reverts so far must have left in the table.
+    pub imported_records: Mutex<Records>,
+    /// Runs commands, and the nodes that have been upgraded.
+    pub executable: PathBuf,
 }
 
 impl ClusterArguments {
@@ -110,12 +118,15 @@ impl TestCluster {
         let layout = Cluster::open(directory)?;
         let log = Arc::new(EventLog::create(&directory.join("events.log"))?);
         let nodes = layout.processes.iter().map(|process| NodeProcess::new(process.clone(), executable, log.clone()));
+        let client_config = load_config(&directory.join(CLIENT_CONFIG))?;
         let mut cluster = Self {
             nodes: nodes.collect::<Result<_>>()?,
             network: Network::default(),
             client_routes: Arc::default(),
             quorum_log: Arc::new(QuorumLog::new(log.clone())),
-            client_config: load_config(&directory.join(CLIENT_CONFIG))?,
+            client_factory: ClientFactory::new(&client_config)?,
+            client_config,
+            imported_records: Mutex::default(),
             editor_config: load_config(&directory.join(EDITOR_CONFIG))?,
             executable: executable.into(),
             ports,
@@ -150,6 +161,18 @@ impl TestCluster {
         Ok(generator)
     }
 
+    /// Returns a new client that is subject to the injected faults. Unlike the generator's, it keeps `options` as given.
+    pub fn create_reader(&self, options: ClientOptions) -> Result<Client> {
+        let transport = Arc::new(self.client_factory.create_transport(Arc::default()));
+        Ok(self.client_factory.create_client(self.client_routes.create_wrapper()(transport), options)?)
+    }
+
+    /// Returns the PEM certificate of the CA that `operator` has now.
+    pub fn read_certificate_authority(&self, operator: OperatorId) -> Result<String> {
+        let deployment: Deployment = load_toml(&self.layout.directory.join(DEPLOYMENT))?;
+        Ok(deployment.get_operator(operator).ca_certificate_pem.clone())
+    }
+
     /// Runs `tpir` with `arguments` and `config_file`, and returns its standard output.
     pub async fn run_command(&self, arguments: &[&str], config_file: &Path) -> Result<String> {
         let config_file = std::path::absolute(config_file)?;
@@ -167,7 +190,7 @@ impl TestCluster {
     /// Returns a client of the scan server `node` that bypasses the injected faults.
     pub fn create_lookup_client(&self, node: &NodeProcess) -> Result<HttpClient> {
         let operator = node.layout.operator.context("the node belongs to no operator")?;
-        create_client(node, &self.client_config.operators[operator.index()].ca_certificate_pem)
+        create_client(node, &self.read_certificate_authority(operator)?)
     }
 
     /// Proxies use the last ports of the range, and nodes the first.

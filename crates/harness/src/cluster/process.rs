@@ -23,7 +23,7 @@ pub struct NodeProcess {
     pub preloaded_libraries: Vec<PathBuf>,
     /// Held by a fault or a procedure that stops or signals the process.
     pub lifecycle_lock: tokio::sync::Mutex<()>,
-    executable: PathBuf,
+    executable: Mutex<PathBuf>,
     log: Arc<EventLog>,
     child: Mutex<Option<Child>>,
     has_panicked: Arc<AtomicBool>,
@@ -37,7 +37,7 @@ impl NodeProcess {
             environment: vec![("TOKIO_WORKER_THREADS", "1".into()), ("RAYON_NUM_THREADS", "2".into())],
             preloaded_libraries: Vec::new(),
             lifecycle_lock: tokio::sync::Mutex::default(),
-            executable: executable.into(),
+            executable: Mutex::new(executable.into()),
             log,
             child: Mutex::default(),
             has_panicked: Arc::default(),
@@ -69,13 +69,18 @@ impl NodeProcess {
         pid.with_context(|| format!("{} is not running", self.name()))
     }
 
+    /// Applies from the next start.
+    pub fn set_executable(&self, executable: &Path) {
+        *self.executable.lock() = executable.into();
+    }
+
     pub fn start(&self) -> Result<()> {
         let preload = [("LD_PRELOAD", std::env::join_paths(&self.preloaded_libraries)?.into())];
         // With SIGXFSZ ignored, a write beyond the file size limit fails like a write to a full disk.
         let mut child = Command::new("sh")
             .args(["-c", "trap '' XFSZ; exec env \"$@\"", "sh"])
             .args(self.environment.iter().chain(&preload).map(|(name, value)| format!("{name}={}", value.display())))
-            .arg(&self.executable)
+            .arg(&*self.executable.lock())
             .args([self.layout.role.name(), "--config"])
             .arg(self.layout.get_config_file())
             .stdin(Stdio::null())

@@ -113,7 +113,7 @@ pub async fn inject_fault(
     node.start()
 }
 
-async fn erase_disk(node: &NodeProcess, erases_high_water_mark: bool) -> Result<()> {
+pub(super) async fn erase_disk(node: &NodeProcess, erases_high_water_mark: bool) -> Result<()> {
     node.kill_if_running().await?;
     block_in_place(|| {
         if erases_high_water_mark {

@@ -3,9 +3,13 @@
 pub mod clock;
 mod disk;
 mod feed_lag;
+mod flash_crowd;
+pub mod import;
+mod maintenance;
 mod memory;
 mod owner;
 pub mod power_loss;
+mod retry;
 mod rotation;
 mod state_files;
 
@@ -22,6 +26,7 @@ use tpir_pir::OperatorId;
 
 pub use self::disk::DiskFault;
 use self::feed_lag::FeedDelay;
+pub use self::import::ImportParameters;
 use crate::cluster::client_routes::Route;
 use crate::cluster::network::{Effect, Rule};
 use crate::cluster::{NodeProcess, PUBLISHER_COUNT, TestCluster};
@@ -76,6 +81,17 @@ pub enum Fault {
     /// The owner rotates the root key and the signing key, revokes certificates and retires the old signing key.
     RotateKeys {
         revoked_nodes: [NodeId; 3],
+    },
+    /// An editor runs `tpir import` twice. Both must succeed, and the second must take at least the fault's duration.
+    Import(ImportParameters),
+    /// An editor runs two imports, corrects three records, and runs `tpir revert`.
+    Revert(ImportParameters),
+    /// Every node restarts with the current executable. The cluster starts with the previous release's.
+    Upgrade,
+    ReplaceOperator(OperatorId),
+    /// New readers exceed the scan servers' capacity.
+    FlashCrowd {
+        seed: u64,
     },
     /// The operator's scan servers are not told of any draft.
     WithholdDrafts(OperatorId),
@@ -155,6 +171,11 @@ impl Injector<'_> {
             Fault::RotateKeys { revoked_nodes } => {
                 rotation::rotate_keys(cluster, &revoked_nodes.map(|id| self.get_node(id)), duration).await
             }
+            Fault::Import(parameters) => import::run_import(cluster, parameters, duration).await,
+            Fault::Revert(parameters) => import::run_revert(cluster, parameters).await,
+            Fault::Upgrade => maintenance::upgrade_nodes(cluster, duration).await,
+            Fault::ReplaceOperator(operator) => maintenance::replace_operator(cluster, operator, duration).await,
+            Fault::FlashCrowd { seed } => flash_crowd::send_flash_crowd(cluster, duration, seed).await,
             Fault::BlockClients(operator) => {
                 self.route_clients(operator, Route::Blocked, duration).await;
                 Ok(())
@@ -258,6 +279,11 @@ impl Fault {
             Self::OverrideRecovery => "recovery override".into(),
             Self::Relayout { .. } => "relayout".into(),
             Self::RotateKeys { .. } => "key rotation".into(),
+            Self::Import(_) => "import".into(),
+            Self::Revert(_) => "revert".into(),
+            Self::Upgrade => "upgrade".into(),
+            Self::ReplaceOperator(_) => "operator replacement".into(),
+            Self::FlashCrowd { .. } => "flash crowd".into(),
             Self::WithholdDrafts(_) => "drafts withheld".into(),
             Self::BlockClients(_) => "clients blocked".into(),
             Self::Lag(..) => "lag".into(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tpir_deploy::Role;
 use tpir_deploy::file_names::{DEPLOYMENT, EDITOR_CONFIG, PREVIOUS_CERTIFICATE, ROOT_KEY, SIGNING_KEY};
 use tpir_net::{HttpClient, Identity, TlsClientConfig, load_toml};
@@ -16,13 +16,11 @@ use tpir_protocol::encode;
 use tpir_protocol::lookup::MAX_ENVELOPE_BYTES;
 use tpir_protocol::replication::{HEAD_PATH, HeadRequest};
 
+use super::retry::retry_step;
 use crate::cluster::{NodeProcess, PUBLISHER_COUNT, TestCluster};
 
 /// Relative to the cluster's directory.
 const OWNER_KEY_DIRECTORY: &str = "keys/owner";
-/// Longer than the concurrent faults.
-const STEP_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const STEP_DELAY_COUNT: u32 = 2 + PUBLISHER_COUNT as u32;
 
@@ -77,14 +75,14 @@ fn get_key_directory(cluster: &TestCluster) -> PathBuf {
     cluster.layout.directory.join(OWNER_KEY_DIRECTORY)
 }
 
-async fn run_owner_command(cluster: &TestCluster, arguments: &[&str]) -> Result<()> {
+pub(super) async fn run_owner_command(cluster: &TestCluster, arguments: &[&str]) -> Result<()> {
     cluster.run_in_directory(&[&["owner"], arguments, &["--keys", OWNER_KEY_DIRECTORY]].concat()).await?;
     cluster.log.write_line("harness", format_args!("ran tpir owner {}", arguments.join(" ")));
     Ok(())
 }
 
 /// Returns the serial. The command refuses while an operator serves a retired key's version, or most nodes are down.
-async fn publish_root(cluster: &TestCluster) -> Result<u64> {
+pub(super) async fn publish_root(cluster: &TestCluster) -> Result<u64> {
     retry_step(|| run_owner_command(cluster, &["publish"])).await?;
     Ok(load_toml::<Deployment>(&get_key_directory(cluster).join(DEPLOYMENT))?.verify_root()?.serial)
 }
@@ -126,7 +124,7 @@ async fn wait_for_root_serial(node: &NodeProcess, serial: u64) -> Result<()> {
 /// Asks a publisher or mirror for its head, authenticated as `identity`.
 async fn send_peer_request(cluster: &TestCluster, node: &NodeProcess, identity: &Identity) -> Result<()> {
     let ca_certificate_pem = match node.layout.operator {
-        Some(operator) => &cluster.client_config.operators[operator.index()].ca_certificate_pem,
+        Some(operator) => &cluster.read_certificate_authority(operator)?,
         None => &cluster.editor_config.owner_ca_certificate_pem,
     };
     retry_step(|| node.check_readiness()).await?;
@@ -135,14 +133,4 @@ async fn send_peer_request(cluster: &TestCluster, node: &NodeProcess, identity: 
     let reply = client.post(HEAD_PATH, encode(&HeadRequest::default()).into(), MAX_ENVELOPE_BYTES);
     timeout(REQUEST_TIMEOUT, reply).await??;
     Ok(())
-}
-
-async fn retry_step<F: Future<Output = Result<()>>>(step: impl Fn() -> F) -> Result<()> {
-    let deadline = Instant::now() + STEP_TIMEOUT;
-    loop {
-        match step().await {
-            Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
-            result => return result.with_context(|| format!("no success within {STEP_TIMEOUT:?}")),
-        }
-    }
 }

@@ -8,20 +8,24 @@ use anyhow::Result;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::Uri;
+use axum::http::{Request, Uri};
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
 use tpir_bench::load::{flip_random_bit, modify_answer};
+use tpir_client::TransportReply;
 use tpir_pir::{BLOCK_BYTES, OperatorId, PLANE_BYTES, Quorum, decode_answers};
+use tpir_protocol::advice::{ADVICE_HEADER, Advice};
 use tpir_protocol::lookup::{
-    Endpoint, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, QUERY_PATH, QueryKind, QueryOutcome, QueryReply,
-    QueryRequest, Refusal, ServedRange, ServerStatus,
+    Endpoint, HEAD_PATH, HeadReply, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, QUERY_PATH, QueryKind,
+    QueryOutcome, QueryReply, QueryRequest, REPORT_PATH, Refusal, Report, ServedRange, ServerStatus,
 };
+use tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES;
 use tpir_protocol::{decode, encode};
 use tpir_table::Manifest;
 
 use super::{Liar, Lie, forge_manifest};
-use crate::proxy::{UpstreamError, forward_request};
+use crate::proxy::UpstreamError;
 
 const MAX_MANIFEST_COUNT: usize = 1024;
 const MAX_REPLY_DELAY_MS: u64 = 3000;
@@ -30,30 +34,39 @@ const INTERMITTENT_LIE_PROBABILITY: f64 = 0.2;
 /// Of these, false receipts leave the replies to clients true.
 const ALTERNATIVE_LIES: [Lie; 5] =
     [Lie::SingleBit, Lie::Silence, Lie::FalseOverload, Lie::FalseFallbacks, Lie::FalseReceipts];
+const ALTERNATIVE_ADVICE_LIES: [Lie; 6] =
+    [Lie::FalseMinPriority, Lie::FalseSuspects, Lie::FalseOverload, Lie::FalseDelay, Lie::Silence, Lie::FalseSuspects];
+const FALSE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 const PADDING: &[u8] = &[0; 32 << 10];
 
 pub(super) fn create_router() -> Router<Arc<Liar>> {
-    [HEAD_PATH, METADATA_PATH, QUERY_PATH]
+    [HEAD_PATH, METADATA_PATH, QUERY_PATH, REPORT_PATH]
         .iter()
         .fold(Router::new(), |router, path| router.route(path, post(handle_request)))
 }
 
-async fn handle_request(State(liar): State<Arc<Liar>>, uri: Uri, mut body: Bytes) -> Result<Body, UpstreamError> {
+async fn handle_request(State(liar): State<Arc<Liar>>, uri: Uri, mut body: Bytes) -> Result<Response, UpstreamError> {
     let (path, lie) = (uri.path(), liar.choose_lie());
     if (lie, path) == (Lie::StaleAnswers, QUERY_PATH) {
         body = liar.replace_version(decode(&body)?).into();
     }
-    let reply = liar.fetch_true_reply(path, body.clone()).await?;
+    let TransportReply { body: reply, advice } = liar.fetch_true_reply(path, body.clone()).await?;
+    let advice =
+        advice.map(|header| [(ADVICE_HEADER, liar.falsify_advice(lie, Advice::parse_header(&header)).to_string())]);
+    Ok((advice, falsify_reply(&liar, lie, path, &body, reply).await?).into_response())
+}
+
+async fn falsify_reply(liar: &Liar, lie: Lie, path: &str, body: &[u8], reply: Bytes) -> Result<Body> {
     let false_reply = match (lie, path) {
         (Lie::RandomErrors, QUERY_PATH) => modify_answer(reply, rand::fill).into(),
-        (Lie::SingleBit, QUERY_PATH) => modify_answer(reply, flip_random_bit).into(),
+        (Lie::SingleBit | Lie::FalseSuspects, QUERY_PATH) => modify_answer(reply, flip_random_bit).into(),
         (Lie::RandomErrors | Lie::SingleBit, METADATA_PATH) => {
             let mut bytes = reply.to_vec();
             flip_random_bit(&mut bytes);
             bytes.into()
         }
         (Lie::CancellingErrors, QUERY_PATH) => {
-            let is_full = matches!(decode::<QueryRequest>(&body)?.kind, QueryKind::Full { .. });
+            let is_full = matches!(decode::<QueryRequest>(body)?.kind, QueryKind::Full { .. });
             let error = if is_full { &liar.cancelling_error[..] } else { &[1; PLANE_BYTES] };
             modify_answer(reply, |answer| answer.iter_mut().zip(error).for_each(|(byte, mask)| *byte ^= mask)).into()
         }
@@ -81,7 +94,7 @@ async fn handle_request(State(liar): State<Arc<Liar>>, uri: Uri, mut body: Bytes
             let reply: QueryReply = decode(&reply)?;
             encode(&QueryReply { status: report_fallbacks(reply.status), ..reply }).into()
         }
-        (Lie::SlowReplies, _) => {
+        (Lie::SlowReplies, _) | (Lie::FalseDelay, QUERY_PATH) => {
             tokio::time::sleep(Duration::from_millis(rand::random_range(..MAX_REPLY_DELAY_MS))).await;
             reply.into()
         }
@@ -103,22 +116,63 @@ async fn handle_request(State(liar): State<Arc<Liar>>, uri: Uri, mut body: Bytes
 impl Liar {
     /// Returns the lie for the next reply.
     fn choose_lie(&self) -> Lie {
+        let period_index = (self.started_at.elapsed().as_millis() / ALTERNATION_PERIOD_MS) as usize;
         match self.lie {
-            Lie::Alternating => {
-                let period_index = self.started_at.elapsed().as_millis() / ALTERNATION_PERIOD_MS;
-                ALTERNATIVE_LIES[period_index as usize % ALTERNATIVE_LIES.len()]
-            }
+            Lie::Alternating => ALTERNATIVE_LIES[period_index % ALTERNATIVE_LIES.len()],
+            Lie::AlternatingAdvice => ALTERNATIVE_ADVICE_LIES[period_index % ALTERNATIVE_ADVICE_LIES.len()],
             Lie::Intermittent if rand::random_bool(INTERMITTENT_LIE_PROBABILITY) => choose_one(ALTERNATIVE_LIES),
             lie => lie,
         }
     }
 
+    fn falsify_advice(&self, lie: Lie, advice: Advice) -> Advice {
+        let false_advice = match lie {
+            Lie::FalseMinPriority => Advice { min_priority: u8::MAX, ..advice },
+            Lie::FalseDelay => Advice { delay: Duration::MAX, ..advice },
+            Lie::FalseSuspects => Advice { suspects: self.false_suspects, ..advice },
+            _ => return advice,
+        };
+        self.record_message();
+        false_advice
+    }
+
+    /// Reports the false suspects to every scan server, like a reader, whenever that is the lie. Never returns.
+    pub(super) async fn send_false_reports(&self) {
+        let create_clients = |operator: OperatorId| {
+            let endpoints = &self.node.deployment().get_operator(operator).endpoints;
+            endpoints.iter().map(move |address| self.node.create_operator_client(operator, address))
+        };
+        let report = Bytes::from(encode(&Report { suspects: self.false_suspects.iter().collect() }));
+        let send_reports = async |client: tpir_net::HttpClient| loop {
+            tokio::time::sleep(FALSE_REPORT_INTERVAL).await;
+            if self.choose_lie() == Lie::FalseSuspects {
+                _ = client.post(REPORT_PATH, report.clone(), MAX_ENVELOPE_BYTES).await;
+            }
+        };
+        if Lie::FALSE_ADVICE.contains(&self.lie) {
+            let clients = Vec::from_iter(OperatorId::all().flat_map(create_clients));
+            futures::future::join_all(clients.into_iter().map(send_reports)).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Returns the reply of the first scan server that gives one.
+    async fn forward_lookup_request(&self, path: &str, body: Bytes) -> Result<TransportReply> {
+        for server in &self.scan_servers {
+            let request = Request::post(path).body(body.clone())?;
+            if let Ok(reply) = TransportReply::fetch(server, request, MAX_VERSIONS_REPLY_BYTES).await {
+                return Ok(reply);
+            }
+        }
+        anyhow::bail!("no scan server replied to {path}")
+    }
+
     /// Returns the scan server's reply, without the endpoints that would let the client bypass the proxy.
-    async fn fetch_true_reply(&self, path: &str, body: Bytes) -> Result<Bytes> {
-        let reply = forward_request(&self.scan_servers, path, body).await?;
+    async fn fetch_true_reply(&self, path: &str, body: Bytes) -> Result<TransportReply> {
+        let reply = self.forward_lookup_request(path, body).await?;
         let status = match path {
-            HEAD_PATH => decode::<HeadReply>(&reply)?.status,
-            QUERY_PATH => decode::<QueryReply>(&reply)?.status,
+            HEAD_PATH => decode::<HeadReply>(&reply.body)?.status,
+            QUERY_PATH => decode::<QueryReply>(&reply.body)?.status,
             _ => return Ok(reply),
         };
         if let Some(ServedRange { newest: Some(newest), .. }) = &status.range {
@@ -134,7 +188,8 @@ impl Liar {
             }
         }
         Ok(if path == HEAD_PATH {
-            encode(&HeadReply { status, root_chain: Default::default(), endpoints: Vec::new() }).into()
+            let body = encode(&HeadReply { status, root_chain: Default::default(), endpoints: Vec::new() }).into();
+            TransportReply { body, ..reply }
         } else {
             reply
         })

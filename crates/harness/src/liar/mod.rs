@@ -16,7 +16,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tpir_net::HttpClient;
 use tpir_node::Node;
-use tpir_pir::OperatorId;
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet};
 use tpir_table::{Manifest, ManifestSigner, SignedManifest, SigningKey, VerifiedManifest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -51,6 +51,14 @@ pub enum Lie {
     Alternating,
     /// Tell one of the same lies in one reply of five
     Intermittent,
+    /// Advise clients to send no query
+    FalseMinPriority,
+    /// Advise the longest delay, and delay each answer by up to 3 s
+    FalseDelay,
+    /// Flip one bit in each answer, and name two honest operators as suspects in advice and in reports to the others
+    FalseSuspects,
+    /// Alternate every 0.7 s between these three, silence and claims of overload
+    AlternatingAdvice,
     /// Send the publishers receipts for versions that were never fetched
     FalseReceipts,
     /// Send false receipts, and claim to have loaded every draft
@@ -60,6 +68,9 @@ pub enum Lie {
 }
 
 impl Lie {
+    pub const FALSE_ADVICE: [Self; 4] =
+        [Self::FalseMinPriority, Self::FalseDelay, Self::FalseSuspects, Self::AlternatingAdvice];
+
     pub fn sends_false_receipts(self) -> bool {
         matches!(self, Self::FalseReceipts | Self::FalseReadiness)
     }
@@ -70,6 +81,8 @@ pub struct Liar {
     lie: Lie,
     scan_servers: Vec<HttpClient>,
     publishers: Vec<HttpClient>,
+    /// The honest operators that [`Lie::FalseSuspects`] names.
+    false_suspects: OperatorSet,
     /// Added to the first block of an answer by [`Lie::CancellingErrors`].
     cancelling_error: Vec<u8>,
     /// Manifests from the scan servers' replies, by version.
@@ -87,6 +100,7 @@ impl Liar {
             lie,
             scan_servers: endpoints.iter().map(|address| node.create_operator_client(operator, address)).collect(),
             publishers: deployment.publishers.iter().map(|address| node.create_owner_client(address)).collect(),
+            false_suspects: OperatorId::all().filter(|id| !coalition.contains(id)).take(MAX_FAULT_COUNT).collect(),
             cancelling_error: lookups::compute_cancelling_error(operator, coalition),
             manifests: Mutex::default(),
             message_count: AtomicU64::new(0),
@@ -102,6 +116,7 @@ impl Liar {
         tokio::select! {
             result = self.node.serve(router) => result,
             _ = futures::future::join_all(receipts), if self.lie.sends_false_receipts() => Ok(()),
+            () = self.send_false_reports() => Ok(()),
         }
     }
 

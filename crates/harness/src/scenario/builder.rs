@@ -13,10 +13,10 @@ use crate::cluster::{PUBLISHER_COUNT, Shape};
 use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
 use crate::random::{SeededRng, choose_one};
-use crate::timed_fault::{RelayoutStep, TimedFault};
+use crate::timed_fault::{Step, TimedFault};
 
-pub const LOST_DISK_FAULTS: [DiskFault; 4] =
-    [DiskFault::Old, DiskFault::OldMachine, DiskFault::Empty, DiskFault::EmptyMachine];
+pub const LOST_DISK_FAULTS: [DiskFault; 5] =
+    [DiskFault::Old, DiskFault::OldMachine, DiskFault::OldBlocks, DiskFault::Empty, DiskFault::EmptyMachine];
 
 /// Seconds from the start of the episode.
 #[derive(Clone, Copy)]
@@ -30,7 +30,7 @@ pub struct Builder<'a> {
     pub rng: &'a mut SeededRng,
     pub faults: Vec<TimedFault>,
     /// Applies to the faults that are added next.
-    pub step: Option<RelayoutStep>,
+    pub step: Option<Step>,
 }
 
 pub fn list_publishers() -> Vec<NodeId> {

@@ -1,6 +1,8 @@
 //! The catalogue of scenarios. A scenario and a random generator give one episode.
 
 mod builder;
+mod editing;
+mod maintenance;
 mod recovery;
 mod relayout;
 mod rotation;
@@ -20,6 +22,10 @@ use crate::timed_fault::TimedFault;
 
 /// Longer than the 60 s of P3, so that a stale answer is detectable.
 const LONG_SPAN: Span = Span { start: 0.0, end: 68.0 };
+/// The time after an overload or a pause of all scan servers by which no lookup may be refused.
+const LOAD_RECOVERY_SECONDS: f64 = 2.0;
+const OVERLOAD_SECONDS: f64 = 6.0;
+const MAX_SCAN_PAUSE_SECONDS: f64 = 2.0;
 /// The matrix must be a large part of a scan server's random-looking memory, or few errors reach it.
 const MIN_BIT_FLIP_TABLE_BYTES: usize = 4 << 20;
 
@@ -105,6 +111,24 @@ pub enum Scenario {
     RotationCombined,
     /// During a rotation, every process loses power
     RotationAllKilled,
+    /// An import is killed and repeated during any faults of the publishers and of two operators
+    Import,
+    /// An import is killed and repeated while no mirror reaches a publisher
+    UnacknowledgedImport,
+    /// A revert is killed and repeated, while the leader or all publishers stop and two operators have faults
+    Revert,
+    /// The nodes are upgraded from the previous release one at a time, while one operator has a fault
+    Upgrade,
+    /// During such an upgrade, every process loses power
+    UpgradeAllKilled,
+    /// One operator is replaced while another has a fault
+    OperatorReplacement,
+    /// New readers exceed the scan servers' capacity for 6 s
+    Overload,
+    /// Every scan server is paused at once, for 0.5 or 2 s
+    AllPaused,
+    /// Two operators advise a false priority, delay or suspects, alone or between other lies
+    FalseAdvice,
 }
 
 impl Scenario {
@@ -113,7 +137,11 @@ impl Scenario {
         use Scenario::*;
         match self {
             AllKilled | AllKilledDisksLost | ManyLiars | ManyFaults | PoisonedSnapshot | ExpiredLeases
-            | StaleQuorum | RestoredQuorum | OldDisks | RelayoutAllKilled | RotationAllKilled => Duration::MAX,
+            | StaleQuorum | RestoredQuorum | OldDisks | RelayoutAllKilled | RotationAllKilled | UpgradeAllKilled => {
+                Duration::MAX
+            }
+            Overload => Duration::from_secs_f64(OVERLOAD_SECONDS + LOAD_RECOVERY_SECONDS),
+            AllPaused => Duration::from_secs_f64(MAX_SCAN_PAUSE_SECONDS + LOAD_RECOVERY_SECONDS),
             RecoveryLiveness | WithheldVersion => recovery::RECOVERY_DEADLINE,
             _ => Duration::ZERO,
         }
@@ -124,14 +152,20 @@ impl Scenario {
         use Scenario::*;
         match self {
             LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause
-            | Relayout | RelayoutKills | RelayoutLag | RelayoutLiars | Rotation => Duration::ZERO,
+            | Relayout | RelayoutKills | RelayoutLag | RelayoutLiars | Rotation | Upgrade | Overload | AllPaused
+            | FalseAdvice => Duration::ZERO,
             RecoveryLiveness | ForcedRecovery => recovery::RECOVERY_DEADLINE,
             _ => Duration::MAX,
         }
     }
 
-    pub fn is_long(self) -> bool {
-        matches!(self, Self::LongPause | Self::ExpiredLeases | Self::StaleQuorum | Self::RestoredQuorum)
+    /// Returns whether a schedule may draw the scenario besides its first. The others are long or cannot be repeated.
+    pub fn may_be_added(self) -> bool {
+        use Scenario::*;
+        !matches!(
+            self,
+            LongPause | ExpiredLeases | StaleQuorum | RestoredQuorum | Upgrade | UpgradeAllKilled | OperatorReplacement
+        )
     }
 
     pub fn supports_shape(self, shape: Shape) -> bool {
@@ -187,6 +221,12 @@ pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -
         Scenario::Rotation => rotation::add_operator_faults(&mut builder, &operators),
         Scenario::RotationCombined => rotation::add_any_faults(&mut builder, &operators),
         Scenario::RotationAllKilled => rotation::add_total_outage(&mut builder, &operators),
+        Scenario::Import => editing::add_import(&mut builder, &operators),
+        Scenario::UnacknowledgedImport => editing::add_unacknowledged_import(&mut builder, &operators),
+        Scenario::Revert => editing::add_revert(&mut builder, &operators),
+        Scenario::Upgrade => maintenance::add_upgrade(&mut builder, &operators),
+        Scenario::UpgradeAllKilled => maintenance::add_interrupted_upgrade(&mut builder, &operators),
+        Scenario::OperatorReplacement => maintenance::add_replacement(&mut builder, &operators),
         _ if scenario.get_lookup_outage().is_zero() => add_tolerated_faults(&mut builder, scenario, &operators, span),
         _ => add_excessive_faults(&mut builder, scenario, &operators, span),
     }
@@ -222,6 +262,10 @@ fn add_tolerated_faults(builder: &mut Builder, scenario: Scenario, operators: &[
             builder.add_operator_faults(pair);
         }
         Scenario::TwoLiars => builder.add_random_lie(span, pair),
+        Scenario::FalseAdvice => {
+            let lie = choose_one(builder.rng, &Lie::FALSE_ADVICE);
+            builder.add_lie(Span { start: 0.0, end: 10.0 }, pair, lie);
+        }
         Scenario::LiarsAndLag => {
             let span = Span { start: 0.0, end: 14.0 };
             builder.add_lie(span, pair, Lie::FalseRanges);
@@ -320,6 +364,15 @@ fn add_excessive_faults(builder: &mut Builder, scenario: Scenario, operators: &[
                 [builder.list_scan_servers(pair), builder.list_nodes(others)].concat(),
                 Fault::PowerLoss,
             );
+        }
+        Scenario::Overload => {
+            let seed = builder.rng.random();
+            builder.add_fault(Span { start: 0.0, end: OVERLOAD_SECONDS }, Fault::FlashCrowd { seed });
+        }
+        Scenario::AllPaused => {
+            let start = MAX_SCAN_PAUSE_SECONDS - choose_one(builder.rng, &[0.5, MAX_SCAN_PAUSE_SECONDS]);
+            let span = Span { start, end: MAX_SCAN_PAUSE_SECONDS };
+            builder.add_faults(span, builder.list_scan_servers(operators), Fault::Pause);
         }
         Scenario::ManyLiars => builder.add_random_lie(span, many),
         Scenario::ManyFaults => {

@@ -67,7 +67,9 @@ pub fn add_old_disks(builder: &mut Builder, operators: &[OperatorId]) {
     for &node in publishers.iter().chain(&mirrors[..mirror_count]) {
         let fault = choose_one(builder.rng, &LOST_DISK_FAULTS);
         let span = match fault {
-            DiskFault::Old | DiskFault::OldMachine => Span { start: builder.rng.random_range(0.0..2.0), end },
+            DiskFault::Old | DiskFault::OldMachine | DiskFault::OldBlocks => {
+                Span { start: builder.rng.random_range(0.0..2.0), end }
+            }
             _ => Span { start: end, end: end + 2.0 },
         };
         builder.add_disk_faults(span, vec![node], fault);

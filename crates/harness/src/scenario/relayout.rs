@@ -7,7 +7,7 @@ use super::builder::{Builder, Span, list_mirrors, list_publishers, list_stateful
 use crate::fault::{Fault, LEADER, NodeId};
 use crate::liar::Lie;
 use crate::random::choose_one;
-use crate::timed_fault::RelayoutStep;
+use crate::timed_fault::Step;
 
 const ROW_WIDTHS: [Option<u32>; 4] = [None, None, Some(8192), Some(12_288)];
 /// Longer than the leader's interval between polls for readiness, so that faults also fall into the pause.
@@ -20,7 +20,7 @@ pub fn add_two_relayouts(builder: &mut Builder, operators: &[OperatorId]) {
         builder.add_lie(Span { start: 0.0, end: 10.0 }, &operators[..2], lie);
     }
     add_relayout(builder, 1.0, false);
-    builder.step = Some(RelayoutStep::End);
+    builder.step = Some(Step::End);
     add_relayout(builder, 1.0, false);
 }
 
@@ -71,7 +71,7 @@ pub fn add_any_faults(builder: &mut Builder, operators: &[OperatorId]) {
 /// Returns a span that starts at a random step of the relayout.
 fn add_interrupted_relayout(builder: &mut Builder) -> Span {
     add_relayout(builder, 0.1, false);
-    builder.step = Some(choose_one(builder.rng, &RelayoutStep::ALL));
+    builder.step = Some(choose_one(builder.rng, &Step::RELAYOUT));
     let start = if builder.rng.random() { 0.0 } else { builder.rng.random_range(0.0..MAX_STEP_DELAY_SECONDS) };
     Span { start, end: start + builder.rng.random_range(1.0..8.0) }
 }
