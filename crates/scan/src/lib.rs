@@ -19,6 +19,7 @@ mod membership;
 mod metrics;
 mod query;
 mod rate;
+mod recent_answers;
 mod routes;
 mod server;
 mod version;
