@@ -17,7 +17,6 @@ use tpir_protocol::lookup::{
     DirectoryContent, HEAD_PATH, HeadReply, METADATA_PATH, MetadataReply, MetadataRequest, MetadataUpdate, QUERY_PATH,
     QueryKind, QueryReply, QueryRequest, Refusal,
 };
-use tpir_protocol::root::ROOT_PATH;
 use tpir_table::{MatrixId, MatrixMetadata, SignedManifest, VerifiedManifest};
 
 use crate::audit::{Audit, Sample};
@@ -130,8 +129,10 @@ impl Probe {
         let manifests =
             Vec::from_iter(exchanges.iter().filter_map(|exchange| verifier.verify(&exchange.find_manifest()?).ok()));
         let mut samples = Vec::new();
-        // A reader sends no root request unless the operators changed during the round, and waits for none.
-        for exchange in exchanges.iter().filter(|exchange| exchange.path != ROOT_PATH) {
+        // A reader waits for no other reply, such as that to a root request or to a report of liars.
+        let is_awaited =
+            |exchange: &&Exchange| [HEAD_PATH, METADATA_PATH, QUERY_PATH].contains(&exchange.path.as_str());
+        for exchange in exchanges.iter().filter(is_awaited) {
             let Some(address) = &route[exchange.operator.index()] else { continue };
             let endpoint = report.get_endpoint(exchange.operator, address);
             let result = exchange.reply.as_ref().map_err(|error| anyhow!("{error}")).and_then(|reply| {
