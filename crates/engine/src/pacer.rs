@@ -38,6 +38,8 @@ pub(crate) struct Pacer {
     /// This pass's batch costs, weighted by their row fractions.
     pass_cost: f64,
     query_cost: Duration,
+    /// The time that this pass, and the previous one, have spent running.
+    pass_run_times: [Duration; 2],
 }
 
 impl Pacer {
@@ -51,6 +53,7 @@ impl Pacer {
             pass_busy_time,
             pass_cost: 0.0,
             query_cost,
+            pass_run_times: Default::default(),
         }
     }
 
@@ -63,6 +66,11 @@ impl Pacer {
         self.query_cost
     }
 
+    /// Returns the share of a thread with which a pass like the previous one takes the longest paced duration.
+    pub fn compute_thread_demand(&self) -> f64 {
+        self.pass_run_times[1].div_duration_f64(MAX_PASS_EXTENSION * self.target_pass_duration)
+    }
+
     /// Records a step that could have started at `ready_at`, had a thread been free.
     pub fn record_step(&mut self, step: Step, ready_at: Instant, started_at: Instant, finished_at: Instant) {
         let target_interval = self.target_pass_duration.mul_f64(step.row_fraction);
@@ -73,6 +81,10 @@ impl Pacer {
         let earliest_due_at = finished_at.checked_sub(MAX_IDLE_CREDIT * self.target_pass_duration);
         self.due_at = self.due_at.max(earliest_due_at.unwrap_or(self.due_at)) + interval;
 
+        self.pass_run_times[0] += finished_at - started_at;
+        if step.ends_pass {
+            self.pass_run_times = [Duration::ZERO, self.pass_run_times[0]];
+        }
         self.pass_busy_time += finished_at - ready_at;
         self.pass_cost += step.row_fraction * step.batch_cost.max(MEMORY_BOUND_BATCH_COST) as f64;
         if step.ends_pass && self.pass_cost > 0.0 {
@@ -126,6 +138,15 @@ mod tests {
             let mut simulation = Simulation::new(max_cpu_fraction);
             assert_eq!(simulation.run_pass(cpu_ms, 1), cpu_ms);
             assert_eq!((0..400).map(|_| simulation.run_pass(cpu_ms, 1)).last(), Some(expected_ms));
+        }
+    }
+
+    #[test]
+    fn the_thread_demand_is_that_of_the_previous_pass_without_its_pacing() {
+        let mut simulation = Simulation::new(1.0);
+        for (cpu_ms, expected_demand) in [(40, 0.25), (320, 2.0), (10, 0.0625)] {
+            simulation.run_pass(cpu_ms, 1);
+            assert_eq!(simulation.pacer.compute_thread_demand(), expected_demand);
         }
     }
 

@@ -46,11 +46,15 @@ pub(crate) struct Pool {
     state: Mutex<PoolState>,
     state_changed: Condvar,
     max_loaded_thread_count: usize,
+    /// Half of the host's cores. More threads run only while passes would otherwise be long, because threads that
+    /// outnumber the cores delay each other and the network stack. See `journal/national-peak.md`.
+    preferred_thread_count: usize,
 }
 
 impl Pool {
     pub fn new(max_loaded_thread_count: usize) -> Self {
-        Self { state: Mutex::default(), state_changed: Condvar::new(), max_loaded_thread_count }
+        let preferred_thread_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2);
+        Self { state: Mutex::default(), state_changed: Condvar::new(), max_loaded_thread_count, preferred_thread_count }
     }
 
     /// If one of `stripes` fails a check, the pool removes the matrix and cancels `failure_token`.
@@ -112,9 +116,11 @@ impl Pool {
 
     fn find_next_stripe(&self, state: &PoolState) -> Option<QueueKey> {
         let (&queue_key @ (_, key, index), stripe) = state.queue.first_key_value()?;
-        let query_count = stripe.get_query_count() + state.matrices[&key].inboxes[index].len();
-        (state.running_count < self.max_loaded_thread_count || query_count < MIN_LOADED_QUERY_COUNT)
-            .then_some(queue_key)
+        let inboxes = &state.matrices[&key].inboxes;
+        let query_count = stripe.get_query_count() + inboxes[index].len();
+        let required_thread_count = (stripe.compute_thread_demand() * inboxes.len() as f64).ceil() as usize;
+        let thread_limit = required_thread_count.max(self.preferred_thread_count).min(self.max_loaded_thread_count);
+        (state.running_count < thread_limit || query_count < MIN_LOADED_QUERY_COUNT).then_some(queue_key)
     }
 
     fn run_step(&self, state: &mut MutexGuard<PoolState>, queue_key: QueueKey, scratch: &mut Scratch) {

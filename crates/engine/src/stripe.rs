@@ -100,6 +100,10 @@ impl Stripe {
         self.queries.len()
     }
 
+    pub fn compute_thread_demand(&self) -> f64 {
+        self.pacer.compute_thread_demand()
+    }
+
     /// Returns the time before which the next step should not start.
     pub fn due_at(&self) -> Instant {
         self.pacer.due_at()

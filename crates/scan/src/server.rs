@@ -28,17 +28,17 @@ use crate::metrics::Metrics;
 use crate::recent_answers::{RETENTION, RecentAnswers};
 use crate::routes::{create_router, get_status};
 
-/// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. An I/O
-/// thread that runs out of work therefore waits this long before it polls again.
+/// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. On a
+/// shared host, an I/O thread that runs out of work therefore waits this long before it polls again.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(8);
 /// A pass on a device takes about this long, and no scan thread needs the cache.
 const DEVICE_BUSY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_BUSY_QUERY_COUNT: i64 = 32;
 /// The rest of `core_share` is for connections, and for the host's other processes.
 const SHARED_HOST_CPU_FRACTION: f64 = 0.5;
-/// The target pass is `max_backlog_ms` divided by these. A stalled reply costs a second pass, so a dedicated host spends
-/// its idle cores on short passes.
-const DEDICATED_HOST_PASS_DIVISOR: u32 = 20;
+/// The target pass is `max_backlog_ms` divided by these. A dedicated host spends idle cores on short passes, but still
+/// shorter ones take the cores that its connections need.
+const DEDICATED_HOST_PASS_DIVISOR: u32 = 10;
 const SHARED_HOST_PASS_DIVISOR: u32 = 5;
 const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
 
@@ -53,17 +53,24 @@ pub fn run(config: Config) -> Result<()> {
     let settings = create_engine_settings(scan, max_delay)?;
     let query_gauge = Gauge::default();
     let selection = DeviceSelection::open(scan.device.unwrap_or_default())?;
-    let poll_interval = if selection.device.is_some() { DEVICE_BUSY_POLL_INTERVAL } else { BUSY_POLL_INTERVAL };
-    let runtime = create_runtime(settings.core_count, poll_interval, query_gauge.clone())?;
+    let (io_core_count, poll_interval) = match (&selection.device, scan.core_share) {
+        (Some(_), _) => (settings.core_count, Some(DEVICE_BUSY_POLL_INTERVAL)),
+        (None, Some(_)) => (settings.core_count, Some(BUSY_POLL_INTERVAL)),
+        // The scan prefers the other half. A delay would be paid in each of a new reader's four round trips.
+        (None, None) => (settings.core_count.min(std::thread::available_parallelism()?.get().div_ceil(2) as f64), None),
+    };
+    let runtime = create_runtime(io_core_count, poll_interval, query_gauge.clone())?;
     runtime.block_on(serve(config, settings, selection, max_delay, query_gauge))
 }
 
 /// With new readers, handshakes can need as much CPU time as the scan, whose threads yield to these.
-fn create_runtime(core_count: f64, poll_interval: Duration, query_gauge: Gauge) -> Result<Runtime> {
+fn create_runtime(core_count: f64, poll_interval: Option<Duration>, query_gauge: Gauge) -> Result<Runtime> {
     let thread_count = (core_count as usize).max(1);
     let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     builder.on_thread_park(move || {
-        if query_gauge.get() >= MIN_BUSY_QUERY_COUNT {
+        if let Some(poll_interval) = poll_interval
+            && query_gauge.get() >= MIN_BUSY_QUERY_COUNT
+        {
             std::thread::sleep(poll_interval);
         }
     });

@@ -17,6 +17,8 @@ use super::session::SessionState;
 
 /// A whole directory takes up to this many head latencies in TCP slow start.
 const DOWNLOAD_LATENCY_FACTOR: u32 = 4;
+/// The slowest of five honest operators often needs up to this many head latencies for its first reply.
+const SILENT_LATENCY_FACTOR: u32 = 2;
 /// A source that is sending may be a liar that never finishes, or honest on a slow link. It gets at most this fraction
 /// of the lookup's timeout, so two liars leave half of it.
 const SOURCE_TIMEOUT_DIVISOR: u32 = 4;
@@ -85,10 +87,11 @@ impl SessionState {
     fn compute_hedge_time(&self, download: &Round, lookup_timeout: Duration, now: Duration) -> Duration {
         let max_time = download.started_at() + lookup_timeout / SOURCE_TIMEOUT_DIVISOR;
         let Some(head_latency) = self.operators.estimate_head_latency() else { return max_time };
-        // A source that has not answered its head request either gets no more time than a head.
+        // A source that has not answered its head request either is probably down, but a second download is costly.
         let is_live =
             |source| self.operators.is_transferring(source, now) || self.statuses.get_range(source, now).is_some();
-        let factor = if download.list_members().iter().all(is_live) { DOWNLOAD_LATENCY_FACTOR } else { 1 };
+        let factor =
+            if download.list_members().iter().all(is_live) { DOWNLOAD_LATENCY_FACTOR } else { SILENT_LATENCY_FACTOR };
         download.compute_late_time(&self.operators, head_latency * factor, now).min(max_time)
     }
 }
