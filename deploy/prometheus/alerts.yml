@@ -43,12 +43,13 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: The node is at max_connections.
+          summary: The node is at max_connections, or overloaded.
 
       - alert: TpirScanOverloaded
         expr: >-
           sum without (outcome) (rate(tpir_scan_queries_total{outcome="overloaded"}[5m]))
           / sum without (outcome) (rate(tpir_scan_queries_total[5m])) > 0.01
+          or avg_over_time(tpir_admitted_ratio{role="scan"}[5m]) < 0.99
         for: 5m
         labels: { severity: critical }
         annotations:

@@ -66,7 +66,7 @@ tests:
         exp_alerts:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
-              summary: The node is at max_connections.
+              summary: The node is at max_connections, or overloaded.
 
   - interval: 1m
     input_series:
@@ -79,6 +79,18 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The scan server sheds more than 1% of its queries.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_admitted_ratio{instance="faulty",role="scan"}', values: "0.9+0x20" }
+      - { series: 'tpir_admitted_ratio{instance="healthy",role="scan"}', values: "1+0x18 0.5 1" }
+    alert_rule_test:
+      - alertname: TpirScanOverloaded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, role: scan, severity: critical }
             exp_annotations:
               summary: The scan server sheds more than 1% of its queries.
 

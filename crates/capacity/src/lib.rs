@@ -10,4 +10,4 @@ mod sample;
 pub use calibration::measure_scan_rate;
 pub use device::{DeviceCapacity, measure_device};
 pub use plan::{Faults, Plan, Requirements, compute_plan};
-pub use sample::estimate_table_size;
+pub use sample::{estimate_index_size, estimate_table_size};

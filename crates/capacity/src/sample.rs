@@ -21,6 +21,15 @@ pub fn estimate_table_size(samples: &[Record], record_count: u64) -> Result<(Mat
     Ok((size, dictionary.as_blob().byte_count()))
 }
 
+/// Returns the size of the search index of `title_count` titles, by the proportions of the generated text table.
+pub fn estimate_index_size(title_count: u64) -> MatrixSize {
+    const BYTES_PER_TITLE: u64 = 85;
+    const LIST_BYTES: u32 = 500;
+    let record_bytes = title_count.saturating_mul(BYTES_PER_TITLE);
+    let record_count = record_bytes.div_ceil(LIST_BYTES.into());
+    MatrixSize { matrix: MatrixId::Index, record_count, record_bytes, largest_record_bytes: LIST_BYTES }
+}
+
 #[cfg(test)]
 mod tests {
     use tpir_table::synthetic::generate_record;

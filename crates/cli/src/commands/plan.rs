@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use tpir_capacity::{Faults, Requirements, compute_plan, estimate_table_size, measure_device, measure_scan_rate};
+use tpir_capacity::{
+    Faults, Requirements, compute_plan, estimate_index_size, estimate_table_size, measure_device, measure_scan_rate,
+};
 use tpir_device::DeviceName;
 use tpir_editor::{TableFile, TableFileArgs};
 use tpir_kernel::Kernel;
@@ -31,10 +33,13 @@ pub struct Arguments {
     /// Peak lookups per second.
     #[arg(long, value_name = "N")]
     rate: NonZeroU32,
+    /// Peak searches per second, in addition to the lookups.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    search_rate: u32,
     /// The fraction of lookups by new readers, which need connections and the directory.
     #[arg(long, value_name = "F", default_value_t = 1.0)]
     cold_share: f64,
-    /// Size for two operators that are down, instead of two that lie.
+    /// Size for two operators that are down or avoided, instead of two whose lies nobody has reported.
     #[arg(long)]
     no_liars: bool,
     /// Mean size of a key.
@@ -83,6 +88,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         geometry,
         metadata_bytes: (geometry.row_count() + dictionary_bytes) as f64,
         cold_share: arguments.cold_share,
+        searches_per_second: arguments.search_rate.into(),
+        index_geometry: Geometry::choose(estimate_index_size(record_count), None)?,
         faults: if arguments.no_liars { Faults::TwoDown } else { Faults::TwoLiars },
         lookups_per_second: arguments.rate.get().into(),
         host_core_count: arguments.host_core_count.get(),
