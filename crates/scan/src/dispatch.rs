@@ -12,14 +12,13 @@ use rand::seq::IndexedRandom;
 use tpir_node::GateFraction;
 use tpir_protocol::advice::Advice;
 use tpir_protocol::feed::Shard;
-use tpir_protocol::lookup::{QueryKind, Refusal};
+use tpir_protocol::lookup::Refusal;
 
 use crate::fallback_monitor::FallbackMonitor;
 use crate::local::LocalShard;
 use crate::membership::{Membership, Peer, PeerHealth};
 use crate::metrics::Metrics;
 use crate::query::Query;
-use crate::recent_answers::RecentAnswers;
 use crate::version::Version;
 
 const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(300);
@@ -29,7 +28,6 @@ pub(crate) struct Dispatcher {
     pub local: Arc<LocalShard>,
     pub membership: Arc<Membership>,
     pub metrics: Metrics,
-    pub recent_answers: RecentAnswers,
     pub fallback_monitor: Mutex<FallbackMonitor>,
 }
 
@@ -49,20 +47,6 @@ impl Dispatcher {
     }
 
     pub async fn compute_answer(
-        &self,
-        query: &Query,
-        priority: u8,
-        gate_fraction: GateFraction,
-    ) -> Result<Bytes, Refusal> {
-        let answer = self.assemble_answer(query, priority, gate_fraction);
-        if let QueryKind::Full { .. } = query.kind {
-            return answer.await;
-        }
-        let cell = self.recent_answers.get_or_insert_cell(query.hash_mask(), query.get_answer_bytes(), Instant::now());
-        cell.get_or_try_init(|| answer).await.cloned()
-    }
-
-    async fn assemble_answer(
         &self,
         query: &Query,
         priority: u8,

@@ -19,7 +19,6 @@ mod membership;
 mod metrics;
 mod query;
 mod rate;
-mod recent_answers;
 mod routes;
 mod server;
 mod version;

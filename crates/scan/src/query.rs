@@ -27,12 +27,6 @@ impl Query {
         PartLayout { shard, geometry: self.geometry(), product: self.kind.into() }
     }
 
-    /// Two masks have the same hash only if they have the same answer at one operator.
-    pub fn hash_mask(&self) -> blake3::Hash {
-        let context = tpir_protocol::encode(&(self.version.manifest.hash(), self.matrix));
-        blake3::Hasher::new().update(&context).update(&self.share).finalize()
-    }
-
     pub fn get_answer_bytes(&self) -> usize {
         self.get_part_layout(Shard::WHOLE).byte_count()
     }

@@ -25,7 +25,6 @@ use crate::layout::LayoutLoader;
 use crate::local::{LoadedTable, LocalShard};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
-use crate::recent_answers::{RETENTION, RecentAnswers};
 use crate::routes::{create_router, get_status};
 
 /// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. On a
@@ -132,10 +131,8 @@ async fn serve(
         local,
         membership,
         metrics,
-        recent_answers: RecentAnswers::default(),
         fallback_monitor: Mutex::new(FallbackMonitor::new(Instant::now())),
     });
-    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(evict_answers(dispatcher.clone())));
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {
         update_gauges(&dispatcher);
@@ -160,14 +157,6 @@ fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<En
     let target_pass_duration =
         max_delay / scan.core_share.map_or(DEDICATED_HOST_PASS_DIVISOR, |_| SHARED_HOST_PASS_DIVISOR);
     Ok(EngineSettings { kernel, shard, thread_count, core_count, max_cpu_fraction, target_pass_duration })
-}
-
-/// Evicts the answers that no later query has displaced.
-async fn evict_answers(dispatcher: Arc<Dispatcher>) {
-    loop {
-        tokio::time::sleep(RETENTION).await;
-        dispatcher.recent_answers.evict_cells(Instant::now());
-    }
 }
 
 fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {

@@ -70,16 +70,11 @@ impl Lookup {
         Phase::AwaitingAnswers { round_id }
     }
 
-    /// Sends each of `members` its share of an attempt. The first resend goes to the replica that holds the answer,
-    /// and the second to another if there is one.
+    /// Sends each of `members` its share of an attempt. A resend goes to another replica if there is one.
     fn send_queries(&mut self, attempt_index: usize, members: OperatorSet, now: Duration) {
         let (attempt, mut session) = (&mut self.attempts[attempt_index], self.session.lock());
         for member in members.iter() {
-            let previous_endpoint = attempt
-                .round
-                .get_member(member)
-                .filter(|member| member.resend_count > 0)
-                .map(|member| &*member.endpoint);
+            let previous_endpoint = attempt.round.get_member(member).map(|member| &*member.endpoint);
             let (kind, body) = attempt.encode_request(member, self.retry_policy.priority);
             let context =
                 session.create_context(member, previous_endpoint, attempt.round.id(), kind, &mut self.rng, now);
