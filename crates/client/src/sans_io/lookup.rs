@@ -149,7 +149,7 @@ impl Lookup {
             outbox: VecDeque::new(),
             candidates: Candidates::default(),
             metadata_round: None,
-            retry_policy: RetryPolicy::new(&mut rng),
+            retry_policy: RetryPolicy::new(&mut rng, now),
             attempts: Vec::new(),
             attempt_count: 0,
             registration: None,

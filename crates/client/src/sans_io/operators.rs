@@ -151,11 +151,12 @@ impl Operators {
             | self.excluded
     }
 
-    /// Returns the unreachable operators that have recently failed a new connection, so did not merely close an old one.
-    pub(super) fn list_down(&self, now: Duration) -> OperatorSet {
+    /// Returns the unreachable operators that have failed a new connection, so did not merely close an old one, both
+    /// recently and at or after `since`.
+    pub(super) fn list_down(&self, since: Duration, now: Duration) -> OperatorSet {
         let has_failed_to_connect = |operator| {
             let Activity { failures: (failure_count, failed_at), replied_at, .. } = *self.get_activity(operator);
-            failure_count > u32::from(replied_at.is_some()) && now < failed_at + MAX_STATUS_AGE
+            failure_count > u32::from(replied_at.is_some()) && since <= failed_at && now < failed_at + MAX_STATUS_AGE
         };
         self.list_unreachable().filter(has_failed_to_connect) | self.excluded
     }
@@ -166,7 +167,7 @@ impl Operators {
 
     /// Returns the time from which a failed request would show that an unreachable operator is down.
     pub(super) fn get_confirmation_time(&self, now: Duration) -> Duration {
-        let unconfirmed = self.list_unreachable() - self.list_down(now);
+        let unconfirmed = self.list_unreachable() - self.list_down(Duration::ZERO, now);
         now.max(self.get_last_failure_time(unconfirmed) + CONCURRENCY_MARGIN)
     }
 

@@ -20,6 +20,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_UNAVAILABLE_ROUND_COUNT: u32 = 6;
 /// Older advice sheds no lookup, so that a client learns soon that an overload has ended.
 const MAX_SHEDDING_ADVICE_AGE: Duration = Duration::from_secs(1);
+/// A failure that precedes a lookup by longer does not refuse it, since the operator may have returned.
+const MAX_FAILURE_AGE: Duration = Duration::from_millis(100);
 /// Of 256 lookups, this many still try a quorum while operators report fallbacks, and this many include suspects.
 /// Operators thereby see the liars stop.
 const QUORUM_SAMPLE_COUNT: u8 = 16;
@@ -36,6 +38,8 @@ pub(super) enum Decision {
 pub(super) struct RetryPolicy {
     pub(super) priority: u8,
     sample_number: u8,
+    /// Operators count as down only if they have failed since this time.
+    min_failure_time: Duration,
     unavailable_round_count: u32,
     quorum_failure_count: usize,
     /// Operators that have failed, been late or contradicted their claims in this lookup.
@@ -50,8 +54,9 @@ pub(super) struct RetryPolicy {
 }
 
 impl RetryPolicy {
-    pub(super) fn new(rng: &mut StdRng) -> Self {
-        Self { priority: rng.random(), sample_number: rng.random(), ..Self::default() }
+    pub(super) fn new(rng: &mut StdRng, now: Duration) -> Self {
+        let min_failure_time = now.saturating_sub(MAX_FAILURE_AGE);
+        Self { priority: rng.random(), sample_number: rng.random(), min_failure_time, ..Self::default() }
     }
 
     /// A lookup is shed, and sends nothing, if three operators shed it or are down. Two liars alone cannot shed it.
@@ -66,7 +71,7 @@ impl RetryPolicy {
         let lacks_quorum = |busy: OperatorSet, down| !busy.is_empty() && (busy | down).len() > MAX_FAULT_COUNT;
         let shedding = operators.list_shedding(self.priority, MAX_STATUS_AGE, now);
         let recently_shedding = operators.list_shedding(self.priority, MAX_SHEDDING_ADVICE_AGE, now);
-        if lacks_quorum(recently_shedding | self.overloaded, operators.list_down(now)) {
+        if lacks_quorum(recently_shedding | self.overloaded, operators.list_down(self.min_failure_time, now)) {
             return Decision::Shed;
         }
         if lacks_quorum(shedding | self.overloaded, operators.list_unreachable())
@@ -153,6 +158,15 @@ impl RetryPolicy {
         if round.list_refusers().is_empty() { Duration::ZERO } else { MIN_LATE_MARGIN }
     }
 
+    /// Excludes the members for which `round` was still waiting when the floor passed its version.
+    pub(super) fn record_late_members(&mut self, round: &Round, session: &mut SessionState, now: Duration) {
+        self.excluded |= round.list_pending();
+        round
+            .list_pending()
+            .iter()
+            .for_each(|operator| session.operators.record_fault(operator, round.started_at(), now));
+    }
+
     /// Accounts for any round that has failed. Returns whether three operators are unavailable, in which case heads
     /// detect their recovery without making the others scan.
     pub(super) fn record_failed_round(
@@ -173,7 +187,7 @@ impl RetryPolicy {
         let disconnected = operators.list_disconnected();
         let is_shut_out = operators.list_known().is_empty() && (failed & disconnected).len() >= QUORUM_SIZE;
         let max_round_count = if is_shut_out { 2 } else { MAX_UNAVAILABLE_ROUND_COUNT };
-        if (operators.list_down(now) & disconnected).len() > MAX_FAULT_COUNT
+        if (operators.list_down(self.min_failure_time, now) & disconnected).len() > MAX_FAULT_COUNT
             || self.unavailable_round_count >= max_round_count
         {
             // The round has ended at its third failure, so it may not include every unreachable operator.

@@ -300,3 +300,43 @@ fn lookup_waits_for_three_operators_that_are_starting() {
         assert!(simulation.run_lookup("key-1").result.is_ok(), "seed {seed}");
     }
 }
+
+#[test]
+fn two_liars_cannot_shed_a_lookup_with_an_operator_that_has_returned() {
+    let (outage_start, outage_end) = (START_TIME + Duration::from_secs(1), START_TIME + Duration::from_millis(2500));
+    let lie_start = outage_end + Duration::from_millis(200);
+    for seed in 0..20 {
+        let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
+            1 | 2 if request.time >= lie_start && seed % 2 == 0 => {
+                Server::with_refusal(Refusal::Overloaded).handle_request(request)
+            }
+            1 | 2 if request.time >= lie_start => {
+                let advice = Some(Advice { min_priority: u8::MAX, ..Advice::default() });
+                Response { advice, ..respond_honestly(request) }
+            }
+            3 if (outage_start..outage_end).contains(&request.time) => Response::CONNECTION_REFUSED,
+            _ => respond_honestly(request),
+        });
+        for completion in simulation.run_lookups(250, Duration::from_millis(20)) {
+            assert!(completion.result.is_ok(), "seed {seed}: {completion:?}");
+        }
+    }
+}
+
+#[test]
+fn two_liars_that_advise_a_long_delay_cannot_make_the_floor_overtake_a_lookup_repeatedly() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut simulation = Simulation::new(1, |request| match request.operator.get() {
+        1 | 2 => {
+            let response = respond_honestly(request);
+            let delay = Duration::from_millis(if request.is_query() { rng.random_range(..3000) } else { 0 });
+            let advice = Some(Advice { delay: Duration::MAX, ..Advice::default() });
+            Response { advice, delay: response.delay + delay, ..response }
+        }
+        _ => respond_honestly(request),
+    });
+    let completions = simulation.run_lookups(2000, Duration::from_millis(5));
+    let max_attempt_count = completions.iter().map(|completion| completion.get_outcome().attempt_count()).max();
+    let max_latency = completions.iter().map(|completion| completion.latency).max().unwrap();
+    assert!(max_latency < Duration::from_secs(3), "{max_latency:?}, {max_attempt_count:?} attempts");
+}

@@ -16,7 +16,14 @@ impl Lookup {
     /// Returns the next phase if some attempt has a quorum that verifies.
     pub(super) fn verify_attempts(&mut self, now: Duration) -> Result<Option<Phase>, RefusalReason> {
         let min_version = self.get_min_version();
-        self.attempts.retain(|attempt| attempt.version() >= min_version);
+        for attempt in self.attempts.extract_if(.., |attempt| attempt.version() < min_version) {
+            // Otherwise two slow operators could let concurrent lookups overtake every attempt.
+            let round = &attempt.round;
+            let has_late_members = round.get_typical_latency().is_some() && round.can_progress();
+            if has_late_members && attempt.plan.get_quorum().is_some() {
+                self.retry_policy.record_late_members(round, &mut self.session.lock(), now);
+            }
+        }
         for index in 0..self.attempts.len() {
             let attempt = &mut self.attempts[index];
             let likely_quorum = attempt.plan.get_quorum().or_else(|| self.session.lock().verified_quorum);
