@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 /// A matrix uses at most this fraction of the cores, unless its pass would then exceed the target duration.
 const PACED_CPU_FRACTION: f64 = 0.25;
 /// A pass may take this many times the target duration, rather than use more than `max_cpu_fraction` of the cores.
-const MAX_PASS_EXTENSION: u32 = 2;
+const MAX_PASS_EXTENSION: u32 = 3;
+/// The scan asks for more threads once a pass would take this many times the target duration.
+const THREAD_DEMAND_PASS_FACTOR: u32 = 2;
 /// A pass takes at least this fraction of the target duration, so that a small matrix does not use that much.
 const MIN_PASS_FRACTION: f64 = 0.1;
 /// Idle time earns credit for up to this many target passes, so that occasional queries run at full speed.
@@ -66,9 +68,9 @@ impl Pacer {
         self.query_cost
     }
 
-    /// Returns the share of a thread with which a pass like the previous one takes the longest paced duration.
+    /// Returns the share of a thread with which a pass like the previous one takes twice the target duration.
     pub fn compute_thread_demand(&self) -> f64 {
-        self.pass_run_times[1].div_duration_f64(MAX_PASS_EXTENSION * self.target_pass_duration)
+        self.pass_run_times[1].div_duration_f64(THREAD_DEMAND_PASS_FACTOR * self.target_pass_duration)
     }
 
     /// Records a step that could have started at `ready_at`, had a thread been free.
@@ -133,7 +135,7 @@ mod tests {
     #[test]
     fn a_lone_pass_runs_at_once_and_continuous_ones_are_paced_up_to_the_target() {
         let dedicated = [(1, 8), (10, 40), (30, 80), (79, 80), (200, 200)].map(|case| (1.0, case));
-        let shared = [(10, 40), (30, 80), (50, 100), (100, 160), (200, 200)].map(|case| (0.5, case));
+        let shared = [(10, 40), (30, 80), (50, 100), (150, 240), (300, 300)].map(|case| (0.5, case));
         for (max_cpu_fraction, (cpu_ms, expected_ms)) in dedicated.into_iter().chain(shared) {
             let mut simulation = Simulation::new(max_cpu_fraction);
             assert_eq!(simulation.run_pass(cpu_ms, 1), cpu_ms);

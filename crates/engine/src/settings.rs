@@ -15,7 +15,7 @@ pub struct EngineSettings {
     pub thread_count: u32,
     /// The cores that the scan may keep busy. Threads beyond them run only while there are few queries.
     pub core_count: f64,
-    /// The scan lets a pass take up to twice the target duration before it uses more than this fraction of the cores.
+    /// The scan lets a pass take up to three times the target duration before it uses more than this fraction of the cores.
     pub max_cpu_fraction: f64,
     /// Under load, the scan waits between steps until a pass takes this long.
     pub target_pass_duration: Duration,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tpir_protocol::peer::ReplicaLoad;
 
 /// A replica whose delay exceeds the target pass duration by this factor is late, and forwards queries.
-const FORWARD_LATENCY_RATIO: f64 = 1.5;
+const FORWARD_LATENCY_RATIO: f64 = 3.0;
 /// Below this scan cost, the cost of the request dominates.
 const MIN_QUERY_COST: Duration = Duration::from_micros(20);
 
@@ -42,7 +42,7 @@ mod tests {
 
     #[test]
     fn a_late_replica_forwards_its_excess_and_lowers_its_weight() {
-        let policy = BalancePolicy::new(Duration::from_millis(80));
+        let policy = BalancePolicy::new(Duration::from_millis(40));
         for (delay_ms, expected_fraction, expected_weight) in [(0, 0.0, 8000), (120, 0.0, 8000), (240, 0.5, 4000)] {
             let delay = Duration::from_millis(delay_ms);
             assert_eq!(policy.compute_forwarded_fraction(delay), expected_fraction);

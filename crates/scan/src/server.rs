@@ -34,11 +34,10 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(8);
 const DEVICE_BUSY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_BUSY_QUERY_COUNT: i64 = 32;
 /// The rest of `core_share` is for connections, and for the host's other processes.
-const SHARED_HOST_CPU_FRACTION: f64 = 0.5;
-/// The target pass is `max_backlog_ms` divided by these. A dedicated host spends idle cores on short passes, but still
-/// shorter ones take the cores that its connections need.
-const DEDICATED_HOST_PASS_DIVISOR: u32 = 10;
-const SHARED_HOST_PASS_DIVISOR: u32 = 5;
+const SHARED_HOST_CPU_FRACTION: f64 = 0.6;
+/// The target pass is `max_backlog_ms` divided by this. Idle cores are spent on short passes, but still shorter ones
+/// take the cores that connections need.
+const PASS_DIVISOR: u32 = 10;
 const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
 
 /// Runs a scan server until it is told to shut down.
@@ -88,7 +87,7 @@ async fn serve(
     *node.load_controller().lock() = LoadController::new(max_delay, Instant::now());
     let max_memory_bytes = (scan.max_query_memory_mib.get() as usize) << 20;
     let admission = Admission::new(node.load_controller().clone(), max_memory_bytes, Instant::now());
-    let balance = BalancePolicy::new(max_delay / SHARED_HOST_PASS_DIVISOR);
+    let balance = BalancePolicy::new(max_delay / PASS_DIVISOR);
     let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance });
     let (operator, deployment) = (node.get_operator_id()?, node.deployment());
     let descriptor = deployment.get_operator(operator);
@@ -154,8 +153,7 @@ fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<En
     let thread_count: u32 = scan.thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get().try_into()?;
     let core_count = scan.core_share.unwrap_or(f64::INFINITY).min(thread_count.into());
     let max_cpu_fraction = scan.core_share.map_or(1.0, |_| SHARED_HOST_CPU_FRACTION);
-    let target_pass_duration =
-        max_delay / scan.core_share.map_or(DEDICATED_HOST_PASS_DIVISOR, |_| SHARED_HOST_PASS_DIVISOR);
+    let target_pass_duration = max_delay / PASS_DIVISOR;
     Ok(EngineSettings { kernel, shard, thread_count, core_count, max_cpu_fraction, target_pass_duration })
 }
 
