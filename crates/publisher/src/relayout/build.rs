@@ -52,10 +52,15 @@ pub async fn build_draft(
     BuiltDraft::store_draft(store, table, tail).await.map(Some)
 }
 
+/// That of scan threads, whose cores a build would otherwise take on a shared host.
+const BUILD_THREAD_NICENESS: i32 = 10;
+
 /// The sequencer plans on the global pool, where its work would queue behind whole chunks.
 fn create_thread_pool() -> Result<rayon::ThreadPool> {
     let thread_count = std::thread::available_parallelism()?.get().div_ceil(2);
-    Ok(rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?)
+    // Elsewhere than on Linux, niceness belongs to the whole process. A failure only costs latency.
+    let lower_priority = |_| _ = cfg!(target_os = "linux").then(|| rustix::process::nice(BUILD_THREAD_NICENESS));
+    Ok(rayon::ThreadPoolBuilder::new().num_threads(thread_count).start_handler(lower_priority).build()?)
 }
 
 /// Returns `None` for the automatic width. See [`tpir_protocol::relayout::RelayoutRequest::row_bytes`]. Blocks.
