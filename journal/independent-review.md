@@ -80,3 +80,60 @@ One run combined them. A cluster of release 0.1.0 with 600 text records was migr
 then rotated both keys, ran three relayouts with a publisher killed 1.0 to 1.8 s after each began, retired the old key, and
 had every process killed. All 110 acknowledged puts and 36 deletes survived. A reader with the old configuration got 99
 of 99 right answers, in version order.
+
+# Independent review of admission and the rebuilt client
+
+A model that wrote none of the product read the changes from `df4192e` on. A finding is *confirmed* only if a schedule of
+the [fault campaign](fault-campaign.md#the-promise-check-after-admission) showed it.
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| The harness counts repeated shares independently of the log's order | As strict. Both rules accept exactly one full share, or one mask with at most two identical resends to its operator. The new one also accepts these in another order, and counts sharings instead of requests |
+| The simulation skipped its check for complete attempts after any root document | Weaker: a key rotation removes nobody. It now skips only while the document lists other operators |
+| `simulation/load.rs` runs the real controller | As strict or stricter: 2 s to recover instead of 5, and a goodput of 90% instead of 85%, though without the overload's first 2 s. Without early shedding it shows a missed latency, not the collapse of `df4192e` |
+| `simulation/liars.rs` takes the last query instead of the last request | As strict: reports now follow it |
+| The load generator sets `accepts_late_results` | Equal to what `df4192e` did, but no harness client ran the new default. The searches and the restarting reader now do. The benchmark's latencies lack 19 ms of a default client's wait |
+| A restored machine's mark became detectable, and `OldBlocks` took its role | Weaker: only `restored-quorum` still had an undetectable rollback. Every random disk fault draws it again |
+| A power loss rewrites only files that differ from their last fsync | As strict: the contents are the same |
+| `retire-signing-keys` is retried, without a version | As strict: the same checks follow |
+| The cluster tests repeat refused lookups with a new reader | Stricter: the floor no longer refuses for the mirrors |
+| The mirror tests use signed acknowledgments | Stricter: the marks pass for originals, and one missing version replaces 101 |
+
+## P1
+
+No request, size, target or time was found to depend on the key or the term.
+
+| Part | Reason |
+|---|---|
+| Attempts, rounds, retries, the health table | They see opaque shares, reply kinds, advice, times and one bit of verification. The priority and the sample number come from the lookup's generator |
+| Reports | A suspect is cleared by verifying a whole decoded row with its answer, so the list depends only on the errors in the answers. The recipients are the quorum that verified, which depends on the same |
+| Advice | It is an input from operators, and only orders or stops queries before the sharing is drawn |
+| Deadlines | The driver sleeps to the deadline and never awaits the work. Late keys become four dummy keys, and every list key is cut to a valid length |
+
+Not measured: work that has missed its deadline keeps running. On one core it can lengthen the next step's preparation,
+from which that step's deadline is counted. A reader who repeats a search after `decoding_timed_out` shows that it was late.
+
+## P5
+
+| Finding | State |
+|---|---|
+| Two liars claim overload, while the client still remembers a third operator as down | Confirmed by seed 36, fixed. A failure now counts only if it is at most 100 ms older than the lookup |
+| Two liars advise a long delay. Concurrent lookups overtake each attempt, which excluded nobody | Confirmed by `false-advice`, fixed. The slowest simulated lookup took 21 s and 41 attempts, and now 2.2 s and 6 |
+| One nearby connection made distant new readers look like a queue on the link | Read, fixed |
+| Anonymous reports can make readers avoid any two operators | Read. It costs two sevenths of the capacity, which the threat model states |
+| Two liars that withhold their confirmation keep an old configuration from following a replacement | Read. The threat model states it |
+| With two operators down, one failed new connection to a third refuses a new reader at once. `df4192e` retried for 1.2 s | Read, open. It is what keeps a shed browser to five connections |
+
+Two liars alone cannot shed a lookup or name a suspect: both need three operators. The reviewer wrote the first two fixes,
+so those have had no independent review.
+
+## A cache of answers confirmed a guessed row (read, removed)
+
+For fifteen minutes, scan servers kept their answers for a second, keyed by the mask, so that a resend needed no second
+pass. A mask is a known multiple of `R(x) + selector(row, x)`, where `R` has degree at most 2. Three colluders and a guess
+of the row therefore determine an honest member's mask exactly. Sending it to that member would have been answered
+without a pass if, and only if, the guess was right. No test could have seen this, since the client's traffic was unchanged.
+**No server state that an outsider can probe may depend on a share.** A cache would need a random token in its key that
+only the client and that operator know.
