@@ -25,7 +25,7 @@ const CONNECTION_CPU_SECONDS: f64 = 600e-6;
 const ENVELOPE_BYTES: f64 = 900.0;
 /// What a server sends in a TLS handshake, with a public certificate chain, and in a head reply.
 const CONNECTION_BYTES: f64 = 6000.0;
-/// CPU time of a query's proof and copies when a device scans.
+/// CPU time of a query's proof and copies when a device scans. It measured 15 to 90 µs, falling as batches grow.
 const DEVICE_QUERY_CPU_SECONDS: f64 = 50e-6;
 /// The index's directory, dictionary and vocabulary, which a new reader downloads before its first search.
 const INDEX_METADATA_BYTES: f64 = 65e3;

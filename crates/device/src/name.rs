@@ -14,10 +14,10 @@ use crate::interface::{Device, DeviceError};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum DeviceName {
-    /// `auto`: the first GPU that passes the self-test.
-    Auto,
-    /// `cpu`: no device. It is the default because the CUDA back end has not run on a GPU; see `journal/gpu-scan.md`.
+    /// `auto`: the first GPU that passes the self-test. Callers use the CPU if there is none.
     #[default]
+    Auto,
+    /// `cpu`: no device.
     Cpu,
     /// `cuda:N`: the NVIDIA GPU with this ordinal.
     Cuda(u16),

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use tpir_capacity::{
     Faults, Requirements, compute_plan, estimate_index_size, estimate_table_size, measure_device, measure_scan_rate,
 };
-use tpir_device::DeviceName;
+use tpir_device::{DeviceError, DeviceName};
 use tpir_editor::{TableFile, TableFileArgs};
 use tpir_kernel::Kernel;
 use tpir_table::{Dictionary, Geometry, MAX_VALUE_BYTES, MatrixSize, Record};
@@ -78,6 +78,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let geometry = Geometry::choose(size, None)?;
     let device = match (arguments.device, arguments.device.open()) {
+        (DeviceName::Auto, Err(DeviceError::Unavailable(_))) => None,
         (DeviceName::Auto, Err(error)) => {
             eprintln!("Planning for the CPU: {error}.");
             None

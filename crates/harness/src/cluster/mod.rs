@@ -110,6 +110,8 @@ impl TestCluster {
             .arg(format!("--replicas={}", shape.replica_count))
             .arg(format!("--base-port={}", ports.base_port))
             .args(shape.kernel.map(|kernel| format!("--kernel={kernel}")))
+            // Bit flips and the overload test need the matrix in host memory, so a GPU is used only on request.
+            .args(std::env::var_os("TPIR_CLUSTER_DEVICE").is_none().then_some("--device=cpu"))
             .kill_on_drop(true)
             .output()
             .await?;
