@@ -240,3 +240,58 @@ log does not keep the requests. It should record them, and say which rule each o
 
 The slow answers of the earlier seed 4 did not recur in either campaign. That seed now names another schedule, so this
 does not explain them.
+
+## The promise check after admission
+
+A model that had written none of the product [reviewed the changes](independent-review.md#independent-review-of-admission-and-the-rebuilt-client)
+and added nine scenarios and four lies. All runs used the release profile and one schedule at a time on each 8-core host.
+
+| Code | Catalogue | Passed | Answers | Edits | Failures |
+|---|---|---|---|---|---|
+| `37291fe` | Old | 98 | 9,222,561 | 162,585 | Seeds 24 and 36 |
+| `dba513b` | New | 98 | 9,585,671 | 175,585 | Seeds 1 and 64 |
+
+No answer was wrong, stale, lost, backward or applied twice, and no share was repeated. Seeds 31, 65 and 73 of the old
+catalogue passed, once each. Seed 73's old count remains unexplained by a trace, but the log no longer depends on order.
+
+| Promise | What the records show |
+|---|---|
+| P1 | No repeat among 52 million shares, and four `matrix-bit-flip` episodes. Timing and independence of the key rest on the simulation and on reading |
+| P2, P3, P4 | No violation. They include 21 episodes of imports and reverts, and four upgrades from `df4192e` |
+| P5 with false advice | Holds after two fixes: 10 episodes in the campaign, and 24 more |
+| P5 with lag, or after a long outage | **Fails** when the waiting lookups saturate the host |
+| No refusal 2 s after an overload, or after a pause of all scan servers | 5 and 6 episodes. The harness checks refusals and its limit of 5 s, not a normal p99 |
+| An upgrade or a replacement without a refusal | Two episodes each, with clients of the new release only |
+| The default deadlines for key-dependent work | No `decoding_timed_out` within P5's limits, for the searches and the restarting reader |
+| Migration from format 1; forgeries with a retired key; scopes; no share to a removed operator; browsers; a saturated link; the GPU | In no schedule of the campaign. The power losses on separate hosts were not repeated |
+
+**Seed 36** (fixed). Two liars claimed overload 1.5 s after a third operator had restarted. The client remembered that one
+as down, counted three, and refused a lookup without asking it.
+
+**`false-advice`** (fixed). Three of eight schedules failed, each under `false-delay`; one had 28 timeouts after 9 to 11 attempts,
+and a median above 1 s. The advice made each attempt wait 0.5 s, in which the client's other lookups raised the floor. That
+restarted the lookup without blaming anybody. Those three seeds and nine more passed after the fix.
+
+**Seeds 24, 1 and 64** (not fixed, and counted as failures). In each, thousands of lookups wait for a version and then
+query together. Seed 24 had 60 refusals in the 0.3 s after `stale-quorum` had recovered. The other two ran `lag` on 14
+and 28 scan servers; seed 64 had a median of 0.5 s before any lookup had to wait. These reruns only served the diagnosis:
+
+| Client | Servers | Lookups/s | Seed 1 failed | Seed 64 failed |
+|---|---|---|---|---|
+| `dba513b` | `dba513b` | 1,200 | 3 of 5 | 4 of 4 |
+| Before the two fixes | `dba513b` | 1,200 | 5 of 5 | 4 of 4 |
+| `dba513b` | Before the shorter passes | 1,200 | 5 of 5 | 4 of 4 |
+| `dba513b` | `df4192e` | 1,200 | 4 of 4; two more were stopped unfinished | Not run |
+| `dba513b` | `dba513b` | 600 | 0 of 6 | Not run |
+
+With `df4192e`'s servers the host had 0 to 1% of idle CPU time when the backlog ran. So neither the fixes nor admission
+cause seed 1. The client of `df4192e` cannot run these schedules, so a regression in the client is not ruled out. The
+next thing to try is a random delay, in proportion to its age, before a waiting lookup's first query.
+
+**The overload test** failed once, on `2323dd9`: five operators answered 587/s, and 593 were required. The servers of
+`df4192e` peaked at 782/s on that host, but failed too, with goodputs of 76% and 77% and answers after 3 to 4 s at p99. The run
+on `dba513b` passed on another host, with 82% where 80% is required. Five operators thus have little margin.
+
+**The harness's own mistakes.** The first flash crowd had no bound, and ran out of file descriptors. Four development builds
+on four cores starved each other, and that trial was discarded. The planted bugs ran on the code of `2323dd9`, and all 15 were
+caught; `ignore-newer-versions` by only 2 stale answers.
