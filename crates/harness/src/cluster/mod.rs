@@ -37,6 +37,7 @@ pub use self::share_log::QueryCounts;
 use crate::fault::import::Records;
 
 pub const PUBLISHER_COUNT: usize = 3;
+const DEVICE_VARIABLE: &str = "TPIR_CLUSTER_DEVICE";
 
 #[derive(Clone, clap::Args)]
 pub struct ClusterArguments {
@@ -111,7 +112,8 @@ impl TestCluster {
             .arg(format!("--base-port={}", ports.base_port))
             .args(shape.kernel.map(|kernel| format!("--kernel={kernel}")))
             // Bit flips and the overload test need the matrix in host memory, so a GPU is used only on request.
-            .args(std::env::var_os("TPIR_CLUSTER_DEVICE").is_none().then_some("--device=cpu"))
+            // The previous release has no `--device`, and ignores the variable.
+            .env(DEVICE_VARIABLE, std::env::var_os(DEVICE_VARIABLE).unwrap_or("cpu".into()))
             .kill_on_drop(true)
             .output()
             .await?;
