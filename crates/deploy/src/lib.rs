@@ -12,6 +12,7 @@ mod retirement;
 mod role;
 mod root;
 mod root_publication;
+mod suspension;
 
 pub use benchmark_chain::install_benchmark_chain;
 pub use keys::CertificateOptions;
@@ -23,6 +24,7 @@ pub use retirement::{fetch_retirement_position, read_retirement_position};
 pub use role::{Role, RoleConfig, RoleOptions};
 pub use root::RootSigner;
 pub use root_publication::{Publication, publish_root};
+pub use suspension::{SuspensionResult, send_suspension};
 
 /// File names within the directories that this crate creates.
 pub mod file_names {

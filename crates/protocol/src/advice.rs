@@ -4,10 +4,27 @@
 use std::fmt;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet};
 
 /// Holds an [`Advice`], such as `min-priority=170, delay-ms=140, suspect=2`.
 pub const ADVICE_HEADER: &str = "tpir-advice";
+/// [`Suspension`], from the owner only. Answered with `()`.
+pub const SUSPEND_PATH: &str = "/v1/suspend";
+const MAX_SUSPENSION_DURATION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
+/// Makes a scan server name `operators` as suspects for `duration`. It replaces any earlier suspension.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Suspension {
+    pub operators: Vec<OperatorId>,
+    pub duration: Duration,
+}
+
+impl Suspension {
+    pub fn is_valid(&self) -> bool {
+        self.operators.len() <= MAX_FAULT_COUNT && self.duration <= MAX_SUSPENSION_DURATION
+    }
+}
 
 /// The default stands for a server that sends no header.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,7 +33,7 @@ pub struct Advice {
     pub min_priority: u8,
     /// The time that a query currently spends in the server.
     pub delay: Duration,
-    /// At most two operators whose answers readers have reported as wrong.
+    /// At most two operators that the owner has suspended, or whose answers readers have reported as wrong.
     pub suspects: OperatorSet,
 }
 

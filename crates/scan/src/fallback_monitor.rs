@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
+use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::lookup::QueryKind;
 
 use crate::rate::RateMeter;
@@ -21,6 +21,8 @@ pub(crate) struct FallbackMonitor {
     quorum_rate: RateMeter,
     fallback_rate: RateMeter,
     report_rates: [RateMeter; OPERATOR_COUNT],
+    /// The operators that the owner has suspended, and until when.
+    pub suspension: (OperatorSet, Instant),
 }
 
 impl FallbackMonitor {
@@ -29,6 +31,7 @@ impl FallbackMonitor {
             quorum_rate: RateMeter::new(now),
             fallback_rate: RateMeter::new(now),
             report_rates: std::array::from_fn(|_| RateMeter::new(now)),
+            suspension: (OperatorSet::default(), now),
         }
     }
 
@@ -44,15 +47,17 @@ impl FallbackMonitor {
         suspects.iter().for_each(|suspect| self.report_rates[suspect.index()].record_event(now));
     }
 
-    /// Returns the one or two operators that readers report most, if they report them often.
+    /// Returns at most two operators: those that are suspended, and then those that readers report most often.
     pub fn list_suspects(&self, now: Instant) -> OperatorSet {
         let rates = self.report_rates.each_ref().map(|meter| meter.get_rate(now));
         let min_rate = (rates.into_iter().fold(0.0, f64::max) * SECOND_SUSPECT_FRACTION)
             .max(SUSPECT_REPORT_FRACTION * self.quorum_rate.get_rate(now))
             .max(MIN_FALLBACK_RATE);
-        let mut suspects = Vec::from_iter(OperatorId::all().filter(|operator| rates[operator.index()] > min_rate));
+        let suspended = self.suspension.0.filter(|_| now < self.suspension.1);
+        let mut suspects =
+            Vec::from_iter((OperatorSet::ALL - suspended).iter().filter(|operator| rates[operator.index()] > min_rate));
         suspects.sort_by(|left, right| rates[right.index()].total_cmp(&rates[left.index()]));
-        suspects.into_iter().take(MAX_FAULT_COUNT).collect()
+        suspended.iter().chain(suspects).take(MAX_FAULT_COUNT).collect()
     }
 
     pub fn has_many_fallbacks(&self, now: Instant) -> bool {
@@ -65,6 +70,8 @@ impl FallbackMonitor {
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+
+    use tpir_pir::OperatorId;
 
     use super::*;
 

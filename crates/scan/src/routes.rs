@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tpir_net::{NetError, read_body};
 use tpir_node::{GateFraction, PeerIdentity};
 use tpir_pir::{MAX_FAULT_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
-use tpir_protocol::advice::ADVICE_HEADER;
+use tpir_protocol::advice::{ADVICE_HEADER, SUSPEND_PATH, Suspension};
 use tpir_protocol::lookup::{
     DEVICE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest,
     QUERY_PATH, QueryOutcome, QueryReply, QueryRequest, REPORT_PATH, Refusal, Report, ServerStatus,
@@ -63,6 +63,7 @@ pub(crate) fn create_router(dispatcher: Arc<Dispatcher>) -> Router {
         .route(METADATA_PATH, post(handle_metadata))
         .route(REPORT_PATH, post(handle_report))
         .route(DEVICE_PATH, post(handle_device))
+        .route(SUSPEND_PATH, post(handle_suspend))
         .route(HEARTBEAT_PATH, post(handle_heartbeat))
         .route(FORWARD_PATH, post(handle_forward))
         .with_state(dispatcher)
@@ -104,6 +105,24 @@ async fn handle_report(State(dispatcher): State<Arc<Dispatcher>>, body: Body) ->
         return Err((StatusCode::BAD_REQUEST, format!("a report names at most {MAX_FAULT_COUNT} suspects")));
     }
     dispatcher.fallback_monitor.lock().record_report(suspects.into_iter().collect(), Instant::now());
+    Ok(encode(&()))
+}
+
+async fn handle_suspend(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(peer): Extension<PeerIdentity>,
+    body: Body,
+) -> Result<Vec<u8>, Rejection> {
+    if peer != PeerIdentity::Owner {
+        return Err((StatusCode::FORBIDDEN, format!("this route is for the owner, not for {peer}")));
+    }
+    let suspension: Suspension = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
+    if !suspension.is_valid() {
+        return Err((StatusCode::BAD_REQUEST, format!("{suspension:?} names too many operators or lasts too long")));
+    }
+    tracing::info!(?suspension, "the owner has changed the suspended operators");
+    dispatcher.fallback_monitor.lock().suspension =
+        (suspension.operators.into_iter().collect(), Instant::now() + suspension.duration);
     Ok(encode(&()))
 }
 

@@ -3,13 +3,15 @@
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tpir_deploy::{
-    RootSigner, create_owner, fetch_retirement_position, file_names, publish_root, read_retirement_position,
-    update_deployment,
+    RootSigner, SuspensionResult, create_owner, fetch_retirement_position, file_names, publish_root,
+    read_retirement_position, send_suspension, update_deployment,
 };
-use tpir_pir::MAX_FAULT_COUNT;
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
+use tpir_protocol::advice::Suspension;
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::replication::Position;
 
@@ -82,6 +84,16 @@ pub enum Arguments {
         /// Publish even if readers will reject the version that an operator serves.
         #[arg(long = "force")]
         is_forced: bool,
+    },
+    /// Advise readers to avoid one or two operators for a while. With no operator, end the suspension.
+    Suspend {
+        /// A publisher's config.toml, whose certificate identifies the owner.
+        #[arg(long = "config", value_name = "FILE")]
+        config_file: PathBuf,
+        #[arg(value_name = "OPERATOR", value_parser = tpir_bench::load::parse_operator)]
+        operators: Vec<OperatorId>,
+        #[arg(long = "for", value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+        duration: Duration,
     },
 }
 
@@ -165,6 +177,20 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         Arguments::RevokeCertificate { root, certificate_file } => {
             root.sign_change(|signer| signer.revoke_certificate(&certificate_file))?;
+        }
+        Arguments::Suspend { config_file, operators, duration } => {
+            let results = block_on(send_suspension(&config_file, &Suspension { operators, duration }))?;
+            let rows = results.iter().map(|SuspensionResult { operator, address, result }| {
+                let outcome = result.as_ref().map_or_else(|error| format!("{error:#}"), |()| "accepted".into());
+                [operator.to_string(), address.clone(), outcome]
+            });
+            print_table(["OPERATOR", "SCAN SERVER", "SUSPENSION"], rows)?;
+            let accepting = results.iter().filter(|server| server.result.is_ok()).map(|server| server.operator);
+            let count = OperatorSet::from_iter(accepting).len();
+            ensure!(
+                count >= QUORUM_SIZE,
+                "only {count} operators accepted the suspension, so readers may not follow it"
+            );
         }
         Arguments::Publish { key_directory, is_forced } => {
             let publication = block_on(publish_root(&key_directory, is_forced))?;

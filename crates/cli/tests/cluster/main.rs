@@ -1,5 +1,6 @@
 //! The `tpir` binary end to end, with every node in its own process.
 
+mod admission;
 mod bad_input;
 mod bench;
 mod corrections;
