@@ -186,10 +186,14 @@ impl RetryPolicy {
         // Overloaded servers close new connections, so every further round from a new reader adds to their load.
         let disconnected = operators.list_disconnected();
         let is_shut_out = operators.list_known().is_empty() && (failed & disconnected).len() >= QUORUM_SIZE;
-        let max_round_count = if is_shut_out { 2 } else { MAX_UNAVAILABLE_ROUND_COUNT };
-        if (operators.list_down(self.min_failure_time, now) & disconnected).len() > MAX_FAULT_COUNT
-            || self.unavailable_round_count >= max_round_count
-        {
+        let lacks_endpoints = (operators.list_down(self.min_failure_time, now) & disconnected).len() > MAX_FAULT_COUNT;
+        // With two operators down, one lost handshake at a third must not end the lookup.
+        let max_round_count = match (is_shut_out, lacks_endpoints) {
+            (true, true) => 1,
+            (true, false) | (false, true) => 2,
+            (false, false) => MAX_UNAVAILABLE_ROUND_COUNT,
+        };
+        if self.unavailable_round_count >= max_round_count {
             // The round has ended at its third failure, so it may not include every unreachable operator.
             return Err(RefusalReason::Unavailable((failed | operators.list_unreachable()).iter().collect()));
         }

@@ -340,3 +340,16 @@ fn two_liars_that_advise_a_long_delay_cannot_make_the_floor_overtake_a_lookup_re
     let max_latency = completions.iter().map(|completion| completion.latency).max().unwrap();
     assert!(max_latency < Duration::from_secs(3), "{max_latency:?}, {max_attempt_count:?} attempts");
 }
+
+#[test]
+fn one_lost_handshake_beside_two_dead_operators_fails_no_new_reader() {
+    for seed in 0..50 {
+        let mut has_failed = false;
+        let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
+            1 | 2 => Response::CONNECTION_REFUSED,
+            3 if request.path == HEAD_PATH && !std::mem::replace(&mut has_failed, true) => Response::CONNECTION_REFUSED,
+            _ => respond_honestly(request),
+        });
+        assert!(simulation.run_lookup("key-1").result.is_ok(), "seed {seed}");
+    }
+}
