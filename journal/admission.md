@@ -69,6 +69,25 @@ the real controller. Neither passes a gate; [national-peak.md](national-peak.md)
 The last row shows the simulation's limit: without early shedding it has df4192e's latency but not its loss of goodput. Its
 servers' queues are too alike, and refusals cost them nothing.
 
+With 1,001 servers and new readers at 1.5 times the peak, the goodput was 99% and the answers' p99 1,522 ms.
+
+## On separate hosts
+
+Commit 958e4f5 precedes all but the first step above, and these runs were not repeated afterwards. One host per operator.
+
+| Run | Result |
+|---|---|
+| Warm, 2.6x, 50 ms | Goodput 1,460/s of a peak near 1,400; p99 380 ms |
+| Warm, 2.6x, 300 ms | 1,624/s; p99 1,256 ms against about 450 idle; oscillates |
+| Browsers, 2.6x, 50 ms | 1,286/s; p99 1,866 ms against 400 idle; oscillates with a period of 3 s |
+| Browsers, 1.2x, 300 ms | 1,348/s; p99 3,840 ms against 1,665 idle |
+| Pauses of 0.5 and 2 s, and an outage of three, at about 75% | No refusal 2 s later, once each; warm at 300 ms was borderline |
+| A 120 Mbit/s link, 3x | **Collapse.** Browsers 22/s, warm 394/s, and not normal 8 s after the end |
+
+That link has a short queue and drops: 6,400 to 8,000 of 18,600 packets a second were retransmissions, against 0.1 before,
+and the admitted fraction stayed at 1. The next thing to try is a loss signal, `tcpi_total_retrans` over `tcpi_segs_out`
+across many connections, with answers counted when they are acknowledged. Overload of handshakes alone was not run.
+
 ## Wrong guesses
 
 - That the mean delay shows saturation. The gate admits in bursts, so a server that idles between them still saw 100 to
