@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tpir_bench::load::options::parse_operator;
 use tpir_deploy::{
     RootSigner, SuspensionResult, create_owner, fetch_retirement_position, file_names, publish_root,
     read_retirement_position, send_suspension, update_deployment,
@@ -90,7 +91,7 @@ pub enum Arguments {
         /// A publisher's config.toml, whose certificate identifies the owner.
         #[arg(long = "config", value_name = "FILE")]
         config_file: PathBuf,
-        #[arg(value_name = "OPERATOR", value_parser = tpir_bench::load::parse_operator)]
+        #[arg(value_name = "OPERATOR", value_parser = parse_operator)]
         operators: Vec<OperatorId>,
         #[arg(long = "for", value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
         duration: Duration,
