@@ -453,3 +453,165 @@ The journal has the measurements behind the [blocking](../journal/kernel-blockin
 | Servers | `publisher`, `mirror`, `scan` |
 | Command line | `deploy` (keys, node directories, local clusters), `probe` (names faulty endpoints), `bench` (load generator, history checker), `cli` |
 | Verification | `harness` (faults), `model` (model checking), `fuzzing`, `testing` |
+
+## [replication.md](../docs/replication.md)
+
+### Pacing
+
+A changed row costs every scan server work, so the leader caps versions and the bytes of changed rows per second, with
+bursts of half a second. An edit that arrives below the caps starts a version at once.
+
+Under load there are five versions a second. A version of fewer than four small requests counts as a fraction of one, so
+an editor that waits for each acknowledgment can make 20 edits a second (`edits.sequential_edits_per_second`).
+
+Requests of up to 16 operations go first, so a bulk release delays a single edit by about one version. They have their
+own cap, 64 MB/s by default. Larger requests get 32 MB/s, falling to a tenth of that as small requests reach their cap.
+
+### Routes
+
+All are `POST` over mutual TLS. The messages are in `crates/protocol/src/replication.rs` and `feed.rs`.
+
+| Path | Caller | Reply |
+|---|---|---|
+| `/v1/replication/head` | owner, any operator | The source's newest version and acknowledgment, as soon as one is newer than the caller's or after 1 s |
+| `/v1/replication/evidence` | owner, any operator | The signed manifests of the source's head and high-water mark |
+| `/v1/replication/recovery` | owner | On a publisher: the mirrors that a new leader waits for, and the [override](../docs/runbook.md#recover-the-publisher) |
+| `/v1/replication/versions` | owner, any operator | About 4 MiB of consecutive versions (at most 128 MiB), or "snapshot required" |
+| `/v1/replication/snapshot` | owner, any operator | A stream: manifest, metadata, leaf hashes, rows, and the newest 1,048,576 request ids |
+| `/v1/replication/draft` | owner, any operator | The draft of a [relayout](../docs/editing.md#relayout), as a snapshot without request ids |
+| `/v1/feed/load` | own operator | A stream of one shard of the operator's matrices, at the newest version or of the draft |
+| `/v1/feed/poll` | own operator | The mirror's head and draft, and the row deltas after the caller's version |
+
+### Untrusted sources
+
+A mirror checks each version's signature, predecessor, patches, row format, key placement in the changed rows,
+directory and Merkle roots before it commits. It checks each snapshot frame against the signed manifest on arrival.
+Every source has its own task, and `tpir_mirror_pull_failures_total` counts its failed or rejected replies.
+
+| A source | Effect |
+|---|---|
+| Sends wrong, repeated or oversized data | The transfer ends at the first such frame. |
+| Stalls while sending versions | Other sources proceed after 300 ms. |
+| Sends a snapshot slowly | It loses its turn 5 s behind a pace of 16 MB/s (a publisher: 20 s, 1 MB/s). Each retry doubles the time and quarters the pace. |
+| Demands a snapshot needlessly | A serving mirror complies after 1 s for a publisher or three mirrors, and otherwise after 60 s. |
+| Offers an old version | A mirror never moves to a lower version number. |
+
+One snapshot is downloaded at a time, in turn. When no publisher is reachable, each liar can therefore delay a rebuild
+by one transfer at the least pace: about 9 minutes for 8 GB.
+
+A mirror that holds versions which a recovered publisher has superseded replaces its table with a snapshot, and
+keeps the old table.
+
+### Relayout steps
+
+1. The leader builds a *draft* from its newest version, on half of its cores, and signs it. No client accepts a draft.
+   If many records were edited meanwhile, it merges them into a copy of the draft.
+2. The other replicas and the mirrors download and verify the draft, and keep it across restarts. Scan servers load it
+   beside their matrices.
+3. The leader waits for all seven operators and a majority of the replicas. Five operators would not do, because two of
+   them may lie.
+4. It pauses edits and waits up to 2 s until the mirrors have its head. It then commits one version that applies the
+   *tail*, the records edited since step 1, to the draft.
+5. Each node replaces its table with the draft. Scan servers answer at the old layout's versions until those expire.
+
+### The high-water mark
+
+The file also holds the newest acknowledgment. The mark is *complete* once the node has caught up, and is then bound to
+the file's inode number, change time and, where the file system has one, birth time. A missing, copied or overwritten
+mark is incomplete, and the node counts as having lost its disk until it has caught up again. So does a mark of release
+0.2.0, or one that `chown`, `chmod` or a hard link has touched; that costs only time.
+
+### The data directory
+
+A commit writes only the version's patches. A background thread merges them into the segments, and keeps the newest
+`history_version_count` versions (default 2400, at most 256 MiB) in the log.
+
+The directory starts at the size of the compressed records and the search index. Under edits the log adds a third of
+that size, the retained versions, the request ids and redb's free pages. A snapshot needs room for one more copy of the
+records, and is refused if that is not free. Allow 2.5 times the compressed table, and on a publisher the
+[edit history](../docs/editing.md#durability-and-size) too.
+
+## [protocol.md](../docs/protocol.md)
+
+### Protocol and formats
+
+| Term | Meaning |
+|---|---|
+| Manifest | The publisher's signed description of one version, with the geometry, metadata hashes and six Merkle roots of each matrix |
+| Directory | The map from a key to the one row that can hold it |
+| Root document | The owner's signed list of signing keys, operators and revoked certificates |
+
+### Messages
+
+A reply that times out, is too long or is malformed counts as a failure of that endpoint.
+
+| Timeout | Value |
+|---|---|
+| No progress of a reply | 10 s, or the time to upload the round at 100 kbit/s if that is longer. The native client counts each 1 KiB that the connection receives as progress |
+| Whole request | The end of the lookup's timeout, and at least the above |
+| Ping acknowledgment | 6 s without a received byte. New requests then use a new connection, and open ones continue |
+
+### Round trips
+
+| Client | Exchanges |
+|---|---|
+| No state | Heads, along with one random operator's newest metadata; then the attempt |
+| Statuses older than 3 s | Heads, along with a directory diff; then the attempt. After 16 attempts, a client fetches the diff after the heads |
+| Statuses from the last 3 s | The attempt, after a directory diff if one is needed |
+| A search, with statuses from the last 20 s | The attempt, at the version of the cached index metadata, if five operators had it and three nothing newer. A refusal restarts it with heads |
+| Busy | The attempt. Diffs download in the background, and lookups use the previous version for up to 1 s meanwhile |
+
+A client with no state needs one more exchange if the chosen version's directory differs from the one it received.
+
+A client sends heads to five random operators, and keeps to those. It adds the other two if one of the five fails, is still
+late after a resend, sheds the lookup, is a suspect or reports a stalled feed. Later rounds go to all seven. Metadata comes
+from one operator at a time, and from another when that fails or is late.
+
+### Retries
+
+A quorum is five random operators that serve the version, preferring those that are connected and have not failed lately.
+The third reply of a round is the reference for time, since two liars cannot make it earlier than every honest one. A
+request is *late* a fifth of that latency after it was due and after the last bytes that it may be queued behind. A round
+*stalls* after four times that latency, and at least 1 s. The client cancels nothing, so a late answer still counts.
+
+### Order of results
+
+A client returns a result only if its version is at or above the floor, and raises the floor first. A verified result
+waits for concurrent lookups at lower versions, since returning would force them to repeat. It waits for at most twice
+its own latency, or 50 ms if that is more.
+
+### Pinned lookups
+
+The version has expired when three operators claim not to serve it, or when a full query at it fails and some operator
+has refused the version. Outstanding replies get the stall timeout, or twice the group's highest latency, doubled for each
+restart. The group then finishes its round, discards
+its rows and starts again with the next candidate version. None of this depends on a key. After seven restarts, a group
+that is older than the lookup timeout is refused as `timed_out`.
+
+### Endpoints
+
+A client starts with a random configured endpoint of each operator and learns the others from head replies. After 16
+attempts, and while it has lookups to run, it repeats the heads every 2 s. It leaves an endpoint that fails, drains, or
+stays silent while three operators answer requests sent 300 ms later. It avoids that endpoint until it serves a request
+or, after a failure, for 30 s. If no endpoint is healthy, it uses a draining one, or else the one that failed longest
+ago. Wrong answers never affect the choice.
+
+### Records and rows
+
+The compressed form is one Zstandard frame, with the matrix's dictionary if it has one, less the frame's header. The
+decoder prepends `28 B5 2F FD 00 58` (a 2 MiB window and no optional field), and requires exactly the stated length. The
+publisher compresses each record once, at level 15, or 6 without a dictionary. Other nodes never recompress; they check
+each record with the clients' decoder. Content hashes, preconditions and exports concern the uncompressed record.
+
+### Placement and growth
+
+Only the publisher places records. A row that overflows lowers its separator, which sends the records with the highest
+signatures to their next probes. A row that loses a record raises its separator and takes such records back.
+
+A row is *saturated* if the next record that it rejects would not fit. A new layout is at most 68% saturated. Above
+72%, a request that adds bytes also grows the matrix, in the same version: by a few rows, or by wider rows if the
+automatic width has risen. Only a relayout shrinks a matrix.
+
+The automatic row width is about half the square root of the matrix's size (a third for the index), and at least four
+records of mean size and 1.5 times the largest stored record. An explicit width applies to a new layout, and growth may
+widen it.
