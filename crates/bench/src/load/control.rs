@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::future::{BoxFuture, join, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::TryFutureExt;
+use futures::future::{BoxFuture, join, join_all, try_join_all};
 use http::Uri;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -89,7 +88,7 @@ impl Control {
         Lookup { client, key, is_cold, scheduled_us, started_us, finished_us, attempt_count: 1, outcome }
     }
 
-    /// Asks all operators for a head and one for the metadata, and then queries the first five that replied.
+    /// Asks five operators for a head, or further ones if some fail, and one for the metadata. Then queries the five.
     async fn exchange_messages(&self, transport: &dyn Transport) -> Option<()> {
         let mut targets: Vec<(&OperatorDescriptor, &String)> = self
             .operators
@@ -103,8 +102,15 @@ impl Control {
             let (operator, url) = targets[index];
             transport.post(operator.id, url, PADDING_PATH, request.clone(), usize::MAX).map_ok(move |_| index)
         };
-        let mut heads: FuturesUnordered<_> = (0..targets.len()).map(|index| send_request(index, &self.head)).collect();
-        let quorum = heads.by_ref().filter_map(|result| std::future::ready(result.ok())).take(QUORUM_SIZE).collect();
+        let quorum = async {
+            let (mut unasked, mut quorum) = (0..targets.len(), Vec::new());
+            while quorum.len() < QUORUM_SIZE && !unasked.is_empty() {
+                let indices = Vec::from_iter(unasked.by_ref().take(QUORUM_SIZE - quorum.len()));
+                let heads = Vec::from_iter(indices.into_iter().map(|index| send_request(index, &self.head)));
+                quorum.extend(join_all(heads).await.into_iter().flatten());
+            }
+            quorum
+        };
         let (quorum, metadata): (Vec<_>, _) = join(quorum, send_request(0, &self.metadata)).await;
         metadata.ok().filter(|_| quorum.len() == QUORUM_SIZE)?;
         try_join_all(quorum.into_iter().map(|index| send_request(index, &self.query))).await.ok().map(drop)
