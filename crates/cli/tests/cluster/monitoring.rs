@@ -91,13 +91,16 @@ fn logs_are_json_and_omit_keys_and_client_addresses() {
 #[test]
 #[ignore = "needs prometheus on PATH; scripts/test runs it"]
 fn prometheus_scrapes_every_metric_in_the_alert_rules_and_the_manual() {
-    let fixture = Fixture::with_synthetic_cluster("");
-    // Labelled counters appear with their first event.
+    // Labelled metrics appear with their first event, or their first certificate.
+    let fixture = Fixture::with_synthetic_cluster("--browser-tls");
+    let operators = fixture.load_client_config().operators;
+    fixture.write_file("ca.pem", String::from_iter(operators.iter().map(|operator| &*operator.ca_certificate_pem)));
     fixture.kill_operators(&[7]);
     fixture.get_value("new", fixture.put_value("new", b""));
 
     let probe_address = fixture.ports.get_address(101);
-    let mut command = fixture.create_command(&format!("probe --config client.toml --metrics-listen {probe_address}"));
+    let mut command = fixture
+        .create_command(&format!("probe --config client.toml --browser-ca ca.pem --metrics-listen {probe_address}"));
     let _probe = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
     let targets: Vec<_> = fixture.list_processes().iter().map(get_metrics_address).chain([probe_address]).collect();
     let rules_file = get_repository_path("deploy/prometheus/alerts.yml");
