@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::query_cost::{MEMORY_BOUND_BATCH_COST, limit_cost_sample};
+
 /// A matrix uses at most this fraction of the cores, unless its pass would then exceed the target duration.
 const PACED_CPU_FRACTION: f64 = 0.25;
 /// A pass may take this many times the target duration, rather than use more than `max_cpu_fraction` of the cores.
@@ -15,10 +17,6 @@ const THREAD_DEMAND_PASS_FACTOR: u32 = 2;
 const MIN_PASS_FRACTION: f64 = 0.1;
 /// Idle time earns credit for up to this many target passes, so that occasional queries run at full speed.
 const MAX_IDLE_CREDIT: u32 = 4;
-/// A batch of this many binary queries takes about as long as reading the matrix, so a smaller one is no faster.
-const MEMORY_BOUND_BATCH_COST: usize = 128;
-/// One pass raises the cost estimate by at most this factor, so that a pause of the process sheds no load.
-const MAX_COST_INCREASE: u32 = 2;
 
 /// One completed step of a stripe.
 #[derive(Clone, Copy)]
@@ -91,8 +89,7 @@ impl Pacer {
         self.pass_cost += step.row_fraction * step.batch_cost.max(MEMORY_BOUND_BATCH_COST) as f64;
         if step.ends_pass && self.pass_cost > 0.0 {
             let sample = std::mem::take(&mut self.pass_busy_time).div_f64(std::mem::take(&mut self.pass_cost));
-            let max_cost = if self.query_cost.is_zero() { sample } else { self.query_cost * MAX_COST_INCREASE };
-            self.query_cost = sample.min(max_cost);
+            self.query_cost = limit_cost_sample(self.query_cost, sample);
         }
     }
 }

@@ -14,10 +14,11 @@ use tpir_protocol::feed::Shard;
 
 use super::Failure;
 use super::health::{DeviceTooSmall, FaultPolicy, Health, check_capacity};
-use super::queue::{CommandQueue, MEMORY_BOUND_BATCH_COST, Task};
+use super::queue::{CommandQueue, Task};
 use super::scan::DeviceScan;
 use crate::command::{Command, Statistics};
 use crate::job::Job;
+use crate::query_cost::{MEMORY_BOUND_BATCH_COST, limit_cost_sample};
 use crate::settings::EngineSettings;
 use crate::version::MatrixVersion;
 
@@ -228,12 +229,12 @@ impl DevicePool {
     }
 }
 
-/// One pass counts as at most twice the estimate, so that a pause of the process sheds no load.
 fn record_query_cost(statistics: &Statistics, sample: Duration) {
-    let (previous_ns, sample_ns) = (statistics.query_cost_ns.load(Relaxed), sample.as_nanos() as u64);
+    let previous_ns = statistics.query_cost_ns.load(Relaxed);
+    let sample_ns = limit_cost_sample(Duration::from_nanos(previous_ns), sample).as_nanos() as u64;
     let cost_ns = match previous_ns {
         0 => sample_ns,
-        _ => (COST_SMOOTHING * previous_ns + sample_ns.min(2 * previous_ns)).div_ceil(COST_SMOOTHING + 1),
+        _ => (COST_SMOOTHING * previous_ns + sample_ns).div_ceil(COST_SMOOTHING + 1),
     };
     statistics.query_cost_ns.store(cost_ns, Relaxed);
 }

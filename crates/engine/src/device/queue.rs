@@ -6,13 +6,12 @@ use std::sync::Arc;
 use crate::command::Command;
 use crate::job::Job;
 use crate::known_answer::CHECK_QUERY_COUNT;
+use crate::query_cost::MEMORY_BOUND_BATCH_COST;
 
 /// With the check masks, a full batch fills whole tiles. Larger batches gain little, and delay their first query.
 const MAX_BATCH_COST: usize = 512 - CHECK_QUERY_COUNT;
 /// Bounds the buffers of a pass if the rows are very wide.
 const MAX_BATCH_ANSWER_BYTES: usize = 32 << 20;
-/// A smaller batch takes about as long as reading the matrix, so it waits for the running product and grows meanwhile.
-pub(super) const MEMORY_BOUND_BATCH_COST: usize = 128;
 
 pub(super) enum Task {
     Pass(Arc<[Arc<Job>]>),
@@ -42,6 +41,7 @@ impl CommandQueue {
     pub fn has_ready_task(&self) -> bool {
         !self.is_changing
             && match self.commands.front() {
+                // A small batch waits for the running product, and grows meanwhile.
                 Some(Command::Query(_)) => self.product_count == 0 || self.commands.len() >= MEMORY_BOUND_BATCH_COST,
                 Some(_) => self.pass_count == 0,
                 None => self.pass_count == 0 && self.pruned_version != self.oldest_version,
