@@ -29,8 +29,27 @@ A deletion by another editor, including a revert, does not lower the counter. Th
 |---|---|
 | Refuse copies of another prefix's title | Shorter titles, or the title with punctuation, displace the guide too |
 | Refuse an edit that evicts a posting | Honest additions to a full list evict too, and a relayout bypasses the check |
-| Shares for the credentials' actual prefixes | Exact, but the index builder and the readers would need a public list of them. Not built |
-| Shares for key namespaces, which end in `/` or `:` | Chosen. No format changes, and keys without either keep their order |
+| Shares for the credentials' actual prefixes | Exact, but the index builder and the readers need a public list of them. Built second: see below |
+| Shares for key namespaces, which end in `/` or `:` | Built first. No format changes, and keys without either keep their order |
 
 Hyphens are no separators: `asthma-adults` and `asthma-children` would share a turn, and rank below unrelated keys.
 The turns are needed in the lists, the pair pages and the reader's results, since a list holds more than the 50 hits.
+
+## Search, second attempt: the credentials' own prefixes
+
+Namespaces left three ways to hide a guide: a prefix such as `es-`, which df4192e could store; a prefix nested more than
+three deep; and one credential with 15 prefixes, whose 15 turns of eight filled the 50 hits. A better match also removed
+partial ones through the relative score threshold.
+
+The public page now lists each credential's prefixes as one *scope*, and namespaces are gone. The sequencer adds a scope in
+the version of its first edit. A relayout adds those of all stored credentials and keeps those of revoked ones, whose
+records remain. The index's revision rose to 2, so every stored table is rebuilt once, which brings back evicted guides.
+
+| Option, none timed | Verdict |
+|---|---|
+| Turns at every byte of the key | Needs no list, but reorders tables that have no restricted editor |
+| Round robin among scopes | Promotes weak hits of small scopes, and an outer credential gets the turns of all nested ones |
+| Only delay a scope that is five entries ahead of all others, innermost first | Chosen. A record outside a scope never moves down |
+| Shorten prefixes when the list exceeds 32 KiB | Neighbours could crowd each other again. The edit is refused instead |
+
+Readers of df4192e get the protected lists, but order their 50 hits as before.

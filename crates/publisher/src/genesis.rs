@@ -56,7 +56,7 @@ pub fn create_table(
         Ok(vec![read_valid_record(index).with_context(|| format!("invalid record at index {index}"))?])
     };
     let source = RecordSource { chunk_count: record_count + 1, read_chunk: &read_chunk };
-    let plan = TablePlan::new(&source, options.row_bytes, &config.data_directory)?;
+    let plan = TablePlan::new(&source, &[], options.row_bytes, &config.data_directory)?;
     config.edits.check_table_bytes(plan.get_geometries().records.matrix_bytes())?;
     let max_value_bytes =
         options.max_value_bytes.unwrap_or(plan.get_largest_value_bytes().max(DEFAULT_MAX_VALUE_BYTES));

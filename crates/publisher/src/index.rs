@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use tpir_search::{Indexer, STATISTICS_KEY, Vocabulary};
 use tpir_store::View;
-use tpir_table::{Blob, INDEX_KEY_PREFIX, MatrixId, Record};
+use tpir_table::{Blob, INDEX_KEY_PREFIX, MatrixId, Record, decode_row};
+
+use crate::credentials::{parse_credential_key, parse_grant};
 
 /// The record of the index matrix that counts the records added with `defer_index`. A relayout drops it.
 const UNINDEXED_COUNT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFF];
@@ -29,6 +32,27 @@ impl IndexerCache {
         *cached = Some((public_page.clone(), indexer.clone()));
         Ok(indexer)
     }
+}
+
+/// Returns the key prefixes of each credential that the search index knows, revoked ones included.
+pub fn read_indexed_scopes(view: &View) -> Result<Vec<Vec<String>>> {
+    Ok(Vocabulary::decode(&view.get_metadata().index.public_page.unpack()?)?.get_scopes().list_scopes())
+}
+
+/// Prepends those of the stored credentials, whose edits an earlier release may have indexed. Reads every row. Blocks.
+pub fn read_all_scopes(view: &View) -> Result<Vec<Vec<String>>> {
+    let metadata = &view.get_metadata().records;
+    let read_row_scopes = |row_index| {
+        let (row, mut scopes) = (view.read_row(MatrixId::Records, row_index)?, Vec::new());
+        for record in decode_row(&row)?.into_iter().filter(|record| parse_credential_key(record.key).is_some()) {
+            let grant = parse_grant(&metadata.dictionary.decode_record(record)?);
+            scopes.extend(grant.map(|grant| grant.scope.get_prefixes().to_vec()));
+        }
+        Ok(scopes)
+    };
+    let rows: Vec<_> =
+        (0..metadata.directory.row_count()).into_par_iter().map(read_row_scopes).collect::<Result<_>>()?;
+    Ok([rows.concat(), read_indexed_scopes(view)?].concat())
 }
 
 /// Returns an upper bound on the searchable records that the index lacks. Blocks.

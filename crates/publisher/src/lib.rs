@@ -31,4 +31,3 @@ pub use credentials::generate_editor_token;
 pub use genesis::{TableOptions, create_table, initialize_data_directory};
 pub use recovery_override::request_recovery;
 pub use server::run;
-pub use tpir_search::is_namespace;

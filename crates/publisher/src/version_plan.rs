@@ -29,6 +29,8 @@ pub struct VersionPlan<'a> {
     view: &'a View,
     plans: PerMatrix<Plan<'a>>,
     indexer: &'a Indexer,
+    /// Replaces `indexer` once [`Self::add_scopes`] has changed its vocabulary.
+    extended_indexer: Option<Indexer>,
     /// The changes of committed edits that the index does not reflect yet. Updating a list once serves them all.
     pending_changes: Vec<RecordPair>,
     deferred_count: u64,
@@ -104,11 +106,33 @@ impl<'a> VersionPlan<'a> {
             view,
             plans: PerMatrix::from_fn(|matrix| planners[matrix].start_plan(&*rows.readers[matrix])),
             indexer,
+            extended_indexer: None,
             pending_changes: Vec::new(),
             deferred_count: 0,
             refreshes_rules: false,
             max_value_bytes: view.get_manifest().max_value_bytes,
         }
+    }
+
+    fn get_indexer(&self) -> &Indexer {
+        self.extended_indexer.as_ref().unwrap_or(self.indexer)
+    }
+
+    /// Each of `scopes` is the key prefixes of a credential. The search index must know them before its edits.
+    /// Returns whether all fit in the public page.
+    pub fn add_scopes(&mut self, scopes: &[impl AsRef<[String]>]) -> bool {
+        let vocabulary = self.get_indexer().get_vocabulary();
+        let is_new = |prefixes: &&[String]| !vocabulary.get_scopes().has_scope(prefixes);
+        let new_scopes = Vec::from_iter(scopes.iter().map(AsRef::as_ref).filter(is_new));
+        if new_scopes.is_empty() {
+            return true;
+        }
+        let mut vocabulary = vocabulary.clone();
+        let added_count = new_scopes.iter().filter(|prefixes| vocabulary.add_scope(prefixes)).count();
+        if added_count > 0 {
+            self.extended_indexer = Some(Indexer::new(vocabulary));
+        }
+        added_count == new_scopes.len()
     }
 
     /// That of the records matrix.
@@ -150,7 +174,7 @@ impl<'a> VersionPlan<'a> {
     /// Places `edits`, whose keys are distinct, in the records matrix.
     pub fn prepare_edits(&self, edits: Vec<RecordEdit>) -> Result<PreparedEdits, PlanError> {
         let (mut record_edits, mut changes, mut deferred_count) = (Vec::new(), Vec::new(), 0);
-        let is_rule_or_pin = |key: &[u8]| is_rules_key(key) || self.indexer.get_vocabulary().is_pinned(key);
+        let is_rule_or_pin = |key: &[u8]| is_rules_key(key) || self.get_indexer().get_vocabulary().is_pinned(key);
         let affects_rules = edits.iter().any(|edit| match &edit.edit {
             Edit::Put(StoredRecord { key, .. }) | Edit::Delete(key) => is_rule_or_pin(key),
         });
@@ -215,18 +239,18 @@ impl<'a> VersionPlan<'a> {
 
     pub fn finish(mut self, requests: Vec<RequestRecord>) -> Result<TableChange, PlanError> {
         self.flush_index_changes()?;
-        let mut vocabulary = None;
+        let mut vocabulary = self.extended_indexer.as_ref().map(|indexer| indexer.get_vocabulary().clone());
         if self.refreshes_rules {
             let (_, rules) =
                 read_rules(|key| Ok(self.get_record(MatrixId::Records, key)?)).map_err(PlanError::Storage)?;
-            vocabulary = self.indexer.get_vocabulary().with_rules(rules);
+            vocabulary = self.get_indexer().get_vocabulary().with_rules(rules).or(vocabulary);
         }
         let mut public_page = vocabulary.as_ref().map(Vocabulary::encode);
         if self.deferred_count > 0 {
             let count = read_unindexed_count(self.view).map_err(PlanError::Storage)? + self.deferred_count;
             let record = StoredRecord::from_uncompressed(&create_unindexed_count_record(count));
             self.plans.index.add_request([Edit::Put(record)])?;
-            let vocabulary = vocabulary.as_ref().unwrap_or(self.indexer.get_vocabulary());
+            let vocabulary = vocabulary.as_ref().unwrap_or(self.get_indexer().get_vocabulary());
             public_page = vocabulary.encode_as_incomplete().or(public_page);
         }
         if let Some(public_page) = public_page {
@@ -243,7 +267,7 @@ impl<'a> VersionPlan<'a> {
         let changes =
             Vec::from_iter(pairs.map(|(old, new)| RecordChange { old_record: old.as_ref(), new_record: new.as_ref() }));
         let read_value = |key: &[u8]| anyhow::Ok(self.get_record(MatrixId::Index, key)?.map(|record| record.value));
-        let edits = update_index(self.indexer, &changes, read_value).map_err(PlanError::Storage)?;
+        let edits = update_index(self.get_indexer(), &changes, read_value).map_err(PlanError::Storage)?;
         let dictionary = &self.view.get_metadata().index.dictionary;
         let encode_edit = |IndexEdit { key, value }| match value {
             Some(value) => dictionary.encode_record(&Record::new(key, value)).map(Edit::Put),

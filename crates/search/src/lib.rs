@@ -7,10 +7,10 @@
 //!
 //! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
 
+mod editor_scopes;
 mod entry_codec;
 mod inner_words;
 mod list;
-mod namespaces;
 mod page_extension;
 mod pair_page;
 mod phrases;
@@ -26,7 +26,7 @@ mod vocabulary;
 #[cfg(not(target_family = "wasm"))]
 mod writer;
 
-pub use namespaces::is_namespace;
+pub use editor_scopes::EditorScopes;
 pub use phrases::PhraseRules;
 pub use round_delay::measure_round_delay;
 pub use search::{LOOKUP_COUNT, MAX_HIT_COUNT, Search, SearchHit, SearchResults};

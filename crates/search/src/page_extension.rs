@@ -5,11 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::EditorScopes;
 use crate::phrases::PhraseRules;
 
 const WORD_PREFIX: &str = "    ";
-/// A sequence number of two ASCII characters follows the prefix, and keeps the words sorted.
-const HEADER_BYTES: usize = WORD_PREFIX.len() + 2;
+/// A sequence number of two characters follows the prefix, and keeps the words sorted.
+const HEADER_CHARACTER_COUNT: usize = WORD_PREFIX.len() + 2;
 
 /// A later revision may append fields.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub(crate) struct Extension {
     /// Whether a short title is as certain to be in its pair page as in its title list.
     pub pages_have_short_titles: bool,
     pub rules: PhraseRules,
+    pub scopes: EditorScopes,
 }
 
 impl Extension {
@@ -30,9 +32,11 @@ impl Extension {
     pub fn decode<'a>(words: impl Iterator<Item = &'a str>) -> Option<Self> {
         let mut bytes = Vec::new();
         for word in words {
-            bytes.extend(word.get(HEADER_BYTES..)?.chars().map(|character| character as u8));
+            bytes.extend(word.chars().skip(HEADER_CHARACTER_COUNT).map(|character| character as u8));
         }
-        if bytes.is_empty() { Some(Self::default()) } else { postcard::from_bytes(&bytes).ok() }
+        // The fields that an earlier revision lacks decode from zeros as their defaults.
+        bytes.extend([0; size_of::<Self>()]);
+        postcard::from_bytes(&bytes).ok()
     }
 
     #[cfg(not(target_family = "wasm"))]
@@ -46,11 +50,13 @@ impl Extension {
         let text = String::from_iter(bytes.into_iter().flat_map(convert_byte));
         let (mut words, mut remainder) = (Vec::new(), &*text);
         while !remainder.is_empty() {
+            let digits =
+                [words.len() / 94, words.len() % 94].into_iter().flat_map(|digit| ('!'..=char::MAX).nth(digit));
+            let header = String::from_iter(WORD_PREFIX.chars().chain(digits));
             let chunk;
             (chunk, remainder) =
-                remainder.split_at(remainder.floor_char_boundary(crate::text::MAX_WORD_BYTES - HEADER_BYTES));
-            let [high, low] = [words.len() / 94, words.len() % 94].map(|digit| char::from(b'!' + digit as u8));
-            words.push(format!("{WORD_PREFIX}{high}{low}{chunk}"));
+                remainder.split_at(remainder.floor_char_boundary(crate::text::MAX_WORD_BYTES - header.len()));
+            words.push(header + chunk);
         }
         words
     }

@@ -4,11 +4,10 @@ use std::fmt;
 
 use crate::entry_codec::{decode_entries, list_coded_words};
 use crate::list::{Entry, ListKey, ListKind, OwnedEntry, PostingList};
-use crate::namespaces::interleave_namespaces;
 use crate::query::{Query, take_best};
 use crate::ranking::{Candidate, Rating, rate_candidate};
 use crate::selection::select_hits;
-use crate::{IndexError, Vocabulary};
+use crate::{EditorScopes, IndexError, Vocabulary};
 
 /// The most lookups of a search, all in one round. See [`Vocabulary::get_lookup_count`].
 pub const LOOKUP_COUNT: usize = 4;
@@ -105,7 +104,8 @@ impl Search {
             }
         }
         let count_words = |entry: &_| queries().map(|query| query.count_matching_words(entry)).fold(0.0, f32::max);
-        let paged_entries = pages.iter().flat_map(|entries| select_paged_entries(entries, count_words));
+        let paged_entries =
+            pages.iter().flat_map(|entries| select_paged_entries(entries, vocabulary.get_scopes(), count_words));
         lists.push((&self.query.title_list_key, paged_entries.map(|entry| (entry, 0)).collect()));
 
         let mut ratings = queries().map(|query| rate_lists(&lists, query, vocabulary));
@@ -116,6 +116,7 @@ impl Search {
         let mut results = select_hits(
             best_ratings,
             &vocabulary.extension.rules.find_pins(&Vec::from_iter(queries().map(|query| &*query.all_tokens))),
+            vocabulary.get_scopes(),
         );
         results.is_exhaustive &=
             !vocabulary.parameters.has_unindexed_records && self.query.is_covered_by(&complete_keys, vocabulary);
@@ -124,7 +125,11 @@ impl Search {
 }
 
 /// Returns the entries of a pair page that have most words of the term, then the highest ranks and shortest titles.
-fn select_paged_entries<'a>(entries: &'a [OwnedEntry], count_words: impl Fn(&OwnedEntry) -> f32) -> Vec<Entry<'a>> {
+fn select_paged_entries<'a>(
+    entries: &'a [OwnedEntry],
+    scopes: &EditorScopes,
+    count_words: impl Fn(&OwnedEntry) -> f32,
+) -> Vec<Entry<'a>> {
     let estimate_score = |entry: &'a OwnedEntry| {
         let word_count = Some(count_words(entry)).filter(|&word_count| word_count > 1.5)?;
         let tie_breaker = 32.0 * f32::from(entry.rank.clamp(-16, 16)) - entry.title.len() as f32;
@@ -132,7 +137,7 @@ fn select_paged_entries<'a>(entries: &'a [OwnedEntry], count_words: impl Fn(&Own
     };
     let mut entries = Vec::from_iter(entries.iter().filter_map(estimate_score));
     let mut selected = Vec::from_iter(std::iter::from_fn(|| Some(take_best(&mut entries, |&(score, _)| score)?.1)));
-    interleave_namespaces(&mut selected, |&entry| entry);
+    scopes.limit_shares(&mut selected, |&entry| entry);
     selected.truncate(MAX_PAGED_CANDIDATE_COUNT);
     selected
 }

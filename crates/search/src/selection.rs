@@ -1,10 +1,9 @@
 //! The choice and order of the hits among the rated records.
 
 use crate::list::Entry;
-use crate::namespaces::interleave_namespaces;
 use crate::query::take_best;
 use crate::ranking::{EXACT_TITLE_BONUS, Rating};
-use crate::{MAX_HIT_COUNT, SearchHit, SearchResults};
+use crate::{EditorScopes, MAX_HIT_COUNT, SearchHit, SearchResults};
 
 /// A record that lacks a word of the term must reach this share of the best score, and [`MIN_SCORE`].
 const MIN_SCORE_RATIO: f32 = 0.4;
@@ -21,12 +20,32 @@ const MAX_REPEAT_COUNT: u8 = 3;
 const SAME_WORDS_FACTOR: f32 = 0.7;
 const FIRST_SCREEN_HIT_COUNT: usize = 5;
 
+/// A record is not compared with those of a scope that lacks it, so that no credential can remove it.
+fn remove_weak_candidates(ratings: &mut Vec<(Entry, Rating)>, scopes: &EditorScopes) {
+    let mut best_scores: Vec<(Vec<usize>, f32)> = Vec::new();
+    for (entry, rating) in &*ratings {
+        // The remainder is the score without the bonus.
+        let (scope_ids, score) = (scopes.find_scope_ids(entry.key), rating.score % EXACT_TITLE_BONUS);
+        match best_scores.iter_mut().find(|(other_ids, _)| *other_ids == scope_ids) {
+            Some((_, best_score)) => *best_score = best_score.max(score),
+            None => best_scores.push((scope_ids, score)),
+        }
+    }
+    ratings.retain(|(entry, rating)| {
+        let scope_ids = scopes.find_scope_ids(entry.key);
+        let comparable = best_scores.iter().filter(|(other_ids, _)| other_ids.iter().all(|id| scope_ids.contains(id)));
+        let min_score = comparable.map(|(_, best_score)| MIN_SCORE_RATIO * best_score).fold(MIN_SCORE, f32::max);
+        rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score
+    });
+}
+
 /// Orders the candidates after `pins`, which are keys and titles, and drops the weak ones. The result is exhaustive with respect to `ratings`.
-pub(crate) fn select_hits(mut ratings: Vec<(Entry, Rating)>, pins: &[(&str, &str)]) -> SearchResults {
-    // The remainder is the score without the bonus.
-    let best_score = ratings.iter().map(|(_, rating)| rating.score % EXACT_TITLE_BONUS).fold(0.0, f32::max);
-    let min_score = (MIN_SCORE_RATIO * best_score).max(MIN_SCORE);
-    ratings.retain(|(_, rating)| rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score);
+pub(crate) fn select_hits(
+    mut ratings: Vec<(Entry, Rating)>,
+    pins: &[(&str, &str)],
+    scopes: &EditorScopes,
+) -> SearchResults {
+    remove_weak_candidates(&mut ratings, scopes);
     let mut hits: Vec<SearchHit> = Vec::new();
     for &(key, title) in pins.iter().take(MAX_HIT_COUNT) {
         ratings.retain(|(entry, _)| entry.key != key.as_bytes());
@@ -51,7 +70,7 @@ pub(crate) fn select_hits(mut ratings: Vec<(Entry, Rating)>, pins: &[(&str, &str
         }
         ordered.push((entry, rating));
     }
-    interleave_namespaces(&mut ordered, |&(entry, _)| entry);
+    scopes.limit_shares(&mut ordered, |&(entry, _)| entry);
     let (listed, omitted) = ordered.split_at(ordered.len().min(MAX_HIT_COUNT - hits.len()));
     hits.extend(listed.iter().map(|(entry, _)| SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned() }));
     let has_complete_hit = !pins.is_empty() || listed.iter().any(|(_, rating)| rating.has_all_words);

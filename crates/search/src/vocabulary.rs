@@ -6,15 +6,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::page_extension::{Extension, is_extension_word};
 use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, stem_word};
-use crate::{IndexError, LOOKUP_COUNT};
+use crate::{EditorScopes, IndexError, LOOKUP_COUNT};
 
 /// Format 1 was a B+ tree without a public page.
 const FORMAT_VERSION: u8 = 2;
 
 /// Each revision of a format only adds postings, so every reader of the format can use every revision. The publisher
-/// rebuilds an index of another revision. Revision 1 added inner words and pair pages.
+/// rebuilds an index of another revision. Revision 1 added inner words and pair pages, and 2 the editors' scopes.
 #[cfg(not(target_family = "wasm"))]
-pub(crate) const INDEX_REVISION: u8 = 1;
+pub(crate) const INDEX_REVISION: u8 = 2;
 
 /// The most words whose edit distance is computed for one typed word. It bounds the work that depends on the term.
 const MAX_COMPARED_WORD_COUNT: usize = 200;
@@ -179,6 +179,17 @@ impl Vocabulary {
     /// Returns the number of lookups of every search, at most [`LOOKUP_COUNT`].
     pub fn get_lookup_count(&self) -> usize {
         LOOKUP_COUNT - usize::from(self.extension.is_large)
+    }
+
+    pub fn get_scopes(&self) -> &EditorScopes {
+        &self.extension.scopes
+    }
+
+    /// Limits the share of the records under `prefixes`, those of one credential, in every list and result. Returns
+    /// `false` if the public page has no room for them.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn add_scope(&mut self, prefixes: &[String]) -> bool {
+        self.extension.scopes.add_scope(prefixes)
     }
 
     pub(crate) fn has_pair_pages(&self) -> bool {

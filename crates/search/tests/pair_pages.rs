@@ -94,7 +94,24 @@ fn titles_under_one_key_prefix_do_not_fill_a_pair_page() {
     records.push(create_record("guide/a", "w10z w11z w12z w13z", ""));
     let create_copy = |index| create_record(&format!("es/{index:0200}"), "w10z w11z w12z w13z", "");
     records.extend((0..1000).map(create_copy));
-    let index = MemoryIndex::build(&records);
+    let index = MemoryIndex::build_with_scopes(&records, &["es/"]);
     assert!(index.values.keys().any(|key| key[1] == PAIR_PAGE_KIND));
     assert!(index.run_search("w10z w11z").hits.iter().any(|hit| hit.key == b"guide/a"));
+}
+
+#[test]
+fn titles_under_one_prefix_do_not_empty_a_page_of_the_others() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let records = Vec::from_iter((0..RECORD_COUNT).map(|key_index| generate_record(rng, key_index)));
+    let mut index = MemoryIndex::build_with_scopes(&records, &["es-"]);
+    let create_copy = |number: usize| {
+        let punctuation = format!("{number:b}").replace('0', "!").replace('1', "?");
+        create_record(&format!("es-{number}"), &format!("w10z w11z {punctuation}"), "")
+    };
+    index.insert_records(&Vec::from_iter((0..1000).map(create_copy)));
+    let mut hits = index.run_search("w10z w11z").hits;
+    hits.retain(|hit| {
+        hit.key[0] == b'0' && ["w10z", "w11z"].iter().all(|word| hit.title.to_lowercase().contains(word))
+    });
+    assert!(hits.len() >= 10, "{} hits", hits.len());
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use tpir_editor::{ApiClient, ApiError};
 use tpir_net::{Identity, load_config, load_toml};
 use tpir_protocol::deployment::Deployment;
@@ -29,9 +29,8 @@ pub enum Arguments {
         /// Make the credential invalid after this time, such as 90d or 12h [default: never]
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         expires_in: Option<Duration>,
-        /// Accept a --prefix that does not end in its first, second or third / or :. Its records can displace others
-        /// from searches.
-        #[arg(long)]
+        /// Has no effect: every prefix is accepted.
+        #[arg(long, hide = true)]
         allow_any_prefix: bool,
         #[command(flatten)]
         scope: ScopeArguments,
@@ -80,16 +79,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let client = ApiClient::for_owner(&deployment, &Identity::load(&config.node.identity)?)?;
     run_editor_task(async {
         match arguments {
-            Arguments::Add { name, output, expires_in, allow_any_prefix, scope, .. } => {
-                let scope = scope.to_scope()?;
-                for prefix in scope.get_prefixes() {
-                    ensure!(
-                        allow_any_prefix || tpir_publisher::is_namespace(prefix),
-                        "records under --prefix {prefix:?} could displace others from searches; use a prefix that \
-                         ends in its first, second or third / or :, or pass --allow-any-prefix"
-                    );
-                }
-                add_editor(&client, &deployment, name, scope, expires_in, &output).await?
+            Arguments::Add { name, output, expires_in, scope, .. } => {
+                add_editor(&client, &deployment, name, scope.to_scope()?, expires_in, &output).await?
             }
             Arguments::Revoke { name, .. } => {
                 let reply = client.update_credential(&CredentialRequest::Revoke { name: name.clone() }).await;

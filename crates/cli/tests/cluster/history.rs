@@ -104,8 +104,7 @@ fn prefixes_confine_imports_exports_and_credentials() {
     assert_eq!(run_editor(&fixture, "export part.jsonl --prefix es/ --prefix dose/")["record_count"], 2);
 
     let owner = format!("--config {}/config.toml", fixture.find_process("publisher-0").directory.display());
-    fixture.assert_usage_error(&format!("editor add cms --prefix fr- --output cms.toml {owner}"), "displace others");
-    fixture.run_command(&format!("editor add cms --prefix fr- --allow-any-prefix --output cms.toml {owner}"));
+    fixture.run_command(&format!("editor add cms --prefix fr- --output cms.toml {owner}"));
     fixture.run_command(&format!("editor add translator --prefix fr/ --output fr.toml {owner}"));
     let editors = String::from_utf8(fixture.run_command(&format!("editor list {owner}"))).unwrap();
     assert!(editors.ends_with("translator\t[\"fr/\"]\n"), "{editors}");

@@ -1,4 +1,4 @@
-//! `tpir search-rules`, with the demonstration table and its starter rules.
+//! The owner's search rules and the editors' scopes, with the demonstration table.
 
 use serde_json::{Value, json};
 
@@ -53,4 +53,21 @@ fn rules_follow_edits_and_survive_a_relayout() {
     fixture.write_file("empty.toml", "");
     run_edit(&fixture, "search-rules set empty.toml");
     assert_ne!(find_first_hit("i want to kill myself")["key"], "suicide");
+}
+
+#[test]
+fn a_credential_with_any_prefix_cannot_hide_a_guide() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("");
+    let owner = format!("--config {}/config.toml", fixture.find_process("publisher-0").directory.display());
+    fixture.run_command(&format!("editor add cms --prefix cms- --output cms.toml {owner}"));
+    run_edit(&fixture, "put en-gout --value text --title Gout");
+    let rows = String::from_iter((0..600).map(|index| format!("cms-{index},Gout,text\n")));
+    fixture.write_file("copies.csv", format!("id,title,text\n{rows}"));
+    fixture.run_command("import copies.csv --config cms.toml");
+    fixture.run_command(&format!("editor revoke cms {owner}"));
+    for command in ["put other --value text", "table relayout"] {
+        run_edit(&fixture, command);
+        assert_eq!(run_search(&fixture, "gout")["hits"][5]["key"], "en-gout", "after {command}");
+    }
 }

@@ -42,12 +42,20 @@ pub struct TablePlan {
 
 impl TablePlan {
     /// `row_bytes` overrides the automatic row width of the records matrix. The compressed records wait in an unlinked
-    /// file in `spill_directory`.
-    pub fn new(source: &RecordSource, row_bytes: Option<u32>, spill_directory: &Path) -> Result<Self> {
+    /// file in `spill_directory`. Each of `scopes` is the key prefixes of a credential.
+    pub fn new(
+        source: &RecordSource,
+        scopes: &[Vec<String>],
+        row_bytes: Option<u32>,
+        spill_directory: &Path,
+    ) -> Result<Self> {
         let (sample, record_count) = sample_records(source)?;
         let (dictionary, vocabulary) =
             rayon::join(move || Dictionary::train(&sample), || train_vocabulary(source, record_count));
-        let (index_builder, largest_value_bytes) = (IndexBuilder::new(vocabulary?), AtomicU32::new(0));
+        let mut vocabulary = vocabulary?;
+        // A credential whose scope does not fit cannot edit.
+        scopes.iter().for_each(|prefixes| _ = vocabulary.add_scope(prefixes));
+        let (index_builder, largest_value_bytes) = (IndexBuilder::new(vocabulary), AtomicU32::new(0));
         let read_chunk = |chunk_index| {
             let records = (source.read_chunk)(chunk_index)?;
             for record in &records {

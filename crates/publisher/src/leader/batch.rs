@@ -18,7 +18,7 @@ use tpir_table::{Hash, MAX_VALUE_BYTES, MatrixId, Record, RequestRecord, StoredR
 
 use super::pacer::VersionCost;
 use super::row_width::Growth;
-use super::scope_limits::{check_rank, check_request, limit_reservation};
+use super::scope_limits::{check_rank, check_request, limit_reservation, register_scope};
 use crate::config::{EditSettings, HistorySettings};
 use crate::credentials::{create_credential_key, parse_grant};
 use crate::disk_space::DiskSpace;
@@ -189,7 +189,7 @@ impl BatchBuilder<'_> {
         Ok((proposal, changed_bytes))
     }
 
-    /// A rejected request leaves the plan unchanged.
+    /// A rejected request leaves the plan's records unchanged.
     fn add_request(&mut self, request: &mut Request) -> Result<Decision, RequestError> {
         let scope = match &request.credential {
             Some(credential) => credential
@@ -211,6 +211,7 @@ impl BatchBuilder<'_> {
         let decision = match &mut request.change {
             Change::Edits(edits) => {
                 let edits = std::mem::take(edits);
+                register_scope(&mut self.plan, &scope)?;
                 self.add_edits(edits, request, &scope)?
             }
             Change::Reserve(reservation) => {

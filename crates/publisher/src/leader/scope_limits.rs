@@ -1,11 +1,12 @@
 //! What a credential with key prefixes may not do, because it would affect the readers of other keys.
 
-use tpir_protocol::edit::{ErrorReply, ReserveRequest};
+use tpir_protocol::edit::{ErrorCode, ErrorReply, ReserveRequest};
 use tpir_protocol::scope::KeyScope;
 use tpir_table::{MatrixManifest, Record};
 
 use crate::credentials::{check_key_scope, require_unrestricted_scope};
 use crate::session::{Change, Request};
+use crate::version_plan::VersionPlan;
 
 /// A reservation with key prefixes adds at most the table's content divided by this.
 const RESERVATION_DIVISOR: u64 = 4;
@@ -35,6 +36,16 @@ pub fn limit_reservation(reservation: ReserveRequest, scope: &KeyScope, matrix: 
         total_bytes: reservation.total_bytes.min(matrix.record_bytes / RESERVATION_DIVISOR),
         ..reservation
     }
+}
+
+/// The search index limits the share only of the scopes that it knows, so no other may edit.
+pub fn register_scope(plan: &mut VersionPlan, scope: &KeyScope) -> Result<(), ErrorReply> {
+    if plan.add_scopes(&[scope.get_prefixes()]) {
+        return Ok(());
+    }
+    let message = "the search index has no room for this credential's key prefixes; ask the owner to revoke unused \
+                   credentials and run `tpir table relayout`";
+    Err(ErrorReply::new(ErrorCode::Forbidden, message))
 }
 
 /// The rank decides which records a full list of the search index keeps, whatever their keys.

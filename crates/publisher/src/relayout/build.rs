@@ -13,7 +13,7 @@ use tpir_table::{MatrixId, TableChange, Transition};
 use super::policy::is_worth_switching;
 use super::tail::Tail;
 use crate::build::{RecordSource, TablePlan};
-use crate::index::{MANUAL_WIDTH_KEY, is_index_outdated};
+use crate::index::{MANUAL_WIDTH_KEY, is_index_outdated, read_all_scopes, read_indexed_scopes};
 use crate::local_table::{LocalTable, Planners, apply_transition, build_planners, read_row_records};
 use crate::raft::Proposal;
 use crate::replica::Replica;
@@ -90,7 +90,8 @@ fn stage_draft(
         read_row_records(view, row_index)
     };
     let source = RecordSource { chunk_count, read_chunk: &read_chunk };
-    let plan = TablePlan::new(&source, choose_row_bytes(job.request.row_bytes, view)?, &replica.config.data_directory)?;
+    let row_bytes = choose_row_bytes(job.request.row_bytes, view)?;
+    let plan = TablePlan::new(&source, &read_all_scopes(view)?, row_bytes, &replica.config.data_directory)?;
     let sizes = plan.get_sizes();
     ensure!(
         sizes.records.record_count == manifest.matrices.records.record_count,
@@ -178,6 +179,7 @@ impl BuiltDraft {
         let mut plan = VersionPlan::new(&rows, &self.planners, &indexer);
         // A new index has no rules.
         plan.refreshes_rules = true;
+        plan.add_scopes(&read_indexed_scopes(view)?);
         plan.max_value_bytes = view.get_manifest().max_value_bytes;
         plan.write_records(records).context("cannot apply the edits that arrived during the relayout")?;
         let change = plan.finish(Vec::new())?;

@@ -29,8 +29,9 @@ struct PendingList {
 }
 
 impl PendingList {
-    fn truncate_postings(&mut self, key: &ListKey) {
-        let selection = select_postings(key, &self.postings.iter().map(OwnedPosting::to_ref).collect::<Vec<_>>());
+    fn truncate_postings(&mut self, key: &ListKey, indexer: &Indexer) {
+        let postings = Vec::from_iter(self.postings.iter().map(OwnedPosting::to_ref));
+        let selection = select_postings(key, &postings, indexer.get_vocabulary().get_scopes());
         selection.apply(&mut self.postings);
         self.is_truncated |= selection.is_truncated;
     }
@@ -71,7 +72,7 @@ impl IndexBuilder {
         let mut backlog = self.backlogs[thread_index].lock();
         for (key, posting) in postings {
             match self.get_shard(&key).try_lock() {
-                Some(mut shard) => insert_posting(&mut shard, key, posting),
+                Some(mut shard) => insert_posting(&mut shard, key, posting, &self.indexer),
                 None => backlog.push((key, posting)),
             }
         }
@@ -86,7 +87,7 @@ impl IndexBuilder {
 
     fn flush_backlog(&self, backlog: &mut Vec<(ListKey, OwnedPosting)>) {
         for (key, posting) in backlog.drain(..) {
-            insert_posting(&mut self.get_shard(&key).lock(), key, posting);
+            insert_posting(&mut self.get_shard(&key).lock(), key, posting, &self.indexer);
         }
     }
 
@@ -95,7 +96,7 @@ impl IndexBuilder {
     pub fn finalize_index(self) -> (Vec<u8>, Vec<Record>) {
         self.backlogs.iter().for_each(|backlog| self.flush_backlog(&mut backlog.lock()));
         let encode_list = |(key, mut list): (ListKey, PendingList)| {
-            list.truncate_postings(&key);
+            list.truncate_postings(&key, &self.indexer);
             let postings = list.postings.iter().map(OwnedPosting::to_ref).collect();
             Some(Record::new(key.0, PostingList { is_truncated: list.is_truncated, postings }.encode()?))
         };
@@ -118,13 +119,13 @@ impl IndexBuilder {
     }
 }
 
-fn insert_posting(shard: &mut Shard, key: ListKey, posting: OwnedPosting) {
+fn insert_posting(shard: &mut Shard, key: ListKey, posting: OwnedPosting, indexer: &Indexer) {
     let list = match shard.get_mut(&key) {
         Some(list) => list,
         None => shard.entry(key.clone()).or_default(),
     };
     list.postings.push(posting);
     if list.postings.len() >= MAX_PENDING_POSTING_COUNT {
-        list.truncate_postings(&key);
+        list.truncate_postings(&key, indexer);
     }
 }

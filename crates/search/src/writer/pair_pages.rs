@@ -13,12 +13,11 @@ use rayon::prelude::*;
 use tpir_table::Record;
 
 use super::term_table::TermTable;
-use crate::Vocabulary;
 use crate::entry_codec::{CodedEntry, EntryCoder, MAX_ENTRY_COUNT, Symbol, apply_case, list_coded_words};
 use crate::list::{ListKey, OwnedEntry};
-use crate::namespaces::interleave_namespaces;
 use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids};
 use crate::text::{select_content_words, split_words};
+use crate::{EditorScopes, Vocabulary};
 
 /// A title is in a page for every two of this many of its rarest frequent terms.
 const MAX_TERM_COUNT: usize = 8;
@@ -85,11 +84,13 @@ impl PagedEntry {
 
 pub(super) struct PageEncoder {
     word_numbers: HashMap<Box<str>, u16>,
+    scopes: EditorScopes,
 }
 
 impl PageEncoder {
     pub fn new(vocabulary: &Vocabulary) -> Self {
-        Self { word_numbers: list_coded_words(vocabulary).into_iter().map(Box::from).zip(0..=u16::MAX).collect() }
+        let word_numbers = list_coded_words(vocabulary).into_iter().map(Box::from).zip(0..=u16::MAX).collect();
+        Self { word_numbers, scopes: vocabulary.get_scopes().clone() }
     }
 
     /// Also returns whether the pages hold every short title.
@@ -116,13 +117,13 @@ impl PageEncoder {
 
     /// Encodes the most useful of `entries`. Also returns whether it drops a short title.
     pub fn encode_page(&self, page_id: u64, entries: Vec<&PagedEntry>) -> (Option<Vec<u8>>, bool) {
-        let (mut selected, short_title_count) = select_entries(page_id, entries);
+        let (mut selected, required_count) = select_entries(page_id, entries, &self.scopes);
         selected.truncate(MAX_ENTRY_COUNT);
         loop {
             let value = (!selected.is_empty()).then(|| self.encode_entries(selected.clone()));
             let value_bytes = value.as_ref().map_or(0, Vec::len);
             if value_bytes <= PAGE_BYTES {
-                return (value, selected.len() < short_title_count);
+                return (value, selected.len() < required_count);
             }
             selected.truncate(selected.len() * PAGE_BYTES / (value_bytes + value_bytes / 32));
         }
@@ -180,13 +181,18 @@ impl PageEncoder {
 }
 
 /// Returns the short titles of the page, then the entries that some pair or triple of words still needs, the most needed
-/// first. Also returns the number of the former.
-fn select_entries(page_id: u64, mut entries: Vec<&PagedEntry>) -> (Vec<&OwnedEntry>, usize) {
+/// first. Also returns the number of entries up to the last short title.
+fn select_entries<'a>(
+    page_id: u64,
+    mut entries: Vec<&'a PagedEntry>,
+    scopes: &EditorScopes,
+) -> (Vec<&'a OwnedEntry>, usize) {
     entries.sort_unstable_by_key(|entry| entry.get_order());
-    interleave_namespaces(&mut entries, |&entry| entry.entry.to_ref());
-    let mut counts: HashMap<[u32; 3], u32> = HashMap::default();
+    // The titles of one scope do not count against those of another.
+    let mut counts_by_scopes: HashMap<Vec<usize>, HashMap<[u32; 3], u32>> = HashMap::default();
     let (mut selected, mut word_sets, mut short_titles) = (Vec::new(), Vec::new(), HashSet::default());
     for entry in entries {
+        let counts = counts_by_scopes.entry(scopes.find_scope_ids(&entry.entry.key)).or_default();
         word_sets.clear();
         for (_, first, second) in entry.list_pairs().filter(|&(other_id, ..)| other_id == page_id) {
             // A pair is a triple that repeats its second word.
@@ -202,5 +208,7 @@ fn select_entries(page_id: u64, mut entries: Vec<&PagedEntry>) -> (Vec<&OwnedEnt
         }
     }
     selected.sort_by_key(|&(turn, _)| turn);
-    (selected.into_iter().map(|(_, entry)| entry).collect(), short_titles.len())
+    scopes.limit_shares(&mut selected, |&(_, entry)| entry.to_ref());
+    let required_count = selected.iter().rposition(|&(turn, _)| turn == 0).map_or(0, |index| index + 1);
+    (selected.into_iter().map(|(_, entry)| entry).collect(), required_count)
 }

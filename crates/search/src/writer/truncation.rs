@@ -5,8 +5,8 @@ use std::cmp::Reverse;
 use foldhash::HashMap;
 use tpir_table::MAX_INDEX_VALUE_BYTES;
 
+use crate::EditorScopes;
 use crate::list::{ABBREVIATION_STRENGTH, Entry, ListKey, ListKind, Posting};
-use crate::namespaces::interleave_namespaces;
 
 /// The capacity of every list but a title list, before compression.
 pub(super) const LIST_BYTES: usize = 4096;
@@ -44,14 +44,14 @@ pub(super) struct Selection {
 }
 
 /// Selects the best `postings` of each group in turn, until the list `key` is full.
-pub(super) fn select_postings(key: &ListKey, postings: &[Posting]) -> Selection {
+pub(super) fn select_postings(key: &ListKey, postings: &[Posting], scopes: &EditorScopes) -> Selection {
     let is_title_list = key.has_kind(ListKind::Title);
     let mut order: Vec<usize> = (0..postings.len()).collect();
     order.sort_unstable_by_key(|&index| {
         let Posting { entry, relevance } = &postings[index];
         (Reverse((relevance.weight, entry.rank)), entry.title.len(), entry.key)
     });
-    interleave_namespaces(&mut order, |&index| postings[index].entry);
+    scopes.limit_shares(&mut order, |&index| postings[index].entry);
     let mut group_sizes: HashMap<(u8, bool, &str), usize> = HashMap::default();
     let mut turns: Vec<(usize, usize)> = Vec::with_capacity(postings.len());
     for index in order {
@@ -67,8 +67,8 @@ pub(super) fn select_postings(key: &ListKey, postings: &[Posting]) -> Selection 
         *group_size += 1;
     }
     turns.sort_by_key(|&(turn, _)| turn);
-    // One namespace may have most of the groups.
-    interleave_namespaces(&mut turns, |&(_, index)| postings[index].entry);
+    // One scope may have most of the groups.
+    scopes.limit_shares(&mut turns, |&(_, index)| postings[index].entry);
 
     // A title list is built about a third full, so that a distinct title practically always fits.
     let capacity = if is_title_list { MAX_INDEX_VALUE_BYTES } else { LIST_BYTES };

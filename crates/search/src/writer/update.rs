@@ -53,7 +53,7 @@ pub fn update_index<E: From<IndexError> + Send>(
         let old_value = read_value(&key.0)?;
         let (value, is_degraded) = match key.get_page_id() {
             Some(page_id) => update_page(indexer, &coded_words, page_id, old_value.as_deref(), changes)?,
-            None => apply_changes(&key, old_value.as_deref(), &changes)?,
+            None => apply_changes(indexer, &key, old_value.as_deref(), &changes)?,
         };
         Ok(((value != old_value).then_some(IndexEdit { key: key.0, value }), is_degraded))
     };
@@ -117,6 +117,7 @@ fn update_page(
 
 /// Returns the new value of the list `key`, and whether `changes` degraded it.
 fn apply_changes(
+    indexer: &Indexer,
     key: &ListKey,
     old_value: Option<&[u8]>,
     changes: &[ListChange],
@@ -136,7 +137,7 @@ fn apply_changes(
         };
     }
     list.postings = postings.into_values().collect();
-    let selection = select_postings(key, &list.postings);
+    let selection = select_postings(key, &list.postings, indexer.get_vocabulary().get_scopes());
     selection.apply(&mut list.postings);
     list.is_truncated |= selection.is_truncated;
     let is_degraded = selection.loses_title || (is_depleted(&list) && !was_depleted);

@@ -20,6 +20,11 @@ pub struct MemoryIndex {
 
 impl MemoryIndex {
     pub fn build(records: &[Record]) -> Self {
+        Self::build_with_scopes(records, &[])
+    }
+
+    /// Each of `scopes` is the key prefixes of a credential, separated by spaces.
+    pub fn build_with_scopes(records: &[Record], scopes: &[&str]) -> Self {
         let step = records.len().div_ceil(TRAINING_SAMPLE_COUNT).max(1);
         let add_record = |mut trainer: VocabularyTrainer, record| {
             trainer.add_record(record);
@@ -27,7 +32,9 @@ impl MemoryIndex {
         };
         let trainers = records.par_iter().step_by(step).with_min_len(512).fold(VocabularyTrainer::default, add_record);
         let trainer = trainers.reduce(VocabularyTrainer::default, VocabularyTrainer::merge_counts);
-        let builder = IndexBuilder::new(trainer.train_vocabulary(records.len() as u64));
+        let mut vocabulary = trainer.train_vocabulary(records.len() as u64);
+        scopes.iter().for_each(|scope| _ = vocabulary.add_scope(&Vec::from_iter(scope.split(' ').map(String::from))));
+        let builder = IndexBuilder::new(vocabulary);
         records.par_iter().for_each(|record| builder.add_record(record));
         let (public_page, index_records) = builder.finalize_index();
         Self {
