@@ -73,9 +73,11 @@ impl ScheduledLookup {
 
     /// Describes a lookup that has just ended.
     pub(super) fn create_result(self, result: Result<Outcome, Refusal>, started_us: u64, clock: Clock) -> Lookup {
-        let finished_us = clock.get_time_us();
+        let mut finished_us = clock.get_time_us();
         let (attempt_count, outcome) = match result {
             Ok(answer) => {
+                // A default client returns this much later than the generator's, which accept late results.
+                finished_us += Client::LATE_RESULT_SAVING.as_micros() as u64;
                 let content = answer.record().map(|record| Digest::from_value(&record.value));
                 (answer.attempt_count(), LookupOutcome::Answered { version: answer.version(), content })
             }

@@ -18,6 +18,7 @@ use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, QUERY_PATH};
 
 use super::browser::{BrowserProfile, BrowserTransport};
+use super::control_round::{ControlRound, METADATA_LATENCY_FACTOR};
 use super::{Clock, LoadOptions, ScheduledLookup};
 use crate::control_server::{PADDING_PATH, encode_padding_request};
 use crate::history::{Lookup, LookupOutcome};
@@ -102,18 +103,26 @@ impl Control {
             let (operator, url) = targets[index];
             transport.post(operator.id, url, PADDING_PATH, request.clone(), usize::MAX).map_ok(move |_| index)
         };
+        let first_round = ControlRound::start();
         let quorum = async {
             let (mut unasked, mut quorum) = (0..targets.len(), Vec::new());
             while quorum.len() < QUORUM_SIZE && !unasked.is_empty() {
                 let indices = Vec::from_iter(unasked.by_ref().take(QUORUM_SIZE - quorum.len()));
-                let heads = Vec::from_iter(indices.into_iter().map(|index| send_request(index, &self.head)));
+                let heads = Vec::from_iter(
+                    indices
+                        .into_iter()
+                        .map(|index| first_round.send_request(1, move || send_request(index, &self.head))),
+                );
                 quorum.extend(join_all(heads).await.into_iter().flatten());
             }
             quorum
         };
-        let (quorum, metadata): (Vec<_>, _) = join(quorum, send_request(0, &self.metadata)).await;
+        let metadata = first_round.send_request(METADATA_LATENCY_FACTOR, || send_request(0, &self.metadata));
+        let (quorum, metadata): (Vec<_>, _) = join(quorum, metadata).await;
         metadata.ok().filter(|_| quorum.len() == QUORUM_SIZE)?;
-        try_join_all(quorum.into_iter().map(|index| send_request(index, &self.query))).await.ok().map(drop)
+        let query_round = ControlRound::start();
+        let send_query = |index| query_round.send_request(1, move || send_request(index, &self.query));
+        try_join_all(quorum.into_iter().map(send_query)).await.ok().map(drop)
     }
 }
 

@@ -2,14 +2,12 @@
 
 use std::collections::VecDeque;
 
-use anyhow::Result;
 use parking_lot::RwLock;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand_distr::{Distribution, Zipf};
-use tpir_editor::ApiClient;
 
-use crate::history::Digest;
+use super::listing::{ListedRecord, Listing};
 
 const ABSENT_KEY_SHARE: f64 = 0.05;
 /// Without this share, few lookups on a large table would test an edit.
@@ -17,13 +15,6 @@ const EDITED_KEY_SHARE: f64 = 0.1;
 const RECENT_KEY_COUNT: usize = 64;
 /// A prime above any record count. It spreads the most popular keys over the rows.
 const RANK_STRIDE: u128 = (1 << 61) - 1;
-
-pub(super) struct ListedRecord {
-    pub key: String,
-    pub digest: Digest,
-    pub value_bytes: usize,
-    pub has_title: bool,
-}
 
 pub(super) struct KeySpace {
     pub initial_version: u64,
@@ -34,22 +25,9 @@ pub(super) struct KeySpace {
 }
 
 impl KeySpace {
-    /// Lists up to `max_key_count` records at the publisher. They come in row order, which is pseudorandom.
-    pub async fn fetch(api: &ApiClient, zipf_exponent: f64, max_key_count: usize) -> Result<Self> {
-        let mut stream = api.list_keys().await?;
-        let mut records = Vec::new();
-        while records.len() < max_key_count
-            && let Some(entry) = stream.next().await?
-        {
-            records.push(ListedRecord {
-                digest: Digest::from_hash(&entry.value_hash.0),
-                value_bytes: entry.value_bytes as usize,
-                has_title: entry.content_hash != entry.value_hash,
-                key: entry.key,
-            });
-        }
+    pub fn new(Listing { version, records, .. }: Listing, zipf_exponent: f64) -> Self {
         let ranks = Zipf::new(records.len() as f64, zipf_exponent).ok();
-        Ok(Self { initial_version: stream.version, records, ranks, recently_edited: RwLock::default() })
+        Self { initial_version: version, records, ranks, recently_edited: RwLock::default() }
     }
 
     pub fn sample_lookup_key(&self, rng: &mut SmallRng) -> String {

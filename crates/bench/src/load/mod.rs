@@ -4,9 +4,11 @@ mod browser;
 mod clients;
 mod clock;
 mod control;
+mod control_round;
 mod edit_load;
 mod edit_requests;
 mod keys;
+mod listing;
 mod lookup_load;
 pub mod options;
 mod prefault;
@@ -39,6 +41,7 @@ use self::control::Control;
 use self::edit_load::EditLoad;
 use self::edit_requests::{SubmittedEdit, audit_keys, retry_edits};
 use self::keys::KeySpace;
+use self::listing::Listing;
 pub use self::options::LoadOptions;
 pub use self::reply_faults::{flip_random_bit, modify_answer};
 use self::resource_monitor::ResourceMonitor;
@@ -80,7 +83,12 @@ impl Generator {
         }
         let api = ApiClient::new(editor_config)?.with_timeout(options.edit_timeout);
         let max_key_count = options.max_key_count.map_or(usize::MAX, NonZeroUsize::get);
-        let keys = KeySpace::fetch(&api, options.zipf, max_key_count).await.context("cannot list the table's keys")?;
+        let table_id = client_config.table_id.to_string();
+        let listing = match &options.listing_file {
+            Some(path) => Listing::load_or_fetch(&api, &table_id, path).await,
+            None => Listing::fetch(&api, &table_id, max_key_count).await,
+        };
+        let keys = KeySpace::new(listing.context("cannot list the table's keys")?, options.zipf);
         let values = ValueSource::fetch_samples(&api, &keys).await.context("cannot read sample records")?;
         let seed = options.seed.unwrap_or_else(rand::random);
         let mut titles = TitleSample::default();
@@ -115,7 +123,7 @@ impl Generator {
                 warm_traffic,
                 cold_traffic,
             },
-            table_id: client_config.table_id.to_string(),
+            table_id,
             seed,
             stop_token,
             options,

@@ -54,6 +54,9 @@ pub struct LoadOptions {
     /// Use only the first N records of the publisher's listing, so that the generator starts quickly [default: all]
     #[arg(long = "max-keys", value_name = "N", requires = "rates", conflicts_with = "makes_visits")]
     pub max_key_count: Option<NonZeroUsize>,
+    /// Read the table's listing from this file, or create the file. The records must not change between the runs
+    #[arg(long = "listing", value_name = "FILE", conflicts_with_all = ["max_key_count", "keep_edits"])]
+    pub listing_file: Option<PathBuf>,
     /// Rate of concurrent updates, inserts and deletes; 0 disables them
     #[arg(long, value_name = "N", default_value = "30000", value_parser = parse_rate)]
     pub edits_per_hour: f64,

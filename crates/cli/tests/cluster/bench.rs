@@ -183,6 +183,21 @@ fn a_control_moves_the_bytes_of_browsers_without_a_scan() {
 }
 
 #[test]
+fn a_saved_listing_supplies_the_expected_values_of_later_runs() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let bench = format!("{BENCH} --rate 50 --duration 1 --listing keys.json");
+    for _ in 0..2 {
+        let report = fixture.run_json_command(&bench);
+        assert_eq!((&report["checked"], &report["wrong"]), (&report["lookups"], &0.into()));
+    }
+    let listing = std::fs::read_to_string(fixture.get_path("keys.json")).unwrap();
+    fixture.write_file("keys.json", listing.replace(&fixture.load_client_config().table_id.to_string(), "other"));
+    fixture.assert_usage_error(&bench, "lists another table");
+    fixture.write_file("keys.json", &listing[..listing.len() / 2]);
+    fixture.assert_usage_error(&bench, "is not a listing");
+}
+
+#[test]
 fn generator_without_file_descriptors_says_so_and_restores_the_table() {
     let fixture = start_browser_cluster(1000);
     let records = export_records(&fixture);

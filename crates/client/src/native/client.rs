@@ -47,6 +47,9 @@ struct Shared {
 }
 
 impl Client {
+    /// How much sooner [`Self::get`] returns a record under [`ClientOptions::accepts_late_results`].
+    pub const LATE_RESULT_SAVING: Duration = DECODING_TIMEOUT.saturating_sub(DECODING_MARGIN);
+
     /// Creates a client from a `client.toml` file.
     pub fn from_config_file(path: impl AsRef<Path>) -> Result<Self, ClientError> {
         Self::new(&tpir_net::load_config(path.as_ref())?)
