@@ -8,7 +8,8 @@ use tpir_protocol::feed::{Shard, VersionDelta};
 use tpir_store::{Position, StoreError, VersionChanges, View};
 
 const CACHE_BYTES: usize = 32 << 20;
-const CACHE_VERSION_COUNT: usize = 16;
+/// Covers a lease, so that a lagging scan server neither computes deltas again nor evicts those of the others.
+const CACHE_VERSION_COUNT: usize = 1024;
 
 /// The most recently computed deltas.
 #[derive(Default)]
