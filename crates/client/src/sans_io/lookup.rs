@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use tpir_table::{MatrixId, VerifiedManifest};
 
 use super::attempt::Attempt;
+use super::backlog::BacklogState;
 use super::fetched_row::FetchedRow;
 use super::floor::{Floor, Registration};
 use super::request::{Event, Request};
@@ -86,6 +87,7 @@ pub struct Lookup {
     registration: Option<Registration>,
     /// Whether five operators replied to the latest head round without a usable common version.
     lacks_common_version: bool,
+    backlog_state: BacklogState,
     /// Only the first head round of a lookup may leave operators out.
     needs_all_heads: bool,
     /// The session's revision at which this lookup last checked its manifests.
@@ -154,6 +156,7 @@ impl Lookup {
             attempt_count: 0,
             registration: None,
             lacks_common_version: false,
+            backlog_state: BacklogState::Outside,
             needs_all_heads: false,
             trust_revision: 0,
             rng,
@@ -236,7 +239,7 @@ impl Lookup {
                 (self.start_head_round(now), None)
             }
             Phase::ChoosingVersion | Phase::BackingOff { .. } => {
-                (self.choose_version(now)?.unwrap_or_else(|| self.start_head_round(now)), None)
+                (self.choose_version(now)?.unwrap_or_else(|| self.poll_versions(now)), None)
             }
             Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
             Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
@@ -300,6 +303,7 @@ impl Lookup {
     /// Returns the holding phase, unless a concurrent lookup has pinned another version than that of `manifest`.
     fn accept_content(&mut self, manifest: VerifiedManifest, latency: Duration, now: Duration) -> Phase {
         self.attempts.clear();
+        self.backlog_state = BacklogState::Outside;
         if self.pin.as_ref().is_some_and(|pin| !pin.try_pin(&manifest, latency, &self.candidates)) {
             return Phase::ChoosingVersion;
         }

@@ -8,6 +8,7 @@
 //! A lookup ends with a [`FetchedRow`], in which the driver finds the key off its I/O thread.
 
 mod attempt;
+mod backlog;
 mod config;
 mod endpoints;
 mod exchange;

@@ -14,7 +14,7 @@ use super::session::SessionState;
 use super::statuses::MAX_STATUS_AGE;
 use crate::RefusalReason;
 
-const MIN_BACKOFF: Duration = Duration::from_millis(25);
+pub(super) const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Bounds the rounds, over about 1.5 s, in which three operators are starting or have further endpoints to try.
 const MAX_UNAVAILABLE_ROUND_COUNT: u32 = 6;

@@ -13,6 +13,7 @@ use tpir_protocol::lookup::{DirectoryContent, HeadRequest, MetadataUpdate, Repor
 use tpir_protocol::{decode, encode};
 use tpir_table::{Hash, MatrixId, MatrixMetadata, PerMatrix, VerifiedManifest};
 
+use super::backlog::Backlog;
 use super::config::{InvalidConfig, create_endpoint_pools};
 use super::endpoints::{EndpointPolicy, Health};
 use super::manifests::ManifestCache;
@@ -46,6 +47,7 @@ pub(super) struct SessionState {
     pub(super) operators: Operators,
     /// The quorum that verified in the latest full query. It only orders the decoding of the next one.
     pub(super) verified_quorum: Option<Quorum>,
+    pub(super) backlog: Backlog,
     attempt_count: u64,
     next_refresh_at: Duration,
     last_round_id: u64,
@@ -73,6 +75,7 @@ impl Session {
             matrices: PerMatrix::default(),
             operators,
             verified_quorum: None,
+            backlog: Backlog::default(),
             attempt_count: 0,
             next_refresh_at: Duration::ZERO,
             last_round_id: 0,

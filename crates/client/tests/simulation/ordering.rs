@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
-use tpir_protocol::lookup::QUERY_PATH;
+use tpir_protocol::lookup::{HEAD_PATH, QUERY_PATH};
 
 use crate::driver::{START_TIME, Simulation};
 use crate::operator::{QUERY_LATENCY, Server, respond_honestly};
@@ -51,6 +51,20 @@ fn lookup_waits_for_operators_to_reach_the_floor_or_min_version() {
         assert!(completion.latency < lag + Duration::from_millis(1200));
         assert_eq!(simulation.count_requests(QUERY_PATH), 5);
     }
+}
+
+#[test]
+fn waiting_lookups_share_their_polling_and_query_a_few_at_a_time() {
+    const LOOKUP_COUNT: usize = 4000;
+    let lag = Duration::from_secs(5);
+    let mut simulation = Simulation::new(1, |request| Server::with_lag(lag).handle_request(request));
+    simulation.floor.raise(get_version_at(START_TIME));
+    let completions = simulation.run_lookups(LOOKUP_COUNT as u32, Duration::from_millis(1));
+    assert!(completions.iter().all(|completion| completion.result.is_ok() && completion.latency < 2 * lag));
+    let head_count = simulation.count_requests(HEAD_PATH);
+    assert!(head_count <= 8 * LOOKUP_COUNT, "{head_count} heads");
+    let queries = Vec::from_iter(simulation.requests.iter().filter(|request| request.is_query()));
+    assert!(queries.windows(5 * 200).all(|burst| burst[burst.len() - 1].time - burst[0].time >= QUERY_LATENCY));
 }
 
 #[test]

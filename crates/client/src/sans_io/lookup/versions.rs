@@ -8,6 +8,7 @@ use tpir_table::{MatrixId, VerifiedManifest};
 
 use super::{Lookup, Phase, Step, Transition};
 use crate::RefusalReason;
+use crate::sans_io::backlog::BacklogState;
 use crate::sans_io::round::{Action, Round};
 use crate::sans_io::version_pin::VersionPin;
 
@@ -50,6 +51,11 @@ impl Lookup {
         Ok(manifest.map(Phase::AwaitingMetadata))
     }
 
+    pub(super) fn poll_versions(&mut self, now: Duration) -> Phase {
+        let is_due = self.session.lock().backlog.try_poll(&self.backlog_state, now);
+        if is_due { self.start_head_round(now) } else { self.start_backoff(false, now) }
+    }
+
     pub(super) fn start_head_round(&mut self, now: Duration) -> Phase {
         let (timeout, age, asks_all) =
             (self.get_timeout(), self.get_age(now), mem::replace(&mut self.needs_all_heads, true));
@@ -83,10 +89,11 @@ impl Lookup {
             Action::End => drop(session),
         }
         self.lacks_common_version = round.list_successes().len() >= QUORUM_SIZE;
-        if self.lacks_common_version
-            && let Some(phase) = self.choose_version(now)?
-        {
-            return Ok((phase, None));
+        if self.lacks_common_version {
+            if let Some(phase) = self.choose_version(now)? {
+                return Ok((phase, None));
+            }
+            self.backlog_state = BacklogState::Waiting;
         }
         let needs_heads = self.retry_policy.record_failed_round(&round, &mut self.session.lock(), now)?;
         Ok((self.start_backoff(needs_heads, now), None))
@@ -124,7 +131,8 @@ impl Lookup {
                 snapshot = session.find_fallback(self.matrix, manifest.version, min_version, now);
             }
         }
-        let snapshot = snapshot.filter(|_| !session.awaits_descriptors());
+        let snapshot =
+            snapshot.filter(|_| !session.awaits_descriptors() && session.backlog.try_release(&mut self.backlog_state));
         drop(session);
         Ok(match snapshot {
             Some(snapshot) if self.is_public_page => {

@@ -1,0 +1,44 @@
+//! The lookups of one session that wait for five operators to serve a version.
+//!
+//! A gateway collects thousands of them in a few seconds. They share their polling, and then query a few at a time,
+//! since together they would overload the operators that have just caught up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::retry::MIN_BACKOFF;
+
+/// A scan answers about this many queries in the time of one.
+const MAX_PERMIT_COUNT: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    next_poll_at: Duration,
+    permit: Arc<()>,
+}
+
+/// A lookup's part in the backlog.
+pub(super) enum BacklogState {
+    Outside,
+    Waiting,
+    Released { _permit: Arc<()> },
+}
+
+impl Backlog {
+    /// Returns `false` if another lookup has just sent the heads that a lookup in `state` would.
+    pub(super) fn try_poll(&mut self, state: &BacklogState, now: Duration) -> bool {
+        if matches!(state, BacklogState::Waiting) && now < self.next_poll_at {
+            return false;
+        }
+        self.next_poll_at = now + MIN_BACKOFF;
+        true
+    }
+
+    /// Returns whether a lookup in `state` may query now.
+    pub(super) fn try_release(&self, state: &mut BacklogState) -> bool {
+        if matches!(state, BacklogState::Waiting) && Arc::strong_count(&self.permit) <= MAX_PERMIT_COUNT {
+            *state = BacklogState::Released { _permit: self.permit.clone() };
+        }
+        !matches!(state, BacklogState::Waiting)
+    }
+}
