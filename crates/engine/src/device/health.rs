@@ -12,8 +12,8 @@ use crate::part::count_blocks;
 use crate::version::MatrixVersion;
 
 const FAILURE_WINDOW: Duration = Duration::from_secs(3600);
-/// For the buffers of the passes and some recent deltas.
-const RESERVED_BYTES: u64 = 512 << 20;
+/// For the buffers of the passes.
+pub(super) const RESERVED_BYTES: u64 = 512 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct FaultPolicy {

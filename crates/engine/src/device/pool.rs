@@ -150,7 +150,7 @@ impl DevicePool {
         statistics: Arc<Statistics>,
         failure_token: CancellationToken,
     ) -> DeviceQueueHandle {
-        let scan = Arc::new(RwLock::new(DeviceScan::new(settings, self.device.create_matrix(), statistics.clone())));
+        let scan = Arc::new(RwLock::new(DeviceScan::new(settings, self.device.clone(), statistics.clone())));
         let (mut state, error) = (self.state.lock(), Arc::<OnceLock<_>>::default());
         state.created_matrix_count += 1;
         let (key, queue) = (state.created_matrix_count, CommandQueue::default());

@@ -4,12 +4,14 @@
 //! target row at the delta's row.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use tpir_device::{BAND_ROW_COUNT, DeviceError, DeviceMatrix};
+use tpir_device::{BAND_ROW_COUNT, Device, DeviceError, DeviceMatrix};
 use tpir_pir::{SPAN_BYTES, SPAN_GROUP_COUNT};
 
 use super::Failure;
 use super::bands::CheckedBand;
+use super::health::RESERVED_BYTES;
 use crate::delta_chunk::Query;
 use crate::delta_entries::{DeltaEntries, sum_symbols};
 use crate::job::Job;
@@ -37,8 +39,8 @@ impl DeltaBand {
     }
 }
 
-#[derive(Default)]
 pub(super) struct RecentDeltas {
+    device: Arc<dyn Device>,
     /// Oldest first.
     bands: VecDeque<DeltaBand>,
     /// The bands lack some deltas that a query below this version needs.
@@ -46,6 +48,10 @@ pub(super) struct RecentDeltas {
 }
 
 impl RecentDeltas {
+    pub fn new(device: Arc<dyn Device>) -> Self {
+        Self { device, bands: VecDeque::new(), oldest_version: 0 }
+    }
+
     pub fn can_correct(&self, version: u64) -> bool {
         version >= self.oldest_version
     }
@@ -66,7 +72,7 @@ impl RecentDeltas {
 
     /// Appends the deltas of `version`. A device row has `block_count` blocks, and those of `update` start at
     /// `first_block_index`.
-    /// The oldest deltas are dropped to stay within `max_band_count` and the device's memory.
+    /// The oldest deltas are dropped to stay within `max_band_count`, and to leave [`RESERVED_BYTES`] free.
     pub fn append_deltas(
         &mut self,
         matrix: &mut dyn DeviceMatrix,
@@ -80,8 +86,8 @@ impl RecentDeltas {
         let mut remaining_deltas = deltas.as_slice();
         while !remaining_deltas.is_empty() {
             if self.bands.back().is_none_or(|band| band.entries.items.len() == BAND_ROW_COUNT) {
-                if self.bands.len() >= max_band_count {
-                    let DeltaBand { band, entries } = self.bands.pop_front().expect("max_band_count is positive");
+                let is_full = self.bands.len() >= max_band_count || self.device.get_free_bytes()? <= RESERVED_BYTES;
+                if let Some(DeltaBand { band, entries }) = self.bands.pop_front_if(|_| is_full) {
                     matrix.remove_band(band.id);
                     entries.verify_parity()?;
                     self.oldest_version = entries.get_newest_version();

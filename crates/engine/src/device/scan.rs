@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tpir_device::{BAND_ROW_COUNT, BAND_SHARE_BYTES, DeviceMatrix, PassPlan};
+use tpir_device::{BAND_ROW_COUNT, BAND_SHARE_BYTES, Device, DeviceMatrix, PassPlan};
 use tpir_kernel::Scratch;
 use tpir_pir::{BLOCK_BYTES, PLANE_BYTES};
 use tpir_protocol::feed::Shard;
@@ -49,7 +49,7 @@ pub(super) struct DeviceScan {
 }
 
 impl DeviceScan {
-    pub fn new(settings: EngineSettings, matrix: Box<dyn DeviceMatrix>, statistics: Arc<Statistics>) -> Self {
+    pub fn new(settings: EngineSettings, device: Arc<dyn Device>, statistics: Arc<Statistics>) -> Self {
         let EngineSettings { kernel, shard, .. } = settings;
         let create_tier = |index| {
             let mut tier = if index == 0 { Section::without_bands(kernel) } else { Section::new(kernel, Shard::WHOLE) };
@@ -57,10 +57,10 @@ impl DeviceScan {
             tier
         };
         Self {
-            matrix,
+            matrix: device.create_matrix(),
             tier_block_count: count_tier_blocks(shard),
             rows: RowBands::default(),
-            recent_deltas: RecentDeltas::default(),
+            recent_deltas: RecentDeltas::new(device),
             row_section: Section::without_bands(kernel),
             tiers: (0..if has_proof(shard) { TIER_COUNT } else { 0 }).map(create_tier).collect(),
             version: 0,

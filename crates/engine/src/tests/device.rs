@@ -1,6 +1,6 @@
 //! Compares the device back end with the CPU's, and injects faults between the engine and the device.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
 use rand::rngs::StdRng;
@@ -17,7 +17,10 @@ test_backends!(
     a_driver_error_fails_every_matrix_and_moves_them_to_the_cpu,
     a_device_that_stops_responding_withholds_the_answers,
     a_matrix_that_does_not_fit_is_reported_and_goes_to_the_cpu,
+    deltas_leave_device_memory_for_the_passes,
 );
+
+const NOMINAL_BAND_BYTES: u64 = 256 << 20;
 
 #[derive(Default)]
 struct Faults {
@@ -25,8 +28,18 @@ struct Faults {
     bit_flip: Mutex<Option<[usize; 4]>>,
     has_driver_error: AtomicBool,
     is_out_of_memory: AtomicBool,
+    /// If this is positive, the device has memory for this many bands of [`NOMINAL_BAND_BYTES`], and a pass needs one.
+    band_capacity: AtomicUsize,
+    band_count: AtomicUsize,
     /// A pass does not start while this is locked for writing.
     pass_lock: RwLock<()>,
+}
+
+impl Faults {
+    fn get_free_bytes(&self) -> Option<u64> {
+        let capacity = Some(self.band_capacity.load(Relaxed)).filter(|&capacity| capacity > 0)?;
+        Some((capacity - self.band_count.load(Relaxed)) as u64 * NOMINAL_BAND_BYTES)
+    }
 }
 
 struct FaultyDevice(Arc<dyn Device>, Arc<Faults>);
@@ -41,7 +54,8 @@ impl Device for FaultyDevice {
     }
 
     fn get_free_bytes(&self) -> Result<u64, DeviceError> {
-        if self.1.is_out_of_memory.load(Relaxed) { Ok(1 << 20) } else { self.0.get_free_bytes() }
+        let free_bytes = self.1.is_out_of_memory.load(Relaxed).then_some(1 << 20).or(self.1.get_free_bytes());
+        free_bytes.map_or_else(|| self.0.get_free_bytes(), Ok)
     }
 
     fn create_matrix(&self) -> Box<dyn DeviceMatrix> {
@@ -74,13 +88,15 @@ impl DeviceMatrix for FaultyMatrix {
     }
 
     fn add_band(&mut self) -> Result<BandId, DeviceError> {
-        if self.faults.is_out_of_memory.load(Relaxed) {
+        if self.faults.is_out_of_memory.load(Relaxed) || self.faults.get_free_bytes() == Some(0) {
             return Err(DeviceError::OutOfMemory);
         }
+        self.faults.band_count.fetch_add(1, Relaxed);
         self.matrix.add_band().inspect(|&band| self.bands.push(band))
     }
 
     fn remove_band(&mut self, band: BandId) {
+        self.faults.band_count.fetch_sub(1, Relaxed);
         self.matrix.remove_band(band);
     }
 
@@ -96,6 +112,9 @@ impl DeviceMatrix for FaultyMatrix {
         drop(self.faults.pass_lock.read());
         if self.faults.has_driver_error.load(Relaxed) {
             return Err(DeviceError::Driver("injected".into()));
+        }
+        if self.faults.get_free_bytes() == Some(0) {
+            return Err(DeviceError::OutOfMemory);
         }
         self.matrix.start_pass(plan, write_shares)
     }
@@ -228,4 +247,19 @@ async fn a_matrix_that_does_not_fit_is_reported_and_goes_to_the_cpu(device: Arc<
     let message = fixture.engine.check_device_capacity(&versions).unwrap_err().to_string();
     assert!(message.contains("is too small: the table needs 513 MiB, and 1 MiB are free"), "{message}");
     assert_cpu_fallback(&fixture).await;
+}
+
+/// The rows take one band, and the 768 deltas would take the other three.
+async fn deltas_leave_device_memory_for_the_passes(device: Arc<dyn Device>) {
+    let (fixture, faults) = create_fixture(device, FaultPolicy::default());
+    faults.band_capacity.store(4, Relaxed);
+    let (initial, empty) = (&fixture.snapshots[0], Snapshot::new(2, GEOMETRY, vec![Vec::new(); GEOMETRY.row_count()]));
+    let mut writer = fixture.load_matrix(&fixture.chunks).await.unwrap();
+    let expected = query_all_rows(writer.matrix(), initial.version).await.unwrap();
+    for (old, new) in [(initial, &empty), (&empty, &Snapshot::new(3, GEOMETRY, initial.rows.clone()))] {
+        let delta = select_shard(&compute_cached_delta(old.list_changes(new)), SHARD);
+        writer.apply_version(new.version, delta).await.unwrap();
+        assert!(query_all_rows(writer.matrix(), initial.version).await.unwrap() == expected);
+    }
+    assert!(writer.matrix().get_device_name().is_some());
 }
