@@ -26,7 +26,30 @@ now counts as a row only if its first cell is short.
 Release builds, 17 processes on four cores of a shared host with a load average near 30. Changing 100,000 values of
 200 bytes took 2.6 to 5.7 s at df4192e and 3.5 to 4.5 s with these checks, in six runs each.
 
+## Corrections that have left the history
+
+After 90 days, or at `history.max_bytes`, a feed put 500 mg back and restored a deleted record, with a warning and exit 0.
+
+| Option | Verdict |
+|---|---|
+| Refuse every row that a gap may concern | Safe, but every table has a gap after 90 days. Kept only for history that is really lost |
+| Who wrote a record, inside the record | Survives everything, but operators would see it and every scan would pay for it |
+| Never expire a batch with a correction | One key pins a whole batch, without a bound |
+| Merge a key's old edits into one | Depends on their order, so a replica that expired batches around a gap could not repair it |
+| **At expiry, keep field hashes of the newest changes by each editor** | Chosen. Selecting the newest few commutes, so replicas merge copies of a changing archive |
+
+The comparison now runs field by field, on the same digests before and after expiry. That closed another case: a
+correction, a bad import, its revert, and then an import of another field left the correction unprotected.
+
+I assumed that an entry had the fields that it wrote. It has one hash of them all, so a digest stays unresolved until the
+key's next edit or the table supplies them. A random comparison with the unpruned history found that two retained imports
+turn `correction, import, bad import, revert` into a false conflict; the walk now notices omitted imports.
+
+`--overwrite-corrections` alone would have been the only way past a lost history, and it also undoes the known corrections.
+`--accept-gaps-before` can stay in a feed's script, since a newer gap is refused again.
+
 ## Left undone
 
-- A correction that has expired from the history is not protected.
+- A deleted key keeps its digests, so the archive is bounded by the keys that the table has ever held. Dropping a key that
+  one editor added and deleted was rejected: a feed that had caught up with it would add it again.
 - A feed that catches up with a correction writes nothing, so its next change of that row is reported as a conflict.

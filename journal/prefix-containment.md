@@ -53,3 +53,17 @@ records remain. The index's revision rose to 2, so every stored table is rebuilt
 | Shorten prefixes when the list exceeds 32 KiB | Neighbours could crowd each other again. The edit is refused instead |
 
 Readers of df4192e get the protected lists, but order their 50 hits as before.
+
+## History
+
+The quota counts net growth, so rewriting one record was free, and 30 puts of 3 KB emptied a history of 100 KB. A
+reservation has no entries, but its batch's header did the same more slowly.
+
+| Option | Verdict |
+|---|---|
+| Expire the heaviest editor's chunks first | Never refuses, but a leaked token could erase its own edits and the values that they replaced |
+| A fixed fraction for each credential | Several credentials still fill the history |
+| One pool for all credentials with prefixes | One of them blocks the others |
+| **Half of what the other such credentials leave** | Chosen. Their sum stays below the limit, and a newcomer always has room |
+
+The cost is that a credential at its share cannot edit until its history expires or `history.max_bytes` is raised.

@@ -21,9 +21,10 @@ pub fn format_import(import: &ImportSummary) -> String {
 }
 
 /// Returns one line for each edit.
-pub fn format_later_edits(edits: &[LaterEdit]) -> String {
-    let format_edit = |LaterEdit { key, origin }: &LaterEdit| {
-        format!("keep {key:?}: edited in {}\n", origin.as_ref().map_or("a gap of the history".into(), format_origin))
+pub fn format_later_edits(action: &str, edits: &[LaterEdit]) -> String {
+    let format_edit = |LaterEdit { key, origin }: &LaterEdit| match origin {
+        Some(origin) => format!("{action} {key:?}: edited in {}\n", format_origin(origin)),
+        None => format!("{action} {key:?}: possibly edited in a gap of the history\n"),
     };
     edits.iter().map(format_edit).collect()
 }

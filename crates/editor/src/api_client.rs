@@ -21,6 +21,7 @@ use tpir_protocol::history::{
     self, ActivityReply, ActivityRequest, EditNote, HistoryReply, HistoryRequest, ImportList, LaterEditsReply,
     LaterEditsRequest, RevertReply, RevertRequest,
 };
+use tpir_protocol::provenance::{PROVENANCE_PATH, ProvenanceReply, ProvenanceRequest};
 use tpir_protocol::relayout::{RELAYOUT_PATH, RelayoutRequest, RelayoutStatus};
 use tpir_protocol::scope::{KeyScope, ListingRequest};
 use tpir_protocol::search_rules::{SEARCH_RULES_PATH, SearchRules, SearchRulesReply};
@@ -199,6 +200,10 @@ impl ApiClient {
 
     pub async fn find_later_edits(&self, request: &LaterEditsRequest) -> Result<LaterEditsReply, ApiError> {
         self.post(history::LATER_EDITS_PATH, request, None).await
+    }
+
+    pub async fn read_provenance(&self, request: &ProvenanceRequest) -> Result<ProvenanceReply, ApiError> {
+        self.post(PROVENANCE_PATH, request, None).await
     }
 
     pub async fn read_activity(&self, request: &ActivityRequest) -> Result<ActivityReply, ApiError> {

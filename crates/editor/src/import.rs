@@ -8,6 +8,7 @@ mod key_history;
 mod plan;
 mod restore;
 mod sender;
+mod verdict;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};

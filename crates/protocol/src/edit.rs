@@ -384,7 +384,8 @@ pub struct TableInfo {
     pub unindexed_record_count: u64,
     /// Whether automatic relayouts are on and the leader has receipts from all seven mirrors.
     pub can_relayout: bool,
-    /// An import whose history is larger needs [`crate::history::ALLOW_HISTORY_EXPIRY_HEADER`].
+    /// An import whose history is larger needs [`crate::history::ALLOW_HISTORY_EXPIRY_HEADER`], or may exceed the share
+    /// of a credential with key prefixes.
     pub max_import_history_bytes: Option<u64>,
     /// The keys that the caller's credential covers.
     #[serde(default, skip_serializing_if = "KeyScope::is_unrestricted")]

@@ -76,6 +76,12 @@ pub struct EditOrigin {
     pub note: EditNote,
 }
 
+impl EditOrigin {
+    pub fn is_import_of(&self, editor: Option<&str>) -> bool {
+        self.import_id.is_some() && self.editor.as_deref() == editor
+    }
+}
+
 /// Edit requests whose history is missing: it has expired, predates the history, or was lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryGap {

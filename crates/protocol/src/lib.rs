@@ -9,6 +9,7 @@ pub mod feed;
 pub mod history;
 pub mod lookup;
 pub mod peer;
+pub mod provenance;
 pub mod relayout;
 pub mod replication;
 pub mod root;

@@ -159,9 +159,14 @@ async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments
     };
     let plan = ImportPlan::new(client, scanned_file, options).await?;
     if let Some(max_bytes) = table.max_import_history_bytes.filter(|_| !arguments.allow_history_expiry) {
+        let alternative = if table.key_prefixes.is_unrestricted() {
+            "pass --allow-history-expiry"
+        } else {
+            "use a credential without key prefixes"
+        };
         let message = format!(
             "the history of the import would have {} bytes, and over {max_bytes} would expire older edits; raise \
-             history.max_bytes, or pass --allow-history-expiry",
+             history.max_bytes, or {alternative}",
             plan.history_bytes
         );
         ensure!(plan.history_bytes <= max_bytes, Refusal(message));

@@ -107,7 +107,7 @@ fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) ->
     let prefix = if dry_run { "dry run against version" } else { "version" };
     let mut text = format!(
         "{}{prefix} {version}: {reverted} reverted, {unchanged} already as before, {} edited later and kept",
-        format_later_edits(&later_edits),
+        format_later_edits("keep", &later_edits),
         later_edits.len()
     );
     text.extend((out_of_scope > 0).then(|| format!(", {out_of_scope} outside the credential's key prefixes")));

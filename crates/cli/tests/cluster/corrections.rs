@@ -159,25 +159,102 @@ fn an_import_keeps_a_correction_that_follows_its_comparison() {
     assert_eq!(["a", "b", "dose"].map(|key| fixture.get_value(key, outcome.version)), [&b"uno"[..], b"dos", b"650mg"]);
 }
 
-#[test]
-fn an_import_reports_a_gap_that_may_hide_corrections() {
-    let fixture = start_fixture();
-    run_pharmacy(&fixture, "put dose --value 650mg");
-    fixture.write_file("feed.csv", TABLE.replace("one", "uno"));
-    assert_eq!(run_editor(&fixture, "import feed.csv --dry-run")["history_gaps"], json!([]));
-
+fn set_history_limit(fixture: &Fixture, max_bytes: u64) {
     fixture.run_command("cluster down --dir .");
     for path in [0, 1, 2].map(|index| format!("publisher-{index}/config.toml")) {
         let mut config: tpir_publisher::Config = toml::from_str(&fixture.read_file(&path)).unwrap();
-        config.history.max_bytes = std::num::NonZero::<u64>::MIN;
+        config.history.max_bytes = max_bytes.try_into().unwrap();
+        config.raft.retained_entry_count = 4.try_into().unwrap();
         fixture.write_file(&path, toml::to_string(&config).unwrap());
     }
     fixture.start_cluster("");
+}
+
+/// Corrects `dose` and deletes `b`, and lets both edits leave the history and the Raft log.
+fn start_with_expired_corrections() -> Fixture {
+    let fixture = start_fixture();
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    run_pharmacy(&fixture, "delete b");
+    set_history_limit(&fixture, 4000);
+    for index in 0..20 {
+        run_editor(&fixture, &format!("put filler --value {index}"));
+    }
+    assert_eq!(run_editor(&fixture, "history b")["edits"], json!([]));
+    fixture.write_file("feed.csv", TABLE.replace("one", "uno"));
+    fixture
+}
+
+fn delete_history_files(fixture: &Fixture, name_prefix: &str) {
+    fixture.stop_processes(Signal::TERM, |process| process.name.starts_with(name_prefix));
+    for process in fixture.list_processes().iter().filter(|process| process.name.starts_with(name_prefix)) {
+        std::fs::remove_file(process.directory.join("data/history.redb")).unwrap();
+    }
+    fixture.start_cluster("");
+}
+
+#[test]
+fn a_feed_keeps_expired_corrections_after_each_replica_has_lost_its_history() {
+    let fixture = start_with_expired_corrections();
+    for index in 0..3 {
+        delete_history_files(&fixture, &format!("publisher-{index}"));
+    }
+    let mut expected = export_records(&fixture);
+    let report = run_editor(&fixture, "import feed.csv");
+    expected.get_mut("a").unwrap()["value"] = "uno".into();
+    assert_eq!(export_records(&fixture), expected);
+    assert_eq!(list_keys(&report["later_edits"]), ["b", "dose"]);
+    assert_eq!(report["later_edits"][1]["origin"]["editor"], "pharmacy");
+    assert_eq!(fixture.get_value("dose", report["version"].as_u64().unwrap()), b"650mg");
+
+    fixture.write_file("feed.csv", TABLE.replace("500", "550"));
+    fixture.assert_exit_code("import feed.csv --config editor.toml", 3);
+    assert_eq!(export_records(&fixture), expected);
+}
+
+#[test]
+fn a_feed_is_refused_if_lost_history_may_hide_a_correction() {
+    let fixture = start_with_expired_corrections();
+    delete_history_files(&fixture, "publisher");
     run_pharmacy(&fixture, "put c --value tres");
-    let output =
-        fixture.assert_exit_code("import feed.csv --dry-run --allow-history-expiry --json --config editor.toml", 0);
-    assert!(String::from_utf8(output.stderr).unwrap().contains("cannot find or keep corrections"));
-    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["history_gaps"][0]["after_version"], 0);
+    let version = run_editor(&fixture, "history c")["gaps"][0]["before_version"].as_u64().unwrap();
+    let expected = export_records(&fixture);
+    for option in [String::new(), format!("--accept-gaps-before {} ", version - 1)] {
+        let output = fixture.assert_exit_code(&format!("import feed.csv {option}--config editor.toml"), 3);
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(stderr.contains(&format!("--accept-gaps-before {version}")) && stderr.contains("\"b\""), "{stderr}");
+    }
+    assert_eq!(run_editor(&fixture, "import feed.csv --keep-corrections")["changed"], 0);
+    assert_eq!(export_records(&fixture), expected);
+
+    let report = run_editor(&fixture, &format!("import feed.csv --accept-gaps-before {version}"));
+    assert_eq!((list_keys(&report["later_edits"]), &report["changed"]), (vec!["c"], &json!(2)));
+    fixture.write_file("feed.csv", TABLE.replace("one", "eins"));
+    assert_eq!(run_editor(&fixture, "import feed.csv")["changed"], 1);
+}
+
+#[test]
+fn credentials_with_prefixes_cannot_expire_the_history_of_other_keys() {
+    let fixture = start_fixture();
+    set_history_limit(&fixture, 100_000);
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    for name in ["es", "fr", "de"] {
+        fixture.run_command(&format!(
+            "editor add {name} --prefix {name}/ --output {name}.toml --config publisher-0/config.toml"
+        ));
+        let exit_codes = Vec::from_iter((0..30).map(|index| {
+            fixture.write_file("value", tpir_table::synthetic::generate_record(index, 3000).value);
+            let mut command = fixture.create_command(&format!("put {name}/a --file value --config {name}.toml"));
+            command.output().unwrap().status.code().unwrap()
+        }));
+        assert_eq!(run_editor(&fixture, "history dose")["edits"][0]["editor"], "pharmacy");
+        assert_eq!((exit_codes[0], exit_codes[29]), (0, 3), "{name}");
+    }
+    fixture.write_file("es.csv", "id,text\nes/a,uno\nes/b,dos\n");
+    let stderr = String::from_utf8(fixture.assert_exit_code("import es.csv --config es.toml", 3).stderr).unwrap();
+    assert!(stderr.contains("history.max_bytes") && !stderr.contains("stopped after"), "{stderr}");
+    run_editor(&fixture, "put es/a --value corrected");
+    set_history_limit(&fixture, 1_000_000);
+    assert_eq!(fixture.run_json_command("import es.csv --keep-corrections --config es.toml")["added"], 1);
 }
 
 #[test]

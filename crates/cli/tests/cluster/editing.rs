@@ -171,7 +171,11 @@ fn import_keeps_missing_titles_unless_an_option_deletes_them() {
             assert!(report["changed"] == changed_count && report["kept_titles"] == 1, "{name}: {report}");
             assert_eq!(fixture.get_value("a", get_version(&report)), b"two");
         }
-        assert_eq!(run_edit(&fixture, &format!("import {name} {option}")).1, Value::Null, "{name}");
+        assert_eq!(
+            run_edit(&fixture, &format!("import {name} {option} --overwrite-corrections")).1,
+            Value::Null,
+            "{name}"
+        );
     }
 }
 

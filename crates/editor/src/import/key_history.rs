@@ -1,13 +1,14 @@
 //! Reads the history of many keys.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::{MAX_OPERATION_COUNT, UserRecord};
 use tpir_protocol::history::{HistoryRequest, LaterEditsReply, LaterEditsRequest, PastEdit};
+use tpir_protocol::provenance::{ProvenanceReply, ProvenanceRequest};
 
 use crate::{ApiClient, ApiError};
 
 pub(super) const CONCURRENT_KEY_COUNT: usize = 64;
-const CONCURRENT_PAGE_COUNT: usize = 4;
+pub(super) const CONCURRENT_PAGE_COUNT: usize = 4;
 
 /// Sends `request` for any number of `keys`, at least once. The result has one edit for each key, sorted.
 pub(super) async fn find_later_edits(
@@ -32,6 +33,25 @@ pub(super) async fn find_later_edits(
     result.gaps.sort_unstable_by_key(|gap| gap.before_version);
     result.gaps.dedup();
     Ok(result)
+}
+
+/// Returns the replies that together cover `keys`, of which there are at most [`MAX_OPERATION_COUNT`].
+pub(super) fn read_provenance<'a>(
+    client: &'a ApiClient,
+    keys: &'a [&str],
+    after_version: u64,
+    accept_gaps_before: u64,
+) -> impl Stream<Item = Result<ProvenanceReply, ApiError>> + Unpin + use<'a> {
+    let keys = keys.iter().map(|&key| key.to_owned()).collect();
+    let read_page = move |mut request: ProvenanceRequest| async move {
+        if request.keys.is_empty() {
+            return Ok(None);
+        }
+        let reply = client.read_provenance(&request).await?;
+        request.keys.drain(..reply.key_count.min(request.keys.len()));
+        Ok(Some((reply, request)))
+    };
+    Box::pin(stream::try_unfold(ProvenanceRequest { keys, after_version, accept_gaps_before }, read_page))
 }
 
 /// Returns the edits of `key`, newest first, up to the end of the first page with an edit that passes `is_last`.

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Result, bail};
 use serde::Serialize;
 use tpir_protocol::edit::{
-    Action, HexHash, HintChanges, KeyEntry, Operation, UserRecord, compute_content_hash, compute_value_hash,
+    HexHash, HintChanges, KeyEntry, Operation, UserRecord, compute_content_hash, compute_value_hash,
 };
 use tpir_protocol::history::LaterEdit;
 use tpir_protocol::scope::KeyScope;
@@ -246,19 +246,6 @@ impl PendingEdit {
 /// Returns a put that inherits nothing from the record that it replaces.
 pub fn create_exact_put(UserRecord { key, title, keywords, rank, value }: UserRecord) -> Operation {
     Operation::put(key, title, value).with_hints(HintChanges { keywords: Some(keywords), rank: Some(rank) })
-}
-
-/// Returns what `operation` makes of `old_record`.
-pub(super) fn apply_operation(operation: &Operation, old_record: Option<&UserRecord>) -> Option<UserRecord> {
-    let Action::Put { title, keep_title, hints, value } = &operation.action else { return None };
-    let inherited = old_record.filter(|_| *keep_title || title.is_some());
-    Some(UserRecord {
-        key: operation.key.clone(),
-        title: title.clone().or_else(|| inherited?.title.clone()),
-        keywords: hints.keywords.clone().or_else(|| Some(inherited?.keywords.clone())).unwrap_or_default(),
-        rank: hints.rank.or_else(|| Some(inherited?.rank)).unwrap_or(0),
-        value: value.clone(),
-    })
 }
 
 impl ImportCounts {

@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use tpir_protocol::edit::{EditRequest, ErrorCode, Operation};
-use tpir_protocol::history::{LaterEdit, LaterEditsRequest};
+use futures::TryStreamExt;
+use tpir_protocol::edit::{EditRequest, ErrorCode, ErrorReply, Operation};
+use tpir_protocol::history::LaterEdit;
 
-use super::key_history::find_later_edits;
+use super::key_history::read_provenance;
 use super::plan::{ImportOptions, PendingEdit};
 use crate::{ApiClient, ApiError, TableFile};
 
@@ -73,9 +74,19 @@ impl BatchSender<'_> {
     async fn remove_corrected_edits(&self, part: &mut Part<'_>) -> Result<Vec<LaterEdit>> {
         let newest_version = self.client.read_record(&part.edits[0].key).await?.version;
         let after_version = std::mem::replace(&mut part.checked_version, newest_version);
-        let request = LaterEditsRequest { after_version, include_other_imports: true, ..Default::default() };
         let keys = Vec::from_iter(part.edits.iter().map(|edit| &*edit.key));
-        let corrections = find_later_edits(self.client, &keys, request).await?.later_edits;
+        let (mut replies, mut corrections) = (read_provenance(self.client, &keys, after_version, 0), Vec::new());
+        while let Some(reply) = replies.try_next().await? {
+            if let Some(gap) = reply.gap {
+                let message = format!("the history before version {} was lost during the import", gap.before_version);
+                return Err(ApiError::Rejected(ErrorReply::new(ErrorCode::HistoryIncomplete, message)).into());
+            }
+            for record in reply.records {
+                let mut origins = record.edits.into_iter().map(|edit| edit.origin);
+                let origin = origins.find(|origin| !origin.is_import_of(self.client.get_editor_name()));
+                corrections.push(LaterEdit { key: record.key, origin });
+            }
+        }
         let corrected_keys = HashSet::<&str>::from_iter(corrections.iter().map(|edit| &*edit.key));
         part.edits.retain(|edit| !corrected_keys.contains(&*edit.key));
         part.retry_count += 1;

@@ -9,9 +9,10 @@ use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT};
 use tpir_protocol::history::{
     ActivityReply, ActivityRequest, HistoryReply, HistoryRequest, ImportList, LaterEditsReply, LaterEditsRequest,
 };
+use tpir_protocol::provenance::{ProvenanceReply, ProvenanceRequest};
 use tpir_protocol::scope::KeyScope;
 use tpir_store::View;
-use tpir_table::validate_key;
+use tpir_table::{MatrixId, validate_key};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
@@ -34,16 +35,7 @@ pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) 
 pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<LaterEditsReply>> {
     let (body, _permit) = caller.state.read_body(body).await?;
     let LaterEditsRequest { mut keys, after_version, include_other_imports, include_deleted_keys } = parse_json(&body)?;
-    if keys.len() > MAX_OPERATION_COUNT {
-        let message = format!("the request has {} keys; the limit is {MAX_OPERATION_COUNT}", keys.len());
-        return Err(ErrorReply::new(ErrorCode::TooLarge, message).into());
-    }
-    let (history, _, scope) = open_history(&caller).await?;
-    if after_version > history.version {
-        let message = format!("after_version is {after_version}, but the table has version {}", history.version);
-        return Err(create_invalid_error(message).into());
-    }
-    keys.iter().try_for_each(|key| check_key_scope(&scope, key.as_bytes()))?;
+    let (history, _, scope) = open_history_of_keys(&caller, &keys, after_version).await?;
     let editor = caller.credential.map(|credential| credential.name);
     let find_edits = move || {
         if include_deleted_keys {
@@ -55,6 +47,35 @@ pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) 
         })
     };
     Ok(Json(run_blocking(find_edits).await?))
+}
+
+pub async fn read_provenance(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ProvenanceReply>> {
+    let (body, _permit) = caller.state.read_body(body).await?;
+    let request: ProvenanceRequest = parse_json(&body)?;
+    request.keys.iter().try_for_each(|key| validate_key(key.as_bytes())).map_err(convert_table_error)?;
+    let (history, view, _) = open_history_of_keys(&caller, &request.keys, request.after_version).await?;
+    let editor = caller.credential.map(|credential| credential.name);
+    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
+    Ok(Json(run_blocking(move || history.read_provenance(&request, editor.as_deref(), read_record)).await?))
+}
+
+/// Like [`open_history`], for a request about the edits of `keys` after `after_version`.
+async fn open_history_of_keys(
+    caller: &Caller,
+    keys: &[String],
+    after_version: u64,
+) -> Result<(HistoryReader, View, KeyScope), ErrorReply> {
+    if keys.len() > MAX_OPERATION_COUNT {
+        let message = format!("the request has {} keys; the limit is {MAX_OPERATION_COUNT}", keys.len());
+        return Err(ErrorReply::new(ErrorCode::TooLarge, message));
+    }
+    let (history, view, scope) = open_history(caller).await?;
+    if after_version > history.version {
+        let message = format!("after_version is {after_version}, but the table has version {}", history.version);
+        return Err(create_invalid_error(message));
+    }
+    keys.iter().try_for_each(|key| check_key_scope(&scope, key.as_bytes()))?;
+    Ok((history, view, scope))
 }
 
 /// A credential with key prefixes sees only its own imports.

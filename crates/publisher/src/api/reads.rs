@@ -10,6 +10,7 @@ use super::error::ApiResult;
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::check_key_scope;
+use crate::history::{HistoryShare, MAX_STORED_SIZE_RATIO};
 use crate::index::read_unindexed_count;
 use crate::rejection::convert_table_error;
 
@@ -31,6 +32,15 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
     let (view, key_prefixes) = caller.read_scoped_view().await?;
     let index_view = view.clone();
     let unindexed_record_count = run_blocking(move || read_unindexed_count(&index_view)).await?;
+    let (history, history_view) = (caller.state.replica.table.history.clone(), view.clone());
+    let scoped_credential = caller.credential.clone().filter(|_| !key_prefixes.is_unrestricted());
+    let read_import_limit = move || {
+        let Some(credential) = scoped_credential else { return Ok(history.settings.get_max_import_bytes()) };
+        let reader = history.begin_read(history_view.get_manifest())?;
+        let share = HistoryShare::read(&reader, &history_view, history.settings, &credential.name)?;
+        Ok(share.count_free_bytes(true) / MAX_STORED_SIZE_RATIO)
+    };
+    let max_import_history_bytes = run_blocking(read_import_limit).await?;
     let manifest = view.get_manifest();
     let (matrix, metadata) = (&manifest.matrices.records, &view.get_metadata().records);
     Ok(Json(TableInfo {
@@ -44,7 +54,7 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         dictionary: tpir_protocol::encode(&metadata.dictionary),
         unindexed_record_count,
         can_relayout: caller.state.replica.can_relayout(),
-        max_import_history_bytes: Some(caller.state.replica.config.history.get_max_import_bytes()),
+        max_import_history_bytes: Some(max_import_history_bytes),
         key_prefixes,
     }))
 }

@@ -9,6 +9,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use tpir_protocol::edit;
 use tpir_protocol::history::{ACTIVITY_PATH, HISTORY_PATH, IMPORTS_PATH, LATER_EDITS_PATH, REVERT_PATH};
+use tpir_protocol::provenance::PROVENANCE_PATH;
 use tpir_protocol::relayout::RELAYOUT_PATH;
 use tpir_protocol::search_rules::SEARCH_RULES_PATH;
 
@@ -33,6 +34,7 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
         .route(edit::EXPORT_PATH, get(scans::export_records).post(scans::export_records))
         .route(HISTORY_PATH, post(history::read_key_history))
         .route(LATER_EDITS_PATH, post(history::find_later_edits))
+        .route(PROVENANCE_PATH, post(history::read_provenance))
         .route(IMPORTS_PATH, get(history::list_imports))
         .route(REVERT_PATH, post(revert::revert_page))
         .route(ACTIVITY_PATH, post(history::read_activity))

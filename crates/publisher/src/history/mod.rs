@@ -5,14 +5,18 @@
 //! manifest counts, so each replica knows exactly which batches it lacks.
 
 mod activity;
+mod archive;
 mod backfill;
 mod batch;
+mod digest;
 mod expiry;
 mod precondition;
+mod provenance;
 mod reader;
 mod recorder;
 mod revert;
 mod selection;
+mod share;
 mod store;
 mod tables;
 #[cfg(test)]
@@ -22,6 +26,7 @@ pub use backfill::{build_router, maintain_history};
 pub use batch::{Attribution, Entry, HistoryBatch, get_unix_time_ms};
 pub use precondition::UneditedCondition;
 pub use reader::HistoryReader;
-pub use recorder::{MAX_HISTORY_BATCH_BYTES, Recorder, ReplacedBytes};
+pub use recorder::{MAX_HISTORY_BATCH_BYTES, MAX_STORED_SIZE_RATIO, Recorder, ReplacedBytes, bound_stored_bytes};
 pub use revert::{RevertPage, plan_revert_page};
+pub use share::HistoryShare;
 pub use store::History;

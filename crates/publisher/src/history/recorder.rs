@@ -26,6 +26,11 @@ const FULL_BATCH_BYTES: usize = 16 << 20;
 /// Leaves room for the keys and hashes of the last request.
 pub const MAX_HISTORY_BATCH_BYTES: usize = FULL_BATCH_BYTES + MAX_REPLACED_BYTES + (16 << 20);
 
+/// The file's pages for an entry have at most this many times its size.
+pub const MAX_STORED_SIZE_RATIO: u64 = 2;
+/// What a request adds to the file besides its entries: a note, a chunk's header and a batch's header.
+const MAX_REQUEST_OVERHEAD_BYTES: u64 = 3 << 10;
+
 /// Collects the batch of a version.
 #[derive(Default)]
 pub struct Recorder {
@@ -53,10 +58,12 @@ impl Recorder {
         byte_count as u64 + ROW_OVERHEAD_BYTES * entry_count as u64
     }
 
-    pub fn add_request(&mut self, attribution: Attribution, note: EditNote, entries: Vec<Entry>) {
-        if entries.is_empty() {
+    /// An editor's request without `entries` gets an empty chunk, by which the batch counts toward its share.
+    pub fn add_request(&mut self, mut attribution: Attribution, note: EditNote, entries: Vec<Entry>) {
+        if entries.is_empty() && attribution.editor.is_none() {
             return;
         }
+        attribution.import_id.take_if(|_| entries.is_empty());
         self.byte_count += entries.iter().map(Entry::estimate_bytes).sum::<usize>();
         self.requests.push((attribution, note, entries));
     }
@@ -107,12 +114,21 @@ impl ReplacedBytes {
 fn split_into_chunks(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
     let count_bytes = |entry: &Entry| entry.estimate_bytes() + ENTRY_OVERHEAD_BYTES;
     let mut chunk_bytes = 0;
-    entries.chunk_by(move |entry, next| {
-        chunk_bytes += count_bytes(entry);
-        let does_next_fit = chunk_bytes + count_bytes(next) <= CHUNK_BYTES;
-        if !does_next_fit {
-            chunk_bytes = 0;
-        }
-        does_next_fit
-    })
+    entries
+        .chunk_by(move |entry, next| {
+            chunk_bytes += count_bytes(entry);
+            let does_next_fit = chunk_bytes + count_bytes(next) <= CHUNK_BYTES;
+            if !does_next_fit {
+                chunk_bytes = 0;
+            }
+            does_next_fit
+        })
+        .chain(entries.is_empty().then_some(entries))
+}
+
+/// Returns an upper bound on what a request with `entries` adds to the history's file.
+pub fn bound_stored_bytes(entries: &[Entry]) -> u64 {
+    let entry_bytes = entries.iter().map(|entry| (entry.estimate_bytes() + ENTRY_OVERHEAD_BYTES) as u64);
+    MAX_REQUEST_OVERHEAD_BYTES
+        + entry_bytes.map(|bytes| MAX_STORED_SIZE_RATIO * bytes + ROW_OVERHEAD_BYTES).sum::<u64>()
 }

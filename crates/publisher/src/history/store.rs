@@ -1,20 +1,20 @@
 //! The history's file and its writes. Calls block unless they are `async`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result};
-use redb::{CompactionMode, Database, Durability, ReadableDatabase, ReadableTable, WriteTransaction};
+use redb::{CompactionMode, Database, Durability, Key, ReadableDatabase, ReadableTable, Table};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tpir_table::Manifest;
 
-use super::batch::{BatchHeader, HistoryBatch, get_unix_time_ms};
+use super::batch::{BatchHeader, Chunk, HistoryBatch, get_unix_time_ms};
 use super::reader::HistoryReader;
-use super::tables::{self, ChunkId, State, StoredHeader, Tables, read_headers};
-use crate::checked_value::{encode_value, is_corruption};
+use super::tables::{self, ChunkId, State, StoredHeader, Writer, read_headers};
+use crate::checked_value::{decode_value, encode_value, is_corruption};
 use crate::config::HistorySettings;
 use crate::disk_space::DiskSpace;
 
@@ -38,8 +38,6 @@ pub struct History {
     pub is_synchronized: Arc<AtomicBool>,
 }
 
-type Writer<'a> = Tables<&'a WriteTransaction>;
-
 impl History {
     /// Opens or creates the file in `directory`. A corrupt file is replaced by an empty one.
     pub fn open(directory: &Path, settings: HistorySettings) -> Result<Self> {
@@ -50,7 +48,7 @@ impl History {
             let database = Arc::new(database.map_err(redb::Error::from)?);
             let (insertion_lock, is_synchronized) = Default::default();
             let mut history = Self { database, path: path.as_path().into(), settings, insertion_lock, is_synchronized };
-            history.sync_to_disk()?;
+            history.write(Durability::Immediate, |writer| writer.initialize_editor_bytes())?;
             history.shrink_file().map(|()| history)
         };
         let result = match open_file() {
@@ -125,7 +123,7 @@ impl History {
         self.write(Durability::Immediate, |writer| writer.remove_expired_batches(self.settings, unix_time_ms))
     }
 
-    fn write(&self, durability: Durability, action: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
+    pub(super) fn write(&self, durability: Durability, action: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
         let mut transaction = self.database.begin_write()?;
         transaction.set_durability(durability)?;
         let mut writer = Writer::open(&&transaction)?;
@@ -160,7 +158,7 @@ impl Writer<'_> {
             let value = encode_value(chunk);
             self.chunks.insert((start, chunk_index), &*value)?;
             self.index_keys(&chunk.fingerprints, (start, chunk_index), header.version)?;
-            stored_bytes += estimate_stored_bytes(&value) + ROW_OVERHEAD_BYTES * chunk.fingerprints.len() as u64;
+            stored_bytes += estimate_chunk_bytes(chunk, &value);
         }
         for (part_index, part) in (0..).zip(&header.import_parts) {
             self.import_parts.insert((&*part.import_id, start, part_index), ())?;
@@ -168,17 +166,40 @@ impl Writer<'_> {
         }
         self.headers.insert(start, &*encode_value(&StoredHeader { header: header.clone(), stored_bytes }))?;
         self.state.stored_bytes += stored_bytes;
+        self.add_editor_bytes(start, stored_bytes, 1)?;
         self.add_import_bytes(header, stored_bytes as i64)
     }
 
-    /// Saturates, since a batch may predate the table `import_bytes`.
+    /// Counts the batches of a release without the table `editor_bytes`.
+    fn initialize_editor_bytes(&mut self) -> Result<()> {
+        let mut start = if self.editor_bytes.first()?.is_none() { 0 } else { return Ok(()) };
+        loop {
+            let Some(next) = read_headers(&self.headers, start..u64::MAX)?.next().transpose()? else { return Ok(()) };
+            self.add_editor_bytes(next.header.requests.start, next.stored_bytes, 1)?;
+            start = next.header.requests.end;
+        }
+    }
+
+    /// Adds `sign` times each editor's part of the stored `batch`, whose size is `stored_bytes`.
+    fn add_editor_bytes(&mut self, batch: u64, stored_bytes: u64, sign: i64) -> Result<()> {
+        let mut chunk_bytes = BTreeMap::<_, u64>::new();
+        for item in self.chunks.range((batch, 0)..=(batch, u32::MAX))? {
+            let value = item?.1;
+            let chunk: Chunk = decode_value(value.value())?;
+            *chunk_bytes.entry(chunk.attribution.editor.clone()).or_default() +=
+                estimate_chunk_bytes(&chunk, value.value());
+        }
+        let header_bytes = stored_bytes.saturating_sub(chunk_bytes.values().sum());
+        for (editor, byte_count) in chunk_bytes {
+            add_to_counter(&mut self.editor_bytes, &editor.as_deref(), sign * (byte_count + header_bytes) as i64)?;
+        }
+        Ok(())
+    }
+
     fn add_import_bytes(&mut self, header: &BatchHeader, difference: i64) -> Result<()> {
         let imports = header.import_parts.iter().map(|part| (&*part.import_id, part.editor.as_deref()));
         for import in BTreeSet::from_iter(imports) {
-            let old_bytes = self.import_bytes.remove(import)?.map_or(0, |stored| stored.value());
-            if let new_bytes @ 1.. = old_bytes.saturating_add_signed(difference) {
-                self.import_bytes.insert(import, new_bytes)?;
-            }
+            add_to_counter(&mut self.import_bytes, &import, difference)?;
         }
         Ok(())
     }
@@ -199,6 +220,7 @@ impl Writer<'_> {
 
     fn remove_batch(&mut self, StoredHeader { header, stored_bytes }: &StoredHeader) -> Result<()> {
         let BatchHeader { requests, import_parts, .. } = header;
+        self.add_editor_bytes(requests.start, *stored_bytes, -1)?;
         self.headers.remove(requests.start)?;
         self.chunks.retain_in((requests.start, 0)..=(requests.start, u32::MAX), |_, _| false)?;
         for (part_index, part) in (0..).zip(import_parts) {
@@ -217,6 +239,7 @@ impl Writer<'_> {
         while (self.state.stored_bytes > min_bytes || self.state.stored_bytes > settings.max_bytes.get())
             && let Some(oldest) = self.find_expired_batch(settings, unix_time_ms)?
         {
+            self.archive_batch(&oldest.header)?;
             self.remove_batch(&oldest)?;
             self.state.expired_request_count = oldest.header.requests.end;
             expired_version = Some(oldest.header.version);
@@ -228,6 +251,20 @@ impl Writer<'_> {
         }
         Ok(())
     }
+}
+
+/// Saturates, since a batch may predate `table`. A counter of zero has no row.
+fn add_to_counter<K: Key>(table: &mut Table<K, u64>, key: &K::SelfType<'_>, difference: i64) -> Result<()> {
+    let old_count = table.remove(key)?.map_or(0, |stored| stored.value());
+    if let new_count @ 1.. = old_count.saturating_add_signed(difference) {
+        table.insert(key, new_count)?;
+    }
+    Ok(())
+}
+
+/// `value` is the encoding of `chunk`.
+fn estimate_chunk_bytes(chunk: &Chunk, value: &[u8]) -> u64 {
+    estimate_stored_bytes(value) + ROW_OVERHEAD_BYTES * chunk.fingerprints.len() as u64
 }
 
 /// redb leaves pages at least half full, and rounds a large value's page up to a power of two.

@@ -30,7 +30,15 @@ pub struct Tables<A: Access> {
     pub key_index: A::Table<(u32, u64, u64, u32), ()>,
     /// A partition of `key_index` to the highest version in it.
     pub partitions: A::Table<u32, u64>,
+    /// An editor to the size of its chunks, plus the rest of each batch that has one.
+    pub editor_bytes: A::Table<Option<&'static str>, u64>,
+    /// The archive's digests of each key.
+    pub digests: A::Table<&'static str, &'static [u8]>,
+    /// The archive's ranges of requests, by their start.
+    pub archived_ranges: A::Table<u64, &'static [u8]>,
 }
+
+pub type Writer<'a> = Tables<&'a WriteTransaction>;
 
 /// A read or write transaction.
 pub trait Access {
@@ -84,6 +92,9 @@ impl<A: Access> Tables<A> {
             import_bytes: transaction.open(TableDefinition::new("import_bytes"))?,
             key_index: transaction.open(TableDefinition::new("key_index"))?,
             partitions: transaction.open(TableDefinition::new("partitions"))?,
+            editor_bytes: transaction.open(TableDefinition::new("editor_bytes"))?,
+            digests: transaction.open(TableDefinition::new("digests"))?,
+            archived_ranges: transaction.open(TableDefinition::new("archived_ranges"))?,
         })
     }
 }

@@ -5,8 +5,11 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use redb::Durability;
+use tpir_protocol::edit::compute_record_hash;
+use tpir_protocol::provenance::ProvenanceRequest;
 use tpir_table::Record;
 
+use super::archive::ArchiveRequest;
 use super::batch::get_unix_time_ms;
 use super::*;
 use crate::config::HistorySettings;
@@ -96,7 +99,8 @@ fn the_file_stays_near_max_bytes() {
         let entries = Vec::from_iter((0..entry_count).map(|key| {
             let mut value = vec![0u8; value_bytes];
             rng.fill(&mut value[..]);
-            create_entry(&format!("{index}-{key}"), value)
+            // The archive grows with the table, so most keys repeat.
+            create_entry(&format!("{}-{key}", if key == 0 { index } else { index % 16 }), value)
         }));
         let durability = if index % 16 == 0 { Durability::Immediate } else { Durability::None };
         history.insert_batches(&[create_batch(&history, index + 2, index..index + 1, &entries)], durability).unwrap();
@@ -104,5 +108,49 @@ fn the_file_stays_near_max_bytes() {
     let file_bytes = std::fs::metadata(directory.path().join("history.redb")).unwrap().len();
     assert!(file_bytes < 3 * MAX_BYTES, "{file_bytes}");
     let reader = history.begin_read_at(801, 800).unwrap();
-    assert_eq!(["0-0", "797-999"].map(|key| reader.read_key_history(key, None).unwrap().edits.len()), [0, 1]);
+    assert_eq!(["0-0", "797-0"].map(|key| reader.read_key_history(key, None).unwrap().edits.len()), [0, 1]);
+}
+
+#[test]
+fn provenance_is_the_same_from_batches_from_the_archive_and_from_a_copy_onto_a_stale_archive() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [history, stale] = directories.each_ref().map(|path| History::open(path.path(), Default::default()).unwrap());
+    // Only the sixth edit changes the title.
+    let create_record =
+        |index: u64| Record { title: Some((index > 5).to_string()), ..Record::new("key", index.to_string()) };
+    for index in 0..200 {
+        let content_hash = Some(compute_record_hash(&create_record(index + 1)));
+        let entry = Entry { key: "key".into(), previous: Some(create_record(index)), content_hash };
+        let batches = [create_batch(&history, index + 2, index..index + 1, &[entry])];
+        for history in [&history].into_iter().chain((index < 50).then_some(&stale)) {
+            history.insert_batches(&batches, Durability::None).unwrap();
+        }
+    }
+    let read_provenance = |history: &History| {
+        let request = ProvenanceRequest { keys: vec!["key".into()], after_version: 0, accept_gaps_before: 0 };
+        history
+            .begin_read_at(201, 200)
+            .unwrap()
+            .read_provenance(&request, None, |_| Ok(Some(create_record(200))))
+            .unwrap()
+    };
+    let expected = read_provenance(&history);
+    let versions = Vec::from_iter(expected.records[0].edits.iter().map(|edit| edit.origin.version));
+    assert_eq!((versions, expected.gap), (vec![201, 200, 199, 198, 197, 196, 195, 194, 7], None));
+
+    for history in [&history, &stale] {
+        history.remove_expired_batches(get_unix_time_ms() + 91 * DAY_MS).unwrap();
+        assert_eq!(list_versions(&history.begin_read_at(201, 200).unwrap()), [0u64; 0]);
+    }
+    assert_eq!(read_provenance(&history), expected);
+    let (missing_requests, gaps): (_, Vec<_>) =
+        stale.begin_read_at(201, 200).unwrap().list_unarchived_gaps().unwrap().into_iter().unzip();
+    assert_eq!((gaps[0].after_version, read_provenance(&stale).gap), (51, Some(gaps[0])));
+
+    let request = ArchiveRequest { missing_requests, after_key: String::new() };
+    let page = history.begin_read_at(201, 200).unwrap().read_archive_page(&request, 1).unwrap();
+    let range = page.ranges[0].clone();
+    stale.write(Durability::None, |writer| writer.merge_archive_page(page)).unwrap();
+    stale.write(Durability::None, |writer| writer.add_archived_range(range)).unwrap();
+    assert_eq!(read_provenance(&stale), expected);
 }

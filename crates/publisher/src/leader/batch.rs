@@ -22,7 +22,7 @@ use super::scope_limits::{check_rank, check_request, limit_reservation, register
 use crate::config::{EditSettings, HistorySettings};
 use crate::credentials::{create_credential_key, parse_grant};
 use crate::disk_space::DiskSpace;
-use crate::history::{Attribution, Entry, HistoryReader, Recorder, ReplacedBytes};
+use crate::history::{Attribution, Entry, HistoryReader, HistoryShare, Recorder, ReplacedBytes, bound_stored_bytes};
 use crate::local_table::{LocalTable, Planners};
 use crate::quota::{Quota, Usage, create_quota_key};
 use crate::raft::Proposal;
@@ -81,6 +81,8 @@ struct BatchBuilder<'a> {
     /// The body hash of each accepted request, by request id.
     body_hashes: BTreeMap<Hash, Hash>,
     history: Recorder,
+    /// An upper bound on what all credentials with key prefixes have added to `history`.
+    scoped_history_bytes: u64,
     /// Up to the version of `view`.
     earlier_history: Arc<HistoryReader>,
     history_settings: HistorySettings,
@@ -106,6 +108,7 @@ pub fn build_batch(
         version,
         body_hashes: BTreeMap::new(),
         history: Recorder::default(),
+        scoped_history_bytes: 0,
         earlier_history: table.history.begin_read(view.get_manifest())?.into(),
         history_settings: table.history.settings,
         disk_space: table.history.measure_disk_space()?,
@@ -215,11 +218,17 @@ impl BatchBuilder<'_> {
                 self.add_edits(edits, request, &scope)?
             }
             Change::Reserve(reservation) => {
+                let editor = request.credential.as_ref().map(|credential| credential.name.clone());
                 *reservation = limit_reservation(*reservation, &scope, &self.view.get_manifest().matrices.records);
                 if !request.is_partly_applied {
                     self.check_reservation(*reservation)?;
+                    self.scoped_history_bytes += self.check_history_share(editor.as_deref(), &scope, &[], false)?;
                 }
-                self.add_reservation(*reservation)?
+                let decision = self.add_reservation(*reservation)?;
+                if let Decision::Applied { .. } = decision {
+                    self.history.add_request(Attribution { editor, import_id: None }, Default::default(), Vec::new());
+                }
+                decision
             }
             Change::SetQuota { editor, max_record_count, max_bytes } => {
                 self.set_quota(editor, *max_record_count, *max_bytes)?
@@ -314,6 +323,7 @@ impl BatchBuilder<'_> {
         let (mut edits, entries, usages): (Vec<RecordEdit>, Vec<_>, Vec<Usage>) =
             edits.into_iter().collect::<Result<_, _>>()?;
         let entries = Vec::from_iter(entries.into_iter().flatten());
+        let history_bytes = self.check_history_share(editor, scope, &entries, import_bytes.is_some())?;
         if let Some(import_bytes) = import_bytes {
             self.history_settings.check_import_bytes(import_bytes + self.history.estimate_bytes_with(&entries))?;
         }
@@ -349,6 +359,7 @@ impl BatchBuilder<'_> {
             )?;
         }
         self.plan.commit_edits(prepared);
+        self.scoped_history_bytes += history_bytes;
         Ok(entries)
     }
 
@@ -383,6 +394,21 @@ impl BatchBuilder<'_> {
         let searchable_record = old_record.as_ref().filter(|record| is_searchable(record)).cloned();
         let entry = user_key.map(|key| Entry { key, previous: old_record, content_hash });
         Ok((RecordEdit { edit, old_record: searchable_record, new_record, defer_index }, entry, usage))
+    }
+
+    /// Returns what the request adds to `scoped_history_bytes` if it is applied.
+    fn check_history_share(
+        &self,
+        editor: Option<&str>,
+        scope: &KeyScope,
+        entries: &[Entry],
+        is_import: bool,
+    ) -> Result<u64, RequestError> {
+        let Some(editor) = editor.filter(|_| !scope.is_unrestricted()) else { return Ok(0) };
+        let share = HistoryShare::read(&self.earlier_history, self.view, self.history_settings, editor);
+        let byte_count = bound_stored_bytes(entries);
+        share.map_err(RequestError::Internal)?.check_bytes(self.scoped_history_bytes + byte_count, is_import)?;
+        Ok(byte_count)
     }
 
     fn read_quota(&self, editor: &str) -> Result<Quota, RequestError> {

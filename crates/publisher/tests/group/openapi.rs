@@ -35,6 +35,7 @@ fn every_documented_example_succeeds_with_a_reply_that_matches_its_schema() {
         history::REVERT_PATH,
         history::ACTIVITY_PATH,
         history::LATER_EDITS_PATH,
+        tpir_protocol::provenance::PROVENANCE_PATH,
     ];
     assert_eq!(BTreeSet::from_iter(paths.keys().map(String::as_str)), BTreeSet::from(expected_paths));
 

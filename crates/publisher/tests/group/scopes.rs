@@ -41,6 +41,19 @@ fn a_credential_with_prefixes_cannot_multiply_the_matrix_by_reserving() {
 }
 
 #[test]
+fn a_credential_with_prefixes_cannot_expire_history_by_reserving() {
+    let mut fixture = Fixture::create();
+    fixture.publisher_configs.iter_mut().for_each(|config| config.history.max_bytes = 8000.try_into().unwrap());
+    let fixture = fixture.start_nodes();
+    let token = issue_token(&fixture, "translator", &["es/"]);
+    fixture.import_records("release", vec![create_put("dose", "500 mg")]);
+    let reserve = |_| fixture.send_raw_request("POST", "/v1/reserve", &token, r#"{"record_count": 1}"#).0;
+    let statuses = Vec::from_iter((0..50).map(reserve));
+    assert_eq!(fixture.run_request(fixture.client.list_imports()).unwrap().imports.len(), 1);
+    assert_eq!((statuses[0], statuses[49]), (200, 403));
+}
+
+#[test]
 fn a_credential_with_prefixes_cannot_widen_rows_at_once_or_in_steps() {
     let (fixture, post) = start_with_translator();
     let reservation = ReserveRequest { max_value_bytes: Some(100_000), ..ReserveRequest::default() };
@@ -103,6 +116,8 @@ fn a_credential_with_prefixes_reaches_no_other_key_on_any_route() {
         ("/v1/history", json!({"key": "dose/a"}), 403),
         ("/v1/later-edits", json!({"keys": ["es/a"], "after_version": 1}), 200),
         ("/v1/later-edits", json!({"keys": ["es/a", "dose/a"], "after_version": 1}), 403),
+        ("/v1/provenance", json!({"keys": ["es/a"]}), 200),
+        ("/v1/provenance", json!({"keys": ["es/a", "dose/a"]}), 403),
         ("/v1/keys", json!({"key_prefixes": ["es/a"]}), 200),
         ("/v1/keys", json!({"key_prefixes": ["e"]}), 403),
         ("/v1/export", json!({"key_prefixes": ["es/", "dose/"]}), 403),

@@ -8,21 +8,23 @@ use tpir_protocol::scope::KeyScope;
 
 use super::Details;
 use crate::editing::{Refusal, start_progress};
-use crate::history_format::{format_gap, format_import, format_origin};
+use crate::history_format::{format_gap, format_import, format_later_edits};
 
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
-#[group(multiple = false)]
 pub struct CorrectionArguments {
     /// Keep a corrected record even if its row has changed too, instead of refusing the import.
-    #[arg(long)]
+    #[arg(long, group = "correction_mode")]
     keep_corrections: bool,
     /// Write every row that differs, even if that undoes a correction.
-    #[arg(long)]
+    #[arg(long, group = "correction_mode")]
     pub(super) overwrite_corrections: bool,
     /// Restore an export of this version: undo the imports since then, and preserve and list the other edits.
-    #[arg(long, value_name = "VERSION")]
+    #[arg(long, value_name = "VERSION", group = "correction_mode")]
     keep_edits_after: Option<u64>,
+    /// State that the file has the corrections before this version whose history is lost. Known ones are still kept.
+    #[arg(long, value_name = "VERSION", conflicts_with_all = ["overwrite_corrections", "keep_edits_after"])]
+    accept_gaps_before: Option<u64>,
 }
 
 impl CorrectionArguments {
@@ -45,22 +47,14 @@ impl CorrectionArguments {
             details.text.extend(imports.iter().map(|import| format!("overrides {}\n", format_import(import))));
             details.report.insert("later_imports".into(), json!(imports));
         } else if !self.overwrite_corrections && plan.counts.count_edits() > 0 {
-            let Corrections { outdated_rows: mut kept, conflicts, mut superseded, gaps } =
-                plan.find_corrections(client, file).await?;
-            for gap in &gaps {
-                eprintln!("warning: {}; the import cannot find or keep corrections among them", format_gap(gap));
+            let corrections = plan.find_corrections(client, file, self.accept_gaps_before.unwrap_or(0)).await?;
+            if !self.keep_corrections {
+                check_conflicts(&corrections)?;
             }
-            details.report.insert("history_gaps".into(), json!(gaps));
+            let Corrections { outdated_rows: mut kept, conflicts, mut superseded, unknown, gap } = corrections;
+            details.report.insert("history_gaps".into(), json!(gap.as_slice()));
             if self.keep_corrections {
-                kept.extend(conflicts.into_iter().chain(superseded.drain(..)));
-            } else if !conflicts.is_empty() {
-                return Err(Refusal(format!(
-                    "{} rows conflict with edits that the file may predate. Nothing was written.\n{}\
-                     Pass --keep-corrections to keep those records, or --overwrite-corrections to write the rows",
-                    conflicts.len(),
-                    format_edits("conflict", &conflicts)
-                ))
-                .into());
+                kept.extend(conflicts.into_iter().chain(unknown).chain(superseded.drain(..)));
             }
             plan.remove_edits(&kept);
             details.add_edits("later_edits", "keep", &kept);
@@ -76,20 +70,32 @@ impl CorrectionArguments {
     }
 }
 
+fn check_conflicts(Corrections { conflicts, unknown, gap, .. }: &Corrections) -> Result<(), Refusal> {
+    let edits = [&conflicts[..], unknown].concat();
+    if edits.is_empty() {
+        return Ok(());
+    }
+    let gap_advice = gap.filter(|_| !unknown.is_empty()).map_or(String::new(), |gap| {
+        format!(
+            "{}. If the file has their corrections, pass --accept-gaps-before {}\n",
+            format_gap(&gap),
+            gap.before_version
+        )
+    });
+    Err(Refusal(format!(
+        "{} rows conflict with edits that the file may predate. Nothing was written.\n{}{gap_advice}\
+         Pass --keep-corrections to keep those records, or --overwrite-corrections to write the rows",
+        edits.len(),
+        format_later_edits("conflict", &edits)
+    )))
+}
+
 impl Details {
     /// Lists `edits` under `name` in the JSON report, and after `action` in the text.
     pub(super) fn add_edits(&mut self, name: &str, action: &str, edits: &[LaterEdit]) {
-        self.text += &format_edits(action, edits);
+        self.text += &format_later_edits(action, edits);
         if let serde_json::Value::Array(list) = self.report.entry(name).or_insert(json!([])) {
             list.extend(edits.iter().map(|edit| json!(edit)));
         }
     }
-}
-
-fn format_edits(action: &str, edits: &[LaterEdit]) -> String {
-    let format_edit = |LaterEdit { key, origin }: &LaterEdit| {
-        let origin = origin.as_ref().map_or("a gap of the history".into(), format_origin);
-        format!("{action} {key:?}: edited in {origin}\n")
-    };
-    edits.iter().map(format_edit).collect()
 }

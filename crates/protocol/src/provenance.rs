@@ -1,0 +1,108 @@
+//! Who last changed each field of a record, and what that replaced. Unlike the history, it does not expire.
+
+use std::borrow::Borrow;
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+use tpir_table::Record;
+
+use crate::history::{EditOrigin, HistoryGap};
+
+/// `POST` [`ProvenanceRequest`]: [`ProvenanceReply`].
+pub const PROVENANCE_PATH: &str = "/v1/provenance";
+
+/// The value, the title, the keywords and the rank.
+pub const FIELD_COUNT: usize = 4;
+/// The changes by single edits that are retained for each field and editor.
+pub const RETAINED_SINGLE_EDIT_COUNT: usize = 8;
+/// The same for imports: one, its revert, and the one before.
+const RETAINED_IMPORT_COUNT: usize = 3;
+
+/// Eight bytes of the hash of each field. All zero for an absent record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldHashes(pub [FieldHash; FIELD_COUNT]);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldHash(#[serde(with = "hex")] pub [u8; 8]);
+
+/// An edit without the content of its record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditDigest {
+    pub origin: EditOrigin,
+    /// Orders the edits of one key within a version.
+    pub sequence_number: u32,
+    pub before: FieldHashes,
+    pub after: FieldHashes,
+}
+
+/// Asks which of `keys` may have been edited after `after_version`, other than by the caller's imports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProvenanceRequest {
+    pub keys: Vec<String>,
+    #[serde(default)]
+    pub after_version: u64,
+    /// Gaps whose `before_version` is at most this are taken to have no edits.
+    #[serde(default)]
+    pub accept_gaps_before: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvenanceReply {
+    /// The reply covers this many of the request's keys, from the first.
+    pub key_count: usize,
+    pub records: Vec<KeyProvenance>,
+    /// The newest requests of which nothing is known. Any key may have been edited in them.
+    pub gap: Option<HistoryGap>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyProvenance {
+    pub key: String,
+    pub current: FieldHashes,
+    /// The result of [`retain_needed_digests`].
+    pub edits: Vec<EditDigest>,
+}
+
+impl FieldHashes {
+    /// Publishers store the result, so it must not change.
+    pub fn new(record: Option<&Record>) -> Self {
+        const FORMAT: crate::StorageFormat = crate::StorageFormat(1);
+        let Some(Record { value, title, hints, .. }) = record else { return Self::default() };
+        let fields = [value, &FORMAT.encode(title), &FORMAT.encode(&hints.keywords), &FORMAT.encode(&hints.rank)];
+        let hashes = fields.map(|bytes| blake3::hash(bytes));
+        Self(hashes.map(|hash| FieldHash(std::array::from_fn(|index| hash.as_bytes()[index]))))
+    }
+
+    pub fn list_different_fields(self, other: Self) -> impl Iterator<Item = usize> {
+        (0..FIELD_COUNT).filter(move |&index| self.0[index] != other.0[index])
+    }
+}
+
+impl EditDigest {
+    /// Identifies an edit of a key, and sorts the newest first.
+    pub fn get_position(&self) -> Reverse<(u64, u32)> {
+        Reverse((self.origin.version, self.sequence_number))
+    }
+}
+
+/// Sorts the edits of one key, newest first. Of each editor's imports, and of its single edits, it retains the newest,
+/// and the newest few that changed each field. Applying it to a part of `edits` first does not change the result.
+pub fn retain_needed_digests<T: Borrow<EditDigest>>(edits: &mut Vec<T>) {
+    edits.sort_by_key(|edit| edit.borrow().get_position());
+    edits.dedup_by_key(|edit| T::borrow(edit).get_position());
+    let mut change_counts = HashMap::<_, [usize; FIELD_COUNT]>::new();
+    edits.retain(|edit| {
+        let EditDigest { origin, before, after, .. } = edit.borrow();
+        let writer = (origin.editor.clone(), origin.import_id.is_some());
+        let max_count = if origin.import_id.is_some() { RETAINED_IMPORT_COUNT } else { RETAINED_SINGLE_EDIT_COUNT };
+        let mut is_needed = !change_counts.contains_key(&writer);
+        let counts = change_counts.entry(writer).or_default();
+        for index in before.list_different_fields(*after) {
+            counts[index] += 1;
+            is_needed |= counts[index] <= max_count;
+        }
+        is_needed
+    });
+}

@@ -1,0 +1,149 @@
+//! The archive: the [`Digest`]s of expired batches by key, and the requests that they cover. Blocks.
+//!
+//! Digests merge in any order and any number of times, so a replica can copy an archive that is still changing.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range, RangeInclusive};
+
+use anyhow::Result;
+use redb::ReadableTable;
+use serde::{Deserialize, Serialize};
+use tpir_protocol::history::HistoryGap;
+
+use super::batch::{BatchHeader, Chunk};
+use super::digest::{Digest, compact_digests};
+use super::reader::HistoryReader;
+use super::tables::{Access, Tables, Writer};
+use crate::checked_value::{decode_value, encode_value};
+
+/// Consecutive requests whose edits are all in the archive.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ArchivedRange {
+    pub requests: Range<u64>,
+    versions: RangeInclusive<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ArchiveRequest {
+    /// The page has no keys unless the archive covers some of these requests.
+    pub missing_requests: Vec<Range<u64>>,
+    /// Empty for the first page.
+    pub after_key: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ArchivePage {
+    /// Those that overlap `missing_requests`.
+    pub ranges: Vec<ArchivedRange>,
+    /// Empty after the last key.
+    pub digests: BTreeMap<String, Vec<Digest>>,
+}
+
+impl ArchivedRange {
+    pub fn contains_requests(&self, requests: &Range<u64>) -> bool {
+        self.requests.start <= requests.start && requests.end <= self.requests.end
+    }
+
+    fn overlaps_requests(&self, requests: &Range<u64>) -> bool {
+        self.requests.start < requests.end && requests.start < self.requests.end
+    }
+}
+
+impl<A: Access> Tables<A> {
+    pub(super) fn read_digests(&self, key: &str) -> Result<Vec<Digest>> {
+        self.digests.get(key)?.map_or(Ok(Vec::new()), |value| decode_value(value.value()))
+    }
+
+    fn list_archived_ranges(&self) -> Result<Vec<ArchivedRange>> {
+        self.archived_ranges.iter()?.map(|item| decode_value(item?.1.value())).collect()
+    }
+}
+
+impl Writer<'_> {
+    /// The batch of `header` must still be stored.
+    pub(super) fn archive_batch(&mut self, header: &BatchHeader) -> Result<()> {
+        let BatchHeader { requests, version, .. } = header;
+        if self.list_archived_ranges()?.iter().any(|range| range.contains_requests(requests)) {
+            return Ok(());
+        }
+        let mut digests = BTreeMap::<String, Vec<Digest>>::new();
+        for item in self.chunks.range((requests.start, 0)..=(requests.start, u32::MAX))? {
+            let (chunk_id, value) = item?;
+            let chunk: Chunk = decode_value(value.value())?;
+            let origin = chunk.decode_origin(header)?;
+            for entry in chunk.decode_entries()? {
+                let digest = Digest::new(origin.clone(), chunk_id.value().1, &entry);
+                digests.entry(entry.key).or_default().push(digest);
+            }
+        }
+        self.merge_archive_page(ArchivePage { ranges: Vec::new(), digests })?;
+        self.add_archived_range(ArchivedRange { requests: requests.clone(), versions: *version..=*version })
+    }
+
+    /// Does not add the page's ranges, which are complete only after the last page.
+    pub(super) fn merge_archive_page(&mut self, ArchivePage { ranges, digests }: ArchivePage) -> Result<()> {
+        let is_covered =
+            |digest: &Digest| ranges.iter().any(|range| range.versions.contains(&digest.edit.origin.version));
+        for (key, new_digests) in digests {
+            let mut digests = self.read_digests(&key)?;
+            // The page has the same edit if it is still needed, and perhaps no longer the one that resolves it.
+            digests.retain(|digest| digest.is_resolved() || !is_covered(digest));
+            digests.extend(new_digests);
+            compact_digests(&mut digests, None);
+            self.digests.insert(&*key, &*encode_value(&digests))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_archived_range(
+        &mut self,
+        ArchivedRange { mut requests, mut versions }: ArchivedRange,
+    ) -> Result<()> {
+        for other in self.list_archived_ranges()? {
+            if other.requests.start <= requests.end && requests.start <= other.requests.end {
+                self.archived_ranges.remove(other.requests.start)?;
+                requests = requests.start.min(other.requests.start)..requests.end.max(other.requests.end);
+                versions = *versions.start().min(other.versions.start())..=*versions.end().max(other.versions.end());
+            }
+        }
+        self.archived_ranges.insert(requests.start, &*encode_value(&ArchivedRange { requests, versions }))?;
+        Ok(())
+    }
+}
+
+impl HistoryReader {
+    /// Like [`Self::list_gaps`], without the requests that the archive covers.
+    pub(super) fn list_unarchived_gaps(&self) -> Result<Vec<(Range<u64>, HistoryGap)>> {
+        let (ranges, mut gaps) = (self.tables.list_archived_ranges()?, Vec::new());
+        let mut add_gap = |requests: Range<u64>, after_version, before_version| {
+            if let request_count @ 1.. = requests.end.saturating_sub(requests.start) {
+                gaps.push((requests, HistoryGap { after_version, before_version, request_count }));
+            }
+        };
+        for (requests, gap) in self.list_gaps()? {
+            let (mut start, mut after_version) = (requests.start, gap.after_version);
+            for range in ranges.iter().filter(|range| range.overlaps_requests(&requests)) {
+                add_gap(start..range.requests.start, after_version, *range.versions.start());
+                (start, after_version) = (range.requests.end, *range.versions.end());
+            }
+            add_gap(start..requests.end, after_version, gap.before_version);
+        }
+        Ok(gaps)
+    }
+
+    /// The page ends with the key that reaches `max_bytes`.
+    pub(super) fn read_archive_page(&self, request: &ArchiveRequest, max_bytes: usize) -> Result<ArchivePage> {
+        let mut ranges = self.tables.list_archived_ranges()?;
+        ranges.retain(|range| request.missing_requests.iter().any(|requests| range.overlaps_requests(requests)));
+        let mut items = self.tables.digests.range((Bound::Excluded(&*request.after_key), Bound::Unbounded))?;
+        let (mut digests, mut byte_count) = (BTreeMap::new(), 0);
+        while !ranges.is_empty()
+            && byte_count < max_bytes
+            && let Some((key, value)) = items.next().transpose()?
+        {
+            byte_count += key.value().len() + value.value().len();
+            digests.insert(key.value().to_owned(), decode_value(value.value())?);
+        }
+        Ok(ArchivePage { ranges, digests })
+    }
+}

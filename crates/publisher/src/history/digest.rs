@@ -1,0 +1,107 @@
+//! What remains of an edit after its batch has expired.
+//!
+//! An [`Entry`] has only the content hash of the record that it wrote. The fields of that record become known with the
+//! key's next edit, or from the table.
+
+use std::borrow::Borrow;
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+use tpir_protocol::edit::{HexHash, compute_record_hash};
+use tpir_protocol::history::EditOrigin;
+use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHash, FieldHashes, retain_needed_digests};
+use tpir_table::Record;
+
+use super::batch::Entry;
+
+/// Differs from every record in every field.
+const UNKNOWN_FIELDS: FieldHashes = FieldHashes([FieldHash([0xFF; 8]); FIELD_COUNT]);
+
+/// The first bytes of a hash. Zero for an absent record.
+type ShortHash = [u8; 8];
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "StoredDigest", into = "StoredDigest")]
+pub(super) struct Digest {
+    pub edit: EditDigest,
+    /// Of the record before and after the edit.
+    content_hashes: [ShortHash; 2],
+}
+
+/// Omits the note, which may name a person, and so expires with the history.
+#[derive(Serialize, Deserialize)]
+struct StoredDigest {
+    version: u64,
+    sequence_number: u32,
+    unix_time_ms: u64,
+    editor: Option<String>,
+    import_id: Option<String>,
+    field_hashes: [[ShortHash; FIELD_COUNT]; 2],
+    content_hashes: [ShortHash; 2],
+}
+
+impl Digest {
+    pub fn new(origin: EditOrigin, chunk_index: u32, Entry { previous, content_hash, .. }: &Entry) -> Self {
+        let before = FieldHashes::new(previous.as_ref());
+        Self {
+            edit: EditDigest { origin, sequence_number: chunk_index, before, after: UNKNOWN_FIELDS },
+            content_hashes: [previous.as_ref().map(compute_record_hash), *content_hash].map(shorten_hash),
+        }
+    }
+
+    /// Resolves the digest if `successor` replaced the record that it wrote.
+    pub fn with_successor(mut self, successor: Option<&Self>) -> Self {
+        if let Some(successor) = successor.filter(|other| other.content_hashes[0] == self.content_hashes[1]) {
+            self.edit.after = successor.edit.before;
+        }
+        self
+    }
+
+    pub fn is_resolved(&self) -> bool {
+        self.edit.after != UNKNOWN_FIELDS
+    }
+}
+
+/// Resolves the digests of one key against one another and `current`, and removes those that no import needs.
+pub(super) fn compact_digests(digests: &mut Vec<Digest>, current: Option<&Record>) {
+    let records =
+        [None, current].map(|record| (shorten_hash(record.map(compute_record_hash)), FieldHashes::new(record)));
+    let replaced_records = digests.iter().map(|digest| (digest.content_hashes[0], digest.edit.before));
+    let fields_by_content = HashMap::<_, _>::from_iter(replaced_records.chain(records));
+    for Digest { edit, content_hashes } in digests.iter_mut() {
+        edit.after = fields_by_content.get(&content_hashes[1]).copied().unwrap_or(edit.after);
+    }
+    // An unresolved digest may have changed no field, so it must not displace a resolved one.
+    let mut unresolved = Vec::from_iter(digests.extract_if(.., |digest| !digest.is_resolved()));
+    [&mut *digests, &mut unresolved].into_iter().for_each(retain_needed_digests);
+    unresolved.retain(|digest| digests.iter().all(|other| other.edit.get_position() != digest.edit.get_position()));
+    digests.extend(unresolved);
+    digests.sort_by_key(|digest| digest.edit.get_position());
+}
+
+fn shorten_hash(hash: Option<HexHash>) -> ShortHash {
+    hash.map_or_else(ShortHash::default, |hash| std::array::from_fn(|index| hash.0[index]))
+}
+
+impl Borrow<EditDigest> for Digest {
+    fn borrow(&self) -> &EditDigest {
+        &self.edit
+    }
+}
+
+impl From<Digest> for StoredDigest {
+    fn from(Digest { edit: EditDigest { origin, sequence_number, before, after }, content_hashes }: Digest) -> Self {
+        let EditOrigin { version, unix_time_ms, editor, import_id, .. } = origin;
+        let field_hashes = [before, after].map(|fields| fields.0.map(|hash| hash.0));
+        Self { version, sequence_number, unix_time_ms, editor, import_id, field_hashes, content_hashes }
+    }
+}
+
+impl From<StoredDigest> for Digest {
+    fn from(stored: StoredDigest) -> Self {
+        let StoredDigest { version, sequence_number, unix_time_ms, editor, import_id, content_hashes, .. } = stored;
+        let origin = EditOrigin { version, unix_time_ms, editor, import_id, note: Default::default() };
+        let [before, after] = stored.field_hashes.map(|fields| FieldHashes(fields.map(FieldHash)));
+        Self { edit: EditDigest { origin, sequence_number, before, after }, content_hashes }
+    }
+}
