@@ -15,7 +15,8 @@ pub(crate) const CHECK_QUERY_COUNT: usize = 8;
 
 /// Each byte of a mask selects one plane of eight rows. The bytes at one offset in the eight masks are
 /// linearly independent, so no error in one plane of those rows cancels in all answers. The GFNI kernels store
-/// eight rows in each byte of the matrix.
+/// eight rows in each byte of the matrix. The selectors of one row's planes are independent too, because an error in a
+/// delta reaches up to three planes.
 type CheckMasks = [Vec<u8>; CHECK_QUERY_COUNT];
 
 /// The masks of every band that is checked by itself.
@@ -31,8 +32,27 @@ pub(crate) fn get_share_bytes(row_count: usize) -> usize {
 }
 
 fn generate_masks(row_count: usize) -> Arc<CheckMasks> {
-    let bases = Vec::from_iter((0..get_share_bytes(row_count)).map(|_| generate_basis(&mut rand::rng())));
+    let spans = Vec::from_iter((0..row_count.div_ceil(SPAN_GROUP_COUNT)).map(|_| {
+        let bases: [_; SPAN_BYTES / PLANE_COUNT] = array::from_fn(|_| generate_plane_bases(&mut rand::rng()));
+        array::from_fn::<_, PLANE_COUNT, _>(|plane| bases.map(|planes| planes[plane]))
+    }));
+    let bases = spans.as_flattened().as_flattened();
     Arc::new(array::from_fn(|query_index| bases.iter().map(|basis| basis[query_index]).collect()))
+}
+
+/// Returns a basis for each plane of eight rows, such that no sum of one row's planes is zero in every mask.
+fn generate_plane_bases(rng: &mut impl Rng) -> [[u8; CHECK_QUERY_COUNT]; PLANE_COUNT] {
+    loop {
+        let bases = array::from_fn(|_| generate_basis(rng));
+        let find_selected_rows = |plane_mask: usize| {
+            let planes = (0..PLANE_COUNT).filter(|plane| plane_mask >> plane & 1 == 1);
+            let sum_planes = |query_index: usize| planes.clone().fold(0, |sum, plane| sum ^ bases[plane][query_index]);
+            (0..CHECK_QUERY_COUNT).fold(0, |rows, query_index| rows | sum_planes(query_index))
+        };
+        if (1..1 << PLANE_COUNT).all(|plane_mask| find_selected_rows(plane_mask) == u8::MAX) {
+            return bases;
+        }
+    }
 }
 
 /// Returns a uniformly random basis of GF(2)^8.
@@ -116,7 +136,7 @@ impl KnownAnswers {
     }
 
     /// Returns all ones for each mask that selects an odd number of the planes in `target`. The masks repeat in every band.
-    fn get_selectors(&self, target: Target) -> [u32; CHECK_QUERY_COUNT] {
+    pub fn get_selectors(&self, target: Target) -> [u32; CHECK_QUERY_COUNT] {
         self.masks.each_ref().map(|mask| {
             let spans = mask.as_chunks::<SPAN_BYTES>().0;
             let planes = spans[target.span_index as usize % spans.len()].as_chunks().0.iter().enumerate();
@@ -145,6 +165,14 @@ mod tests {
             for rows in 1..=u8::MAX {
                 assert!(CHECK_MASKS.iter().any(|share| (share[offset] & rows).count_ones() % 2 == 1));
             }
+        }
+    }
+
+    #[test]
+    fn no_set_of_planes_of_one_row_cancels_in_every_query() {
+        let known_answers = KnownAnswers::default();
+        for (row_index, plane_mask) in (0..BAND_ROW_COUNT).flat_map(|index| (1..8).map(move |mask| (index, mask))) {
+            assert_ne!(known_answers.get_selectors(Target::new(row_index, 1, plane_mask)), [0; CHECK_QUERY_COUNT]);
         }
     }
 }

@@ -50,6 +50,11 @@ pub(super) struct RowBands {
 }
 
 impl RowBands {
+    /// Returns whether equal errors in `target`, and in `slot` of `band`, would cancel in a pass over both.
+    pub fn cancels_errors(&self, target: Target, band: &CheckedBand, slot: Target) -> bool {
+        self.bands[get_band_index(target)].known_answers.get_selectors(target) == band.known_answers.get_selectors(slot)
+    }
+
     /// `matrix` must already have `block_count` blocks.
     pub fn grow(
         &mut self,
@@ -73,7 +78,6 @@ impl RowBands {
         pieces: &[PieceDelta],
         checksums: &[ChecksumDelta],
     ) -> Result<(), DeviceError> {
-        let get_band_index = |target: Target| target.get_row_indices().start / BAND_ROW_COUNT;
         matrix.xor_pieces(&Vec::from_iter(pieces.iter().map(|delta| {
             self.bands[get_band_index(delta.target)].create_update(delta.target, first_block_index, delta)
         })))?;
@@ -86,6 +90,10 @@ impl RowBands {
         self.bands.iter().for_each(|band| self.known_answers.add_band(&band.known_answers));
         Ok(())
     }
+}
+
+fn get_band_index(target: Target) -> usize {
+    target.get_row_indices().start / BAND_ROW_COUNT
 }
 
 /// Returns `rows`, which have `block_count` blocks, as one delta for each plane of each row.

@@ -10,13 +10,17 @@ use tpir_device::{BAND_ROW_COUNT, Device, DeviceError, DeviceMatrix};
 use tpir_pir::{SPAN_BYTES, SPAN_GROUP_COUNT};
 
 use super::Failure;
-use super::bands::CheckedBand;
+use super::bands::{CheckedBand, RowBands};
 use super::health::RESERVED_BYTES;
 use crate::delta_chunk::Query;
 use crate::delta_entries::{DeltaEntries, sum_symbols};
 use crate::job::Job;
 use crate::known_answer::CheckFailure;
 use crate::update::{MatrixUpdate, Target};
+
+/// The deltas may take this many times the rows' memory and scan time, and at least [`MIN_BAND_COUNT`] bands.
+const MAX_BAND_RATIO: usize = 2;
+const MIN_BAND_COUNT: usize = 8;
 
 pub(super) struct DeltaBand {
     pub band: CheckedBand,
@@ -70,49 +74,54 @@ impl RecentDeltas {
         self.bands.iter_mut().for_each(|band| band.band.known_answers.grow(block_count));
     }
 
-    /// Appends the deltas of `version`. A device row has `block_count` blocks, and those of `update` start at
-    /// `first_block_index`.
-    /// The oldest deltas are dropped to stay within `max_band_count`, and to leave [`RESERVED_BYTES`] free.
+    /// Appends the deltas by which `version` changes `rows`. The blocks of `update` start at `first_block_index`.
     pub fn append_deltas(
         &mut self,
         matrix: &mut dyn DeviceMatrix,
         version: u64,
         update: &MatrixUpdate,
-        (first_block_index, block_count): (usize, usize),
-        max_band_count: usize,
+        first_block_index: usize,
+        rows: &RowBands,
     ) -> Result<(), Failure> {
-        let deltas = update.pieces.iter().zip(&update.checksums);
-        let deltas = Vec::from_iter(deltas.filter(|(delta, checksums)| delta.items.len() + checksums.items.len() > 0));
-        let mut remaining_deltas = deltas.as_slice();
-        while !remaining_deltas.is_empty() {
-            if self.bands.back().is_none_or(|band| band.entries.items.len() == BAND_ROW_COUNT) {
-                let is_full = self.bands.len() >= max_band_count || self.device.get_free_bytes()? <= RESERVED_BYTES;
-                if let Some(DeltaBand { band, entries }) = self.bands.pop_front_if(|_| is_full) {
-                    matrix.remove_band(band.id);
-                    entries.verify_parity()?;
-                    self.oldest_version = entries.get_newest_version();
-                }
-                match CheckedBand::new(matrix, block_count) {
-                    Ok(band) => self.bands.push_back(DeltaBand { band, entries: DeltaEntries::default() }),
-                    Err(DeviceError::OutOfMemory) => {
-                        self.oldest_version = version;
-                        return Ok(self.prune_deltas(matrix, version)?);
-                    }
-                    Err(error) => return Err(error.into()),
-                }
+        let (deltas, mut updates) = (update.pieces.iter().zip(&update.checksums), Vec::new());
+        let mut deltas = deltas.filter(|(delta, checksums)| delta.items.len() + checksums.items.len() > 0).peekable();
+        while let Some(&(delta, checksums)) = deltas.peek() {
+            if !self.reserve_row(matrix, version, rows)? {
+                self.oldest_version = version;
+                return Ok(self.prune_deltas(matrix, version)?);
             }
             let DeltaBand { band, entries } = self.bands.back_mut().expect("a band with a free row exists");
-            let count = remaining_deltas.len().min(BAND_ROW_COUNT - entries.items.len());
-            let mut updates = Vec::new();
-            for (delta, checksums) in remaining_deltas.split_off(..count).expect("count is within the slice") {
-                let get_slot = |target: Target| Target::new(entries.items.len(), 1, target.plane_mask);
+            let get_slot = |target: Target| Target::new(entries.items.len(), 1, target.plane_mask);
+            // An error in `delta` reaches both bands. A row where the check would miss that stays zero.
+            if !rows.cancels_errors(delta.target, band, get_slot(delta.target)) {
                 updates.push(band.create_update(get_slot(delta.target), first_block_index, delta));
                 band.add_checksums(get_slot(checksums.target), first_block_index, checksums);
-                entries.push_entry(version, delta.target, checksums.target);
+                deltas.next();
             }
-            matrix.xor_pieces(&updates)?;
+            entries.push_entry(version, delta.target, checksums.target);
         }
-        Ok(())
+        Ok(matrix.xor_pieces(&updates)?)
+    }
+
+    /// Gives the newest band a free row, and drops the oldest band to bound the memory. Returns false if the deltas of
+    /// `version` do not fit.
+    fn reserve_row(&mut self, matrix: &mut dyn DeviceMatrix, version: u64, rows: &RowBands) -> Result<bool, Failure> {
+        if self.bands.back().is_some_and(|band| band.entries.items.len() < BAND_ROW_COUNT) {
+            return Ok(true);
+        }
+        let max_band_count = (MAX_BAND_RATIO * rows.bands.len()).max(MIN_BAND_COUNT);
+        let is_full = self.bands.len() >= max_band_count || self.device.get_free_bytes()? <= RESERVED_BYTES;
+        if let Some(DeltaBand { band, entries }) = self.bands.pop_front_if(|_| is_full) {
+            matrix.remove_band(band.id);
+            entries.verify_parity()?;
+            self.oldest_version = entries.get_newest_version();
+        }
+        match CheckedBand::new(matrix, rows.known_answers.block_count()) {
+            Ok(band) => self.bands.push_back(DeltaBand { band, entries: DeltaEntries::default() }),
+            Err(DeviceError::OutOfMemory) => return Ok(false),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(self.oldest_version < version)
     }
 
     /// Frees the bands that no query at `oldest_version` or later needs.

@@ -26,10 +26,6 @@ use crate::settings::EngineSettings;
 use crate::tiers::scan_tiers;
 use crate::update::InitialRows;
 
-/// The recent deltas may take this many times the rows' memory and scan time, and at least [`MIN_DELTA_BAND_COUNT`].
-const MAX_DELTA_BAND_RATIO: usize = 2;
-const MIN_DELTA_BAND_COUNT: usize = 8;
-
 /// Returns the number of blocks that precede the shard's own in a device row.
 pub(super) fn count_tier_blocks(shard: Shard) -> usize {
     if has_proof(shard) { TIER_BLOCK_COUNT } else { 0 }
@@ -149,14 +145,7 @@ impl DeviceScan {
         if let Some(tier) = tiers.first() {
             self.rows.apply_deltas(matrix, 0, &tier.pieces, &tier.checksums)?;
         }
-        let max_band_count = (MAX_DELTA_BAND_RATIO * self.rows.bands.len()).max(MIN_DELTA_BAND_COUNT);
-        self.recent_deltas.append_deltas(
-            matrix,
-            *version,
-            rows,
-            (self.tier_block_count, block_count),
-            max_band_count,
-        )?;
+        self.recent_deltas.append_deltas(matrix, *version, rows, self.tier_block_count, &self.rows)?;
         self.row_section.apply_update(*version, rows);
         self.tiers.iter_mut().zip(tiers).for_each(|(tier, update)| tier.apply_update(*version, update));
         self.version = *version;

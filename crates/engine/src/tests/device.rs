@@ -13,6 +13,7 @@ test_backends!(
     devices,
     concurrent_queries_at_any_version_match_the_cpu_while_the_matrix_changes_and_grows,
     a_flipped_bit_in_any_band_withholds_the_answers,
+    a_corrupt_byte_of_a_delta_fails_the_check_whatever_the_masks,
     repeated_failures_move_the_matrix_to_the_cpu,
     a_driver_error_fails_every_matrix_and_moves_them_to_the_cpu,
     a_device_that_stops_responding_withholds_the_answers,
@@ -200,6 +201,20 @@ async fn a_flipped_bit_in_any_band_withholds_the_answers(device: Arc<dyn Device>
         assert!(replies.iter().all(Result::is_err), "the flip of {bit:?} is undetected");
         writer.matrix().get_failure_token().cancelled().await;
         assert!(writer.matrix().get_device_error().is_none());
+    }
+}
+
+/// The byte reaches three planes of two bands. Each load draws new masks, and independent ones would cancel the copies
+/// in one load of 256.
+async fn a_corrupt_byte_of_a_delta_fails_the_check_whatever_the_masks(device: Arc<dyn Device>) {
+    let fixture = Fixture::new(&Some(device));
+    let versions = fixture.snapshots.each_ref().map(|snapshot| snapshot.version);
+    let mut delta = select_shard(&fixture.delta, SHARD);
+    corrupt_byte(&mut delta.pieces[0].items, 0);
+    for target in versions.into_iter().cycle().take(2000) {
+        let mut writer = fixture.load_matrix(&fixture.chunks).await.unwrap();
+        writer.apply_version(versions[1], delta.clone()).await.unwrap();
+        assert!(query_all_rows(writer.matrix(), target).await.is_err(), "undetected at version {}", target.version);
     }
 }
 
