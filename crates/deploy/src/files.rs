@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tempfile::NamedTempFile;
+use tpir_files::{OWNER_ONLY_MODE, replace_file};
 
 #[derive(Clone, Copy)]
 pub(crate) enum FileMode {
@@ -39,22 +39,10 @@ pub(crate) fn append_config(path: &Path, text: &str) -> Result<()> {
 
 /// Replaces `path` atomically. A replaced file keeps its owner, so root can renew a service account's key.
 pub(crate) fn write_text(path: &Path, text: &str, mode: FileMode) -> Result<()> {
-    let replace_file = || {
-        let mut directory = std::path::absolute(path)?;
-        directory.pop();
-        let mut file = NamedTempFile::new_in(&directory)?;
+    let write_content = |file: &mut File| {
         file.write_all(text.as_bytes())?;
-        file.as_file().set_permissions(Permissions::from_mode(mode as u32))?;
-        if let Ok(previous) = fs::metadata(path) {
-            fchown(&file, Some(previous.uid()), Some(previous.gid()))?;
-        }
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        sync_directory(&directory)
+        file.set_permissions(Permissions::from_mode(mode as u32))?;
+        fs::metadata(path).map_or(Ok(()), |previous| fchown(file, Some(previous.uid()), Some(previous.gid())))
     };
-    replace_file().with_context(|| format!("cannot write {}", path.display()))
-}
-
-pub(crate) fn sync_directory(directory: &Path) -> std::io::Result<()> {
-    File::open(directory)?.sync_all()
+    replace_file(path, OWNER_ONLY_MODE, write_content).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, linkat};
 use tempfile::Builder;
+use tpir_files::{commit_file, replace_file};
 
 pub struct ReplacementFile {
     path: PathBuf,
@@ -37,19 +39,14 @@ impl ReplacementFile {
         self.file.sync_all()?;
         let descriptor_path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
         let link_file = |path: &Path| Ok(linkat(CWD, &descriptor_path, CWD, path, AtFlags::SYMLINK_FOLLOW)?);
-        let temporary_path = match Builder::new().make_in(&self.directory, link_file) {
-            Ok(link) => link.into_temp_path(),
+        match Builder::new().make_in(&self.directory, link_file) {
+            Ok(link) => commit_file(&self.file, link.path(), &self.path)?,
             // Only a file system with `O_TMPFILE` can link an unnamed file.
-            Err(_) => {
-                let mut copy =
-                    Builder::new().permissions(self.file.metadata()?.permissions()).tempfile_in(&self.directory)?;
+            Err(_) => replace_file(&self.path, self.file.metadata()?.mode(), |copy| {
                 self.file.rewind()?;
-                io::copy(&mut self.file, copy.as_file_mut())?;
-                copy.as_file().sync_all()?;
-                copy.into_temp_path()
-            }
-        };
-        temporary_path.persist(&self.path)?;
-        Ok(File::open(&self.directory)?.sync_all()?)
+                io::copy(&mut self.file, copy).map(drop)
+            })?,
+        }
+        Ok(())
     }
 }

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tpir_files::sync_directory;
 use tpir_store::StoreError;
 use tpir_table::ManifestVerifier;
 
@@ -121,8 +122,4 @@ fn list_tables(data_directory: &Path, is_format_1: bool) -> Result<Vec<PathBuf>>
         }
     }
     Ok(paths)
-}
-
-fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }

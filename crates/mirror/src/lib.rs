@@ -25,7 +25,7 @@ pub fn initialize_data_directory(config: &Config) -> Result<()> {
     let path = &config.data_directory;
     let create_directory = || {
         std::fs::create_dir_all(path)?;
-        std::fs::File::open(path.join(".."))?.sync_all()
+        tpir_files::sync_directory(&path.join(".."))
     };
     create_directory().with_context(|| format!("cannot create data directory {}", path.display()))
 }

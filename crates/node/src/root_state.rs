@@ -1,7 +1,7 @@
 //! The newest root document that this node knows, and its exchange with other nodes.
 
 use std::io::{ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
+use tpir_files::{OWNER_ONLY_MODE, replace_file};
 use tpir_net::{HttpClient, Revocations};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
@@ -134,7 +135,7 @@ impl RootState {
             "the root chain does not start at publisher_key; install the owner's newest deployment file"
         );
         if let Some(path) = &*file {
-            replace_file(path, &FILE_FORMAT.encode(&update))
+            replace_file(path, OWNER_ONLY_MODE, |file| file.write_all(&FILE_FORMAT.encode(&update)))
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
         tracing::info!(serial = document.serial, "adopted a root document");
@@ -167,13 +168,4 @@ async fn exchange_root(State(state): State<Arc<RootState>>, body: Bytes) -> Resu
         anyhow::Ok(encode(&RootReply { serial, document_hash, update }))
     };
     exchange.await.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))
-}
-
-fn replace_file(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    let directory = std::path::absolute(path)?.with_file_name("");
-    let mut file = tempfile::NamedTempFile::new_in(&directory)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    std::fs::File::open(directory)?.sync_all()
 }

@@ -36,7 +36,7 @@ pub fn mark_new_table(store: &Store, data_directory: &Path) -> Result<()> {
     let mut file = File::create_new(data_directory.join(MARKER_FILE_NAME))?;
     file.write_all(describe_inode(&file)?.as_bytes())?;
     file.sync_all()?;
-    Ok(File::open(data_directory)?.sync_all()?)
+    Ok(tpir_files::sync_directory(data_directory)?)
 }
 
 /// Returns the position of a version 1 that was created in this data directory, or its original, and never published.

@@ -1,10 +1,10 @@
 //! Writing a whole table into a staging directory.
 
 use tempfile::TempDir;
+use tpir_files::sync_directory;
 use tpir_protocol::replication::RequestBatch;
 use tpir_table::{Hash, Manifest, MatrixId, MatrixMetadata, PerMatrix, TableState, VerifiedManifest, hash_row};
 
-use crate::data_directory::sync_directory;
 use crate::entry::Checkpoint;
 use crate::log::{Log, LogWriter};
 use crate::segment_file::{SEGMENT_ROW_COUNT, SegmentId, SegmentWriter};

@@ -7,6 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
+use tpir_files::sync_directory;
 
 use crate::{Result, StoreError};
 
@@ -149,8 +150,4 @@ impl DataDirectory {
         }
         Ok(suffixes)
     }
-}
-
-pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }

@@ -13,10 +13,10 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tpir_files::sync_directory;
 use tpir_table::{Acknowledgment, ManifestVerifier, SignedManifest, TableError, VerifiedManifest};
 
 use crate::checksum::{decode_checked, encode_checked};
-use crate::data_directory::sync_directory;
 use crate::file_identity::FileIdentity;
 use crate::{Result, StoreError};
 

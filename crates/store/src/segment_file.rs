@@ -6,10 +6,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tpir_files::sync_directory;
 use tpir_table::MatrixId;
 
 use crate::checksum::{CHECKSUM_BYTES, compute_checksum, decode_checked, encode_checked, verify_checksum};
-use crate::data_directory::sync_directory;
 use crate::{Result, StoreError};
 
 pub(crate) const SEGMENT_ROW_COUNT: usize = 1024;

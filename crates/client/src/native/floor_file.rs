@@ -92,7 +92,7 @@ impl FloorFile {
 
     /// The lock is on a separate file, because replacing the floor file changes its inode.
     fn acquire_file_lock(&self) -> io::Result<File> {
-        fs::create_dir_all(self.get_directory())?;
+        self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let file = File::create(self.path.with_added_extension("lock"))?;
         file.lock()?;
         Ok(file)
@@ -100,19 +100,11 @@ impl FloorFile {
 
     fn replace_content(&self, version: u64) -> io::Result<()> {
         let content = Content::new(self.table_id, version);
+        // One name suffices under the lock, so a killed process leaves at most one file.
         let temporary_path = self.path.with_added_extension("tmp");
         let mut file = File::create(&temporary_path)?;
         file.write_all(toml::to_string(&content).map_err(io::Error::other)?.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, &self.path)?;
-        if cfg!(unix) {
-            File::open(self.get_directory())?.sync_all()?;
-        }
-        Ok(())
-    }
-
-    fn get_directory(&self) -> &Path {
-        self.path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+        tpir_files::commit_file(&file, &temporary_path, &self.path)
     }
 
     fn format_error(&self, error: impl std::fmt::Display) -> String {

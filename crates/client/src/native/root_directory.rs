@@ -1,13 +1,13 @@
 //! A client's root records on disk, one file each, beside its floor file.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use tempfile::NamedTempFile;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+use tpir_files::{DEFAULT_MODE, replace_file, sync_directory};
 
 use super::floor_file::UPDATE_TIMEOUT;
 use crate::sans_io::{RootRecord, Session};
@@ -62,15 +62,6 @@ fn read_records(directory: &Path) -> io::Result<Vec<RootRecord>> {
 
 fn write_record(directory: &Path, record: &RootRecord) -> io::Result<()> {
     fs::create_dir_all(directory)?;
-    // The permissions follow the umask, as the floor file's do.
-    let create_file = |path: &Path| File::create_new(path);
-    let mut file: NamedTempFile = tempfile::Builder::new().make_in(directory, create_file)?;
-    file.write_all(&record.bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(directory.join(&record.name))?;
-    if cfg!(unix) {
-        File::open(directory)?.sync_all()?;
-        File::open(directory.join(".."))?.sync_all()?;
-    }
-    Ok(())
+    replace_file(&directory.join(&record.name), DEFAULT_MODE, |file| file.write_all(&record.bytes))?;
+    sync_directory(&directory.join(".."))
 }

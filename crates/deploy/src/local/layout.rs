@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, getrlimit};
 use tpir_device::DeviceName;
+use tpir_files::sync_directory;
 use tpir_kernel::Kernel;
 use tpir_node::Limits;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
@@ -17,7 +18,7 @@ use tpir_protocol::feed::Shard;
 
 use super::{CLUSTER_FILE, Cluster, Process};
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG};
-use crate::files::{FileMode, append_config, read_text, sync_directory, write_text, write_toml};
+use crate::files::{FileMode, append_config, read_text, write_text, write_toml};
 use crate::{
     CertificateOptions, NodeOptions, OperatorOptions, Role, RoleOptions, create_node_directory, create_operator,
     create_owner, install_benchmark_chain,

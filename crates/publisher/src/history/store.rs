@@ -1,7 +1,6 @@
 //! The history's file and its writes. Calls block unless they are `async`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -59,7 +58,7 @@ impl History {
             }
             result => result,
         };
-        File::open(directory)?.sync_all()?;
+        tpir_files::sync_directory(directory)?;
         result.with_context(|| format!("cannot open {}", path.display()))
     }
 

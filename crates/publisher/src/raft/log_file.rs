@@ -1,7 +1,6 @@
 //! The redb file that holds the Raft log, the vote and the checkpoint. All calls block.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -55,7 +54,7 @@ impl LogFile {
             }
             result => result,
         };
-        File::open(directory)?.sync_all()?;
+        tpir_files::sync_directory(directory)?;
         result.with_context(|| format!("cannot open {}", path.display()))
     }
 
