@@ -2,16 +2,16 @@
 //!
 //! Delta `i` becomes the plane of that matrix that bit `i` of a mask names, so each row holds three deltas.
 
-use std::array;
 use std::sync::{Arc, OnceLock};
 
 use tpir_kernel::{Kernel, Matrix};
 use tpir_pir::{PLANE_BYTES, PLANE_COUNT, SPAN_GROUP_COUNT};
 
 use crate::checked::CheckedMatrix;
-use crate::delta_entries::{DeltaEntries, sum_symbols};
+use crate::delta_entries::DeltaEntries;
 use crate::known_answer::{KnownAnswers, get_share_bytes};
 use crate::part::Product;
+use crate::transposed_shares::TransposedShares;
 use crate::update::{ChecksumDelta, PieceDelta, Target};
 
 const SPAN_DELTA_COUNT: usize = PLANE_COUNT * SPAN_GROUP_COUNT;
@@ -58,37 +58,25 @@ impl DeltaChunk {
         get_share_bytes(self.get_row_count())
     }
 
-    /// Returns the masks that select the deltas between the version that each query scanned and the one it names: one
-    /// mask for a binary query, and one for each plane of the answer to a full query.
-    pub fn compute_masks<'a>(&self, queries: impl Iterator<Item = &'a Query<'a>>, previous_version: u64) -> Vec<u8> {
-        let factors = Vec::from_iter(self.entries.items.chunks(SPAN_GROUP_COUNT).map(|entries| {
-            let get_bit = |target: &Target, plane| u64::from(target.plane_mask >> plane & 1);
-            array::from_fn(|plane| entries.iter().rfold(0, |word, (_, target)| word << 1 | get_bit(target, plane)))
-        }));
-        let word_count = self.get_mask_bytes() / size_of::<u64>();
-        let mut masks = Vec::new();
-        for query in queries {
-            let start = masks.len();
-            masks.resize(start + word_count * query.product.item_bytes() / PLANE_BYTES, [0; 8]);
-            for (index, (entries, &[f0, f1, f2])) in
-                self.entries.items.chunks(SPAN_GROUP_COUNT).zip(&factors).enumerate()
-            {
-                let [s0, s1, s2] = sum_symbols(entries, query, previous_version);
-                let words: &[u64] = match query.product {
-                    Product::Binary => &[s0 & f0 ^ s1 & f1 ^ s2 & f2],
-                    // A plane mask is also the field element by which the piece was multiplied.
-                    Product::Full => &[
-                        s0 & f0 ^ s1 & f2 ^ s2 & f1,
-                        s0 & f1 ^ s1 & (f0 ^ f2) ^ s2 & (f1 ^ f2),
-                        s0 & f2 ^ s1 & f1 ^ s2 & (f0 ^ f2),
-                    ],
-                };
-                for (plane, word) in words.iter().enumerate() {
-                    masks[start + plane * word_count + index] = word.to_le_bytes();
+    /// Appends the bits of the masks that select the deltas between the version that each query scanned and the one it
+    /// names: one mask for a binary query, and one for each plane of the answer to a full query.
+    pub fn append_mask_bits(&self, product: Product, shares: &mut TransposedShares, words: &mut Vec<u64>) {
+        let (start, bit_count) = (words.len(), self.get_mask_bytes() * u8::BITS as usize);
+        words.resize(start + bit_count * product.item_bytes() / PLANE_BYTES, 0);
+        let words = &mut words[start..];
+        for (index, entry) in self.entries.items.iter().enumerate() {
+            let [s0, s1, s2] = shares.sum_symbols(entry);
+            let [f0, f1, f2] = [0, 1, 2].map(|plane| u64::from(entry.1.plane_mask >> plane & 1).wrapping_neg());
+            match product {
+                Product::Binary => words[index] = s0 & f0 ^ s1 & f1 ^ s2 & f2,
+                // A plane mask is also the field element by which the piece was multiplied.
+                Product::Full => {
+                    words[index] = s0 & f0 ^ s1 & f2 ^ s2 & f1;
+                    words[bit_count + index] = s0 & f1 ^ s1 & (f0 ^ f2) ^ s2 & (f1 ^ f2);
+                    words[2 * bit_count + index] = s0 & f2 ^ s1 & f1 ^ s2 & (f0 ^ f2);
                 }
             }
         }
-        masks.into_flattened()
     }
 
     /// Its scans fail unless the deltas still match the checksums that came with them.

@@ -1,10 +1,5 @@
 //! The positions and versions of consecutive deltas, from which a query's correction is selected.
 
-use std::array;
-
-use tpir_pir::{PLANE_COUNT, SPAN_BYTES, fold_spans};
-
-use crate::delta_chunk::Query;
 use crate::known_answer::CheckFailure;
 use crate::update::Target;
 
@@ -30,18 +25,6 @@ impl DeltaEntries {
     pub fn verify_parity(&self) -> Result<(), CheckFailure> {
         if self.items.iter().fold(0, extend_parity) == self.parity { Ok(()) } else { Err(CheckFailure) }
     }
-}
-
-/// Returns three planes of symbols: for each entry that `query` must add, the sum of its symbols for the entry's rows.
-pub(crate) fn sum_symbols(entries: &[(u64, Target)], query: &Query, previous_version: u64) -> [u64; PLANE_COUNT] {
-    let spans = query.share.as_chunks::<SPAN_BYTES>().0;
-    let symbols = fold_spans(entries.iter().map(|&(version, target)| {
-        let is_scanned = version <= previous_version || target.span_index < query.first_span_index;
-        let is_requested = version <= query.version;
-        let row_mask = if is_scanned == is_requested { 0 } else { target.row_mask };
-        (spans.get(target.span_index as usize).unwrap_or(&[0; SPAN_BYTES]), row_mask)
-    }));
-    array::from_fn(|plane| u64::from_le_bytes(symbols.as_chunks().0[plane]))
 }
 
 /// Returns `parity` with one more entry. An error in any one field of any entry changes the result.

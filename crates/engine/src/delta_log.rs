@@ -8,6 +8,7 @@ use tpir_pir::{PLANE_BYTES, PLANE_COUNT};
 use crate::delta_chunk::{DeltaChunk, Query};
 use crate::known_answer::CheckFailure;
 use crate::part::Product;
+use crate::transposed_shares::{LANE_COUNT, LaneStrings, TransposedShares};
 use crate::update::{ChecksumDelta, PieceDelta};
 
 /// A chunk with fewer deltas than this also takes the next version's, which amortises the cost of a kernel call.
@@ -62,37 +63,51 @@ impl DeltaLog {
     }
 
     /// Corrects each answer to its query's version. A query has scanned the spans from `first_span_index` on at
-    /// `previous_version`, and will scan the earlier spans with every logged delta applied.
+    /// `previous_version`, and will scan the earlier spans with every logged delta applied. Reorders `queries`.
     pub fn correct_answers(
         &self,
         queries: &mut [Query],
         previous_version: u64,
         scratch: &mut Scratch,
     ) -> Result<(), CheckFailure> {
+        let get_oldest_version = |query: &Query| query.version.min(previous_version);
+        let oldest_version = queries.iter().map(get_oldest_version).min().unwrap_or(u64::MAX);
+        let chunks = self.chunks.iter().rev().map(|chunk| (chunk, chunk.entries.get_newest_version()));
+        let chunks = Vec::from_iter(chunks.take_while(|&(_, version)| version > oldest_version));
+        // Queries of similar age share a word, so that few of them compute masks for a chunk that they do not need.
+        queries.sort_by_key(|query| (query.product == Product::Full, get_oldest_version(query)));
+        let groups = queries.chunk_by(|left, right| left.product == right.product);
+        let groups = groups.flat_map(|queries| queries.chunks(LANE_COUNT)).filter(|_| !chunks.is_empty());
+        let strings = Vec::from_iter(groups.map(|group| {
+            let (mut shares, mut words) = (TransposedShares::new(self.kernel, group, previous_version), Vec::new());
+            for (chunk, _) in chunks.iter().take_while(|&&(_, version)| version > get_oldest_version(&group[0])) {
+                chunk.append_mask_bits(group[0].product, &mut shares, &mut words);
+            }
+            LaneStrings::new(self.kernel, &words, group.len())
+        }));
+        // Selecting the chunks has also read the next older one.
+        self.chunks.iter().rev().take(chunks.len() + 1).try_for_each(|chunk| chunk.entries.verify_parity())?;
+
+        let mut remaining_masks = Vec::from_iter(strings.iter().flat_map(LaneStrings::iterate_strings));
         // The three planes of each full query's correction, one after the other.
         let mut corrections = vec![Vec::new(); queries.len()];
-        for chunk in self.chunks.iter().rev() {
-            let newest_version = chunk.entries.get_newest_version();
-            let is_affected = |query: &Query| query.version.min(previous_version) < newest_version;
-            if !queries.iter().any(is_affected) {
-                chunk.entries.verify_parity()?;
-                break;
-            }
-            let masks = chunk.compute_masks(queries.iter().filter(|query| is_affected(query)), previous_version);
-            chunk.entries.verify_parity()?;
-            let mut answers = Vec::new();
-            for (query, correction) in queries.iter_mut().zip(&mut corrections).filter(|(query, _)| is_affected(query))
-            {
+        for (chunk, newest_version) in chunks {
+            let (mut batch, mask_bytes) = (Vec::with_capacity(queries.len()), chunk.get_mask_bytes());
+            for ((query, correction), masks) in queries.iter_mut().zip(&mut corrections).zip(&mut remaining_masks) {
+                if get_oldest_version(query) >= newest_version {
+                    continue;
+                }
+                let mut push_answer = |answer| {
+                    batch.push((Product::Binary, masks.split_off(..mask_bytes).expect("the chunk has a mask"), answer))
+                };
                 if query.product == Product::Binary {
-                    answers.push(&mut *query.answer);
+                    push_answer(&mut *query.answer);
                 } else {
                     correction.resize(query.answer.len(), 0);
-                    answers.extend(correction.chunks_exact_mut(query.answer.len() / PLANE_COUNT));
+                    correction.chunks_exact_mut(query.answer.len() / PLANE_COUNT).for_each(push_answer);
                 }
             }
-            let batch = masks.chunks_exact(chunk.get_mask_bytes()).zip(answers);
-            let batch = batch.map(|(mask, answer)| (Product::Binary, mask, answer));
-            chunk.get_matrix(self.kernel, self.caches_matrices).accumulate(batch, scratch)?;
+            chunk.get_matrix(self.kernel, self.caches_matrices).accumulate(batch.into_iter(), scratch)?;
         }
         queries.iter_mut().zip(corrections).for_each(|(query, planes)| add_planes(&planes, query.answer));
         Ok(())

@@ -6,6 +6,7 @@ use tokio::sync::oneshot;
 use tpir_protocol::feed::Shard;
 
 use crate::count_guard::CountGuard;
+use crate::delta_chunk::Query;
 use crate::part::PartLayout;
 
 /// A job that some stripe drops without submitting its part closes the reply channel, which withholds the answer.
@@ -24,6 +25,17 @@ pub(crate) struct Progress {
 }
 
 impl Job {
+    /// Returns this job as a query that has scanned nothing yet.
+    pub fn create_query<'a>(&'a self, answer: &'a mut [u8]) -> Query<'a> {
+        Query {
+            product: self.layout.product,
+            version: self.version,
+            first_span_index: u32::MAX,
+            share: &self.share,
+            answer,
+        }
+    }
+
     /// Records one stripe's `columns` of the row and, from one of the stripes, the `proof`.
     pub fn submit_part(&self, columns: Shard, items: &[u8], proof: &[u8]) {
         let mut progress = self.progress.lock();

@@ -29,6 +29,7 @@ mod stripe;
 #[cfg(test)]
 mod tests;
 mod tiers;
+mod transposed_shares;
 mod update;
 mod version;
 mod writer;

@@ -25,10 +25,9 @@ pub(crate) fn scan_tiers<'a>(
                 *share = fold_share(share).into();
             }
             proof.resize(job.layout.proof_bytes(), 0);
-            let product = job.layout.product;
-            let tier_bytes = TIER_BLOCK_COUNT * product.item_bytes();
+            let tier_bytes = TIER_BLOCK_COUNT * job.layout.product.item_bytes();
             let answer = &mut proof[tier_index * tier_bytes..][..tier_bytes];
-            Query { product, version: job.version, first_span_index: u32::MAX, share, answer }
+            Query { share, ..job.create_query(answer) }
         }));
         for band_index in 0..tier.band_count() {
             tier.scan_band(band_index, &mut tier_queries, scratch)?;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{PLANE_COUNT, band::Band, buffer::Buffer};
+use crate::{PLANE_COUNT, band::Band, buffer::Buffer, transpose::BitTile};
 
 /// Reusable working memory for [`Matrix::accumulate_mixed`](crate::Matrix::accumulate_mixed). Keep one per thread.
 #[derive(Default)]
@@ -69,6 +69,8 @@ pub(crate) trait Algorithm: Send + Sync {
     fn get_max_batch_size(&self) -> usize;
 
     fn apply_update(&self, band: &mut Band, update: &Update);
+
+    fn transpose_tile(&self, tile: &mut BitTile);
 
     fn start_mask_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a>;
 

@@ -12,6 +12,7 @@ use crate::{
     instruction_set::InstructionSet,
     prefetch::{BandPrefetcher, prefetch_later_answer, prefetch_offset},
     product::{Binary, Karatsuba, Product},
+    transpose::{BitTile, transpose_tile},
 };
 
 /// One plane of one block.
@@ -48,6 +49,10 @@ impl<I: InstructionSet> Algorithm for FourRussians<I> {
                 }
             },
         );
+    }
+
+    fn transpose_tile(&self, tile: &mut BitTile) {
+        transpose_tile(self.0, tile);
     }
 
     fn start_mask_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a> {

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr, sync::LazyLock};
 
-use crate::{algorithm::Algorithm, four_russians::FourRussians, instruction_set::Portable};
+use crate::{algorithm::Algorithm, four_russians::FourRussians, instruction_set::Portable, transpose::BitTile};
 #[cfg(target_arch = "x86_64")]
 use crate::{
     gfni::Gfni,
@@ -51,6 +51,11 @@ impl Kernel {
     /// Returns the name that [`FromStr`] accepts: `avx512-gfni`, `avx2-gfni`, `avx512`, `avx2` or `portable`.
     pub fn name(self) -> &'static str {
         self.name
+    }
+
+    /// Transposes each of the eight matrices of `tile`.
+    pub fn transpose_tile(self, tile: &mut BitTile) {
+        self.algorithm.transpose_tile(tile);
     }
 }
 

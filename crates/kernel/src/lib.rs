@@ -30,10 +30,12 @@ mod kernel;
 mod matrix;
 mod prefetch;
 mod product;
+mod transpose;
 
 pub use algorithm::Scratch;
 pub use kernel::{Kernel, ParseKernelError};
 pub use matrix::{Batch, Matrix};
+pub use transpose::BitTile;
 
 /// The `row_count` at which [`Matrix::accumulate`] is most efficient. A taller matrix is stored as several bands.
 pub const BAND_ROW_COUNT: usize = 2048;

@@ -31,7 +31,7 @@ pub use decode::{combine_mask_answers, decode_answers};
 pub use group::{add_row, compute_reference_answer, compute_reference_mask_answer, split_planes};
 pub use operator::{InvalidOperatorId, OperatorId, OperatorSet};
 pub use quorum::Quorum;
-pub use share::{Share, fold_share, fold_spans, generate_masks, generate_shares};
+pub use share::{Share, fold_share, generate_masks, generate_shares};
 
 /// Number of operators, which is the number of non-zero elements of GF(8).
 pub const OPERATOR_COUNT: usize = 7;

@@ -129,7 +129,7 @@ pub fn fold_share(share: &[u8]) -> Vec<u8> {
 /// Returns the span whose symbol `i` is the sum of the symbols that the `i`-th mask selects in its span. Uses at
 /// most 64 of `masked_spans`; the symbols of missing ones are zero.
 #[inline]
-pub fn fold_spans<'a>(masked_spans: impl Iterator<Item = (&'a [u8; SPAN_BYTES], u64)>) -> [u8; SPAN_BYTES] {
+fn fold_spans<'a>(masked_spans: impl Iterator<Item = (&'a [u8; SPAN_BYTES], u64)>) -> [u8; SPAN_BYTES] {
     let mut words = [[0; 3]; SPAN_GROUP_COUNT];
     for (planes, (span, mask)) in words.iter_mut().zip(masked_spans) {
         *planes = Span::load(span).0.map(|[plane]| plane & mask);

@@ -7,15 +7,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tpir_device::{BAND_ROW_COUNT, Device, DeviceError, DeviceMatrix};
-use tpir_pir::{SPAN_BYTES, SPAN_GROUP_COUNT};
+use tpir_kernel::Kernel;
+use tpir_pir::{PLANE_COUNT, SPAN_GROUP_COUNT};
 
 use super::Failure;
 use super::bands::{CheckedBand, RowBands};
 use super::health::RESERVED_BYTES;
 use crate::delta_chunk::Query;
-use crate::delta_entries::{DeltaEntries, sum_symbols};
+use crate::delta_entries::DeltaEntries;
 use crate::job::Job;
 use crate::known_answer::CheckFailure;
+use crate::transposed_shares::{LaneStrings, TransposedShares};
 use crate::update::{MatrixUpdate, Target};
 
 /// The deltas may take this many times the rows' memory and scan time, and at least [`MIN_BAND_COUNT`] bands.
@@ -26,21 +28,6 @@ pub(super) struct DeltaBand {
     pub band: CheckedBand,
     /// One for each row in use.
     entries: DeltaEntries,
-}
-
-impl DeltaBand {
-    /// Writes the part of `job`'s share that covers this band. `symbols` must be zero.
-    pub fn write_symbols(&self, job: &Job, symbols: &mut [u8]) {
-        let Job { version, share, layout, .. } = job;
-        let query =
-            Query { product: layout.product, version: *version, first_span_index: u32::MAX, share, answer: &mut [] };
-        for (entries, span) in self.entries.items.chunks(SPAN_GROUP_COUNT).zip(symbols.as_chunks_mut::<SPAN_BYTES>().0)
-        {
-            if entries.last().is_some_and(|&(delta_version, _)| delta_version > *version) {
-                span.copy_from_slice(sum_symbols(entries, &query, u64::MAX).map(u64::to_le_bytes).as_flattened());
-            }
-        }
-    }
 }
 
 pub(super) struct RecentDeltas {
@@ -60,9 +47,32 @@ impl RecentDeltas {
         version >= self.oldest_version
     }
 
-    /// Returns the bands that a query at `version` needs, newest first.
-    pub fn select_bands(&self, version: u64) -> Vec<&DeltaBand> {
+    /// Returns the bands that `jobs` need, newest first.
+    pub fn select_bands(&self, jobs: &[&Job]) -> Vec<&DeltaBand> {
+        let version = jobs.iter().map(|job| self.get_corrected_version(job)).min().unwrap_or(u64::MAX);
         self.bands.iter().rev().take_while(|band| band.entries.get_newest_version() > version).collect()
+    }
+
+    /// Returns for each of at most 64 `jobs` the part of its share that covers [`Self::select_bands`].
+    pub fn compute_symbols(&self, kernel: Kernel, jobs: &[&Job]) -> LaneStrings {
+        let queries = Vec::from_iter(
+            jobs.iter().map(|job| Query { version: self.get_corrected_version(job), ..job.create_query(&mut []) }),
+        );
+        let (mut shares, bands) = (TransposedShares::new(kernel, &queries, u64::MAX), self.select_bands(jobs));
+        let mut words = vec![[[[0; SPAN_GROUP_COUNT]; PLANE_COUNT]; BAND_ROW_COUNT / SPAN_GROUP_COUNT]; bands.len()];
+        for (band, spans) in bands.iter().zip(&mut words) {
+            for (entries, [plane0, plane1, plane2]) in band.entries.items.chunks(SPAN_GROUP_COUNT).zip(spans) {
+                for (index, entry) in entries.iter().enumerate() {
+                    [plane0[index], plane1[index], plane2[index]] = shares.sum_symbols(entry);
+                }
+            }
+        }
+        LaneStrings::new(kernel, words.as_flattened().as_flattened().as_flattened(), jobs.len())
+    }
+
+    /// Returns the version at which the device answers `job`, where `u64::MAX` is the newest.
+    fn get_corrected_version(&self, job: &Job) -> u64 {
+        if self.can_correct(job.version) { job.version } else { u64::MAX }
     }
 
     /// Verifies the entries that [`Self::select_bands`] has read, given the length of its result.

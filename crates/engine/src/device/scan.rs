@@ -7,16 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tpir_device::{BAND_ROW_COUNT, BAND_SHARE_BYTES, Device, DeviceMatrix, PassPlan};
-use tpir_kernel::Scratch;
+use tpir_kernel::{Kernel, Scratch};
 use tpir_pir::{BLOCK_BYTES, PLANE_BYTES};
 use tpir_protocol::feed::Shard;
 use tpir_table::TIER_COUNT;
 
 use super::Failure;
 use super::bands::{CheckedBand, RowBands, split_rows};
-use super::recent_deltas::{DeltaBand, RecentDeltas};
+use super::recent_deltas::RecentDeltas;
 use crate::command::{Command, Statistics, VersionUpdate};
-use crate::delta_chunk::Query;
 use crate::job::Job;
 use crate::known_answer::{CHECK_QUERY_COUNT, CheckFailure};
 use crate::part::{Product, has_proof};
@@ -24,6 +23,7 @@ use crate::proof::TIER_BLOCK_COUNT;
 use crate::section::Section;
 use crate::settings::EngineSettings;
 use crate::tiers::scan_tiers;
+use crate::transposed_shares::LANE_COUNT;
 use crate::update::InitialRows;
 
 /// Returns the number of blocks that precede the shard's own in a device row.
@@ -32,6 +32,7 @@ pub(super) fn count_tier_blocks(shard: Shard) -> usize {
 }
 
 pub(super) struct DeviceScan {
+    kernel: Kernel,
     matrix: Box<dyn DeviceMatrix>,
     tier_block_count: usize,
     rows: RowBands,
@@ -53,6 +54,7 @@ impl DeviceScan {
             tier
         };
         Self {
+            kernel,
             matrix: device.create_matrix(),
             tier_block_count: count_tier_blocks(shard),
             rows: RowBands::default(),
@@ -93,9 +95,8 @@ impl DeviceScan {
         on_product_done: impl FnOnce(),
     ) -> Result<(), Failure> {
         let mut jobs = Vec::from_iter(jobs.iter().map(|job| &**job));
-        jobs.sort_by_key(|job| job.layout.product == Product::Binary);
-        let versions = jobs.iter().map(|job| job.version).filter(|&version| self.recent_deltas.can_correct(version));
-        let delta_bands = self.recent_deltas.select_bands(versions.min().unwrap_or(self.version));
+        jobs.sort_by_key(|job| (job.layout.product == Product::Binary, job.version));
+        let delta_bands = self.recent_deltas.select_bands(&jobs);
         let bands = Vec::from_iter(self.rows.bands.iter().chain(delta_bands.iter().map(|band| &band.band)));
         let full_query_count = jobs.partition_point(|job| job.layout.product == Product::Full);
         let plan = PassPlan {
@@ -105,9 +106,7 @@ impl DeviceScan {
         };
         let mut pass = self.matrix.start_pass(plan, &mut |input| {
             let (shares, check_masks) = input.split_at_mut(jobs.len() * plan.share_bytes());
-            for (job, share) in jobs.iter().zip(shares.chunks_exact_mut(plan.share_bytes())) {
-                self.write_share(job, &delta_bands, share);
-            }
+            self.write_shares(&jobs, shares.chunks_exact_mut(plan.share_bytes()));
             write_check_masks(&bands, check_masks);
         })?;
 
@@ -165,14 +164,15 @@ impl DeviceScan {
         Ok(self.rows.apply_deltas(&mut *self.matrix, first_block_index, &pieces, &checksums)?)
     }
 
-    /// Writes `job`'s symbols for the row bands and then for `delta_bands`.
-    fn write_share(&self, job: &Job, delta_bands: &[&DeltaBand], share: &mut [u8]) {
-        let (symbols, padding) = share.split_at_mut(job.share.len());
-        symbols.copy_from_slice(&job.share);
-        padding.fill(0);
-        if self.recent_deltas.can_correct(job.version) {
-            let parts = share.chunks_exact_mut(BAND_SHARE_BYTES).skip(self.rows.bands.len());
-            delta_bands.iter().zip(parts).for_each(|(band, symbols)| band.write_symbols(job, symbols));
+    /// Writes each job's symbols for the row bands and then for the delta bands.
+    fn write_shares<'a>(&self, jobs: &[&Job], mut shares: impl Iterator<Item = &'a mut [u8]>) {
+        for jobs in jobs.chunks(LANE_COUNT) {
+            let delta_symbols = self.recent_deltas.compute_symbols(self.kernel, jobs);
+            for ((job, delta_symbols), share) in jobs.iter().zip(delta_symbols.iterate_strings()).zip(&mut shares) {
+                let (row_part, delta_part) = share.split_at_mut(self.rows.bands.len() * BAND_SHARE_BYTES);
+                copy_zero_extended(row_part, &job.share);
+                copy_zero_extended(delta_part, delta_symbols);
+            }
         }
     }
 
@@ -182,9 +182,8 @@ impl DeviceScan {
         let old_jobs =
             jobs.iter().zip(&mut corrections).filter(|(job, _)| !self.recent_deltas.can_correct(job.version));
         let mut queries = Vec::from_iter(old_jobs.map(|(job, answer)| {
-            let product = job.layout.product;
-            answer.resize(self.row_section.block_count() * product.item_bytes(), 0);
-            Query { product, version: job.version, first_span_index: u32::MAX, share: &job.share, answer }
+            answer.resize(self.row_section.block_count() * job.layout.product.item_bytes(), 0);
+            job.create_query(answer)
         }));
         if !queries.is_empty() {
             self.row_section.delta_log.correct_answers(&mut queries, self.version, scratch)?;
@@ -197,6 +196,13 @@ fn write_check_masks(bands: &[&CheckedBand], masks: &mut [u8]) {
     for (index, part) in masks.chunks_exact_mut(BAND_SHARE_BYTES).enumerate() {
         part.copy_from_slice(bands[index % bands.len()].known_answers.get_mask(index / bands.len()));
     }
+}
+
+/// Ignores the bytes of `source` past the length of `target`.
+fn copy_zero_extended(target: &mut [u8], source: &[u8]) {
+    let (prefix, padding) = target.split_at_mut(source.len().min(target.len()));
+    prefix.copy_from_slice(&source[..prefix.len()]);
+    padding.fill(0);
 }
 
 fn xor_bytes(target: &mut [u8], source: &[u8]) {

@@ -13,6 +13,7 @@ use crate::{
     band::Band,
     instruction_set::x86::GfniInstructionSet,
     product::{Binary, Karatsuba},
+    transpose::{BitTile, transpose_tile},
 };
 
 const GROUP_SIZE: usize = 8;
@@ -47,6 +48,10 @@ impl<I: GfniInstructionSet> Algorithm for Gfni<I> {
             #[inline(always)]
             || layout::apply_update(self.0, band, update),
         );
+    }
+
+    fn transpose_tile(&self, tile: &mut BitTile) {
+        transpose_tile(self.0, tile);
     }
 
     fn start_mask_scan<'a>(&'a self, scan: Scan<'a, '_>) -> BlockScanner<'a> {

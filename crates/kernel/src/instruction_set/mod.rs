@@ -17,6 +17,14 @@ pub(crate) trait InstructionSet: Copy + Send + Sync {
 
     fn xor(self, left: Self::Vector, right: Self::Vector) -> Self::Vector;
 
+    fn and(self, left: Self::Vector, right: Self::Vector) -> Self::Vector;
+
+    /// Shifts each 64-bit word. `bit_count` is below 64.
+    fn shift_left(self, vector: Self::Vector, bit_count: i64) -> Self::Vector;
+
+    /// See [`Self::shift_left`].
+    fn shift_right(self, vector: Self::Vector, bit_count: i64) -> Self::Vector;
+
     #[inline(always)]
     fn xor3(self, first: Self::Vector, second: Self::Vector, third: Self::Vector) -> Self::Vector {
         self.xor(first, self.xor(second, third))
@@ -50,6 +58,21 @@ impl InstructionSet for Portable {
     #[inline(always)]
     fn xor(self, left: Self::Vector, right: Self::Vector) -> Self::Vector {
         std::array::from_fn(|index| left[index] ^ right[index])
+    }
+
+    #[inline(always)]
+    fn and(self, left: Self::Vector, right: Self::Vector) -> Self::Vector {
+        std::array::from_fn(|index| left[index] & right[index])
+    }
+
+    #[inline(always)]
+    fn shift_left(self, vector: Self::Vector, bit_count: i64) -> Self::Vector {
+        std::array::from_fn(|index| vector[index] << bit_count)
+    }
+
+    #[inline(always)]
+    fn shift_right(self, vector: Self::Vector, bit_count: i64) -> Self::Vector {
+        std::array::from_fn(|index| vector[index] >> bit_count)
     }
 }
 

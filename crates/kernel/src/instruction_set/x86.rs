@@ -66,6 +66,11 @@ macro_rules! define_avx2_operations {
 
         wrap_intrinsics! {
             fn xor(left: __m256i, right: __m256i) -> __m256i = _mm256_xor_si256(left, right);
+            fn and(left: __m256i, right: __m256i) -> __m256i = _mm256_and_si256(left, right);
+            fn shift_left(vector: __m256i, bit_count: i64) -> __m256i =
+                _mm256_sll_epi64(vector, _mm_cvtsi64_si128(bit_count));
+            fn shift_right(vector: __m256i, bit_count: i64) -> __m256i =
+                _mm256_srl_epi64(vector, _mm_cvtsi64_si128(bit_count));
         }
     };
 }
@@ -76,6 +81,11 @@ macro_rules! define_avx512_operations {
 
         wrap_intrinsics! {
             fn xor(left: __m512i, right: __m512i) -> __m512i = _mm512_xor_si512(left, right);
+            fn and(left: __m512i, right: __m512i) -> __m512i = _mm512_and_si512(left, right);
+            fn shift_left(vector: __m512i, bit_count: i64) -> __m512i =
+                _mm512_sll_epi64(vector, _mm_cvtsi64_si128(bit_count));
+            fn shift_right(vector: __m512i, bit_count: i64) -> __m512i =
+                _mm512_srl_epi64(vector, _mm_cvtsi64_si128(bit_count));
             fn xor3(first: __m512i, second: __m512i, third: __m512i) -> __m512i =
                 _mm512_ternarylogic_epi64::<0x96>(first, second, third);
         }
