@@ -38,8 +38,6 @@ const MAX_VERSION_RATE: f64 = 20.0;
 const MAX_VERSION_AGE_SECONDS: f64 = 1.0;
 const WARMUP: Duration = Duration::from_secs(1);
 const CLIENT_THREAD_COUNT: usize = 4;
-/// The queries that each client thread of a closed loop keeps in progress.
-const CLIENT_QUERY_COUNT: usize = 1024;
 
 #[derive(Parser)]
 struct Arguments {
@@ -56,6 +54,9 @@ struct Arguments {
     /// Queries per second of the open-loop stages.
     #[arg(long, default_value_t = 15_000.0)]
     rate: f64,
+    /// Queries that the closed-loop stages keep in progress.
+    #[arg(long, default_value_t = 8192)]
+    query_count: usize,
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
@@ -213,10 +214,10 @@ impl Run<'_> {
         latencies.collect()
     }
 
-    fn run_closed_loop(&self) -> Vec<Duration> {
+    fn run_closed_loop(&self, query_count: usize) -> Vec<Duration> {
         let mut queries = VecDeque::new();
         self.check_answers(std::iter::from_fn(|| {
-            while queries.len() < CLIENT_QUERY_COUNT && Instant::now() < self.measured_interval.end {
+            while queries.len() < query_count && Instant::now() < self.measured_interval.end {
                 queries.push_back(self.submit_query(Instant::now()));
             }
             queries.pop_front()
@@ -244,7 +245,14 @@ fn read_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is positive")
 }
 
-fn measure_stage(workload: &Workload, stage_index: usize, writer: &mut MatrixWriter, duration: Duration) -> Result<()> {
+fn measure_stage(
+    workload: &Workload,
+    stage_index: usize,
+    writer: &mut MatrixWriter,
+    arguments: &Arguments,
+) -> Result<()> {
+    let (duration, query_count) =
+        (Duration::from_secs(arguments.duration), arguments.query_count.div_ceil(CLIENT_THREAD_COUNT));
     let (stage, started_at, initial_cpu_time) = (&workload.stages[stage_index], Instant::now(), read_cpu_time());
     let measured_interval = started_at + WARMUP..started_at + WARMUP + duration;
     let run =
@@ -255,7 +263,7 @@ fn measure_stage(workload: &Workload, stage_index: usize, writer: &mut MatrixWri
                 let run = &run;
                 move || run.run_open_loop(rate)
             })],
-            None => Vec::from_iter((0..CLIENT_THREAD_COUNT).map(|_| scope.spawn(|| run.run_closed_loop()))),
+            None => Vec::from_iter((0..CLIENT_THREAD_COUNT).map(|_| scope.spawn(|| run.run_closed_loop(query_count)))),
         };
         for (offset, index) in stage.version_indices.clone().enumerate().skip(1) {
             let due_at = started_at + Duration::from_secs_f64(offset as f64 / stage.get_version_rate());
@@ -295,7 +303,7 @@ fn main() -> Result<()> {
             started_at.elapsed()
         );
         for stage_index in 0..workload.stages.len() {
-            measure_stage(&workload, stage_index, &mut writer, Duration::from_secs(arguments.duration))?;
+            measure_stage(&workload, stage_index, &mut writer, &arguments)?;
         }
     }
     Ok(())
