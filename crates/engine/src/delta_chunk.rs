@@ -5,7 +5,7 @@
 use std::sync::{Arc, OnceLock};
 
 use tpir_kernel::{Kernel, Matrix};
-use tpir_pir::{PLANE_BYTES, PLANE_COUNT, SPAN_GROUP_COUNT};
+use tpir_pir::{BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT, SPAN_GROUP_COUNT};
 
 use crate::checked::CheckedMatrix;
 use crate::delta_entries::DeltaEntries;
@@ -49,9 +49,17 @@ impl DeltaChunk {
         self.known_answers.grow(block_count);
         self.known_answers.add_pieces(slot, checksums.skipped_block_count, &checksums.items);
         self.entries.push_entry(version, delta.target, checksums.target);
-        self.cached_matrix.take();
+        self.drop_cached_matrix();
         self.byte_count += delta.items.len();
         self.deltas.push(delta);
+    }
+
+    pub fn drop_cached_matrix(&mut self) {
+        self.cached_matrix.take();
+    }
+
+    pub fn get_matrix_bytes(&self) -> usize {
+        self.get_row_count() * self.known_answers.block_count() * BLOCK_BYTES
     }
 
     pub fn get_mask_bytes(&self) -> usize {

@@ -15,17 +15,25 @@ use crate::update::{ChecksumDelta, PieceDelta};
 const MIN_CHUNK_DELTA_COUNT: usize = 32;
 /// Bounds the temporary matrix, which has whole rows and so is several times the size of its deltas.
 const MAX_CHUNK_DELTA_COUNT: usize = 1152;
+/// The cache takes at most this fraction of the matrix's size, or [`MIN_CACHE_BYTES`].
+const CACHE_DIVISOR: usize = 8;
+const MIN_CACHE_BYTES: usize = 16 << 20;
 
 pub(crate) struct DeltaLog {
     kernel: Kernel,
     chunks: VecDeque<DeltaChunk>,
-    /// Keeps each chunk's expanded matrix, which pays if the rows are narrow and the passes frequent.
-    pub caches_matrices: bool,
+    /// The newest chunks keep their expanded matrices between passes, up to this size in all.
+    max_cache_bytes: usize,
 }
 
 impl DeltaLog {
     pub fn new(kernel: Kernel) -> Self {
-        Self { kernel, chunks: VecDeque::new(), caches_matrices: false }
+        Self { kernel, chunks: VecDeque::new(), max_cache_bytes: MIN_CACHE_BYTES }
+    }
+
+    /// Sizes the cache for the deltas of a matrix of `matrix_bytes`.
+    pub fn set_matrix_bytes(&mut self, matrix_bytes: usize) {
+        self.max_cache_bytes = MIN_CACHE_BYTES.max(matrix_bytes / CACHE_DIVISOR);
     }
 
     pub fn byte_count(&self) -> usize {
@@ -52,6 +60,8 @@ impl DeltaLog {
             chunk.push_delta(version, block_count, delta, &checksums);
             self.chunks.push_back(chunk);
         }
+        let uncached_count = self.chunks.len() - self.count_cached_chunks();
+        self.chunks.range_mut(..uncached_count).for_each(DeltaChunk::drop_cached_matrix);
     }
 
     /// Drops the deltas that no query at `oldest_version` or later needs.
@@ -91,7 +101,8 @@ impl DeltaLog {
         let mut remaining_masks = Vec::from_iter(strings.iter().flat_map(LaneStrings::iterate_strings));
         // The three planes of each full query's correction, one after the other.
         let mut corrections = vec![Vec::new(); queries.len()];
-        for (chunk, newest_version) in chunks {
+        let cached_count = self.count_cached_chunks();
+        for (chunk_index, (chunk, newest_version)) in chunks.into_iter().enumerate() {
             let (mut batch, mask_bytes) = (Vec::with_capacity(queries.len()), chunk.get_mask_bytes());
             for ((query, correction), masks) in queries.iter_mut().zip(&mut corrections).zip(&mut remaining_masks) {
                 if get_oldest_version(query) >= newest_version {
@@ -107,10 +118,20 @@ impl DeltaLog {
                     correction.chunks_exact_mut(query.answer.len() / PLANE_COUNT).for_each(push_answer);
                 }
             }
-            chunk.get_matrix(self.kernel, self.caches_matrices).accumulate(batch.into_iter(), scratch)?;
+            chunk.get_matrix(self.kernel, chunk_index < cached_count).accumulate(batch.into_iter(), scratch)?;
         }
         queries.iter_mut().zip(corrections).for_each(|(query, planes)| add_planes(&planes, query.answer));
         Ok(())
+    }
+
+    /// Returns the number of newest chunks whose matrices fit in the cache.
+    fn count_cached_chunks(&self) -> usize {
+        let mut byte_count = 0;
+        let fits_cache = |chunk: &&DeltaChunk| {
+            byte_count += chunk.get_matrix_bytes();
+            byte_count <= self.max_cache_bytes
+        };
+        self.chunks.iter().rev().take_while(fits_cache).count()
     }
 }
 
@@ -173,7 +194,7 @@ mod tests {
             |chunk, index| chunk.entries.items[index].1.row_mask ^= 1 << (index * 7 % 64),
             |chunk, index| chunk.entries.items[index].1.plane_mask ^= 1 << (index % 3),
         ];
-        let mut log = create_log();
+        let mut log = DeltaLog { max_cache_bytes: 0, ..create_log() };
         for index in 0..MAX_CHUNK_DELTA_COUNT {
             for corrupt_chunk in corruptions {
                 corrupt_chunk(&mut log.chunks[0], index);
@@ -182,6 +203,21 @@ mod tests {
             }
         }
         assert!(compute_correction(&log).is_ok());
+    }
+
+    /// A chunk with a cached matrix does not read its deltas, so only an uncached one notices their corruption.
+    #[test]
+    fn only_the_newest_chunks_that_fit_keep_their_matrices() {
+        let mut log = create_log();
+        log.max_cache_bytes = log.chunks.iter().map(DeltaChunk::get_matrix_bytes).sum();
+        let expected = compute_correction(&log).unwrap();
+        log.chunks.iter_mut().for_each(|chunk| chunk.deltas[0].items[0] ^= 1);
+        assert_eq!(compute_correction(&log).unwrap(), expected);
+        log.max_cache_bytes -= 1;
+        log.append_deltas(2, 3, std::iter::empty());
+        assert!(compute_correction(&log).is_err());
+        log.chunks[0].deltas[0].items[0] ^= 1;
+        assert_eq!(compute_correction(&log).unwrap(), expected);
     }
 
     #[test]

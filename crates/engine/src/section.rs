@@ -87,6 +87,7 @@ impl Section {
         let checksums = Vec::from_iter(update.checksums.iter().map(|delta| delta.select_columns(self.columns)));
         if self.has_bands {
             self.update_bands(update.row_count, &pieces, &checksums);
+            self.delta_log.set_matrix_bytes(self.byte_count());
         }
         self.delta_log.append_deltas(version, block_count, pieces.into_iter().zip(checksums));
     }

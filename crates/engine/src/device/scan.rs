@@ -48,11 +48,8 @@ pub(super) struct DeviceScan {
 impl DeviceScan {
     pub fn new(settings: EngineSettings, device: Arc<dyn Device>, statistics: Arc<Statistics>) -> Self {
         let EngineSettings { kernel, shard, .. } = settings;
-        let create_tier = |index| {
-            let mut tier = if index == 0 { Section::without_bands(kernel) } else { Section::new(kernel, Shard::WHOLE) };
-            tier.delta_log.caches_matrices = true;
-            tier
-        };
+        let create_tier =
+            |index| if index == 0 { Section::without_bands(kernel) } else { Section::new(kernel, Shard::WHOLE) };
         Self {
             kernel,
             matrix: device.create_matrix(),
