@@ -11,8 +11,9 @@ use crate::part::Product;
 use crate::transposed_shares::{LANE_COUNT, LaneStrings, TransposedShares};
 use crate::update::{ChecksumDelta, PieceDelta};
 
-/// A chunk with fewer deltas than this also takes the next version's, which amortises the cost of a kernel call.
+/// A chunk below either size also takes the next version's deltas, which amortises the cost of a kernel call.
 const MIN_CHUNK_DELTA_COUNT: usize = 32;
+const MIN_CHUNK_MATRIX_BYTES: usize = 128 << 10;
 /// Bounds the temporary matrix, which has whole rows and so is several times the size of its deltas.
 const MAX_CHUNK_DELTA_COUNT: usize = 1152;
 /// The cache takes at most this fraction of the matrix's size, or [`MIN_CACHE_BYTES`].
@@ -48,12 +49,10 @@ impl DeltaLog {
         deltas: impl Iterator<Item = (PieceDelta, ChecksumDelta)>,
     ) {
         let has_capacity = |chunk: &mut DeltaChunk| {
-            chunk.deltas.len()
-                < if chunk.entries.get_newest_version() == version {
-                    MAX_CHUNK_DELTA_COUNT
-                } else {
-                    MIN_CHUNK_DELTA_COUNT
-                }
+            chunk.deltas.len() < MAX_CHUNK_DELTA_COUNT
+                && (chunk.entries.get_newest_version() == version
+                    || chunk.deltas.len() < MIN_CHUNK_DELTA_COUNT
+                    || chunk.get_matrix_bytes() < MIN_CHUNK_MATRIX_BYTES)
         };
         for (delta, checksums) in deltas.filter(|(delta, checksums)| delta.items.len() + checksums.items.len() > 0) {
             let mut chunk = self.chunks.pop_back_if(has_capacity).unwrap_or_default();
