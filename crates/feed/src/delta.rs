@@ -3,7 +3,7 @@
 use std::array;
 use std::iter::zip;
 
-use tpir_pir::PLANE_BYTES;
+use tpir_pir::{PLANE_BYTES, xor_bytes};
 use tpir_protocol::feed::{CHECKSUM_BYTES, LeafChange, MatrixDelta, RowDelta, Shard};
 use tpir_table::{MetadataDiff, RowChange, hash_row};
 
@@ -19,7 +19,7 @@ pub fn compute_delta(metadata_diff: MetadataDiff, rows: Vec<RowChange>) -> Matri
         delta.checksums.push(trim_zeros(row.row_index, compute_checksum_differences(&row)));
         let (old_hash, new_hash) = (hash_row(&row.old_row), hash_row(&row.new_row));
         delta.leaves.push(LeafChange { row_index: row.row_index, old_hash, new_hash });
-        zip(&mut row.old_row, &row.new_row).for_each(|(old, new)| *old ^= new);
+        xor_bytes(&mut row.old_row, &row.new_row);
         delta.pieces.push(trim_zeros(row.row_index, row.old_row));
     }
     delta

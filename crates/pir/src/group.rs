@@ -62,10 +62,16 @@ pub fn compute_reference_mask_answer(mask: &[u8], groups: &[u8], group_bytes: us
     for (group_index, group) in groups.chunks_exact(group_bytes).enumerate() {
         let Element(bits) = get_symbol(mask, group_index);
         for (_, plane) in split_planes(group).iter().enumerate().filter(|(index, _)| bits >> index & 1 == 1) {
-            answer.iter_mut().zip(plane).for_each(|(target, byte)| *target ^= byte);
+            xor_bytes(&mut answer, plane);
         }
     }
     answer
+}
+
+/// Adds `source` to `target`, up to the length of the shorter one.
+#[inline]
+pub fn xor_bytes(target: &mut [u8], source: &[u8]) {
+    target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
 }
 
 pub(crate) fn get_symbol(share: &[u8], group_index: usize) -> Element {

@@ -28,7 +28,7 @@ mod quorum;
 mod share;
 
 pub use decode::{combine_mask_answers, decode_answers};
-pub use group::{add_row, compute_reference_answer, compute_reference_mask_answer, split_planes};
+pub use group::{add_row, compute_reference_answer, compute_reference_mask_answer, split_planes, xor_bytes};
 pub use operator::{InvalidOperatorId, OperatorId, OperatorSet};
 pub use quorum::Quorum;
 pub use share::{Share, fold_share, generate_masks, generate_shares};

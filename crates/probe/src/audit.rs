@@ -10,7 +10,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use tpir_client::Transport;
 use tpir_pir::audit::{OperatorAnswer, are_answers_collinear, convert_mask_to_share, decode_group, restrict_share};
-use tpir_pir::{GROUP_ROW_COUNT, OperatorId, OperatorSet, PLANE_COUNT, split_planes};
+use tpir_pir::{GROUP_ROW_COUNT, OperatorId, OperatorSet, PLANE_COUNT, split_planes, xor_bytes};
 use tpir_protocol::encode;
 use tpir_protocol::lookup::{MAX_ENVELOPE_BYTES, QUERY_PATH, QueryKind, QueryRequest};
 use tpir_table::{MatrixId, VerifiedManifest, verify_half};
@@ -93,7 +93,7 @@ impl<'a> Audit<'a> {
             if are_collinear(&lower_answers) {
                 // An operator's answer for the upper half follows from its other two, so it cannot evade.
                 for ((_, answer), (_, lower_answer)) in answers.iter_mut().zip(lower_answers) {
-                    answer.iter_mut().zip(lower_answer).for_each(|(target, byte)| *target ^= byte);
+                    xor_bytes(answer, &lower_answer);
                 }
                 groups.start = middle;
             } else {
