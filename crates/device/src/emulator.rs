@@ -91,7 +91,7 @@ impl DeviceMatrix for EmulatedMatrix {
 struct CompletedPass(Vec<u8>);
 
 impl Pass for CompletedPass {
-    fn wait_for_answers(&mut self) -> Result<&[u8], DeviceError> {
-        Ok(&self.0)
+    fn wait_for_answers(self: Box<Self>) -> Result<Box<dyn AsRef<[u8]>>, DeviceError> {
+        Ok(Box::new(self.0))
     }
 }

@@ -78,7 +78,8 @@ pub trait DeviceMatrix: Send + Sync {
 /// A product that the device is computing.
 pub trait Pass {
     /// Returns the answers in the order of the shares: 192 bytes a block for a full query, and 64 for a mask.
-    fn wait_for_answers(&mut self) -> Result<&[u8], DeviceError>;
+    /// The result does not borrow the matrix, which may therefore change while the caller reads it.
+    fn wait_for_answers(self: Box<Self>) -> Result<Box<dyn AsRef<[u8]>>, DeviceError>;
 }
 
 /// The bands and the batch size of one pass.

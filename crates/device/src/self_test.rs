@@ -63,7 +63,8 @@ fn compute_answers(device: &dyn Device, case: TestCase) -> Result<Vec<Vec<u8>>, 
         matrix.xor_pieces(&Vec::from_iter(edits.map(|row| generate_edit(&mut rng, &bands, row))))?;
         bands.shuffle(&mut rng);
         let plan = PassPlan { bands: &bands, full_query_count, mask_count };
-        answers.push(matrix.start_pass(plan, &mut |shares| rng.fill_bytes(shares))?.wait_for_answers()?.to_vec());
+        let products = matrix.start_pass(plan, &mut |shares| rng.fill_bytes(shares))?.wait_for_answers()?;
+        answers.push((*products).as_ref().to_vec());
     }
     Ok(answers)
 }

@@ -146,6 +146,11 @@ impl HostBuffer {
         self.bytes.len()
     }
 
+    pub fn as_slice(&self) -> &[u8] {
+        // SAFETY: as for `as_mut_slice`.
+        unsafe { self.bytes.as_ref() }
+    }
+
     pub fn as_mut_slice(&mut self) -> &mut [u8] {
         // SAFETY: the bytes are initialized, and `Stream` requires that no queued copy uses them.
         unsafe { self.bytes.as_mut() }

@@ -31,7 +31,7 @@ impl CudaMatrix {
 }
 
 /// Returns a band of `block_count` blocks that starts with the blocks of `prefix`.
-fn create_band(resources: &Resources, block_count: usize, prefix: Option<&DeviceBuffer>) -> Result<DeviceBuffer> {
+fn create_band(resources: &Arc<Resources>, block_count: usize, prefix: Option<&DeviceBuffer>) -> Result<DeviceBuffer> {
     let band = DeviceBuffer::new(resources.context, BAND_ROW_COUNT * block_count * BLOCK_BYTES)?;
     let mut guard = WorkspaceGuard::acquire(resources, BufferSizes::default())?;
     // SAFETY: both buffers outlive `guard`.
@@ -124,8 +124,8 @@ impl DeviceMatrix for CudaMatrix {
         }
         write_shares(shares);
         let (table_address, forms_address) = (input.device.address(), forms.address());
-        // SAFETY: `sizes` covers every launch, and each band has `block_count` blocks. `guard` borrows `self`, so the
-        // bands and modules outlive it.
+        // SAFETY: `sizes` covers every launch, and each band has `block_count` blocks. The result borrows `self`, so
+        // the bands and modules outlive the operations of `guard`.
         unsafe {
             stream.upload(&input.host, &input.device, input_bytes)?;
             for (scan, tile_count, share_offset, answer_offset) in launches {
@@ -142,13 +142,20 @@ impl DeviceMatrix for CudaMatrix {
     }
 }
 
-struct CudaPass<'a> {
-    guard: WorkspaceGuard<'a>,
+struct CudaPass {
+    guard: WorkspaceGuard,
     answer_bytes: usize,
 }
 
-impl Pass for CudaPass<'_> {
-    fn wait_for_answers(&mut self) -> Result<&[u8]> {
-        Ok(&self.guard.synchronize()?[..self.answer_bytes])
+impl Pass for CudaPass {
+    fn wait_for_answers(mut self: Box<Self>) -> Result<Box<dyn AsRef<[u8]>>> {
+        self.guard.synchronize()?;
+        Ok(self)
+    }
+}
+
+impl AsRef<[u8]> for CudaPass {
+    fn as_ref(&self) -> &[u8] {
+        &self.guard.get_answers()[..self.answer_bytes]
     }
 }

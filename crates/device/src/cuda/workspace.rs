@@ -1,5 +1,7 @@
 //! The stream and the buffers of one operation in progress.
 
+use std::sync::Arc;
+
 use super::Resources;
 use super::driver::{Context, DeviceBuffer, HostBuffer, Result, Stream};
 
@@ -35,14 +37,14 @@ pub(super) struct BufferSizes {
 
 /// The exclusive use of a workspace. Dropping it waits for the queued operations, so they never outlive a buffer that
 /// was borrowed for at least as long.
-pub(super) struct WorkspaceGuard<'a> {
-    resources: &'a Resources,
+pub(super) struct WorkspaceGuard {
+    resources: Arc<Resources>,
     workspace: Option<Workspace>,
     is_synchronized: bool,
 }
 
-impl<'a> WorkspaceGuard<'a> {
-    pub fn acquire(resources: &'a Resources, sizes: BufferSizes) -> Result<Self> {
+impl WorkspaceGuard {
+    pub fn acquire(resources: &Arc<Resources>, sizes: BufferSizes) -> Result<Self> {
         let context = resources.context;
         let [input_bytes, form_bytes, answer_bytes] = [sizes.input_bytes, sizes.form_bytes, sizes.answer_bytes]
             .map(|byte_count| byte_count.next_power_of_two().max(MIN_BUFFER_BYTES));
@@ -64,7 +66,7 @@ impl<'a> WorkspaceGuard<'a> {
         if workspace.forms.byte_count() < form_bytes {
             workspace.forms = DeviceBuffer::new(context, form_bytes)?;
         }
-        Ok(Self { resources, workspace: Some(workspace), is_synchronized: true })
+        Ok(Self { resources: resources.clone(), workspace: Some(workspace), is_synchronized: true })
     }
 
     /// Returns the workspace, on which the caller may queue operations.
@@ -73,16 +75,21 @@ impl<'a> WorkspaceGuard<'a> {
         self.workspace.as_mut().expect("only `drop` takes the workspace")
     }
 
-    /// Waits for the queued operations, and returns the host's answer buffer.
-    pub fn synchronize(&mut self) -> Result<&[u8]> {
-        let workspace = self.workspace.as_mut().expect("only `drop` takes the workspace");
-        workspace.stream.synchronize()?;
+    /// Waits for the queued operations.
+    pub fn synchronize(&mut self) -> Result<()> {
+        self.get_workspace().stream.synchronize()?;
         self.is_synchronized = true;
-        Ok(workspace.answers.host.as_mut_slice())
+        Ok(())
+    }
+
+    /// Returns the host's answer buffer.
+    pub fn get_answers(&self) -> &[u8] {
+        assert!(self.is_synchronized, "a queued copy may still write the answers");
+        self.workspace.as_ref().expect("only `drop` takes the workspace").answers.host.as_slice()
     }
 }
 
-impl Drop for WorkspaceGuard<'_> {
+impl Drop for WorkspaceGuard {
     fn drop(&mut self) {
         if self.is_synchronized || self.synchronize().is_ok() {
             self.resources.idle_workspaces.lock().extend(self.workspace.take());

@@ -45,7 +45,7 @@ impl CheckedBand {
 #[derive(Default)]
 pub(super) struct RowBands {
     pub bands: Vec<CheckedBand>,
-    /// The sum of the bands' known answers.
+    /// The sum of the bands' known answers, as of the last [`Self::sum_known_answers`].
     pub known_answers: KnownAnswers,
 }
 
@@ -84,11 +84,14 @@ impl RowBands {
         for delta in checksums {
             self.bands[get_band_index(delta.target)].add_checksums(delta.target, first_block_index, delta);
         }
+        Ok(())
+    }
+
+    pub fn sum_known_answers(&mut self) {
         let block_count = self.known_answers.block_count();
         self.known_answers = KnownAnswers::default();
         self.known_answers.grow(block_count);
         self.bands.iter().for_each(|band| self.known_answers.add_band(&band.known_answers));
-        Ok(())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod bands;
 mod health;
+mod host_sections;
 mod pool;
 mod queue;
 mod recent_deltas;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 use tpir_device::{Device, DeviceError};
 use tpir_kernel::Scratch;
@@ -30,8 +30,7 @@ const TIMEOUT_TICK_COUNT: u32 = 20;
 const COST_SMOOTHING: u64 = 7;
 
 struct MatrixState {
-    /// The queue never overlaps a change with another task, so this lock is uncontended.
-    scan: Arc<RwLock<DeviceScan>>,
+    scan: Arc<DeviceScan>,
     queue: CommandQueue,
     statistics: Arc<Statistics>,
     error: Arc<OnceLock<DeviceError>>,
@@ -150,7 +149,7 @@ impl DevicePool {
         statistics: Arc<Statistics>,
         failure_token: CancellationToken,
     ) -> DeviceQueueHandle {
-        let scan = Arc::new(RwLock::new(DeviceScan::new(settings, self.device.clone(), statistics.clone())));
+        let scan = Arc::new(DeviceScan::new(settings, self.device.clone(), statistics.clone()));
         let (mut state, error) = (self.state.lock(), Arc::<OnceLock<_>>::default());
         state.created_matrix_count += 1;
         let (key, queue) = (state.created_matrix_count, CommandQueue::default());
@@ -187,25 +186,25 @@ impl DevicePool {
         self.notify_if_ready(state);
         let started_at = Instant::now();
         let result = MutexGuard::unlocked(state, move || match task {
-            Task::Pass(jobs) => scan.read().answer_queries(&jobs, scratch, || self.finish_product(key)),
-            Task::Change(commands, oldest_version) => scan.write().apply_changes(&commands, oldest_version),
+            Task::Pass(jobs) => scan.answer_queries(&jobs, scratch, || self.release_device(key)),
+            Task::Change(commands, oldest_version) => {
+                scan.apply_changes(&commands, oldest_version, || self.release_device(key))
+            }
         });
         if let Err(failure) = result {
             state.handle_failure(key, &failure);
-        } else if let Some(MatrixState { queue, statistics, .. }) = state.matrices.get_mut(&key) {
-            if let Some(batch_cost) = batch_cost {
-                let concurrent_cost = batch_cost.max(MEMORY_BOUND_BATCH_COST) * queue.pass_count;
-                record_query_cost(statistics, started_at.elapsed() / concurrent_cost as u32);
-            }
-            queue.finish_task();
+        } else if let (Some(matrix), Some(batch_cost)) = (state.matrices.get(&key), batch_cost) {
+            let passes = state.running_tasks.values().filter(|task| task.matrix_key == key && task.jobs.is_some());
+            let concurrent_cost = batch_cost.max(MEMORY_BOUND_BATCH_COST) * passes.count();
+            record_query_cost(&matrix.statistics, started_at.elapsed() / concurrent_cost as u32);
         }
         state.running_tasks.remove(&thread_index);
     }
 
-    fn finish_product(&self, key: u64) {
+    fn release_device(&self, key: u64) {
         let mut state = self.state.lock();
         if let Some(matrix) = state.matrices.get_mut(&key) {
-            matrix.queue.product_count -= 1;
+            matrix.queue.release_device();
         }
         self.notify_if_ready(&state);
     }

@@ -1,4 +1,5 @@
-//! Divides one matrix's commands into tasks, in order: passes, which may overlap, and changes, which run alone.
+//! Divides one matrix's commands into tasks, in order: passes, which may overlap, and changes, which use the device
+//! alone.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,9 +28,8 @@ pub(super) struct CommandQueue {
     oldest_version: u64,
     pruned_version: u64,
     is_changing: bool,
-    pub pass_count: usize,
     /// The passes whose product the device has not finished.
-    pub product_count: usize,
+    product_count: usize,
 }
 
 impl CommandQueue {
@@ -43,8 +43,8 @@ impl CommandQueue {
             && match self.commands.front() {
                 // A small batch waits for the running product, and grows meanwhile.
                 Some(Command::Query(_)) => self.product_count == 0 || self.commands.len() >= MEMORY_BOUND_BATCH_COST,
-                Some(_) => self.pass_count == 0,
-                None => self.pass_count == 0 && self.pruned_version != self.oldest_version,
+                Some(_) => self.product_count == 0,
+                None => self.product_count == 0 && self.pruned_version != self.oldest_version,
             }
     }
 
@@ -60,7 +60,7 @@ impl CommandQueue {
             self.pop_command();
         }
         if !jobs.is_empty() {
-            (self.pass_count, self.product_count) = (self.pass_count + 1, self.product_count + 1);
+            self.product_count += 1;
             return Task::Pass(jobs.into());
         }
         let mut changes = Vec::new();
@@ -71,9 +71,10 @@ impl CommandQueue {
         Task::Change(changes, self.oldest_version)
     }
 
-    pub fn finish_task(&mut self) {
+    /// Records that a task no longer uses the device.
+    pub fn release_device(&mut self) {
         if !std::mem::take(&mut self.is_changing) {
-            self.pass_count -= 1;
+            self.product_count -= 1;
         }
     }
 
