@@ -2,10 +2,17 @@
 
 use tpir_device::{BAND_ROW_COUNT, BandId, DeviceError, DeviceMatrix, PieceUpdate};
 use tpir_pir::{BLOCK_BYTES, PLANE_BYTES, PLANE_COUNT};
-use tpir_protocol::feed::{BLOCK_CHECKSUM_BYTES, CHECKSUM_BYTES};
+use tpir_protocol::feed::{BLOCK_CHECKSUM_BYTES, CHECKSUM_BYTES, Shard};
 
 use crate::known_answer::KnownAnswers;
+use crate::part::has_proof;
+use crate::proof::TIER_BLOCK_COUNT;
 use crate::update::{ChecksumDelta, Delta, InitialRows, PieceDelta, Target};
+
+/// Returns the number of blocks that precede the shard's own in a device row.
+pub(super) fn count_tier_blocks(shard: Shard) -> usize {
+    if has_proof(shard) { TIER_BLOCK_COUNT } else { 0 }
+}
 
 pub(super) struct CheckedBand {
     pub id: BandId,

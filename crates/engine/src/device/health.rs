@@ -7,7 +7,7 @@ use tpir_pir::BLOCK_BYTES;
 use tpir_protocol::feed::Shard;
 
 use super::Failure;
-use super::scan::count_tier_blocks;
+use super::bands::count_tier_blocks;
 use crate::part::count_blocks;
 use crate::version::MatrixVersion;
 

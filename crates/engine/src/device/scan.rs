@@ -10,25 +10,19 @@ use parking_lot::RwLock;
 use tpir_device::{BAND_ROW_COUNT, BAND_SHARE_BYTES, Device, DeviceMatrix, PassPlan};
 use tpir_kernel::{Kernel, Scratch};
 use tpir_pir::{BLOCK_BYTES, PLANE_BYTES, xor_bytes};
-use tpir_protocol::feed::Shard;
 
 use super::Failure;
-use super::bands::{CheckedBand, RowBands, split_rows};
+use super::bands::{CheckedBand, RowBands, count_tier_blocks, split_rows};
 use super::host_sections::{HostPart, HostSections};
 use super::recent_deltas::RecentDeltas;
 use crate::command::{Command, Statistics, VersionUpdate};
 use crate::job::Job;
 use crate::known_answer::CHECK_QUERY_COUNT;
-use crate::part::{Product, has_proof};
+use crate::part::Product;
 use crate::proof::TIER_BLOCK_COUNT;
 use crate::settings::EngineSettings;
 use crate::transposed_shares::LANE_COUNT;
 use crate::update::InitialRows;
-
-/// Returns the number of blocks that precede the shard's own in a device row.
-pub(super) fn count_tier_blocks(shard: Shard) -> usize {
-    if has_proof(shard) { TIER_BLOCK_COUNT } else { 0 }
-}
 
 pub(super) struct DeviceScan {
     /// Uncontended, because the queue starts no task that conflicts with one before its `on_device_done`.
