@@ -15,7 +15,7 @@ use tpir_bench::load::options::parse_seconds;
 use tpir_bench::report::Percentiles;
 
 use crate::cluster::{ClusterArguments, QueryCounts};
-use crate::evaluation::RunResult;
+use crate::evaluation::{RunResult, sum_verdicts};
 use crate::fault::Fault;
 use crate::run::{Executables, run_schedule};
 use crate::scenario::Scenario;
@@ -41,6 +41,9 @@ pub struct Arguments {
     /// The previous release's tpir executable, from which the upgrade scenarios start
     #[arg(long, value_name = "FILE")]
     previous_tpir: Option<PathBuf>,
+    /// The tpir executable of release 0.1.0, from which the migration scenarios start
+    #[arg(long, value_name = "FILE")]
+    format_1_tpir: Option<PathBuf>,
     /// Also keep the directories of schedules that pass
     #[arg(long)]
     keep: bool,
@@ -51,6 +54,10 @@ pub struct Arguments {
 /// Returns whether every schedule passed.
 pub async fn run_campaign(arguments: Arguments) -> Result<bool> {
     arguments.cluster.find_executable()?;
+    ensure!(
+        !arguments.scenarios.iter().skip(1).any(|scenario| scenario.is_migration()),
+        "a migration must be the first of --scenarios"
+    );
     let job_count = arguments.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(8), NonZeroUsize::get);
     let (arguments, permits, started_at) = (Arc::new(arguments), Arc::new(Semaphore::new(job_count)), Instant::now());
     let (mut tasks, mut fault_counts) = (JoinSet::new(), BTreeMap::<_, usize>::new());
@@ -113,10 +120,13 @@ async fn run_and_report(schedule: &Schedule, arguments: &Arguments) -> Result<Op
 }
 
 fn choose_first_executable(schedule: &Schedule, arguments: &Arguments) -> Result<PathBuf> {
-    if !schedule.iterate_faults().any(|fault| *fault == Fault::Upgrade) {
+    let path = if schedule.episodes[0].scenario.is_migration() {
+        arguments.format_1_tpir.as_ref().context("a migration scenario needs --format-1-tpir")?
+    } else if schedule.iterate_faults().any(|fault| *fault == Fault::Upgrade) {
+        arguments.previous_tpir.as_ref().context("an upgrade scenario needs --previous-tpir")?
+    } else {
         return arguments.cluster.find_executable();
-    }
-    let path = arguments.previous_tpir.as_ref().context("an upgrade scenario needs --previous-tpir")?;
+    };
     path.canonicalize().with_context(|| format!("cannot find {}", path.display()))
 }
 
@@ -133,20 +143,8 @@ fn print_totals(results: &[RunResult]) {
     let QueryCounts { quorum, resent, full, repeated } =
         results.iter().fold(QueryCounts::default(), |total, result| total + result.query_counts);
     println!("{quorum} masks, {resent} resends and {full} full shares sent; {repeated} reused randomness");
-    let sum_counts = |get_count: fn(&Verdict) -> u64| results.iter().map(|result| get_count(&result.verdict)).sum();
-    let total = Verdict {
-        checked: sum_counts(|verdict| verdict.checked),
-        unchecked: sum_counts(|verdict| verdict.unchecked),
-        audited: sum_counts(|verdict| verdict.audited),
-        wrong: sum_counts(|verdict| verdict.wrong),
-        stale: sum_counts(|verdict| verdict.stale),
-        lost: sum_counts(|verdict| verdict.lost),
-        backward: sum_counts(|verdict| verdict.backward),
-        applied_twice: sum_counts(|verdict| verdict.applied_twice),
-        refused_while_available: sum_counts(|verdict| verdict.refused_while_available),
-        examples: Vec::new(),
-    };
-    println!("{total}");
+    let total = sum_verdicts(&Vec::from_iter(results.iter().map(|result| &result.verdict)));
+    println!("{}", Verdict { examples: Vec::new(), ..total });
 }
 
 fn parse_seeds(text: &str) -> Result<RangeInclusive<u16>> {

@@ -14,6 +14,8 @@ use crate::scenario::Scenario;
 /// Shorter than most faults, so that an operation cannot pass by waiting for the fault to end. A lookup's latency
 /// excludes only the time in which its client's floor exceeds the fifth operator's version, because P4 makes it wait.
 pub const LATENCY_LIMIT: Duration = Duration::from_secs(5);
+/// Longer than any episode, so that every edit must be acknowledged.
+pub const EDIT_TIMEOUT: Duration = Duration::from_secs(100);
 
 /// Each episode that ran, with the interval from its start until the recovery from it.
 type Timeline<'a> = [(&'a Episode, Interval)];
@@ -36,6 +38,30 @@ pub struct RunResult {
 impl RunResult {
     pub fn has_passed(&self) -> bool {
         self.errors.is_empty() && self.verdict.count_violations() == 0
+    }
+
+    /// Adds the result of the migration that preceded this run's load.
+    pub fn add_migration(&mut self, migration: Self) {
+        self.verdict = sum_verdicts(&[&migration.verdict, &self.verdict]);
+        self.errors.extend(migration.errors.iter().map(|error| format!("in the migration, {error}")));
+        self.refused_count += migration.refused_count;
+        self.acknowledged_count += migration.acknowledged_count;
+    }
+}
+
+pub fn sum_verdicts(verdicts: &[&Verdict]) -> Verdict {
+    let sum_counts = |get_count: fn(&Verdict) -> u64| verdicts.iter().copied().map(get_count).sum();
+    Verdict {
+        checked: sum_counts(|verdict| verdict.checked),
+        unchecked: sum_counts(|verdict| verdict.unchecked),
+        audited: sum_counts(|verdict| verdict.audited),
+        wrong: sum_counts(|verdict| verdict.wrong),
+        stale: sum_counts(|verdict| verdict.stale),
+        lost: sum_counts(|verdict| verdict.lost),
+        backward: sum_counts(|verdict| verdict.backward),
+        applied_twice: sum_counts(|verdict| verdict.applied_twice),
+        refused_while_available: sum_counts(|verdict| verdict.refused_while_available),
+        examples: verdicts.iter().flat_map(|verdict| verdict.examples.clone()).collect(),
     }
 }
 

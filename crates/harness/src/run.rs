@@ -5,27 +5,26 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tpir_bench::history::{Interval, Lookup};
 use tpir_bench::load::{Clock, Generator, LoadOptions, ScheduledLookup};
 use tpir_client::ClientOptions;
 use tpir_editor::ApiClient;
 
 use crate::cluster::TestCluster;
-use crate::evaluation::{LATENCY_LIMIT, RunResult, describe_failures, evaluate_history, list_available_intervals};
+use crate::evaluation::{
+    EDIT_TIMEOUT, LATENCY_LIMIT, RunResult, describe_failures, evaluate_history, list_available_intervals,
+};
 use crate::fault::import::audit_imported_records;
 use crate::fault::{Fault, Injector, clock, power_loss};
 use crate::history_audit::audit_edit_history;
+use crate::migration_run::run_migration;
 use crate::scenario::Episode;
 use crate::schedule::Schedule;
 use crate::search_load::run_searches;
-use crate::timed_fault::TimedFault;
 
-/// Longer than any episode, so that every edit must be acknowledged.
-const EDIT_TIMEOUT: Duration = Duration::from_secs(100);
 /// Fault-free load before and after each episode.
 const EPISODE_GAP: Duration = Duration::from_secs(1);
-const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Leaves each generator thread the capacity for the retries that faults cause.
 const LOOKUPS_PER_THREAD_SECOND: f64 = 400.0;
 const COLD_SHARE: f64 = 0.02;
@@ -55,7 +54,15 @@ pub async fn run_schedule(
         tokio::task::block_in_place(|| power_loss::enable_tracking(&mut cluster.nodes, &cluster.layout.directory))?;
     }
     cluster.log.write_line("harness", format_args!("seed {}, {:?}", schedule.seed, schedule.shape));
-    cluster.start(&schedule.late_operators).await?;
+    let (migration_result, episodes) = match &schedule.episodes[..] {
+        [first, others @ ..] if first.scenario.is_migration() => {
+            (Some(run_migration(&cluster, schedule, first, executables.first, rate).await?), others)
+        }
+        episodes => {
+            cluster.start(&schedule.late_operators).await?;
+            (None, episodes)
+        }
+    };
     let load_options = create_load_options(schedule, rate);
     // These readers keep the hard deadlines for key-dependent work, which the generator's clients waive.
     let reader_options = ClientOptions { lookup_timeout: load_options.lookup_timeout, ..ClientOptions::default() };
@@ -64,7 +71,7 @@ pub async fn run_schedule(
     let mut timeline = Vec::new();
     let episodes = async {
         let _stop_load = generator.stop_token().drop_guard_ref();
-        run_episodes(&cluster, &schedule.episodes, generator.clock(), &mut timeline).await
+        run_episodes(&cluster, episodes, generator.clock(), &mut timeline).await
     };
     let (history, restarted_lookups, searches, episodes_result) = tokio::join!(
         generator.run_stages(),
@@ -89,6 +96,9 @@ pub async fn run_schedule(
         Ok(differences) => describe_failures("keys have a wrong edit history", differences.iter()),
         Err(error) => Some(format!("cannot read the edit history: {error:#}")),
     });
+    if let Some(migration_result) = migration_result {
+        result.add_migration(migration_result);
+    }
     result.search_count = search_count;
     result.errors.extend(describe_failures("searches had wrong hits", searches.errors.iter()));
     result.query_counts = cluster.client_routes.get_query_counts();
@@ -135,7 +145,7 @@ async fn run_episodes<'a>(
             .write_line("harness", format_args!("episode {scenario:?}; publisher-{} leads", injector.leader_index));
         let start_us = clock.get_time_us();
         let result = async {
-            futures::future::try_join_all(faults.iter().map(|fault| run_fault(&injector, fault))).await?;
+            futures::future::try_join_all(faults.iter().map(|fault| fault.run_fault(&injector))).await?;
             // A fast recovery of the nodes does not shorten the time that the scenario gives to lookups.
             let outage = Some(scenario.get_lookup_outage()).filter(|&outage| outage != Duration::MAX);
             clock.sleep_until(start_us + outage.unwrap_or_default().as_micros() as u64).await;
@@ -148,20 +158,6 @@ async fn run_episodes<'a>(
         sleep(EPISODE_GAP).await;
     }
     cluster.wait_until_recovered().await.map(drop)
-}
-
-async fn run_fault(injector: &Injector<'_>, TimedFault { step, delay, duration, fault }: &TimedFault) -> Result<()> {
-    if let Some(step) = step {
-        let line = injector.cluster.log.wait_for_line(step.get_log_pattern());
-        timeout(STEP_TIMEOUT, line).await.with_context(|| format!("no command reached the step {step:?}"))?;
-    }
-    if !delay.is_zero() {
-        sleep(*delay).await;
-    }
-    injector.cluster.log.write_line("harness", format_args!("begin {fault:?}"));
-    injector.inject_fault(fault, *duration).await.with_context(|| format!("{fault:?}"))?;
-    injector.cluster.log.write_line("harness", format_args!("end {fault:?}"));
-    Ok(())
 }
 
 /// One reader whose client restarts before every lookup and keeps only its floor file.

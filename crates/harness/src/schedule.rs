@@ -26,6 +26,9 @@ const TABLES: [(usize, usize, bool); 9] = [
 ];
 /// Shard count and replica count.
 const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 2)];
+/// Seeds up to this one draw only the first [`FIXED_SCENARIO_COUNT`] scenarios, so that they keep their schedules.
+const MAX_FIXED_SEED: u64 = 100;
+const FIXED_SCENARIO_COUNT: usize = 49;
 
 #[derive(Debug, PartialEq)]
 pub struct Schedule {
@@ -42,8 +45,8 @@ impl Schedule {
     /// Returns one episode for each of `scenarios`. If there are none, returns episodes that last `min_duration`
     /// together; consecutive seeds then start with consecutive scenarios, so that a campaign covers them all.
     pub fn generate(seed: u64, min_duration: Duration, scenarios: &[Scenario]) -> Self {
-        let (mut rng, all_scenarios) = (SeededRng::seed_from_u64(seed), Scenario::value_variants());
-        let first_scenario = [all_scenarios[(seed % all_scenarios.len() as u64) as usize]];
+        let (mut rng, (first_scenarios, all_scenarios)) = (SeededRng::seed_from_u64(seed), select_catalogue(seed));
+        let first_scenario = [first_scenarios[(seed % first_scenarios.len() as u64) as usize]];
         let required = if scenarios.is_empty() { &first_scenario } else { scenarios };
         let shape = std::iter::repeat_with(|| choose_shape(&mut rng))
             .find(|&shape| required.iter().all(|scenario| scenario.supports_shape(shape)))
@@ -72,6 +75,12 @@ impl Schedule {
     }
 }
 
+/// Returns the scenarios with which a schedule of `seed` may start, and those that it may add.
+fn select_catalogue(seed: u64) -> (&'static [Scenario], &'static [Scenario]) {
+    let (fixed, later) = Scenario::value_variants().split_at(FIXED_SCENARIO_COUNT);
+    if seed <= MAX_FIXED_SEED { (fixed, fixed) } else { (later, Scenario::value_variants()) }
+}
+
 fn choose_shape(rng: &mut SeededRng) -> Shape {
     let ((record_count, value_bytes, is_text), (shard_count, replica_count)) =
         (choose_one(rng, &TABLES), choose_one(rng, &LAYOUTS));
@@ -86,7 +95,7 @@ mod tests {
     use crate::liar::Lie;
 
     fn generate_campaign() -> Vec<Schedule> {
-        (1..=100).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
+        (1..=125).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
     }
 
     #[test]
@@ -95,6 +104,23 @@ mod tests {
         assert_eq!(schedules, generate_campaign());
         let distinct: BTreeSet<_> = schedules.iter().map(|schedule| format!("{:?}", schedule.episodes)).collect();
         assert_eq!(distinct.len(), schedules.len());
+    }
+
+    #[test]
+    fn seeds_that_once_failed_keep_their_scenarios() {
+        use Scenario::*;
+        let schedules = generate_campaign();
+        let list_scenarios =
+            |seed: usize| Vec::from_iter(schedules[seed - 1].episodes.iter().map(|episode| episode.scenario));
+        assert_eq!(list_scenarios(1), [DamagedLeader, Combined, PoisonedVersions, Lag]);
+        assert_eq!(list_scenarios(64), [MatrixBitFlip, MatrixBitFlip, ForcedRecovery, Combined, Lag]);
+    }
+
+    #[test]
+    fn campaign_contains_every_scenario() {
+        let episodes = generate_campaign().into_iter().flat_map(|schedule| schedule.episodes);
+        let scenarios = Vec::from_iter(episodes.map(|episode| episode.scenario));
+        assert_eq!(Scenario::value_variants().iter().find(|scenario| !scenarios.contains(scenario)), None);
     }
 
     #[test]

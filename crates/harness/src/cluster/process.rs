@@ -16,6 +16,8 @@ use tpir_deploy::local::Process;
 
 use super::EventLog;
 
+const PANIC_PATTERN: &str = "panicked at crates/";
+
 pub struct NodeProcess {
     pub layout: Process,
     pub config: RoleConfig,
@@ -74,26 +76,44 @@ impl NodeProcess {
         *self.executable.lock() = executable.into();
     }
 
-    pub fn start(&self) -> Result<()> {
+    /// Returns a command that runs `executable` with `arguments`, and this node's configuration and environment.
+    fn create_command(&self, executable: &Path, arguments: &[&str]) -> Result<Command> {
         let preload = [("LD_PRELOAD", std::env::join_paths(&self.preloaded_libraries)?.into())];
         // With SIGXFSZ ignored, a write beyond the file size limit fails like a write to a full disk.
-        let mut child = Command::new("sh")
+        let mut command = Command::new("sh");
+        command
             .args(["-c", "trap '' XFSZ; exec env \"$@\"", "sh"])
             .args(self.environment.iter().chain(&preload).map(|(name, value)| format!("{name}={}", value.display())))
-            .arg(&*self.executable.lock())
-            .args([self.layout.role.name(), "--config"])
+            .arg(executable)
+            .args(arguments)
+            .arg("--config")
             .arg(self.layout.get_config_file())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()?;
+            .kill_on_drop(true);
+        Ok(command)
+    }
+
+    /// Runs a command on this node's files. Its fsyncs count as the node's, and dropping the future kills it.
+    pub async fn run_command(&self, executable: &Path, arguments: &[&str]) -> Result<()> {
+        self.log.write_line("harness", format_args!("starting tpir {arguments:?} on {}", self.name()));
+        let output = self.create_command(executable, arguments)?.output().await?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        self.has_panicked.fetch_or(message.contains(PANIC_PATTERN), Ordering::Relaxed);
+        self.log.write_line(self.name(), format_args!("tpir {arguments:?} ended with {}: {message:?}", output.status));
+        ensure!(output.status.success(), "tpir {arguments:?} failed on {}: {message}", self.name());
+        Ok(())
+    }
+
+    pub fn start(&self) -> Result<()> {
+        let mut child = self.create_command(&self.executable.lock(), &[self.layout.role.name()])?.spawn()?;
         let pid = child.id().expect("the child has not been awaited");
         let mut lines = BufReader::new(child.stderr.take().expect("stderr is piped")).lines();
         let (name, log, has_panicked) = (self.name().to_owned(), self.log.clone(), self.has_panicked.clone());
         tokio::spawn(async move {
             while let Ok(Some(line)) = lines.next_line().await {
-                has_panicked.fetch_or(line.contains("panicked at crates/"), Ordering::Relaxed);
+                has_panicked.fetch_or(line.contains(PANIC_PATTERN), Ordering::Relaxed);
                 log.write_line(&name, line);
             }
             // libfaketime leaves these behind when its process is killed.

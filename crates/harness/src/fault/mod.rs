@@ -7,11 +7,13 @@ mod flash_crowd;
 pub mod import;
 mod maintenance;
 mod memory;
+mod migration;
 mod owner;
 pub mod power_loss;
-mod retry;
+pub mod retry;
 mod rotation;
 mod state_files;
+mod suspension;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +29,7 @@ use tpir_pir::OperatorId;
 pub use self::disk::DiskFault;
 use self::feed_lag::FeedDelay;
 pub use self::import::ImportParameters;
+pub use self::migration::MigrationParameters;
 use crate::cluster::client_routes::Route;
 use crate::cluster::network::{Effect, Rule};
 use crate::cluster::{NodeProcess, PUBLISHER_COUNT, TestCluster};
@@ -88,7 +91,14 @@ pub enum Fault {
     Revert(ImportParameters),
     /// Every node restarts with the current executable. The cluster starts with the previous release's.
     Upgrade,
+    /// The owner and the operators migrate the table, with `replica` converting it. The cluster starts with release 0.1.0.
+    Migrate {
+        replica: NodeId,
+        parameters: MigrationParameters,
+    },
     ReplaceOperator(OperatorId),
+    /// The owner runs `tpir owner suspend`. The duration counts from when readers have been seen to follow it.
+    Suspend(Vec<OperatorId>),
     /// New readers exceed the scan servers' capacity.
     FlashCrowd {
         seed: u64,
@@ -97,6 +107,8 @@ pub enum Fault {
     WithholdDrafts(OperatorId),
     /// No client reaches the operator.
     BlockClients(OperatorId),
+    /// Each new client's first connection to the operator fails.
+    LoseHandshakes(OperatorId),
     /// The operator's scan servers receive each version this long after its mirror.
     Lag(OperatorId, Duration),
     Lie {
@@ -174,10 +186,20 @@ impl Injector<'_> {
             Fault::Import(parameters) => import::run_import(cluster, parameters, duration).await,
             Fault::Revert(parameters) => import::run_revert(cluster, parameters).await,
             Fault::Upgrade => maintenance::upgrade_nodes(cluster, duration).await,
+            Fault::Migrate { replica, parameters } => {
+                migration::migrate_cluster(cluster, self.get_node(replica), parameters).await
+            }
+            Fault::Suspend(ref operators) => suspension::suspend_operators(cluster, operators, duration).await,
             Fault::ReplaceOperator(operator) => maintenance::replace_operator(cluster, operator, duration).await,
             Fault::FlashCrowd { seed } => flash_crowd::send_flash_crowd(cluster, duration, seed).await,
             Fault::BlockClients(operator) => {
                 self.route_clients(operator, Route::Blocked, duration).await;
+                Ok(())
+            }
+            Fault::LoseHandshakes(operator) => {
+                let initial_count = cluster.client_routes.count_lost_handshakes();
+                self.route_clients(operator, Route::LosesFirstHandshake, duration).await;
+                ensure!(cluster.client_routes.count_lost_handshakes() > initial_count, "no new client connected");
                 Ok(())
             }
             Fault::Lag(operator, lag) => self.delay_feed(operator, FeedDelay::Versions(lag), duration).await,
@@ -282,6 +304,9 @@ impl Fault {
             Self::Import(_) => "import".into(),
             Self::Revert(_) => "revert".into(),
             Self::Upgrade => "upgrade".into(),
+            Self::Migrate { .. } => "migration".into(),
+            Self::Suspend(_) => "suspension".into(),
+            Self::LoseHandshakes(_) => "handshakes lost".into(),
             Self::ReplaceOperator(_) => "operator replacement".into(),
             Self::FlashCrowd { .. } => "flash crowd".into(),
             Self::WithholdDrafts(_) => "drafts withheld".into(),

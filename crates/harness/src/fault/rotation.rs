@@ -29,9 +29,8 @@ const STEP_DELAY_COUNT: u32 = 2 + PUBLISHER_COUNT as u32;
 ///
 /// Fails unless every node then has the newest root document, and every publisher and mirror refuses the revoked keys.
 pub async fn rotate_keys(cluster: &TestCluster, revoked_nodes: &[&NodeProcess], duration: Duration) -> Result<()> {
-    let (key_directory, step_delay) = (get_key_directory(cluster), duration / STEP_DELAY_COUNT);
-    run_owner_command(cluster, &["rotate-root-key", "--new-root-key", "next-root.key"]).await?;
-    fs::rename(cluster.layout.directory.join("next-root.key"), key_directory.join(ROOT_KEY))?;
+    let step_delay = duration / STEP_DELAY_COUNT;
+    rotate_root_key(cluster).await?;
     run_owner_command(cluster, &["rotate-signing-key"]).await?;
     let serial = publish_root(cluster).await?;
     sleep(step_delay).await;
@@ -69,6 +68,11 @@ pub async fn rotate_keys(cluster: &TestCluster, revoked_nodes: &[&NodeProcess], 
         }
     }
     Ok(())
+}
+
+pub(super) async fn rotate_root_key(cluster: &TestCluster) -> Result<()> {
+    run_owner_command(cluster, &["rotate-root-key", "--new-root-key", "next-root.key"]).await?;
+    Ok(fs::rename(cluster.layout.directory.join("next-root.key"), get_key_directory(cluster).join(ROOT_KEY))?)
 }
 
 fn get_key_directory(cluster: &TestCluster) -> PathBuf {

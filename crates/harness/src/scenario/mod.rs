@@ -3,6 +3,7 @@
 mod builder;
 mod editing;
 mod maintenance;
+mod migration;
 mod recovery;
 mod relayout;
 mod rotation;
@@ -18,7 +19,7 @@ use crate::cluster::{PUBLISHER_COUNT, Shape};
 use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
 use crate::random::{SeededRng, choose_one};
-use crate::timed_fault::TimedFault;
+use crate::timed_fault::{Step, TimedFault};
 
 /// Longer than the 60 s of P3, so that a stale answer is detectable.
 const LONG_SPAN: Span = Span { start: 0.0, end: 68.0 };
@@ -129,6 +130,16 @@ pub enum Scenario {
     AllPaused,
     /// Two operators advise a false priority, delay or suspects, alone or between other lies
     FalseAdvice,
+    /// The owner suspends one or two operators, and then any two have faults
+    Suspension,
+    /// Two operators are down, and each new reader's first connection to a third fails
+    LostHandshakes,
+    /// A cluster of release 0.1.0 is migrated, while two operators stop or are partitioned
+    Migration,
+    /// The same from a publisher that lacks the last edits, so that the owner must convert a mirror's table
+    MigrationOldSource,
+    /// At one step of a migration, every process loses power
+    MigrationAllKilled,
 }
 
 impl Scenario {
@@ -153,7 +164,7 @@ impl Scenario {
         match self {
             LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause
             | Relayout | RelayoutKills | RelayoutLag | RelayoutLiars | Rotation | Upgrade | Overload | AllPaused
-            | FalseAdvice => Duration::ZERO,
+            | FalseAdvice | Suspension | LostHandshakes => Duration::ZERO,
             RecoveryLiveness | ForcedRecovery => recovery::RECOVERY_DEADLINE,
             _ => Duration::MAX,
         }
@@ -162,10 +173,22 @@ impl Scenario {
     /// Returns whether a schedule may draw the scenario besides its first. The others are long or cannot be repeated.
     pub fn may_be_added(self) -> bool {
         use Scenario::*;
-        !matches!(
-            self,
-            LongPause | ExpiredLeases | StaleQuorum | RestoredQuorum | Upgrade | UpgradeAllKilled | OperatorReplacement
-        )
+        !self.is_migration()
+            && !matches!(
+                self,
+                LongPause
+                    | ExpiredLeases
+                    | StaleQuorum
+                    | RestoredQuorum
+                    | Upgrade
+                    | UpgradeAllKilled
+                    | OperatorReplacement
+            )
+    }
+
+    /// A migration precedes the harness's own load, and has its own limits: see [`crate::migration_run`].
+    pub fn is_migration(self) -> bool {
+        matches!(self, Self::Migration | Self::MigrationOldSource | Self::MigrationAllKilled)
     }
 
     pub fn supports_shape(self, shape: Shape) -> bool {
@@ -227,6 +250,9 @@ pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -
         Scenario::Upgrade => maintenance::add_upgrade(&mut builder, &operators),
         Scenario::UpgradeAllKilled => maintenance::add_interrupted_upgrade(&mut builder, &operators),
         Scenario::OperatorReplacement => maintenance::add_replacement(&mut builder, &operators),
+        Scenario::Migration => migration::add_operator_faults(&mut builder, &operators),
+        Scenario::MigrationOldSource => migration::add_old_source(&mut builder, &operators),
+        Scenario::MigrationAllKilled => migration::add_total_outage(&mut builder, &operators),
         _ if scenario.get_lookup_outage().is_zero() => add_tolerated_faults(&mut builder, scenario, &operators, span),
         _ => add_excessive_faults(&mut builder, scenario, &operators, span),
     }
@@ -265,6 +291,22 @@ fn add_tolerated_faults(builder: &mut Builder, scenario: Scenario, operators: &[
         Scenario::FalseAdvice => {
             let lie = choose_one(builder.rng, &Lie::FALSE_ADVICE);
             builder.add_lie(Span { start: 0.0, end: 10.0 }, pair, lie);
+        }
+        Scenario::Suspension => {
+            // Mostly honest operators, which readers must then query although they are suspended.
+            let suspended =
+                choose_one(builder.rng, &[pair, &operators[1..3], &others[..1], &others[..2], &others[..2]]);
+            builder.add_fault(Span { start: 0.1, end: 13.0 }, Fault::Suspend(suspended.into()));
+            builder.step = Some(Step::Suspension);
+            match builder.rng.random_range(0..3) {
+                0 => builder.add_random_lie(span, pair),
+                1 => builder.add_process_fault(builder.list_nodes(pair)),
+                _ => builder.add_operator_faults(pair),
+            }
+        }
+        Scenario::LostHandshakes => {
+            builder.add_faults(span, builder.list_nodes(pair), Fault::Kill);
+            builder.add_fault(span, Fault::LoseHandshakes(others[0]));
         }
         Scenario::LiarsAndLag => {
             let span = Span { start: 0.0, end: 14.0 };
