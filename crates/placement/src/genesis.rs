@@ -55,5 +55,9 @@ fn place_items(items: &[Item], layout: Layout) -> Result<Layout, Overflow> {
     items.iter().try_for_each(|&item| rebalancer.add_item(item))?;
     rebalancer.lower_separators()?;
     rebalancer.check_saturation()?;
-    Ok(rebalancer.layout)
+    let mut layout = rebalancer.layout;
+    for row_index in 0..layout.row_count() {
+        layout.set_separator(row_index, layout.get_row(row_index).round_separator());
+    }
+    Ok(layout)
 }

@@ -103,6 +103,15 @@ impl Row {
         OPEN_SEPARATOR
     }
 
+    /// Of the separators that accept the same candidates as the current one, returns that with most trailing one bits.
+    /// A few values then make up most of a directory, which compresses better.
+    pub fn round_separator(&self) -> u8 {
+        let (accepted, rejected) = self.candidates.split_at(self.count_accepted(self.separator));
+        let min_separator = accepted.last().map_or(0, |candidate| candidate.signature + 1);
+        let max_separator = rejected.first().map_or(OPEN_SEPARATOR, |candidate| candidate.signature);
+        (min_separator..=max_separator).max_by_key(|separator| separator.trailing_ones()).unwrap_or(self.separator)
+    }
+
     pub fn is_overflowing(&self, row_bytes: usize) -> bool {
         self.resident_bytes > row_bytes
     }

@@ -12,8 +12,8 @@ use std::time::Instant;
 use common::{MemoryIndex, read_records, read_searches};
 use rand::prelude::*;
 use rayon::prelude::*;
-use tpir_search::split_words;
-use tpir_table::{Blob, Dictionary, Record};
+use tpir_search::{split_words, train_index_dictionary};
+use tpir_table::{Blob, Record};
 
 const SAMPLE_COUNT: usize = 1000;
 /// The second byte of a pair page's key.
@@ -42,18 +42,19 @@ fn main() {
 }
 
 fn report_sizes(index: &MemoryIndex) {
-    let measure_record = |(key, value): (&Vec<u8>, &Vec<u8>)| {
-        Dictionary::default().encode_record(&Record::new(key.clone(), value.clone())).unwrap().encoded_bytes()
-    };
-    let sizes: Vec<usize> = index.values.par_iter().map(measure_record).collect();
+    let records = Vec::from_iter(index.values.iter().map(|(key, value)| Record::new(key.clone(), value.clone())));
+    let dictionary = train_index_dictionary(&records);
+    let measure_record = |record| dictionary.encode_record(record).unwrap().encoded_bytes();
+    let sizes: Vec<usize> = records.par_iter().map(measure_record).collect();
     let page_sizes = index.values.keys().zip(&sizes).filter(|(key, _)| key[1] == PAIR_PAGE_KIND);
     println!("pair pages: {:.1} MB", page_sizes.map(|(_, &size)| size).sum::<usize>() as f64 / 1e6);
     println!(
-        "{} index records, {:.1} MB stored, largest {} B; public page {} B",
+        "{} index records, {:.1} MB stored, largest {} B; public page {} B; dictionary {} B",
         sizes.len(),
         sizes.iter().sum::<usize>() as f64 / 1e6,
         sizes.iter().max().unwrap_or(&0),
         Blob::pack(&index.public_page).unwrap().byte_count(),
+        dictionary.as_blob().byte_count(),
     );
 }
 

@@ -35,7 +35,7 @@ pub use vocabulary::Vocabulary;
 #[cfg(not(target_family = "wasm"))]
 pub use writer::{
     IndexBuilder, IndexEdit, Indexer, RecordChange, STATISTICS_KEY, TRAINING_SAMPLE_COUNT, VocabularyTrainer,
-    is_searchable, needs_rebuild, update_index,
+    is_searchable, needs_rebuild, train_index_dictionary, update_index,
 };
 
 /// Why the index cannot be read or changed.

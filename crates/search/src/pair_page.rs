@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 
 use crate::list::hash_terms;
+use crate::text::is_stop_word;
 use crate::vocabulary::{TitleFrequency, WordStatistics};
 
 /// A title of up to this many terms, all frequent, is always in the first page of [`choose_page_ids`].
@@ -26,10 +27,20 @@ impl PagedTerm {
         (title_frequency == TitleFrequency::Frequent).then(create_term)
     }
 
-    /// Returns the id of the page with the titles that have this term and the more frequent `other`.
-    pub fn get_page_id(&self, other: &Self) -> u64 {
-        self.stem_hash << 16 | other.stem_hash & ((1 << self.shard_bits) - 1)
+    /// A stop word counts as more frequent than every other term, and owns no page.
+    pub fn from_stop_word(word: &str) -> Self {
+        Self { shard_bits: u8::MAX, rarity: Reverse(0), stem_hash: hash_terms(&[word]) }
     }
+
+    /// Returns the id of the page with the titles that have this term and the more frequent `other`.
+    pub fn get_page_id(&self, other: &Self) -> Option<u64> {
+        Some(self.stem_hash << 16 | other.stem_hash & (1_u64.checked_shl(self.shard_bits.into())? - 1))
+    }
+}
+
+/// Shorter stop words are in too many titles to tell them apart.
+pub(crate) fn is_paged_stop_word(word: &str) -> bool {
+    word.len() > 4 && is_stop_word(word)
 }
 
 /// Returns the pages of the rarest of `terms` with the second rarest and with the third rarest, as far as they exist.
@@ -37,5 +48,5 @@ impl PagedTerm {
 pub(crate) fn choose_page_ids(terms: &[PagedTerm]) -> impl Iterator<Item = u64> {
     let first = terms.iter().min();
     let in_order = std::iter::successors(first, |&previous| terms.iter().filter(|&term| term > previous).min());
-    in_order.skip(1).take(2).filter_map(move |other| Some(first?.get_page_id(other)))
+    in_order.skip(1).take(2).filter_map(move |other| first?.get_page_id(other))
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
 use crate::list::{ListKey, OwnedEntry};
-use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids};
+use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, is_paged_stop_word};
 use crate::score::compute_word_weight;
 use crate::text::{STOP_WORDS, get_prefix, select_content_words, stem_word, visit_words};
 use crate::token::{Token, select_content_tokens, split_tokens};
@@ -41,12 +41,17 @@ const KNOWN_WORD_LIKELIHOODS: Likelihoods =
     Likelihoods { literal: 1.0, reading: 0.3, split: 0.4, prefix: 0.35, completed_prefix: 0.35 };
 const UNKNOWN_WORD_LIKELIHOODS: Likelihoods =
     Likelihoods { literal: 0.7, reading: 0.9, split: 0.8, prefix: 0.55, completed_prefix: 0.85 };
+/// The vocabulary of a large table lacks many words of its titles.
+const LARGE_TABLE_UNKNOWN_WORD_LIKELIHOODS: Likelihoods = Likelihoods { literal: 0.88, ..UNKNOWN_WORD_LIKELIHOODS };
 
 /// The quality of a match with a word that starts with the typed one.
 pub(crate) const PREFIX_QUALITY: f32 = 0.85;
 
 /// The quality of a match of one word inside another.
 pub(crate) const INNER_QUALITY: f32 = 0.7;
+
+/// What a match of [`Query::find_stop_word`] counts, relative to that of a content word.
+const STOP_WORD_QUALITY: f32 = 0.7;
 
 /// A content word of the term.
 pub(crate) struct QueryWord {
@@ -132,7 +137,13 @@ impl Query {
     fn add_pair_pages(&mut self, terms: &[(WordStatistics, String)], vocabulary: &Vocabulary) {
         let terms = Vec::from_iter(terms.iter().filter_map(|(statistics, stem)| PagedTerm::new(stem, *statistics)));
         let mut keys = choose_page_ids(&terms).map(ListKey::for_pair_page);
-        let Some(key) = keys.next() else { return };
+        let Some(key) = keys.next() else {
+            let stop_term = self.find_stop_word().filter(|_| self.words.len() == 1).map(PagedTerm::from_stop_word);
+            if let Some(page_id) = stop_term.and_then(|stop_term| terms.first()?.get_page_id(&stop_term)) {
+                self.add_choice_for_all_words(ListKey::for_pair_page(page_id), 0.5);
+            }
+            return;
+        };
         // Few titles have all words of a longer term, and a rare or misspelt word needs the lookups for its own lists.
         let is_known = |word: &QueryWord| word.is_known || word.token.is_designation;
         let is_unfinished =
@@ -149,6 +160,12 @@ impl Query {
         if let Some(key) = keys.find(|key| *key != self.title_list_key && self.all_tokens.len() == self.words.len()) {
             self.add_choice_for_all_words(key, 0.999);
         }
+    }
+
+    /// Returns a stop word that pair pages know, if the term is so short that each word was probably chosen.
+    pub fn find_stop_word(&self) -> Option<&str> {
+        let stop_word = self.all_tokens.iter().map(|token| &*token.text).find(|word| is_paged_stop_word(word));
+        stop_word.filter(|_| self.all_tokens.len() <= MAX_SHORT_TITLE_TERM_COUNT)
     }
 
     fn count_indexed_words(&self) -> usize {
@@ -173,9 +190,10 @@ impl Query {
                 }
             }
         };
-        let mut title_word_count = 0;
+        let (stop_word, mut has_stop_word, mut title_word_count) = (self.find_stop_word(), false, 0);
         visit_words(&entry.title, |word, capital_count| {
             title_word_count += 1;
+            has_stop_word |= stop_word == Some(word);
             compare_word(word, capital_count);
         });
         visit_words(&entry.keywords, &mut compare_word);
@@ -184,7 +202,7 @@ impl Query {
             true => 0.09,
             false => 0.0,
         };
-        qualities.iter().sum::<f32>() + bonus
+        qualities.iter().sum::<f32>() + bonus + if has_stop_word { STOP_WORD_QUALITY } else { 0.0 }
     }
 
     /// Adds the title list of the term with its numbers in the other notation.
@@ -201,7 +219,11 @@ impl Query {
         let (text, stem) = (&*token.text, &*stem_word(&token.text));
         let statistics = vocabulary.find_statistics(text, stem);
         let is_known = statistics.is_some();
-        let likelihoods = if is_known { &KNOWN_WORD_LIKELIHOODS } else { &UNKNOWN_WORD_LIKELIHOODS };
+        let likelihoods = match (is_known, vocabulary.extension.is_large) {
+            (true, _) => &KNOWN_WORD_LIKELIHOODS,
+            (false, false) => &UNKNOWN_WORD_LIKELIHOODS,
+            (false, true) => &LARGE_TABLE_UNKNOWN_WORD_LIKELIHOODS,
+        };
         let completions = vocabulary.find_completions(text).iter().filter(|word| word.is_title_word());
         let mut readings: Vec<_> = completions.take(MAX_COMPLETION_COUNT).map(|word| (word, PREFIX_QUALITY)).collect();
         let prefix_likelihood = if readings.is_empty() { likelihoods.prefix } else { likelihoods.completed_prefix };

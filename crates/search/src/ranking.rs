@@ -44,6 +44,8 @@ pub(crate) struct Rating {
     pub has_all_words_in_title: bool,
     /// Whether the record has each word of the query, without a spelling correction.
     pub has_all_words: bool,
+    /// Whether the title has the result of [`Query::find_stop_word`].
+    pub has_stop_word: bool,
     /// The share of the query's weight that the record matches.
     pub query_share: f32,
 }
@@ -127,7 +129,9 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     let matched_words =
         matcher.query_matches.iter().fold(0, |set, word| set << 1 | u16::from(word.title_quality > 0.0));
     let match_pattern = (matcher.title_stems.into_iter().next().unwrap_or_default(), matched_words);
-    Rating { score, match_pattern, repeat_count: 0, has_all_words_in_title, has_all_words, query_share }
+    let has_stop_word =
+        query.find_stop_word().is_some_and(|word| all_title_tokens.iter().any(|token| token.text == word));
+    Rating { score, match_pattern, repeat_count: 0, has_all_words_in_title, has_all_words, has_stop_word, query_share }
 }
 
 impl Matcher<'_> {

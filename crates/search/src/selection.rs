@@ -55,8 +55,10 @@ pub(crate) fn select_hits(
     for position in hits.len().. {
         // After the first screens, titles with all the words precede the others.
         let bonus = if position < 3 * FIRST_SCREEN_HIT_COUNT { 0.0 } else { EXACT_TITLE_BONUS };
-        let get_score =
-            |(_, rating): &(_, Rating)| rating.score + if rating.has_all_words_in_title { bonus } else { 0.0 };
+        let get_score = |(_, rating): &(_, Rating)| {
+            let bonus_count = if rating.has_all_words_in_title { 1 + u8::from(rating.has_stop_word) } else { 0 };
+            rating.score + bonus * f32::from(bonus_count)
+        };
         let Some((entry, rating)) = take_best(&mut ratings, get_score) else { break };
         let is_affected = |other: &Rating| position < MAX_HIT_COUNT && other.score < EXACT_TITLE_BONUS;
         for (_, other) in ratings.iter_mut().filter(|(_, other)| is_affected(other)) {

@@ -12,9 +12,10 @@ use crate::{EditorScopes, IndexError, LOOKUP_COUNT};
 const FORMAT_VERSION: u8 = 2;
 
 /// Each revision of a format only adds postings, so every reader of the format can use every revision. The publisher
-/// rebuilds an index of another revision. Revision 1 added inner words and pair pages, and 2 the editors' scopes.
+/// rebuilds an index of another revision. Revision 1 added inner words and pair pages, 2 the editors' scopes, and 3
+/// stop words in smaller pair pages.
 #[cfg(not(target_family = "wasm"))]
-pub(crate) const INDEX_REVISION: u8 = 2;
+pub(crate) const INDEX_REVISION: u8 = 3;
 
 /// The most words whose edit distance is computed for one typed word. It bounds the work that depends on the term.
 const MAX_COMPARED_WORD_COUNT: usize = 200;

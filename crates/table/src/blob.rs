@@ -21,7 +21,7 @@ impl Blob {
     pub fn pack(content: &[u8]) -> Result<Self, TableError> {
         match content.len() {
             0 => Ok(Self::default()),
-            1..=MAX_BLOB_BYTES => Ok(Self(pack_bytes(content, Effort::Full).into())),
+            1..=MAX_BLOB_BYTES => Ok(Self(pack_bytes(content, Effort::Maximum).into())),
             _ => Err(TableError::MalformedBlob),
         }
     }

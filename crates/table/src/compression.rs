@@ -13,6 +13,8 @@ const WINDOW_LOG: u32 = 21;
 pub(crate) const LEVEL: i32 = 15;
 /// Without a dictionary, [`LEVEL`] takes seven times as long on a record and gains 1%.
 const MODERATE_LEVEL: i32 = 6;
+/// Gains 4% over [`LEVEL`] on a search vocabulary.
+const MAXIMUM_LEVEL: i32 = 19;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::default();
@@ -25,6 +27,8 @@ pub(crate) enum Effort {
     Fast,
     Moderate,
     Full,
+    /// For bytes that are compressed once and that every client downloads.
+    Maximum,
 }
 
 /// Returns the blocks of a frame of `content`, unless they are no smaller than it.
@@ -35,6 +39,7 @@ pub(crate) fn compress(content: &[u8], dictionary: Option<&CDict>, effort: Effor
         _ if dictionary.is_none() && compress(content, None, Effort::Fast).is_none() => return None,
         Effort::Moderate => MODERATE_LEVEL,
         Effort::Full => LEVEL,
+        Effort::Maximum => MAXIMUM_LEVEL,
     };
     let parameters = [
         CParameter::CompressionLevel(level),

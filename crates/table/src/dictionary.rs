@@ -39,6 +39,11 @@ impl Dictionary {
 
     /// Returns a dictionary for records like `samples`, or the empty one if that stores them nearly as well.
     pub fn train(samples: &[Record]) -> Self {
+        Self::train_with_limit(samples, MAX_DICTIONARY_BYTES)
+    }
+
+    /// As [`Self::train`], with at most `max_content_bytes` before compression.
+    pub fn train_with_limit(samples: &[Record], max_content_bytes: usize) -> Self {
         let (mut contents, mut lengths, mut test_samples) = (Vec::new(), Vec::new(), Vec::new());
         for (index, record) in samples.iter().enumerate() {
             if index.is_multiple_of(TEST_SAMPLE_INTERVAL) {
@@ -49,7 +54,8 @@ impl Dictionary {
                 contents.extend(content.into_iter().take(MAX_SAMPLE_RECORD_BYTES));
             }
         }
-        let mut buffer = vec![0; MAX_DICTIONARY_BYTES.min(contents.len() / SAMPLE_BYTES_PER_DICTIONARY_BYTE)];
+        let max_content_bytes = max_content_bytes.min(MAX_DICTIONARY_BYTES);
+        let mut buffer = vec![0; max_content_bytes.min(contents.len() / SAMPLE_BYTES_PER_DICTIONARY_BYTE)];
         if buffer.len() < MIN_DICTIONARY_BYTES {
             return Self::default();
         }

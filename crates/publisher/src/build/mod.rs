@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::Result;
 use rayon::prelude::*;
-use tpir_search::{IndexBuilder, TRAINING_SAMPLE_COUNT, Vocabulary, VocabularyTrainer};
+use tpir_search::{IndexBuilder, TRAINING_SAMPLE_COUNT, Vocabulary, VocabularyTrainer, train_index_dictionary};
 use tpir_store::{StagedTable, TableBuilder};
 use tpir_table::{
     Blob, Dictionary, Geometry, MatrixId, MatrixManifest, MatrixMetadata, MatrixSize, MatrixState, PerMatrix, Record,
@@ -69,12 +69,12 @@ impl TablePlan {
             MatrixPlan::new(MatrixId::Records, &source, dictionary, Blob::default(), row_bytes, spill_directory)?;
 
         let (public_page, mut index_records) = index_builder.finalize_index();
+        let dictionary = train_index_dictionary(&index_records);
         index_records.extend(row_bytes.map(|_| Record::new(MANUAL_WIDTH_KEY, [])));
         let read_chunk = |record_index: usize| Ok(vec![index_records[record_index].clone()]);
         let source = RecordSource { chunk_count: index_records.len(), read_chunk: &read_chunk };
         let public_page = Blob::pack(&public_page)?;
-        let index =
-            MatrixPlan::new(MatrixId::Index, &source, Dictionary::default(), public_page, None, spill_directory)?;
+        let index = MatrixPlan::new(MatrixId::Index, &source, dictionary, public_page, None, spill_directory)?;
         Ok(Self { matrices: PerMatrix { records, index }, largest_value_bytes: largest_value_bytes.into_inner() })
     }
 

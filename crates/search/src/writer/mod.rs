@@ -1,6 +1,7 @@
 //! The publisher's side: building the index and keeping it current.
 
 mod build;
+mod dictionary;
 mod indexer;
 mod pair_pages;
 mod rules;
@@ -12,6 +13,7 @@ mod truncation;
 mod update;
 
 pub use build::IndexBuilder;
+pub use dictionary::train_index_dictionary;
 pub use indexer::{Indexer, is_searchable};
 pub use statistics::{STATISTICS_KEY, needs_rebuild};
 pub use training::{TRAINING_SAMPLE_COUNT, VocabularyTrainer};

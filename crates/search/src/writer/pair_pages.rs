@@ -15,7 +15,7 @@ use tpir_table::Record;
 use super::term_table::TermTable;
 use crate::entry_codec::{CodedEntry, EntryCoder, MAX_ENTRY_COUNT, Symbol, apply_case, list_coded_words};
 use crate::list::{ListKey, OwnedEntry};
-use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids};
+use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, is_paged_stop_word};
 use crate::text::{select_content_words, split_words};
 use crate::{EditorScopes, Vocabulary};
 
@@ -25,8 +25,8 @@ const MAX_TERM_COUNT: usize = 8;
 /// A page keeps this many titles for each pair of words, and for each triple of the pair and a more frequent word.
 const TITLES_PER_WORD_SET: u32 = 10;
 
-/// Larger pages would widen the rows of the index matrix.
-const PAGE_BYTES: usize = 3072;
+/// Larger pages leave more of each row of the index matrix empty.
+const PAGE_BYTES: usize = 2048;
 
 /// A build lists the members of this share of the pages at a time, which bounds its memory.
 const PARTITION_COUNT: u64 = 8;
@@ -46,15 +46,18 @@ impl PagedEntry {
     pub fn new(entry: Arc<OwnedEntry>, term_table: &TermTable) -> Option<Self> {
         let all_title_words = split_words(&entry.title);
         let title_words = select_content_words(&all_title_words);
+        let hash_word = |word: &str| FixedState::default().hash_one(word) as u32;
         let find_term = |word: &str| {
             let term = term_table.find_title_term(word);
-            Some((PagedTerm::new(&term.stem, term.statistics?)?, FixedState::default().hash_one(word) as u32))
+            Some((PagedTerm::new(&term.stem, term.statistics?)?, hash_word(word)))
         };
         let mut terms = Vec::from_iter(title_words.iter().copied().filter_map(find_term));
         let is_short = title_words.len() <= MAX_SHORT_TITLE_TERM_COUNT && terms.len() == title_words.len();
         let home_page_id =
             choose_page_ids(&Vec::from_iter(terms.iter().map(|&(term, _)| term))).next().filter(|_| is_short);
         terms.extend(entry.keywords.split_terminator(' ').filter_map(find_term));
+        let stop_words = all_title_words.iter().filter(|word| is_paged_stop_word(word));
+        terms.extend(stop_words.map(|word| (PagedTerm::from_stop_word(word), hash_word(word))));
         terms.sort_by_key(|&(term, _)| term);
         terms.dedup_by_key(|&mut (term, _)| term);
         terms.truncate(MAX_TERM_COUNT);
@@ -73,7 +76,9 @@ impl PagedEntry {
     /// Returns the page of each pair of terms, and their indices.
     fn list_pairs(&self) -> impl Iterator<Item = (u64, usize, usize)> {
         let pairs = (0..self.terms.len()).flat_map(|second| (0..second).map(move |first| (first, second)));
-        pairs.map(|(first, second)| (self.terms[first].0.get_page_id(&self.terms[second].0), first, second))
+        pairs.filter_map(|(first, second)| {
+            Some((self.terms[first].0.get_page_id(&self.terms[second].0)?, first, second))
+        })
     }
 
     /// Pages keep the entries for which this is least.

@@ -27,14 +27,16 @@ const MAX_PAIR_BYTES: f64 = 50e6;
 /// The index has pair pages once one posting for each title takes this many bytes, at about 30,000 titles.
 const MIN_PAGED_BYTES: f64 = 2e6;
 
-/// Above this, at about 1.2M titles, four lookups would exceed 200 KB with the vocabulary and the directory.
-const MIN_LARGE_BYTES: f64 = 80e6;
+/// Above this, at about 800,000 titles, a cold search of four lookups would exceed 200 KB.
+const MIN_LARGE_BYTES: f64 = 56e6;
 
 /// A frequent term has a pair page for every this many bytes of its postings, or up to twice as many pages.
-const BYTES_PER_PAIR_PAGE: f64 = 17e3;
+const BYTES_PER_PAIR_PAGE: f64 = 12e3;
 
 /// The total length of the words, which keeps the public page near 30 KB after compression.
 const MAX_TEXT_BYTES: usize = 72_000;
+/// The same for a large table, whose lookups leave 25 KB for the public page.
+const MAX_LARGE_TABLE_TEXT_BYTES: usize = 56_000;
 
 #[derive(Clone, Copy, Default)]
 struct WordCounts {
@@ -114,6 +116,8 @@ impl VocabularyTrainer {
         let list_capacity = (LIST_BYTES as u64 * self.searchable_count / self.posting_bytes) as f64;
         let total_bytes = self.posting_bytes as f64 * scale;
         let has_pair_pages = total_bytes >= MIN_PAGED_BYTES;
+        let is_large = total_bytes >= MIN_LARGE_BYTES;
+        let max_text_bytes = if is_large { MAX_LARGE_TABLE_TEXT_BYTES } else { MAX_TEXT_BYTES };
         let describe_word = |(text, counts): (&String, WordCounts)| {
             let stem_counts = stems[&*stem_word(text)];
             let title_frequency = match stem_counts.title_count {
@@ -133,7 +137,7 @@ impl VocabularyTrainer {
             (Word::new(text.clone(), statistics), counts.title_count)
         };
         let (mut words, title_counts): (Vec<Word>, Vec<u32>) =
-            self.select_words().into_iter().map(describe_word).unzip();
+            self.select_words(max_text_bytes).into_iter().map(describe_word).unzip();
         words.sort_unstable_by(|left, right| left.text.cmp(&right.text));
 
         let total_title_count: u64 = self.words.values().map(|counts| u64::from(counts.title_count)).sum();
@@ -152,7 +156,7 @@ impl VocabularyTrainer {
         let paged_words = words.iter().filter(|word| has_pair_pages && word.is_frequent());
         let extension = Extension {
             revision: INDEX_REVISION,
-            is_large: total_bytes >= MIN_LARGE_BYTES,
+            is_large,
             shard_bits: paged_words.map(|word| b'0' | word.statistics.shard_bits).collect(),
             ..Extension::default()
         };
@@ -160,7 +164,7 @@ impl VocabularyTrainer {
     }
 
     /// Returns the most common words, then title words by frequency, then other words that occur twice.
-    fn select_words(&self) -> Vec<(&String, WordCounts)> {
+    fn select_words(&self, max_text_bytes: usize) -> Vec<(&String, WordCounts)> {
         let mut words: Vec<_> = self.words.iter().map(|(word, &counts)| (word, counts)).collect();
         words.retain(|(_, counts)| counts.title_count > 0 || counts.record_count > 1);
         words.sort_unstable_by_key(|&(word, counts)| (Reverse(counts.record_count), word));
@@ -169,7 +173,7 @@ impl VocabularyTrainer {
         let mut text_bytes = 0;
         words.retain(|(word, _)| {
             text_bytes += word.len();
-            text_bytes <= MAX_TEXT_BYTES
+            text_bytes <= max_text_bytes
         });
         words
     }
