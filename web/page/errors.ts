@@ -15,10 +15,18 @@ const REFUSAL_MESSAGES: Record<RefusalCode, MessageName> = {
   outdated_config: "errorOutdatedConfig",
 };
 
+const RETRY_MESSAGES: Partial<Record<RefusalCode, MessageName>> = {
+  overloaded: "errorOverloadedWithDelay",
+  // A busy server resets new connections before TLS, and `fetch` reports that like any other network error.
+  unavailable: "errorUnavailableWithDelay",
+};
+
 export function describeError(error: unknown): string {
   if (!(error instanceof RefusalError)) return formatMessage("errorUnknown");
-  if (error.code === "overloaded" && error.retryAfterMs) {
-    return formatMessage("errorOverloadedWithDelay", { count: Math.ceil(error.retryAfterMs / 1000) });
+  if (error.code === "unavailable" && navigator.onLine === false) return formatMessage("errorOffline");
+  const retryMessage = RETRY_MESSAGES[error.code];
+  if (retryMessage && error.retryAfterMs) {
+    return formatMessage(retryMessage, { count: Math.ceil(error.retryAfterMs / 1000) });
   }
   return formatMessage(REFUSAL_MESSAGES[error.code] ?? "errorUnknown");
 }

@@ -19,3 +19,14 @@ test("an overloaded refusal says that the service is busy, with its delay rounde
     ["a moment", "a moment", "1 second", "5 seconds"].map((delay) => `The service is busy. Try again in ${delay}.`),
   );
 });
+
+test("an unavailable refusal blames the connection only if the browser is offline", () => {
+  const messages = [false, true].map((onLine) => {
+    Object.assign(navigator, { onLine });
+    return describeError(new RefusalError("unavailable", "reset", 2500));
+  });
+  assert.deepEqual(messages, [
+    "You are offline. Check your connection and try again.",
+    "The service is busy or cannot be reached. Try again in 3 seconds.",
+  ]);
+});

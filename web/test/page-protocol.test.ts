@@ -205,8 +205,18 @@ describe("the page's protocol", () => {
       await assertGuideCanBeFoundAndRead(reader);
       deployment.setBehaviors("down", "down", "down");
       await reader.searchTitles("kidney");
-      assert.match(await reader.getText("#alert"), /^Too few servers can be reached/);
+      assert.match(await reader.getText("#alert"), /cannot be reached/);
       assert.deepEqual(await reader.listTexts("#hits li"), []);
+    });
+
+    test("tells a new reader whose connections are reset that the service is busy, and when to retry", async () => {
+      const reader = getReader();
+      deployment.setBehaviors(...deployment.proxies.map(() => "down" as const));
+      await reader.page.reload();
+      await reader.searchTitles("kidney");
+      assert.match(await reader.getText("#alert"), /^The service is busy .* Try again in [2-8] seconds\.$/);
+      deployment.setBehaviors();
+      await assertGuideCanBeFoundAndRead(reader);
     });
 
     test("abandons an endless reply and follows no redirect", async () => {
