@@ -42,7 +42,7 @@ const KNOWN_WORD_LIKELIHOODS: Likelihoods =
 const UNKNOWN_WORD_LIKELIHOODS: Likelihoods =
     Likelihoods { literal: 0.7, reading: 0.9, split: 0.8, prefix: 0.55, completed_prefix: 0.85 };
 /// The vocabulary of a large table lacks many words of its titles.
-const LARGE_TABLE_UNKNOWN_WORD_LIKELIHOODS: Likelihoods = Likelihoods { literal: 0.88, ..UNKNOWN_WORD_LIKELIHOODS };
+const LARGE_TABLE_UNKNOWN_WORD_LIKELIHOODS: Likelihoods = Likelihoods { literal: 0.95, ..UNKNOWN_WORD_LIKELIHOODS };
 
 /// The quality of a match with a word that starts with the typed one.
 pub(crate) const PREFIX_QUALITY: f32 = 0.85;

@@ -25,6 +25,9 @@ const MAX_TERM_COUNT: usize = 8;
 /// A page keeps this many titles for each pair of words, and for each triple of the pair and a more frequent word.
 const TITLES_PER_WORD_SET: u32 = 10;
 
+/// The utility of an entry that its page must keep.
+const REQUIRED_UTILITY: u64 = u64::MAX;
+
 /// Larger pages leave more of each row of the index matrix empty.
 const PAGE_BYTES: usize = 2048;
 
@@ -185,6 +188,14 @@ impl PageEncoder {
     }
 }
 
+/// The titles of one scope that have a pair or triple of words.
+#[derive(Default)]
+struct WordSetTitles {
+    total_count: u32,
+    /// Those that the page may keep, as indices into the selected entries.
+    selected_indices: Vec<usize>,
+}
+
 /// Returns the short titles of the page, then the entries that some pair or triple of words still needs, the most needed
 /// first. Also returns the number of entries up to the last short title.
 fn select_entries<'a>(
@@ -194,10 +205,10 @@ fn select_entries<'a>(
 ) -> (Vec<&'a OwnedEntry>, usize) {
     entries.sort_unstable_by_key(|entry| entry.get_order());
     // The titles of one scope do not count against those of another.
-    let mut counts_by_scopes: HashMap<Vec<usize>, HashMap<[u32; 3], u32>> = HashMap::default();
+    let mut titles_by_scopes: HashMap<Vec<usize>, HashMap<[u32; 3], WordSetTitles>> = HashMap::default();
     let (mut selected, mut word_sets, mut short_titles) = (Vec::new(), Vec::new(), HashSet::default());
     for entry in entries {
-        let counts = counts_by_scopes.entry(scopes.find_scope_ids(&entry.entry.key)).or_default();
+        let titles_by_words = titles_by_scopes.entry(scopes.find_scope_ids(&entry.entry.key)).or_default();
         word_sets.clear();
         for (_, first, second) in entry.list_pairs().filter(|&(other_id, ..)| other_id == page_id) {
             // A pair is a triple that repeats its second word.
@@ -205,15 +216,29 @@ fn select_entries<'a>(
             word_sets.extend(terms[second..].iter().map(|&(_, third)| [terms[first].1, terms[second].1, third]));
         }
         let is_short_title = entry.home_page_id == Some(page_id) && short_titles.insert(&entry.entry.title);
-        let counts_so_far = word_sets.iter().map(|words| counts.get(words).copied().unwrap_or(0));
-        let turn = if is_short_title { 0 } else { counts_so_far.min().map_or(u32::MAX, |count| count + 1) };
-        if turn <= TITLES_PER_WORD_SET {
-            word_sets.iter().for_each(|&words| *counts.entry(words).or_default() += 1);
-            selected.push((turn, &*entry.entry));
+        let mut is_needed = is_short_title;
+        for &words in &word_sets {
+            let titles = titles_by_words.entry(words).or_default();
+            titles.total_count += 1;
+            if titles.total_count <= TITLES_PER_WORD_SET {
+                titles.selected_indices.push(selected.len());
+                is_needed = true;
+            }
+        }
+        if is_needed {
+            selected.push((if is_short_title { REQUIRED_UTILITY } else { 0 }, &*entry.entry));
         }
     }
-    selected.sort_by_key(|&(turn, _)| turn);
+    for titles in titles_by_scopes.values().flat_map(HashMap::values) {
+        // Words that more titles have are searched for more often, and their first title counts twice.
+        let utility = (100.0 * f64::from(titles.total_count.max(TITLES_PER_WORD_SET)).powf(0.75)) as u64;
+        for &index in titles.selected_indices.iter().chain(titles.selected_indices.first()) {
+            selected[index].0 = selected[index].0.saturating_add(utility);
+        }
+    }
+    selected.sort_by_key(|&(utility, _)| Reverse(utility));
     scopes.limit_shares(&mut selected, |&(_, entry)| entry.to_ref());
-    let required_count = selected.iter().rposition(|&(turn, _)| turn == 0).map_or(0, |index| index + 1);
+    let required_count =
+        selected.iter().rposition(|&(utility, _)| utility == REQUIRED_UTILITY).map_or(0, |index| index + 1);
     (selected.into_iter().map(|(_, entry)| entry).collect(), required_count)
 }
