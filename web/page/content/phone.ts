@@ -7,14 +7,16 @@ export const MAX_LABEL_LENGTH = 40;
 
 const PHONE_WORDS =
   "(?:tele)?phones?|tel|mobile|hotline|helpline|t[eé]l[eé]phone|tel[eé]fono|telefone?|телефон|(?:ال)?هاتف|تلفن|טלפון|电话|電話|전화";
+/** "On call" precedes hours. */
+const CALL_WORDS = "(?<!on.)call(?: us)?(?: on| at)?";
 const LABEL_PATTERN = new RegExp(
-  `(?:^|\\P{L})(?:${PHONE_WORDS})(?: (?:numbers?|no|nr))?(?:[.:：*_ \\u00a0]+|[*_]* ?\\| ?)$`,
+  `(?:^|\\P{L})(?:${PHONE_WORDS}|${CALL_WORDS})(?: (?:numbers?|no|nr))?(?:[.:：*_ \\u00a0]+|[*_]* ?\\| ?)$`,
   "iu",
 );
 const FAX_PATTERN = /fax[^\p{N}\n]*$/iu;
 /** A number must end its clause, so that neither a unit nor the digits of other text can follow it. */
 const NUMBER_PATTERN =
-  /(?:\(?\+|\()?\p{Nd}(?:[- .()\u00a0\u2011]{0,2}\p{Nd}){2,15}(?= *(?:$|[.,;،](?:\s|$)|\)(?! ?\p{Nd})| \(\P{Nd}| or ))/gmu;
+  /(?:\(?\+|\()?\p{Nd}(?:[- .()\u00a0\u2011]{0,2}\p{Nd}){2,15}(?= *(?:$|[.,;،](?:\s|$)|\)(?! ?\p{Nd})| \(\P{Nd}| or | (?:to|for|if) \p{L}))/gmu;
 const LIST_SEPARATOR_PATTERN = /^(?:[,;،]| or) $/;
 /** A shorter number, such as 911, needs a colon after its label. */
 const MIN_FULL_NUMBER_LENGTH = 7;
