@@ -21,7 +21,8 @@ use crate::metrics::Metrics;
 use crate::query::Query;
 use crate::version::Version;
 
-const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(300);
+/// Added to the silence timeout, since a query waits briefly for its batch.
+const HEDGE_CHECK_MARGIN: Duration = Duration::from_millis(5);
 
 pub(crate) struct Dispatcher {
     pub shard: Shard,
@@ -86,37 +87,45 @@ impl Dispatcher {
         now: Instant,
     ) -> Result<(Option<Arc<Peer>>, Duration), Refusal> {
         if shard != self.shard {
-            let (peer, health) = self.select_peer(shard, version, |_, _| true).ok_or(Refusal::Unavailable)?;
+            let (peer, health) =
+                draw_by_weight(&self.list_healthiest_peers(shard, version, |_, _| true)).ok_or(Refusal::Unavailable)?;
             return Ok((Some(peer), health.load.delay));
         }
-        let (delay, balance) = (self.local.get_load(now).delay, self.local.balance);
+        let (load, balance) = (self.local.get_load(now), &self.local.balance);
         let has_capacity =
             |_: &Arc<Peer>, health: &PeerHealth| is_preferred(health, version) && !balance.is_late(health.load.delay);
-        if rand::random_bool(balance.compute_forwarded_fraction(delay))
-            && let Some((peer, health)) = self.select_peer(shard, version, has_capacity)
+        let peers = self.list_healthiest_peers(shard, version, has_capacity);
+        let total_weight: f64 = peers.iter().map(|(_, health)| f64::from(health.load.weight)).sum();
+        if let Some((peer, health)) = draw_by_weight(&peers)
+            && rand::random_bool(balance.compute_forwarded_fraction(load, total_weight / peers.len() as f64))
         {
             // The answer still leaves through this server's network.
             return Ok((Some(peer), health.load.delay + self.local.admission.get_write_delay(now)));
         }
-        Ok((None, delay))
+        Ok((None, load.delay))
     }
 
-    /// Draws by weight one of the healthiest replicas of `shard` that are eligible.
-    fn select_peer(
+    /// Returns the healthiest replicas of `shard` that are eligible.
+    fn list_healthiest_peers(
         &self,
         shard: Shard,
         version: &Version,
         is_eligible: impl Fn(&Arc<Peer>, &PeerHealth) -> bool,
-    ) -> Option<(Arc<Peer>, PeerHealth)> {
+    ) -> Vec<(Arc<Peer>, PeerHealth)> {
         let peers = self.membership.peers.read();
-        let mut replicas = Vec::from_iter(peers.iter().filter_map(|peer| Some((peer, peer.get_health()?))));
+        let mut replicas = Vec::from_iter(peers.iter().filter_map(|peer| Some((peer.clone(), self.get_health(peer)?))));
         replicas.retain(|(peer, health)| health.shard == shard && is_eligible(peer, health));
         let get_rank = |health: &PeerHealth| (health.is_stalled, !is_preferred(health, version));
-        let best_rank = replicas.iter().map(|(_, health)| get_rank(health)).min()?;
-        replicas.retain(|(_, health)| get_rank(health) == best_rank);
-        let &(peer, health) =
-            replicas.choose_weighted(&mut rand::rng(), |(_, health)| u64::from(health.load.weight) + 1).ok()?;
-        Some((peer.clone(), health))
+        let best_rank = replicas.iter().map(|(_, health)| get_rank(health)).min();
+        replicas.retain(|(_, health)| Some(get_rank(health)) == best_rank);
+        replicas
+    }
+
+    /// Unanswered queries show a stall long before the heartbeats do.
+    fn get_health(&self, peer: &Peer) -> Option<PeerHealth> {
+        let mut health = peer.get_health()?;
+        health.is_stalled |= peer.forwarder.get_silence_duration() >= self.local.balance.get_silence_timeout();
+        Some(health)
     }
 
     async fn compute_part(&self, shard: Shard, peer: Option<Arc<Peer>>, query: &Query) -> Result<Bytes, Refusal> {
@@ -143,8 +152,10 @@ impl Dispatcher {
                 requests.push(peer.forwarder.request_part(query.clone()));
                 asked_peers.push(peer);
             }
-            let is_responsive = |peer: &Arc<Peer>| peer.get_health().is_some_and(|health| !health.is_stalled);
-            match tokio::time::timeout(HEDGE_CHECK_INTERVAL, requests.next()).await {
+            let is_responsive = |peer: &Arc<Peer>| self.get_health(peer).is_some_and(|health| !health.is_stalled);
+            match tokio::time::timeout(self.local.balance.get_silence_timeout() + HEDGE_CHECK_MARGIN, requests.next())
+                .await
+            {
                 Ok(Some(Ok(part))) if part.len() == part_bytes => return Ok(part),
                 Ok(Some(result)) => refusal = result.err().unwrap_or(refusal),
                 Ok(None) => return Err(refusal),
@@ -156,9 +167,14 @@ impl Dispatcher {
             }
             let is_unasked =
                 |peer: &Arc<Peer>, _: &PeerHealth| !asked_peers.iter().any(|asked| Arc::ptr_eq(asked, peer));
-            next_peer = self.select_peer(shard, &query.version, is_unasked).map(|(peer, _)| peer);
+            next_peer =
+                draw_by_weight(&self.list_healthiest_peers(shard, &query.version, is_unasked)).map(|(peer, _)| peer);
         }
     }
+}
+
+fn draw_by_weight(replicas: &[(Arc<Peer>, PeerHealth)]) -> Option<(Arc<Peer>, PeerHealth)> {
+    replicas.choose_weighted(&mut rand::rng(), |(_, health)| u64::from(health.load.weight) + 1).ok().cloned()
 }
 
 /// Heartbeats trail the versions, so a peer counts as current if it was within half a second of them.

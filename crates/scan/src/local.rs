@@ -13,7 +13,7 @@ use tpir_protocol::peer::ReplicaLoad;
 use tpir_table::{Hash, LayoutId, PerMatrix};
 
 use crate::admission::Admission;
-use crate::balance::BalancePolicy;
+use crate::balance::Balancer;
 use crate::lease::Timestamp;
 use crate::query::Query;
 use crate::version::Version;
@@ -51,7 +51,7 @@ pub(crate) struct LocalShard {
     /// `None` while the matrix is being loaded. Only the feed writes it.
     pub table: watch::Sender<Option<LoadedTable>>,
     pub admission: Admission,
-    pub balance: BalancePolicy,
+    pub balance: Balancer,
 }
 
 impl LocalShard {
@@ -113,6 +113,10 @@ impl LocalShard {
             let version = MatrixVersion::new(manifest, query.matrix);
             Ok(layout.matrices[query.matrix].submit_query(version, query.kind.into(), query.share.clone()))
         });
-        submission.ok_or(Refusal::Unavailable)??.await.map(Bytes::from).map_err(|_| Refusal::Unavailable)
+        let submitted_at = Instant::now();
+        let part = submission.ok_or(Refusal::Unavailable)??.await.map_err(|_| Refusal::Unavailable)?;
+        let now = Instant::now();
+        self.balance.record_scan(now - submitted_at, now);
+        Ok(part.into())
     }
 }

@@ -15,7 +15,7 @@ use tpir_protocol::deployment::split_address;
 use tpir_protocol::peer::{Heartbeat, ReplicaLoad};
 
 use crate::admission::Admission;
-use crate::balance::BalancePolicy;
+use crate::balance::Balancer;
 use crate::config::{Config, ScanSettings};
 use crate::device::DeviceSelection;
 use crate::dispatch::Dispatcher;
@@ -87,7 +87,7 @@ async fn serve(
     *node.load_controller().lock() = LoadController::new(max_delay, Instant::now());
     let max_memory_bytes = (scan.max_query_memory_mib.get() as usize) << 20;
     let admission = Admission::new(node.load_controller().clone(), max_memory_bytes, Instant::now());
-    let balance = BalancePolicy::new(max_delay / PASS_DIVISOR);
+    let balance = Balancer::new(settings.target_pass_duration, Instant::now());
     let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance });
     let (operator, deployment) = (node.get_operator_id()?, node.deployment());
     let descriptor = deployment.get_operator(operator);
