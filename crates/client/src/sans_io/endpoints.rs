@@ -114,6 +114,10 @@ impl EndpointPool {
         })
     }
 
+    pub(super) fn count_endpoints(&self) -> usize {
+        self.entries.len()
+    }
+
     pub(super) fn has_live_endpoint(&self) -> bool {
         self.entries.iter().any(|entry| entry.health != Health::Failed)
     }

@@ -14,6 +14,9 @@ use super::session::SessionState;
 
 /// The latency to expect while fewer than three heads have arrived. Other endpoints are tried after three times this.
 const DEFAULT_HEAD_LATENCY: Duration = Duration::from_millis(800);
+/// After one or two heads, the others are expected within this multiple of their latency, and at least a fifth of the
+/// default. Two fast liars can thereby cause further head requests, but nothing else.
+const EARLY_HEAD_LATENCY_FACTOR: u32 = 5;
 
 impl SessionState {
     /// Starts a round for a lookup of age `lookup_age`, and returns it with its requests.
@@ -40,7 +43,12 @@ impl SessionState {
         rng: &mut StdRng,
         now: Duration,
     ) -> Vec<Request> {
-        let requests = self.create_head_requests(operators, round.id(), rng, now);
+        // A first resend that follows three other heads stays on its connection, since one reply may have stalled.
+        let get_avoided_endpoint = |operator| {
+            let member = round.get_member(operator)?;
+            (member.resend_count > 0 || round.get_typical_latency().is_none()).then(|| member.endpoint.clone())
+        };
+        let requests = self.create_head_requests(operators, round.id(), get_avoided_endpoint, rng, now);
         requests.iter().for_each(|request| round.add_request(request));
         requests
     }
@@ -48,7 +56,11 @@ impl SessionState {
     /// `undesirable` are the operators that the lookup would rather not query.
     pub(super) fn choose_head_action(&self, round: &Round, undesirable: OperatorSet, now: Duration) -> Action {
         let (successes, spares) = (round.list_successes(), OperatorSet::ALL - round.list_members());
-        let state = round.evaluate_progress(&self.operators, Some(DEFAULT_HEAD_LATENCY), now);
+        let default_latency = round.get_latest_success_latency().map_or(DEFAULT_HEAD_LATENCY, |latency| {
+            (latency * EARLY_HEAD_LATENCY_FACTOR)
+                .clamp(DEFAULT_HEAD_LATENCY / EARLY_HEAD_LATENCY_FACTOR, DEFAULT_HEAD_LATENCY)
+        });
+        let state = round.evaluate_progress(&self.operators, Some(default_latency), now);
         if successes.len() >= QUORUM_SIZE {
             // A stalled feed would hold the lookup at an old version.
             let undesirable = undesirable | successes.filter(|id| self.statuses.is_feed_stalled(id, now));
@@ -59,9 +71,10 @@ impl SessionState {
                 _ => Action::End,
             };
         }
-        // Without a third head, the link or the client is as likely to be slow as the operators.
-        let can_resend = round.can_resend() && round.get_typical_latency().is_some();
-        let repeated = if can_resend { round.list_pending() } else { OperatorSet::default() };
+        // Without a third head, the link or the client may be what is slow, so only other replicas are worth a request.
+        let has_third_head = round.get_typical_latency().is_some();
+        let may_try_replica = |operator| !successes.is_empty() && self.operators.has_several_endpoints(operator);
+        let repeated = round.list_pending().filter(|id| round.can_resend() && (has_third_head || may_try_replica(id)));
         // Operators that shed a connection do so at the same moment, and then the other two would as well.
         let failures_end_at = self.operators.get_last_failure_time(round.list_failed()) + MIN_LATE_MARGIN;
         match state {
@@ -71,7 +84,9 @@ impl SessionState {
             }
             RoundState::Late { stalls_at } if (spares | repeated).is_empty() => Action::WaitUntil(stalls_at),
             // A resend needs no new connection, so it comes first.
-            RoundState::Late { .. } if !repeated.is_empty() && round.list_resent().is_empty() => Action::Send(repeated),
+            RoundState::Late { .. } if has_third_head && !repeated.is_empty() && round.list_resent().is_empty() => {
+                Action::Send(repeated)
+            }
             RoundState::Late { .. } => Action::Send(spares | repeated),
             RoundState::Failed if spares.is_empty() || round.list_failed().len() > MAX_FAULT_COUNT => Action::End,
             RoundState::Failed => Action::Send(spares),

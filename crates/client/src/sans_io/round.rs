@@ -159,6 +159,10 @@ impl Round {
         self.success_latencies.get(MAX_FAULT_COUNT).copied()
     }
 
+    pub(super) fn get_latest_success_latency(&self) -> Option<Duration> {
+        self.success_latencies.last().copied()
+    }
+
     /// `default_latency` is what to expect until there is a third success.
     pub(super) fn evaluate_progress(
         &self,
@@ -187,7 +191,7 @@ impl Round {
         };
         // What follows the last resend costs a whole round.
         let latency = (latency + queueing_delay) * if self.can_resend() { 1 } else { 2 };
-        let last_success_at = self.started_at + self.success_latencies.last().copied().unwrap_or_default();
+        let last_success_at = self.started_at + self.get_latest_success_latency().unwrap_or_default();
         let active_at = operators.get_backlog_activity_time(members, self.started_at).max(last_success_at);
         active_at.clamp(sent_at + latency, sent_at + latency * STALL_LATENCY_FACTOR) + MIN_LATE_MARGIN.max(latency / 5)
     }

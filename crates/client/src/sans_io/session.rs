@@ -137,6 +137,7 @@ impl SessionState {
         &mut self,
         operators: OperatorSet,
         round_id: u64,
+        get_avoided_endpoint: impl Fn(OperatorId) -> Option<Arc<str>>,
         rng: &mut StdRng,
         now: Duration,
     ) -> Vec<Request> {
@@ -145,8 +146,9 @@ impl SessionState {
         // The first to reply are queried, so a fixed order would load the operators unevenly.
         let mut operators = Vec::from_iter(operators.iter());
         operators.shuffle(rng);
-        let contexts =
-            operators.into_iter().map(|id| self.create_context(id, None, round_id, RequestKind::Head, rng, now));
+        let contexts = operators.into_iter().map(|id| {
+            self.create_context(id, get_avoided_endpoint(id).as_deref(), round_id, RequestKind::Head, rng, now)
+        });
         contexts.map(|context| Request::new(context, body.clone())).collect()
     }
 
@@ -176,7 +178,7 @@ impl SessionState {
             return Vec::new();
         }
         let round_id = self.allocate_round_id();
-        let mut requests = self.create_head_requests(OperatorSet::ALL, round_id, rng, now);
+        let mut requests = self.create_head_requests(OperatorSet::ALL, round_id, |_| None, rng, now);
         let progress_time = self.operators.get_progress_time();
         for operator in OperatorId::all() {
             for endpoint in self.operators.get_endpoints(operator).choose_probe_targets(progress_time) {

@@ -117,3 +117,19 @@ fn cold_client_leaves_silent_replicas_even_if_it_chose_one_at_most_operators() {
         assert!(completion.result.is_ok() && completion.latency < Duration::from_secs(4), "{completion:?}");
     }
 }
+
+#[test]
+fn new_readers_need_under_half_a_second_while_one_of_eight_replicas_of_every_operator_is_silent() {
+    let mut config = create_config();
+    for operator in &mut config.operators {
+        operator.endpoints = Vec::from_iter((0..8).map(|index| format_address(operator.id, index)));
+    }
+    for seed in 0..500 {
+        let mut simulation = Simulation::new(seed, |request| {
+            if is_sent_to(request, 0) { Response::SILENCE } else { Server::default().handle_request(request) }
+        });
+        simulation.session = Session::new(&config, EndpointPolicy::Sticky).unwrap();
+        let completion = simulation.run_lookup("key-1");
+        assert!(completion.result.is_ok() && completion.latency < Duration::from_millis(500), "{seed}: {completion:?}");
+    }
+}
