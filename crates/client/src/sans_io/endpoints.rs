@@ -114,6 +114,10 @@ impl EndpointPool {
         })
     }
 
+    pub(super) fn is_for_browser(&self) -> bool {
+        self.policy == EndpointPolicy::Browser
+    }
+
     pub(super) fn count_endpoints(&self) -> usize {
         self.entries.len()
     }

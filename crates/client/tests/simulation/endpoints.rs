@@ -1,5 +1,6 @@
 //! The choice of replicas within an operator.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
@@ -131,5 +132,25 @@ fn new_readers_need_under_half_a_second_while_one_of_eight_replicas_of_every_ope
         simulation.session = Session::new(&config, EndpointPolicy::Sticky).unwrap();
         let completion = simulation.run_lookup("key-1");
         assert!(completion.result.is_ok() && completion.latency < Duration::from_millis(500), "{seed}: {completion:?}");
+    }
+}
+
+#[test]
+fn browser_resends_a_late_query_on_its_connection_and_a_failed_one_to_another_replica() {
+    let mut config = create_config();
+    for operator in &mut config.operators {
+        operator.browser_urls.push(format!("https://replica.operator-{}.example", operator.id));
+    }
+    for (is_refused, expected_endpoint_count) in [(false, 5), (true, 6)] {
+        let has_failed = Cell::new(false);
+        let mut simulation = Simulation::new(1, |request| match request.is_query() && !has_failed.replace(true) {
+            true if is_refused => Response::CONNECTION_REFUSED,
+            true => Response::SILENCE,
+            false => Server::default().handle_request(request),
+        });
+        simulation.session = Session::new(&config, EndpointPolicy::Browser).unwrap();
+        assert!(simulation.run_lookup("key-1").result.is_ok());
+        assert_eq!(simulation.requests.iter().filter(|request| request.is_query()).count(), 6);
+        assert_eq!(count_endpoints(&simulation), expected_endpoint_count);
     }
 }
