@@ -72,3 +72,20 @@ those symbols on the device, or for 64 queries at once from transposed shares.
 
 **Full queries on `mma`** reach 85,000 a second, against 120,000 for the prototype at four times the batch. Each pass also
 reads the matrix a second time for its eight check masks.
+
+## The second attempt at a high edit rate
+
+[deltas.md](deltas.md#corrections-in-one-engine) has the changes to the host's work, which took the emulator from under 30%
+of its peak to between 65 and 76%.
+
+A change also drained the pipeline: it waited until every pass had copied its answers, and the next passes waited for its
+work on the host. Since 8e25f90 a pass releases the matrix when its product is done, and a change releases the device before
+it updates the host's sections. The emulator computes in the calling thread, so it cannot show that gain.
+
+By calculation, a second of deltas is four more bands beside 67, so the device can keep at most 94%. Each millisecond for
+which a change leaves it idle costs another 2% at 20 versions a second. Not built: ordering updates between passes with
+events on the device, which would remove that idle time.
+
+`PROFILE=1 scripts/measure-device` divides a query's CPU time by symbol. On Zen 5 with the emulator and answers of 25 KB,
+encryption was 2.5 µs of the I/O threads' 41 µs in user mode, and copies 5.6. The guess that TLS is most of that time was
+wrong, so 17 µs of scan and 45 to 60 µs of I/O on the Xeon probably exceed 50 µs without TLS.

@@ -34,3 +34,16 @@ Masks at batch 512 ran at 2.08, 2.29 and 1.97 times the shares of the same run. 
 Zen 4, `avx512-gfni`, four threads on a host that was compiling, 4,096 groups, one run: 635, 1,321 and 1,306 GB/s for
 masks at batch 64, 256 and 512, against 461, 646 and 618 for shares. Both reach 77 to 81% of the issue limit from
 batch 256 on, so the remaining loss is the inner loop's, as before (kernel-roofline.md).
+
+## Zen 5
+
+Four runs of the kernel benchmark with four threads on a busy host, at batch 512 with proofs and deltas, in answers a second
+of one thread's CPU time:
+
+| | Runs | Masks are faster by |
+|---|---|---|
+| Masks | 4,498; 4,705; 4,663; 4,030 | |
+| Shares | 2,597; 2,339; 2,256; 1,833 | 1.73; 2.01; 2.07; 2.20 |
+| ISA-L | 199; 201; 183; 166 | 22.6; 23.4; 25.5; 24.3 |
+
+Other processes disturbed every run. The best rates of each give 1.81x and 23.4x, against targets of 1.85x and 25x.
