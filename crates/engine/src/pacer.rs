@@ -11,8 +11,6 @@ use crate::query_cost::{MEMORY_BOUND_BATCH_COST, limit_cost_sample};
 const PACED_CPU_FRACTION: f64 = 0.25;
 /// A pass may take this many times the target duration, rather than use more than `max_cpu_fraction` of the cores.
 const MAX_PASS_EXTENSION: u32 = 3;
-/// The scan asks for more threads once a pass would take this many times the target duration.
-const THREAD_DEMAND_PASS_FACTOR: u32 = 2;
 /// A pass takes at least this fraction of the target duration, so that a small matrix does not use that much.
 const MIN_PASS_FRACTION: f64 = 0.1;
 /// Idle time earns credit for up to this many target passes, so that occasional queries run at full speed.
@@ -66,9 +64,9 @@ impl Pacer {
         self.query_cost
     }
 
-    /// Returns the share of a thread with which a pass like the previous one takes twice the target duration.
+    /// Returns the share of a thread with which a pass like the previous one takes the target duration.
     pub fn compute_thread_demand(&self) -> f64 {
-        self.pass_run_times[1].div_duration_f64(THREAD_DEMAND_PASS_FACTOR * self.target_pass_duration)
+        self.pass_run_times[1].div_duration_f64(self.target_pass_duration)
     }
 
     /// Records a step that could have started at `ready_at`, had a thread been free.
@@ -143,7 +141,7 @@ mod tests {
     #[test]
     fn the_thread_demand_is_that_of_the_previous_pass_without_its_pacing() {
         let mut simulation = Simulation::new(1.0);
-        for (cpu_ms, expected_demand) in [(40, 0.25), (320, 2.0), (10, 0.0625)] {
+        for (cpu_ms, expected_demand) in [(40, 0.5), (320, 4.0), (10, 0.125)] {
             simulation.run_pass(cpu_ms, 1);
             assert_eq!(simulation.pacer.compute_thread_demand(), expected_demand);
         }
