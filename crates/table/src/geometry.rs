@@ -15,7 +15,7 @@ pub const MAX_ROW_BLOCK_COUNT: u32 = 1 << 16;
 const SPAN_ROW_COUNT: u32 = (SPAN_GROUP_COUNT * GROUP_ROW_COUNT) as u32;
 /// The range of candidate row widths, relative to the square root of the matrix's size. A width of 0.25 minimises
 /// share plus answer, and wider rows shrink the directory. A search shares one directory between several lookups.
-const WIDTH_RATIOS: PerMatrix<[f64; 2]> = PerMatrix { records: [0.48, 0.52], index: [0.32, 0.36] };
+const WIDTH_RATIOS: PerMatrix<[f64; 2]> = PerMatrix { records: [0.48, 0.52], index: [0.37, 0.39] };
 /// Rows hold at least this many records of mean size, since fewer pack badly.
 const MIN_RECORDS_PER_ROW: f64 = 4.0;
 /// A record nearly as wide as a row would be rejected by all its probes.
