@@ -87,3 +87,14 @@ The Node.js floor is a file name, and `v1-TABLE-1234` cut by one character read 
 and format 1 names migrate on first use. In IndexedDB a stored `null` read as 0; anything but a 64-bit `bigint` is now
 refused. A failure to open the database means blocked storage and a floor in memory, except `VersionError`. Browsers do
 not distinguish a transient failure from a blocked one, so one can also leave a lookup with only the floor in memory.
+
+## The hang of `node.test.ts`
+
+It hung once, and the cause is still unknown. A relay that closed or reset connections at random gave two results on Node 20.20:
+
+- If a reset closely follows a request, Node's HTTP/2 session sometimes reports nothing (38 of 5,409 requests). The
+  request's timeout ends it. Listening for the socket's `close` does not help, since the socket still counts as open.
+- A wrong lead: 4 of 8 processes spun at exit in `Environment::CleanupHandles`. The relay ran in their main thread. With
+  the relay in its own process, all 8 exited, after 924 lookups.
+
+Node's open issue 54918, a deadlock at shutdown, is a candidate. If it recurs, take the stacks with gdb before ending it.

@@ -57,3 +57,10 @@ showed that Firefox aligns a list item by its parent's direction unless it has `
 Playwright needs its own build of Firefox, or a WebDriver BiDi command (`emulation.setMediaFeaturesOverride`) that
 Firefox ESR 153 lacks. Puppeteer drives both stock browsers; version 24 is the last for Node.js 20. Dark mode and the
 file download are tested in Chromium only.
+
+## A shed connection
+
+The gate resets a connection before TLS, and `fetch` reports that like any network error. The page blamed the reader's
+connection, and dropped the retry time. Reporting `overloaded` would be false in an outage, and a reply would cost the
+handshake that the gate saves. The code stays `unavailable`; the page says "busy or cannot be reached" with the retry time,
+unless `navigator.onLine` is false.

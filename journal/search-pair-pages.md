@@ -79,3 +79,35 @@ vocabulary, and the directory and connections. The browser package grows by 22 K
 - `is_weak` has no tuned threshold. On the guides, 8 of 12 weak results had a fitting hit, against 95% of the others.
 - A word outside the vocabulary has no pair pages, and its own list can overflow.
 - Deletions thin a pair's ten titles until the next rebuild.
+
+## Revision 3: from 220 KB to 196
+
+Counted at the sockets, a cold search was 132 KB of lookups, 33 of directory, 32 of vocabulary and 23 of connections.
+Rows were only 72% full, since 3 KB pages pack badly. The table has 2M titles and values of 300 bytes.
+
+| Change, in order | Three lookups, directory and dictionary, KB |
+|---|---|
+| None, with rows of 5,120 bytes | 160.6 |
+| **Round each separator within the range that moves no record** | 154.8 |
+| A dictionary for the lists, of 8; 16; 32 KB. **10 KB** was chosen | 149.6; 151.6; 156.7 |
+| Not kept, each after the 8 KB dictionary: saturation 0.8; keys that give pages low signatures; eight separator values | 149.0; 148.6; 150.9 |
+
+That left 10 KB to take from pages and vocabulary. Stop words of five letters or more first became second terms of pages.
+Recall is over 3,000 terms. *Utility* orders a full page by how many titles have each word set, instead of in turns.
+*Literal* is the likelihood of an unknown word's own list.
+
+| Page bytes; posting bytes per page; word bytes; literal; utility | Lookups and directory + vocabulary, KB | Recall, 2 / 3 words | Development / tuning |
+|---|---|---|---|
+| 3,072; 17,000; 72,000; 0.7; no | about 145 + 32 | 96.6 / 93.9 | 59 / 111 |
+| 2,048; 17,000; 72,000; 0.7; yes | 134 + 32 | 93.8 / 88.0 | 59 / 112 |
+| 2,560; 28,000; 56,000; 0.7; yes | 133 + 26 | 91.5 / 84.1 | 58 / 109 |
+| 2,048; 12,000; 56,000; 0.88; no | 140 + 26 | 95.1 / 90.6 | 57 / 106 |
+| **2,048; 12,000; 56,000; 0.95; yes** | 140 + 26 | 95.9 / 92.2 | 57 / 107 |
+
+Zstandard's level 19 takes another 1 KB from the vocabulary. Wider rows were expected to save 2 KB, and saved 0.4.
+
+The cost is relevance: 173 held-out successes instead of 176, as with df4192e, although the earlier table's value size was
+not recorded. On a cluster, 47 of 50 cold searches moved 196.0 KB, and three moved 220 to 245, in multiples of one resent
+query. With the starter rules, all 50 moved 199.3. Beside a build on the same cores, 12 of 20 had such extras. A reader of df4192e
+makes four lookups, moves 240 KB, and found exact titles. A stored index of revision 2 was searched, then rebuilt by itself.
+Not measured: 1M titles, values of 4 KB, and how fast edits undo the rounding of separators.
