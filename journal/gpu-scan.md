@@ -89,3 +89,7 @@ events on the device, which would remove that idle time.
 `PROFILE=1 scripts/measure-device` divides a query's CPU time by symbol. On Zen 5 with the emulator and answers of 25 KB,
 encryption was 2.5 µs of the I/O threads' 41 µs in user mode, and copies 5.6. The guess that TLS is most of that time was
 wrong, so 17 µs of scan and 45 to 60 µs of I/O on the Xeon probably exceed 50 µs without TLS.
+
+None of this has run on a GPU, because none was available. The next measurement should run `scripts/test-gpu`, and compare
+8 with 12 device threads, since eight were nearly all busy at the peak. For the cluster's ratios, the CPU's baseline is its
+highest rate without a refusal at any latency. That bounds its rate at 250 ms from above, so each ratio is a lower bound.
