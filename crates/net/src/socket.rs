@@ -6,14 +6,15 @@
 use std::cell::RefCell;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::round_trip::{RoundTrip, read_round_trip};
+use crate::egress::{Egress, EgressSample};
+use crate::tcp_info::{TcpInfo, read_tcp_info};
 
 const BUFFER_BYTES: usize = 64 << 10;
 const MAX_POOLED_BUFFER_COUNT: usize = 16;
@@ -54,38 +55,67 @@ impl PooledBuffer {
     }
 }
 
-struct Shared {
+pub(crate) struct SocketState {
     stream: TcpStream,
     write_buffer: PooledBuffer,
     received_bytes: u64,
+    egress_share: Option<EgressShare>,
 }
 
-impl Shared {
+/// A socket's part in an [`Egress`].
+struct EgressShare {
+    egress: Arc<Egress>,
+    /// Whether the egress has the socket in its list.
+    is_active: bool,
+    sampled_info: TcpInfo,
+    socket: Weak<Mutex<SocketState>>,
+}
+
+impl SocketState {
     fn poll_send(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         while !self.write_buffer.get_remaining().is_empty() {
             match ready!(Pin::new(&mut self.stream).poll_write(context, self.write_buffer.get_remaining()))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 byte_count => self.write_buffer.consume_bytes(byte_count),
             }
+            if let Some(share) = &mut self.egress_share
+                && !std::mem::replace(&mut share.is_active, true)
+            {
+                share.egress.add_active_socket(share.socket.clone());
+            }
         }
         Poll::Ready(Ok(()))
+    }
+
+    /// Returns whether the socket stays active.
+    pub(crate) fn add_to_sample(&mut self, sample: &mut EgressSample) -> bool {
+        let Some(share) = &mut self.egress_share else { return false };
+        let info = read_tcp_info(&self.stream).unwrap_or_default();
+        sample.add_socket(&std::mem::replace(&mut share.sampled_info, info), &info);
+        share.is_active = info.has_unacknowledged_bytes;
+        share.is_active
     }
 }
 
 /// `flush` does nothing, so use the socket only inside [`SocketDriver::run_connection`].
 pub struct BufferedSocket {
-    shared: Arc<Mutex<Shared>>,
+    shared: Arc<Mutex<SocketState>>,
     read_buffer: PooledBuffer,
 }
 
 /// Sends what has been written to a [`BufferedSocket`].
-pub struct SocketDriver(Arc<Mutex<Shared>>);
+pub struct SocketDriver(Arc<Mutex<SocketState>>);
 
 impl BufferedSocket {
     /// Disables Nagle's algorithm on `stream`.
     pub fn new(stream: TcpStream) -> io::Result<(Self, SocketDriver)> {
         stream.set_nodelay(true)?;
-        let shared = Arc::new(Mutex::new(Shared { stream, write_buffer: PooledBuffer::default(), received_bytes: 0 }));
+        let shared = Arc::new(Mutex::new(SocketState {
+            stream,
+            write_buffer: PooledBuffer::default(),
+            received_bytes: 0,
+            egress_share: None,
+        }));
         Ok((Self { shared: shared.clone(), read_buffer: PooledBuffer::default() }, SocketDriver(shared)))
     }
 }
@@ -117,9 +147,16 @@ impl SocketDriver {
         _ = self.0.lock().stream.set_zero_linger();
     }
 
-    /// Returns `None` where the operating system does not report it.
-    pub fn read_round_trip(&self) -> Option<RoundTrip> {
-        read_round_trip(&self.0.lock().stream)
+    /// Makes the socket count in the samples of `egress`.
+    pub fn set_egress(&self, egress: Option<Arc<Egress>>) {
+        let (socket, sampled_info) = (Arc::downgrade(&self.0), TcpInfo::default());
+        self.0.lock().egress_share =
+            egress.map(|egress| EgressShare { egress, is_active: false, sampled_info, socket });
+    }
+
+    /// See [`read_tcp_info`].
+    pub fn read_tcp_info(&self) -> Option<TcpInfo> {
+        read_tcp_info(&self.0.lock().stream)
     }
 
     pub(crate) fn get_received_bytes(&self) -> u64 {
@@ -132,7 +169,7 @@ impl AsyncRead for BufferedSocket {
         let Self { shared, read_buffer } = self.get_mut();
         let mut result = Poll::Ready(Ok(()));
         if read_buffer.get_remaining().is_empty() {
-            let Shared { stream, received_bytes, .. } = &mut *shared.lock();
+            let SocketState { stream, received_bytes, .. } = &mut *shared.lock();
             result = tokio_util::io::poll_read_buf(Pin::new(stream), context, read_buffer.acquire_storage())
                 .map_ok(|byte_count| *received_bytes += byte_count as u64);
         }
@@ -211,6 +248,27 @@ mod tests {
             client_driver.run_connection(pin!(exchange)).await;
             assert!(reply == expected, "the reply to {byte_count} bytes differs");
             assert_eq!(client.read_buffer.bytes.capacity() + client.shared.lock().write_buffer.bytes.capacity(), 0);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn egress_counts_each_sent_byte_once() {
+        let expected: Vec<u8> = (0..1_000_000).map(|index| (index % 251) as u8).collect();
+        let [(mut client, client_driver), (mut server, server_driver)] = connect_sockets().await;
+        let (egress, mut message) = (Arc::<Egress>::default(), Vec::new());
+        server_driver.set_egress(Some(egress.clone()));
+        {
+            let send = pin!(async {
+                server.write_all(&expected).await.unwrap();
+                server.shutdown().await.unwrap();
+            });
+            let receive = pin!(client.read_to_end(&mut message));
+            tokio::join!(server_driver.run_connection(send), client_driver.run_connection(receive)).1.unwrap();
+        }
+        for expected_bytes in [expected.len() as u64, 0] {
+            let sample = egress.collect_sample(std::time::Instant::now());
+            assert_eq!(sample.sent_bytes - sample.retransmitted_bytes, expected_bytes);
         }
     }
 }

@@ -117,11 +117,11 @@ impl HttpService {
         let activity = ConnectionActivity::new(slot, usage.clone(), self.read_timeout);
         let eviction_token = usage.as_ref().map(|usage| usage.eviction_token.clone()).unwrap_or_default();
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+            let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
             request.extensions_mut().insert(peer);
             request
                 .extensions_mut()
-                .insert(pass.as_ref().map_or(GateFraction(None), |pass| pass.record_request(socket)));
-            let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
+                .insert(pass.as_ref().map_or(GateFraction(None), |pass| pass.record_request(ends_lookup, socket)));
             let open_request = (!is_trusted).then(|| activity.start_request(ends_lookup));
             let response = handle_request(router.clone(), request, usage.clone(), self.read_timeout);
             async { response.await.map(|response| response.map(|body| TrackedBody::new(body, open_request))) }

@@ -12,6 +12,7 @@ mod connection;
 mod connection_table;
 mod delay_meter;
 mod gate;
+mod link_limiter;
 mod link_meter;
 mod load_controller;
 mod logging;

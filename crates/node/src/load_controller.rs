@@ -4,9 +4,12 @@
 //! admitted fraction. The decision comes before anything is spent: a connection is closed before its handshake, and a
 //! client compares its priority with the published fraction before it sends a query. See `journal/admission.md`.
 
+mod capacity;
+
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
+use self::capacity::Capacity;
 use crate::link_meter::LinkMeter;
 
 /// A new connection carries no priority. A client opens its connections at once, so their rank is the phase of the
@@ -16,21 +19,24 @@ const TICKS_PER_PERIOD: usize = 10;
 const TICK_DURATION: Duration = GATE_PERIOD.checked_div(TICKS_PER_PERIOD as u32).unwrap();
 /// Rates are averaged over whole periods, so that the gate's bursts do not show in them.
 const RATE_TICK_COUNT: usize = 2 * TICKS_PER_PERIOD;
-/// Shedding starts at the first fraction of `max_delay`, and then holds the standing delay at the second.
+/// Shedding starts at this fraction of `max_delay`.
 const START_DELAY_FRACTION: f64 = 0.6;
-const TARGET_DELAY_FRACTION: f64 = 0.3;
-/// The controller aims to remove an excess delay in this time plus three round trips, which must exceed the
-/// time that its decisions need to take effect. That is three round trips for a new connection.
+/// The standing delay is then held between these fractions. It is lower where less is admitted, which draws the
+/// operators' fractions together and leaves room for the gate's bursts.
+const MAX_TARGET_DELAY_FRACTION: f64 = 0.4;
+const MIN_TARGET_DELAY_FRACTION: f64 = 0.2;
+/// The controller aims to remove an excess delay in a drain time, which must exceed the time that its decisions need
+/// to take effect. That is longer for new connections, whose queries follow a handshake and a download.
 const MIN_DRAIN_TIME: Duration = Duration::from_millis(450);
+const CONNECTION_DRAIN_TIME: Duration = Duration::from_millis(900);
 /// Clients act on older fractions, so only ranks below the least of about this long are known to be unshed.
 const FRACTION_MEMORY: Duration = Duration::from_secs(2);
 /// Other operators may admit a little less.
 const UNSHED_RANK_MARGIN: f64 = 0.85;
+const PEAK_RATE_MEMORY: Duration = Duration::from_secs(30);
 const MIN_FRACTION: f64 = 1.0 / 256.0;
 /// One tick lowers the fraction by at most this factor.
 const MAX_DECREASE: f64 = 0.8;
-/// One tick raises the capacity by this factor while the server sheds work although its queues are short.
-const IDLE_GROWTH: f64 = 1.01;
 /// Bounds the link delay for which answers are counted when they leave.
 const MAX_TICK_COUNT: usize = 16 * TICKS_PER_PERIOD;
 
@@ -41,8 +47,11 @@ pub struct LoadController {
     /// Newest first.
     ticks: VecDeque<Tick>,
     link: LinkMeter,
-    /// The answers in [`RATE_TICK_COUNT`] ticks when the server was last saturated, or any higher number since.
-    capacity: f64,
+    egress_delay: Duration,
+    /// `None` unless the server sheds.
+    capacity: Option<Capacity>,
+    /// The highest recent rate of answers per tick without shedding. It outlasts a pause.
+    peak_rate: f64,
     admitted_fraction: f64,
     unshed_rank: f64,
     delay: Duration,
@@ -52,8 +61,13 @@ pub struct LoadController {
 struct Tick {
     /// An estimate of the queries that would have arrived had none been shed.
     offered_count: f64,
+    connection_count: f64,
     answer_count: f64,
+    /// The answers per tick that left the link in the period before.
+    delivery_rate: f64,
     query_delay: Mean,
+    /// The mean of `query_delay`, or without a query, what remains of the previous tick's backlog.
+    scan_backlog: Duration,
     handshake_delay: Mean,
     link_delay: Duration,
 }
@@ -73,7 +87,7 @@ fn convert_priority_to_rank(priority: u8) -> f64 {
     f64::from(u8::MAX - priority) / 256.0
 }
 
-/// Returns the rank of a connection that is accepted at `wall_time`.
+/// Returns the rank of a connection that its client began at `wall_time`.
 fn compute_connection_rank(wall_time: SystemTime) -> f64 {
     let since_epoch = wall_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     (since_epoch.as_micros() % GATE_PERIOD.as_micros()) as f64 / GATE_PERIOD.as_micros() as f64
@@ -89,7 +103,9 @@ impl LoadController {
             current_tick: Tick::default(),
             ticks: VecDeque::new(),
             link: LinkMeter::new(now),
-            capacity: 0.0,
+            egress_delay: Duration::ZERO,
+            capacity: None,
+            peak_rate: 0.0,
             admitted_fraction: 1.0,
             unshed_rank: 1.0,
             delay: Duration::ZERO,
@@ -106,9 +122,21 @@ impl LoadController {
     ) {
         self.advance_time(now);
         let max_rank = (self.unshed_rank * UNSHED_RANK_MARGIN * 256.0).ceil() / 256.0;
-        self.current_tick.offered_count +=
-            gate_fraction.map_or(f64::from(convert_priority_to_rank(priority) < max_rank) / max_rank, f64::recip);
+        let is_sampled = gate_fraction.is_none() && convert_priority_to_rank(priority) < max_rank;
+        self.current_tick.offered_count += f64::from(is_sampled) / max_rank;
         self.current_tick.query_delay.add_sample(delay);
+    }
+
+    /// A connection counts as one query. This records another on one that passed the gate at `gate_fraction`.
+    pub(crate) fn record_further_query(&mut self, gate_fraction: f64, now: Instant) {
+        self.advance_time(now);
+        self.current_tick.offered_count += gate_fraction.recip();
+    }
+
+    /// Records how long replies wait because the server paces them.
+    pub(crate) fn record_egress_delay(&mut self, delay: Duration, now: Instant) {
+        self.advance_time(now);
+        self.egress_delay = delay;
     }
 
     pub fn record_answer(&mut self, now: Instant) {
@@ -116,9 +144,12 @@ impl LoadController {
         self.current_tick.answer_count += 1.0;
     }
 
-    /// Returns the admitted fraction if a connection that arrives at `wall_time` is within it.
+    /// Returns the admitted fraction if a connection that its client began at `wall_time` is within it.
     pub fn admit_connection(&mut self, wall_time: SystemTime, now: Instant) -> Option<f64> {
-        Some(self.get_admitted_fraction(now)).filter(|&fraction| compute_connection_rank(wall_time) < fraction)
+        self.advance_time(now);
+        self.current_tick.offered_count += 1.0;
+        self.current_tick.connection_count += 1.0;
+        Some(self.admitted_fraction).filter(|&fraction| compute_connection_rank(wall_time) < fraction)
     }
 
     /// Records that a handshake has waited for `delay`, and returns whether it should still start.
@@ -137,7 +168,7 @@ impl LoadController {
     /// The hard limit, for clients that ignore the published priority and for a backlog that has already arrived.
     /// `load` is the ratio of some resource's use to its limit. A gradual slope keeps operators' decisions alike.
     pub fn is_within_hard_limit(&self, priority: u8, delay: Duration, load: f64) -> bool {
-        let delay = delay + self.ticks.front().map_or(Duration::ZERO, |tick| tick.link_delay);
+        let delay = delay + self.egress_delay + self.ticks.front().map_or(Duration::ZERO, |tick| tick.link_delay);
         convert_priority_to_rank(priority) < delay.div_duration_f64(self.max_delay).max(load).max(1.0).powi(-2)
     }
 
@@ -146,9 +177,10 @@ impl LoadController {
         self.admitted_fraction
     }
 
-    /// Returns the lowest priority that clients should send.
+    /// Returns the lowest priority that clients should send. Those that have passed the gate only learn whether it sheds.
     pub fn get_min_priority(&mut self, GateFraction(gate_fraction): GateFraction, now: Instant) -> u8 {
-        if gate_fraction.is_some() { 0 } else { (256.0 * (1.0 - self.get_admitted_fraction(now))) as u8 }
+        let min_priority = (256.0 * (1.0 - self.get_admitted_fraction(now))) as u8;
+        if gate_fraction.is_some() { min_priority.min(1) } else { min_priority }
     }
 
     /// Returns the recent sum of the delays in all queues.
@@ -161,7 +193,7 @@ impl LoadController {
         let tick_count = now.saturating_duration_since(self.tick_started_at).div_duration_f64(TICK_DURATION) as usize;
         if tick_count > 2 * RATE_TICK_COUNT {
             // The server was idle or paused.
-            return *self = Self::new(self.max_delay, now);
+            return *self = Self { peak_rate: self.peak_rate, ..Self::new(self.max_delay, now) };
         }
         for _ in 0..tick_count {
             self.tick_started_at += TICK_DURATION;
@@ -171,40 +203,67 @@ impl LoadController {
         }
     }
 
-    /// Admits the rate at which answers leave, corrected for the excess delay, out of the offered rate. Neither rate
+    /// Admits the capacity, corrected for the excess delay, out of the offered rate. Neither rate
     /// depends on when clients learn the fraction, so late feedback only slows the correction.
     fn update_fraction(&mut self) {
-        let (query_delay, standing_query_delay) = self.summarize_delays(|tick| tick.query_delay.get_value());
+        let old_backlog =
+            self.ticks.get(1).map_or(Duration::ZERO, |tick| tick.scan_backlog.saturating_sub(TICK_DURATION));
+        self.ticks[0].scan_backlog = self.ticks[0].query_delay.get_value().unwrap_or(old_backlog);
+        let (query_delay, _) = self.summarize_delays(|tick| tick.query_delay.get_value());
+        let (_, standing_query_delay) = self.summarize_delays(|tick| Some(tick.scan_backlog));
         let (handshake_delay, standing_handshake_delay) =
             self.summarize_delays(|tick| Some(tick.handshake_delay.get_value().unwrap_or_default()));
-        let offered_count: f64 = self.ticks.iter().take(RATE_TICK_COUNT).map(|tick| tick.offered_count).sum();
-        let target_delay = self.max_delay.mul_f64(TARGET_DELAY_FRACTION);
-        let link_delay = self.link.estimate_delay(self.admitted_fraction < 1.0, target_delay, self.tick_started_at);
-        (self.ticks[0].link_delay, self.delay) = (link_delay, query_delay + handshake_delay + link_delay);
+        let start_delay = self.max_delay.mul_f64(START_DELAY_FRACTION);
+        let link_delay = self.link.estimate_delay(self.capacity.is_some(), start_delay, self.tick_started_at);
+        self.ticks[0].link_delay = link_delay;
+        self.delay = query_delay + handshake_delay + self.egress_delay + link_delay;
         // The gate's own bursts queue even at a server that is idle between them, so only the standing delay counts.
-        let standing_delay = standing_query_delay + standing_handshake_delay + link_delay;
-        let answer_count = self.count_delivered_answers();
-
-        self.capacity = match standing_delay {
-            delay if delay > target_delay * 2 / 3 => answer_count,
-            delay if delay < target_delay / 3 && self.admitted_fraction < 1.0 => {
-                answer_count.max(self.capacity * IDLE_GROWTH)
-            }
-            _ => answer_count.max(self.capacity),
+        let standing_delay = standing_query_delay + standing_handshake_delay + self.egress_delay + link_delay;
+        let answer_rate = self.count_delivered_answers() / TICKS_PER_PERIOD as f64;
+        self.ticks[0].delivery_rate = answer_rate;
+        let unshed_rate = if self.capacity.is_none() && self.ticks.len() >= RATE_TICK_COUNT {
+            self.compute_rate(2 * RATE_TICK_COUNT, |tick| tick.delivery_rate)
+        } else {
+            0.0
         };
-        let has_backlog = self.delay > self.max_delay.mul_f64(START_DELAY_FRACTION);
-        if self.admitted_fraction < 1.0 || has_backlog {
-            let drain_time =
-                MIN_DRAIN_TIME + 3 * self.link.get_base_round_trip().unwrap_or_default().min(self.max_delay);
-            let correction =
-                ((target_delay.as_secs_f64() - standing_delay.as_secs_f64()) / drain_time.as_secs_f64()).exp();
-            let fraction = correction * (self.capacity + 1.0) / (offered_count + 1.0);
+        self.peak_rate = unshed_rate.max(self.peak_rate / TICK_DURATION.div_duration_f64(PEAK_RATE_MEMORY).exp());
+
+        let is_overloaded = self.delay > start_delay;
+        if let Some(mut capacity) = self.capacity.take().or(is_overloaded.then(|| Capacity::new(answer_rate))) {
+            let target_fraction = MAX_TARGET_DELAY_FRACTION * self.admitted_fraction.sqrt();
+            let target_delay = self.max_delay.mul_f64(target_fraction.max(MIN_TARGET_DELAY_FRACTION));
+            let headroom = 1.0 - standing_delay.div_duration_f64(target_delay);
+            let drain_time = self.compute_drain_time(capacity.age);
+            capacity.record_tick(answer_rate, self.peak_rate, headroom, drain_time);
+            let correction = (headroom * target_delay.div_duration_f64(drain_time)).exp();
+            let fraction =
+                correction * capacity.answers_per_tick / self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count);
+            // Shedding that has ended resumes only at half the target delay.
+            let fraction = if !capacity.idle_time.is_zero() && headroom > 0.5 { 1.0 } else { fraction };
             let max_fraction = if standing_delay > self.max_delay { self.admitted_fraction } else { 1.0 };
             self.admitted_fraction =
                 fraction.clamp(MIN_FRACTION.max(MAX_DECREASE * self.admitted_fraction), max_fraction);
+            capacity.idle_time =
+                if self.admitted_fraction < 1.0 { Duration::ZERO } else { capacity.idle_time + TICK_DURATION };
+            self.capacity = Some(capacity).filter(|capacity| capacity.idle_time <= drain_time / 2);
         }
         let growth = TICK_DURATION.div_duration_f64(FRACTION_MEMORY).exp();
         self.unshed_rank = self.admitted_fraction.min(self.unshed_rank * growth);
+    }
+
+    /// The first decisions, at a low `shedding_time`, are the quickest, because they follow a surge.
+    fn compute_drain_time(&self, shedding_time: Duration) -> Duration {
+        let offered_rate = self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count).max(f64::MIN_POSITIVE);
+        let connection_share = self.compute_rate(RATE_TICK_COUNT, |tick| tick.connection_count) / offered_rate;
+        let round_trip = self.link.get_base_round_trip().unwrap_or_default().min(self.max_delay);
+        let connection_time = CONNECTION_DRAIN_TIME.min(shedding_time / 2) + 2 * round_trip;
+        MIN_DRAIN_TIME + round_trip * 3 / 2 + connection_time.mul_f64(connection_share)
+    }
+
+    /// Returns the mean of a count over the last `tick_count` ticks.
+    fn compute_rate(&self, tick_count: usize, get_count: impl Fn(&Tick) -> f64) -> f64 {
+        let ticks = self.ticks.iter().take(tick_count);
+        ticks.clone().map(get_count).sum::<f64>() / ticks.len() as f64
     }
 
     /// Returns the mean and the least of the last period's delays.
@@ -213,9 +272,9 @@ impl LoadController {
         (delays().sum::<Duration>() / delays().count().max(1) as u32, delays().min().unwrap_or_default())
     }
 
-    /// Returns the answers that have left the link's queue in the last [`RATE_TICK_COUNT`] ticks.
+    /// Returns the answers that have left the link's queue in the last period.
     fn count_delivered_answers(&self) -> f64 {
-        let [newest_age, oldest_age] = [0, RATE_TICK_COUNT].map(|age| {
+        let [newest_age, oldest_age] = [0, TICKS_PER_PERIOD].map(|age| {
             age + self.ticks.get(age).map_or(0, |tick| tick.link_delay.div_duration_f64(TICK_DURATION) as usize)
         });
         self.ticks.iter().take(oldest_age).skip(newest_age).map(|tick| tick.answer_count).sum()

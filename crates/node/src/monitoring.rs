@@ -15,6 +15,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
+use tpir_net::Egress;
 
 use crate::{LoadController, PeerIdentity};
 
@@ -27,6 +28,7 @@ pub(crate) struct Monitoring {
     pub readiness_check: RwLock<Option<ReadinessCheck>>,
     pub connection_metrics: ConnectionMetrics,
     pub load_controller: Arc<Mutex<LoadController>>,
+    pub egress: Arc<Egress>,
     admitted_fraction: Gauge<f64, AtomicU64>,
     ready: Gauge,
     drain_token: CancellationToken,
@@ -80,6 +82,7 @@ impl Monitoring {
             readiness_check: None.into(),
             connection_metrics,
             load_controller,
+            egress: Arc::default(),
             admitted_fraction,
             ready,
             drain_token,

@@ -108,6 +108,9 @@ impl Node {
             let accept_loop = server.clone().accept_connections(bind_listener(address)?, transport);
             server.connection_tasks.spawn(shutdown_token.child_token().run_until_cancelled_owned(accept_loop));
         }
+        if certificates.own_identity != PeerIdentity::Owner {
+            tokio::spawn(shutdown_token.child_token().run_until_cancelled_owned(server.clone().monitor_link()));
+        }
         tracing::info!(listen = %config.listen, "listening");
 
         shutdown_token.cancelled().await;
@@ -162,6 +165,11 @@ impl Node {
     /// Decides which new connections are admitted. A role that has queues of its own reports them to it.
     pub fn load_controller(&self) -> &Arc<Mutex<LoadController>> {
         &self.0.monitoring.load_controller
+    }
+
+    /// A role waits here before it sends a large reply to an anonymous client.
+    pub fn egress(&self) -> &tpir_net::Egress {
+        &self.0.monitoring.egress
     }
 
     pub fn identity(&self) -> &Identity {

@@ -10,7 +10,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
-use tpir_net::{BufferedSocket, SocketDriver};
+use tpir_net::{BufferedSocket, SocketDriver, read_tcp_info};
 
 use crate::Limits;
 use crate::certificates::{Certificates, ClientKind};
@@ -83,13 +83,18 @@ impl Server {
         Self {
             connection_tasks: TaskTracker::new(),
             anonymous_connections: ConnectionTable::new(max_connections, metrics.evicted.clone()),
-            gate: Gate::new(monitoring.load_controller.clone()),
+            gate: Gate::new(monitoring.load_controller.clone(), monitoring.egress.clone()),
             reserved_permits: Arc::new(Semaphore::new(RESERVED_PEER_HANDSHAKES)),
             socket_permits: Arc::new(Semaphore::new(max_connections + RESERVED_PEER_HANDSHAKES)),
             service,
             certificates,
             metrics,
         }
+    }
+
+    /// Runs until dropped.
+    pub async fn monitor_link(self: Arc<Self>) {
+        self.gate.monitor_link().await;
     }
 
     /// Runs until dropped.
@@ -108,7 +113,7 @@ impl Server {
 
     async fn start_connection(self: &Arc<Self>, stream: TcpStream, transport: Transport) {
         self.metrics.accepted.inc();
-        let Some(admission) = self.admit_connection(transport) else {
+        let Some(admission) = self.admit_connection(&stream, transport) else {
             self.metrics.rejected.inc();
             return;
         };
@@ -130,13 +135,16 @@ impl Server {
         });
     }
 
-    fn admit_connection(&self, transport: Transport) -> Option<Admission> {
+    fn admit_connection(&self, stream: &TcpStream, transport: Transport) -> Option<Admission> {
         let now = Instant::now();
         if self.anonymous_connections.is_short_of_slots() {
             self.service.evict_slow_anonymous_connections(now);
         }
         let admit_client = |pass| Some(Admission::AnyClient(self.anonymous_connections.admit_connection(now)?, pass));
-        match (self.gate.admit_connection(now).and_then(admit_client), transport) {
+        match (
+            self.gate.admit_connection(read_tcp_info(stream).unwrap_or_default(), now).and_then(admit_client),
+            transport,
+        ) {
             (Some(admission), _) => Some(admission),
             (None, Transport::Tls) => {
                 Some(Admission::PeerOnly(self.reserved_permits.clone().try_acquire_owned().ok()?))
@@ -169,6 +177,7 @@ impl Server {
             Admission::AnyClient(slot, pass) => (Some((slot, pass)), None),
             Admission::PeerOnly(permit) => (None, Some(permit)),
         };
+        driver.set_egress(client.is_some().then(|| self.gate.egress.clone()));
         if let Transport::Plaintext = transport {
             return Ok(self.service.serve_connection(socket, driver, ClientKind::Browser, client).await);
         }
@@ -185,6 +194,7 @@ impl Server {
         let mut revocation = None;
         if let ClientKind::Peer(_) = kind {
             (client, *socket_permit) = (None, None);
+            driver.set_egress(None);
             revocation = Some(self.certificates.watch_revocation(&stream)?);
         }
         // Each of hyper's states would otherwise have room for the 1 KiB stream.

@@ -54,6 +54,8 @@ impl Admission {
             self.reserved_bytes.load(Relaxed) as f64 / self.max_memory_bytes as f64 / MEMORY_SHED_FRACTION;
         let mut controller = self.controller.lock();
         controller.record_query(priority, gate_fraction, delay, now);
+        // Refusing a new reader also wastes five handshakes, so it may wait twice as long.
+        let delay = if gate_fraction.0.is_some() { delay / 2 } else { delay };
         controller.is_within_hard_limit(priority, delay, memory_load).then_some(()).ok_or(Refusal::Overloaded)
     }
 

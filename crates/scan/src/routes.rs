@@ -135,7 +135,9 @@ async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) 
         let version = request.manifest_hash.map_or(Some(window.newest()), |hash| window.find_version(&hash));
         Ok(window.create_metadata_update(version.ok_or(Refusal::VersionUnknown)?, &request))
     });
-    Ok(encode(&reply.unwrap_or(Err(Refusal::Unavailable))))
+    let bytes = encode(&reply.unwrap_or(Err(Refusal::Unavailable)));
+    dispatcher.membership.node.egress().wait_for_turn(bytes.len()).await;
+    Ok(bytes)
 }
 
 async fn handle_query(
@@ -154,6 +156,7 @@ async fn handle_query(
     if outcome.is_err() {
         return Ok(add_advice(&dispatcher, gate_fraction, bytes.into()));
     }
+    dispatcher.membership.node.egress().wait_for_turn(bytes.len()).await;
     let ready_at = Instant::now();
     dispatcher.metrics.query_duration.observe((ready_at - received_at).as_secs_f64());
     dispatcher.local.admission.record_answer(ready_at - received_at, ready_at);

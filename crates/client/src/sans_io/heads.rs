@@ -76,7 +76,11 @@ impl SessionState {
         let may_try_replica = |operator| !successes.is_empty() && self.operators.has_several_endpoints(operator);
         let repeated = round.list_pending().filter(|id| round.can_resend() && (has_third_head || may_try_replica(id)));
         // Operators that shed a connection do so at the same moment, and then the other two would as well.
-        let failures_end_at = self.operators.get_last_failure_time(round.list_failed()) + MIN_LATE_MARGIN;
+        let mut failures_end_at = self.operators.get_last_failure_time(round.list_failed()) + MIN_LATE_MARGIN;
+        // A new reader tells overload from an outage by whether the remaining connections are closed too.
+        if round.list_failed().len() > MAX_FAULT_COUNT && self.operators.list_known().is_empty() {
+            failures_end_at = failures_end_at.max(round.started_at() + 2 * DEFAULT_HEAD_LATENCY);
+        }
         match state {
             RoundState::OnTime { until } => Action::WaitUntil(until),
             RoundState::Failed if now < failures_end_at && !round.list_pending().is_empty() => {

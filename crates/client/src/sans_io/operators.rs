@@ -18,7 +18,7 @@ const CONCURRENCY_MARGIN: Duration = Duration::from_millis(20);
 const MIN_AVOIDANCE_DURATION: Duration = Duration::from_millis(250);
 const MAX_AVOIDANCE_DURATION: Duration = Duration::from_secs(16);
 /// Bounds the time that a liar gains by advising a long delay.
-const MAX_EXCESS_DELAY: Duration = Duration::from_millis(400);
+pub(super) const MAX_EXCESS_DELAY: Duration = Duration::from_millis(400);
 
 pub(super) struct Operators {
     /// Indexed by [`OperatorId::index`].
@@ -187,6 +187,11 @@ impl Operators {
     /// Returns the operators that have advised a `min_priority` above `priority` within `max_age`.
     pub(super) fn list_shedding(&self, priority: u8, max_age: Duration, now: Duration) -> OperatorSet {
         OperatorSet::ALL.filter(|operator| priority < self.get_advice(operator, max_age, now).min_priority)
+    }
+
+    /// Returns the operators that say that they shed any lookups.
+    pub(super) fn list_overloaded(&self, now: Duration) -> OperatorSet {
+        self.list_shedding(0, MAX_STATUS_AGE, now)
     }
 
     /// Returns the operators that three others, so one honest one, suspect of wrong answers.

@@ -56,7 +56,8 @@ pub(super) struct RetryPolicy {
 impl RetryPolicy {
     pub(super) fn new(rng: &mut StdRng, now: Duration) -> Self {
         let min_failure_time = now.saturating_sub(MAX_FAILURE_AGE);
-        Self { priority: rng.random(), sample_number: rng.random(), min_failure_time, ..Self::default() }
+        // A `min_priority` of 1 only says that the operator is overloaded.
+        Self { priority: rng.random::<u8>().max(1), sample_number: rng.random(), min_failure_time, ..Self::default() }
     }
 
     /// A lookup is shed, and sends nothing, if three operators shed it or are down. Two liars alone cannot shed it.
@@ -185,7 +186,9 @@ impl RetryPolicy {
         self.unavailable_round_count += 1;
         // Overloaded servers close new connections, so every further round from a new reader adds to their load.
         let disconnected = operators.list_disconnected();
-        let is_shut_out = operators.list_known().is_empty() && (failed & disconnected).len() >= QUORUM_SIZE;
+        let is_overloaded = !(operators.list_overloaded(now) - failed).is_empty();
+        let is_shut_out =
+            is_overloaded || operators.list_known().is_empty() && (failed & disconnected).len() >= QUORUM_SIZE;
         let lacks_endpoints = (operators.list_down(self.min_failure_time, now) & disconnected).len() > MAX_FAULT_COUNT;
         // With two operators down, one lost handshake at a third must not end the lookup.
         let max_round_count = match (is_shut_out, lacks_endpoints) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 
-use super::operators::Operators;
+use super::operators::{MAX_EXCESS_DELAY, Operators};
 use super::request::{Event, MIN_IDLE_TIMEOUT, Reply, Request};
 
 /// Differences of latency below this are noise, from scheduling and from batched I/O.
@@ -186,6 +186,8 @@ impl Round {
         let sent_times = pending.iter().filter_map(|operator| Some(self.get_member(operator)?.sent_at));
         let sent_at = sent_times.max().unwrap_or(self.started_at);
         let queueing_delay = match self.purpose {
+            // An overloaded server's delay varies widely, and a further request would displace another reader's.
+            _ if !(pending & operators.list_overloaded(now)).is_empty() => MAX_EXCESS_DELAY,
             Purpose::Answers => operators.estimate_excess_delay(pending, members, now),
             Purpose::Heads | Purpose::Metadata => Duration::ZERO,
         };

@@ -117,10 +117,11 @@ impl Cluster {
         state.advance_time(now, *clock_origin);
         let mut gate_fraction = GateFraction(None);
         if let Some(reader_id) = request.new_reader_id.filter(|_| *sheds_early) {
-            if let Some(fraction) =
-                state.controller.admit_connection(SystemTime::UNIX_EPOCH + now + state.clock_offset, instant)
+            if !state.gate_fractions.contains_key(&reader_id)
+                && let Some(fraction) =
+                    state.controller.admit_connection(SystemTime::UNIX_EPOCH + now + state.clock_offset, instant)
             {
-                state.gate_fractions.entry(reader_id).or_insert(fraction);
+                state.gate_fractions.insert(reader_id, fraction);
             }
             gate_fraction.0 = state.gate_fractions.get(&reader_id).copied();
             if gate_fraction.0.is_none() {

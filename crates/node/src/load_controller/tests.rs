@@ -68,6 +68,7 @@ impl Simulation {
                 let priority = self.rng.random();
                 let wall_time = SystemTime::UNIX_EPOCH + Duration::from_millis(self.elapsed_ms);
                 let rank = if self.uses_gate {
+                    self.controller.admit_connection(wall_time, self.now);
                     compute_connection_rank(wall_time)
                 } else {
                     convert_priority_to_rank(priority)
