@@ -8,6 +8,7 @@ mod header;
 mod hints;
 mod json;
 mod json_array;
+mod json_reader;
 mod json_wrapper;
 mod key_index;
 mod line_reader;

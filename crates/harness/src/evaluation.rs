@@ -6,14 +6,11 @@ use anyhow::Result;
 use tpir_bench::check::{Verdict, check_histories};
 use tpir_bench::history::{Edit, History, Interval, Lookup};
 
-use crate::cluster::QueryCounts;
 use crate::cluster::quorum_log::QuorumChange;
+use crate::cluster::{LATENCY_LIMIT, QueryCounts};
 use crate::scenario::Episode;
 use crate::scenario::Scenario;
 
-/// Shorter than most faults, so that an operation cannot pass by waiting for the fault to end. A lookup's latency
-/// excludes only the time in which its client's floor exceeds the fifth operator's version, because P4 makes it wait.
-pub const LATENCY_LIMIT: Duration = Duration::from_secs(5);
 /// Longer than any episode, so that every edit must be acknowledged.
 pub const EDIT_TIMEOUT: Duration = Duration::from_secs(100);
 

@@ -17,6 +17,7 @@ mod run;
 mod scenario;
 mod schedule;
 mod search_load;
+mod step;
 mod timed_fault;
 
 use std::process::ExitCode;

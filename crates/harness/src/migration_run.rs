@@ -17,13 +17,13 @@ use tpir_bench::history::{Digest, History, Interval, Lookup, LookupOutcome};
 use tpir_client::ClientOptions;
 use tpir_deploy::file_names::{CLIENT_CONFIG, EDITOR_CONFIG};
 
-use crate::cluster::{NodeProcess, TestCluster};
-use crate::evaluation::{EDIT_TIMEOUT, LATENCY_LIMIT, RunResult, evaluate_history};
+use crate::cluster::{LATENCY_LIMIT, NodeProcess, TestCluster};
+use crate::evaluation::{EDIT_TIMEOUT, RunResult, evaluate_history};
 use crate::fault::Injector;
 use crate::fault::retry::retry_step;
 use crate::scenario::Episode;
 use crate::schedule::Schedule;
-use crate::timed_fault::Step;
+use crate::step::Step;
 
 const HISTORY_FILE: &str = "migration-history.jsonl";
 /// The old release sends the full query to seven operators, so it gets this fraction of the schedule's rate.

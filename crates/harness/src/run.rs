@@ -11,10 +11,8 @@ use tpir_bench::load::{Clock, Generator, LoadOptions, ScheduledLookup};
 use tpir_client::ClientOptions;
 use tpir_editor::ApiClient;
 
-use crate::cluster::TestCluster;
-use crate::evaluation::{
-    EDIT_TIMEOUT, LATENCY_LIMIT, RunResult, describe_failures, evaluate_history, list_available_intervals,
-};
+use crate::cluster::{LATENCY_LIMIT, TestCluster};
+use crate::evaluation::{EDIT_TIMEOUT, RunResult, describe_failures, evaluate_history, list_available_intervals};
 use crate::fault::import::audit_imported_records;
 use crate::fault::{Fault, Injector, clock, power_loss};
 use crate::history_audit::audit_edit_history;

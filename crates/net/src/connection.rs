@@ -199,7 +199,8 @@ impl Drop for Connection {
 pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)) -> Result<(), BoxError> {
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     let describe_timeout = |_| format!("timed out after {CONNECT_TIMEOUT:?}");
-    let stream = timeout_at(deadline, connect_socket(link)).await.map_err(describe_timeout)??;
+    let socket = connect_socket(&link.address, link.socket_addresses.as_deref());
+    let stream = timeout_at(deadline, socket).await.map_err(describe_timeout)??;
     let (socket, driver) = BufferedSocket::new(stream)?;
     let run_protocols = pin!(async {
         let socket = count_traffic(count_traffic(socket, link.traffic.clone()), link.shared_traffic.clone());

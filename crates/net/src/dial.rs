@@ -11,15 +11,14 @@ use rand::rngs::{StdRng, SysRng};
 use rand::seq::SliceRandom;
 use tokio::net::TcpStream;
 
-use crate::connection::Link;
-
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
 /// Connects to a random address of the host, so that one DNS name spreads new clients over several servers.
-pub(crate) async fn connect_socket(link: &Link) -> io::Result<TcpStream> {
-    let candidates = match &link.socket_addresses {
+/// `socket_addresses` replaces the resolution of `address`.
+pub(crate) async fn connect_socket(address: &str, socket_addresses: Option<&[SocketAddr]>) -> io::Result<TcpStream> {
+    let candidates = match socket_addresses {
         Some(socket_addresses) => socket_addresses.to_vec(),
-        None => tokio::net::lookup_host(&link.address).await?.collect(),
+        None => tokio::net::lookup_host(address).await?.collect(),
     };
     connect_any_address(candidates).await
 }

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::retry::MIN_BACKOFF;
+/// The least wait before a lookup repeats a round.
+pub(super) const MIN_BACKOFF: Duration = Duration::from_millis(25);
 
 /// A scan answers about this many queries in the time of one.
 const MAX_PERMIT_COUNT: usize = 128;

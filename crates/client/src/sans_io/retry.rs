@@ -9,12 +9,12 @@ use rand::rngs::StdRng;
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 
 use super::attempt::{Attempt, Plan};
+use super::backlog::MIN_BACKOFF;
 use super::round::{MIN_LATE_MARGIN, Round};
 use super::session::SessionState;
 use super::statuses::MAX_STATUS_AGE;
 use crate::RefusalReason;
 
-pub(super) const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Bounds the rounds, over about 1.5 s, in which three operators are starting or have further endpoints to try.
 const MAX_UNAVAILABLE_ROUND_COUNT: u32 = 6;

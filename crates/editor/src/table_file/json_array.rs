@@ -1,21 +1,16 @@
 //! Splits a JSON array into its elements, without holding the array in memory.
 
-use std::io::{self, Read};
+use std::io::Read;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::Deserialize;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::IgnoredAny;
 
+use super::json_reader::RecordingReader;
 use super::json_wrapper::{enter_wrapper, leave_wrapper};
 use super::line_reader::{LineReader, MAX_ROW_BYTES};
 
 const TRUNCATION_MESSAGE: &str = "the file ends before the array's closing `]`";
-
-/// Appends every byte that the JSON parser consumes to `row`, if there is one.
-struct RecordingReader<'a, 'file> {
-    reader: &'a mut LineReader<'file>,
-    row: Option<&'a mut Vec<u8>>,
-}
 
 /// If an array starts at `reader`, or within the objects that `array_fields` name, advances to its first element and returns true.
 pub(super) fn enter_array(reader: &mut LineReader, array_fields: &[String]) -> Result<bool> {
@@ -48,11 +43,6 @@ pub(super) fn read_element(reader: &mut LineReader, array_fields: &[String], row
     read_separator(reader, array_fields)
 }
 
-/// Parses a string, an array or an object, and reads no byte past it.
-pub(super) fn read_value<T: DeserializeOwned>(reader: &mut LineReader) -> Result<T> {
-    Ok(T::deserialize(&mut serde_json::Deserializer::from_reader(RecordingReader { reader, row: None }))?)
-}
-
 /// Removes the whitespace between the tokens of valid `json`, so that indentation changes no stored value.
 pub(super) fn remove_whitespace(json: &str) -> String {
     let (mut is_in_string, mut is_escaped) = (false, false);
@@ -73,17 +63,5 @@ fn read_separator(reader: &mut LineReader, array_fields: &[String]) -> Result<()
         (Some(b']'), _) => leave_wrapper(reader, array_fields),
         (None | Some(b','), None) => bail!(TRUNCATION_MESSAGE),
         _ => bail!("expected `,` or `]` after this object"),
-    }
-}
-
-impl Read for RecordingReader<'_, '_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Some(destination) = buffer.first_mut() else { return Ok(0) };
-        let Some(byte) = self.reader.read_byte()? else { return Ok(0) };
-        if let Some(row) = &mut self.row {
-            row.push(byte);
-        }
-        *destination = byte;
-        Ok(1)
     }
 }

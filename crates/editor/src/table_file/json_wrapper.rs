@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 
 use super::fields::{is_same_name, list_names};
-use super::json_array::read_value;
+use super::json_reader::read_value;
 use super::line_reader::LineReader;
 
 /// The limit on the nesting of the objects in which [`Wrapper::detect`] looks for an array.

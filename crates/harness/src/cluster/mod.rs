@@ -9,9 +9,11 @@ mod recovery;
 mod share_log;
 pub mod text_table;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -34,8 +36,13 @@ pub use self::process::NodeProcess;
 use self::quorum_log::QuorumLog;
 pub use self::recovery::fetch_served_manifest;
 pub use self::share_log::QueryCounts;
-use crate::fault::import::Records;
 
+/// Values by key.
+pub type Records = BTreeMap<String, String>;
+
+/// Shorter than most faults, so that an operation cannot pass by waiting for the fault to end. A lookup's latency
+/// excludes only the time in which its client's floor exceeds the fifth operator's version, because P4 makes it wait.
+pub const LATENCY_LIMIT: Duration = Duration::from_secs(5);
 pub const PUBLISHER_COUNT: usize = 3;
 const DEVICE_VARIABLE: &str = "TPIR_CLUSTER_DEVICE";
 

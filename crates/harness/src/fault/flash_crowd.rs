@@ -13,8 +13,7 @@ use tokio::time::interval;
 use tpir_client::ClientOptions;
 use tpir_deploy::Role;
 
-use crate::cluster::TestCluster;
-use crate::evaluation::LATENCY_LIMIT;
+use crate::cluster::{LATENCY_LIMIT, TestCluster};
 
 const ARRIVAL_INTERVAL: Duration = Duration::from_millis(1);
 /// Each holds up to seven file descriptors.

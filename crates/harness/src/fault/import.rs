@@ -1,6 +1,5 @@
 //! Imports and reverts through the real commands, which are killed and repeated. The generator uses none of their keys.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -13,15 +12,14 @@ use tpir_client::ClientOptions;
 use tpir_deploy::file_names::EDITOR_CONFIG;
 
 use super::retry::retry_step;
-use crate::cluster::TestCluster;
+use crate::cluster::{Records, TestCluster};
 use crate::random::SeededRng;
-use crate::timed_fault::Step;
+use crate::step::Step;
 
 const KEY_PREFIX: &str = "import/";
 const LOOKUP_SAMPLE_COUNT: usize = 20;
 
 /// Values by key.
-pub type Records = BTreeMap<String, String>;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ImportParameters {

@@ -16,7 +16,7 @@ use super::retry::retry_step;
 use super::rotation::{publish_root, rotate_root_key};
 use super::state_files::read_files;
 use crate::cluster::{NodeProcess, PUBLISHER_COUNT, TestCluster};
-use crate::timed_fault::Step;
+use crate::step::Step;
 
 /// Part of the error of a mirror that holds edits which the migrated table lacks.
 const OLD_SOURCE_MESSAGE: &str = "with other edits";

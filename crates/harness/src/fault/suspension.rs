@@ -8,7 +8,7 @@ use tpir_pir::{OperatorId, OperatorSet};
 
 use super::retry::retry_step;
 use crate::cluster::TestCluster;
-use crate::timed_fault::Step;
+use crate::step::Step;
 
 /// The time in which every warm client receives a reply with the new advice.
 const ADVICE_DELAY: Duration = Duration::from_secs(1);

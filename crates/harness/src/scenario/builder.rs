@@ -13,7 +13,8 @@ use crate::cluster::{PUBLISHER_COUNT, Shape};
 use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
 use crate::random::{SeededRng, choose_one};
-use crate::timed_fault::{Step, TimedFault};
+use crate::step::Step;
+use crate::timed_fault::TimedFault;
 
 pub const LOST_DISK_FAULTS: [DiskFault; 5] =
     [DiskFault::Old, DiskFault::OldMachine, DiskFault::OldBlocks, DiskFault::Empty, DiskFault::EmptyMachine];

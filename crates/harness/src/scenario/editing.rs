@@ -8,7 +8,7 @@ use tpir_pir::OperatorId;
 use super::builder::{Builder, Span, list_mirrors, list_publishers};
 use crate::fault::{Fault, ImportParameters, LEADER};
 use crate::random::choose_one;
-use crate::timed_fault::Step;
+use crate::step::Step;
 
 /// Several requests of an import, and several pages of a revert.
 const RECORD_COUNT: usize = 3000;

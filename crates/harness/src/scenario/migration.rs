@@ -10,7 +10,7 @@ use tpir_pir::OperatorId;
 use super::builder::{Builder, Span, list_publishers, list_stateful_nodes};
 use crate::fault::{Fault, MigrationParameters, NodeId};
 use crate::random::choose_one;
-use crate::timed_fault::Step;
+use crate::step::Step;
 
 /// The old release takes edits for this long.
 const MIGRATION_START_SECONDS: f64 = 8.0;

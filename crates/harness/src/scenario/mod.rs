@@ -19,7 +19,8 @@ use crate::cluster::{PUBLISHER_COUNT, Shape};
 use crate::fault::{DiskFault, Fault, LEADER, NodeId};
 use crate::liar::Lie;
 use crate::random::{SeededRng, choose_one};
-use crate::timed_fault::{Step, TimedFault};
+use crate::step::Step;
+use crate::timed_fault::TimedFault;
 
 /// Longer than the 60 s of P3, so that a stale answer is detectable.
 const LONG_SPAN: Span = Span { start: 0.0, end: 68.0 };

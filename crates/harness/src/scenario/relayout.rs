@@ -7,7 +7,7 @@ use super::builder::{Builder, Span, list_mirrors, list_publishers, list_stateful
 use crate::fault::{Fault, LEADER, NodeId};
 use crate::liar::Lie;
 use crate::random::choose_one;
-use crate::timed_fault::Step;
+use crate::step::Step;
 
 const ROW_WIDTHS: [Option<u32>; 4] = [None, None, Some(8192), Some(12_288)];
 /// Longer than the leader's interval between polls for readiness, so that faults also fall into the pause.
