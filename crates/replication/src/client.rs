@@ -20,7 +20,7 @@ use tpir_store::{SnapshotImport, StagedTable, Store, StoreError};
 use tpir_table::{GENESIS_VERSION, Hash, TableError, Transition, VersionRecord};
 
 use crate::source::MAX_HEAD_WAIT;
-use crate::{Evidence, HeadReply, Position, VersionsReply, run_blocking};
+use crate::{Evidence, HeadReply, Position, TransferPriority, VersionsReply, run_blocking};
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HEAD_REPLY_BYTES: usize = 1024;
@@ -182,7 +182,7 @@ impl SourceClient {
         if version < min_version {
             return Err(PullError::TooOld { version, min_version });
         }
-        frames.complete_import(import).await
+        frames.complete_import(import, TransferPriority::Normal).await
     }
 
     /// Stages the source's draft with `draft_hash` in `store`.
@@ -193,7 +193,7 @@ impl SourceClient {
         if import.get_position().manifest_hash != draft_hash {
             return Err(PullError::WrongDraft);
         }
-        frames.complete_import(import).await
+        frames.complete_import(import, TransferPriority::Background).await
     }
 
     async fn request_frames(&self, path: &str, body: Bytes) -> Result<TimedFrames, PullError> {
@@ -292,10 +292,14 @@ struct TimedFrames {
 }
 
 impl TimedFrames {
-    async fn complete_import(mut self, mut import: SnapshotImport) -> Result<StagedTable, PullError> {
+    async fn complete_import(
+        mut self,
+        mut import: SnapshotImport,
+        priority: TransferPriority,
+    ) -> Result<StagedTable, PullError> {
         while !import.is_complete() {
             let frame = self.read_frame().await?;
-            import = run_blocking(move || import.push_frame(&frame)).await?;
+            import = priority.run_step(move || import.push_frame(&frame)).await?;
         }
         Ok(run_blocking(move || import.finish()).await?)
     }

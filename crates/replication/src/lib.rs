@@ -1,5 +1,6 @@
 //! Both ends of [`tpir_protocol::replication`], shared by publishers and mirrors.
 
+mod background;
 mod client;
 mod draft_follower;
 mod draft_readiness;
@@ -12,6 +13,7 @@ mod receipts;
 mod source;
 mod store_opening;
 
+pub use background::{TransferPriority, create_background_pool};
 pub use client::{FetchedVersions, PullError, PullOutcome, SourceClient, Tolerance, store_acknowledgment};
 pub use draft_follower::DraftFollower;
 pub use draft_readiness::DraftReadiness;

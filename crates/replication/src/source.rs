@@ -29,7 +29,7 @@ use tpir_table::{Acknowledgment, ManifestSigner, ManifestVerifier};
 
 use crate::http::{MAX_REQUEST_BYTES, RouteError, create_table_body};
 use crate::receipts::{Receipt, Receipts, TokenClock};
-use crate::{HeadReply, Position, SourceStatus, VersionsReply, run_blocking};
+use crate::{HeadReply, Position, SourceStatus, TransferPriority, VersionsReply, run_blocking};
 
 /// Well below the receipt lifetime, so that an idle mirror renews its receipt in time.
 pub(crate) const MAX_HEAD_WAIT: Duration = Duration::from_secs(1);
@@ -251,7 +251,7 @@ async fn serve_snapshot(
     let store = source.0.store.clone();
     let guard = peer.read_lock.clone().lock_owned().await;
     let (export, _) = run_blocking(move || (store.export_snapshot(), guard)).await;
-    Ok(create_snapshot_body(export?, identity, &peer.snapshot_cancellation))
+    Ok(create_snapshot_body(export?, identity, &peer.snapshot_cancellation, TransferPriority::Normal))
 }
 
 async fn serve_draft(
@@ -265,16 +265,21 @@ async fn serve_draft(
         source.0.store.get_draft().filter(|draft| draft.get_hash() == draft_hash).ok_or(RouteError::UnknownDraft)?;
     let guard = peer.read_lock.clone().lock_owned().await;
     let (export, _) = run_blocking(move || (draft.export_snapshot(), guard)).await;
-    Ok(create_snapshot_body(export, identity, &peer.draft_cancellation))
+    Ok(create_snapshot_body(export, identity, &peer.draft_cancellation, TransferPriority::Background))
 }
 
-fn create_snapshot_body(export: SnapshotExport, identity: PeerIdentity, previous: &Mutex<CancellationToken>) -> Body {
+fn create_snapshot_body(
+    export: SnapshotExport,
+    identity: PeerIdentity,
+    previous: &Mutex<CancellationToken>,
+    priority: TransferPriority,
+) -> Body {
     let cancellation = CancellationToken::new();
     if identity != PeerIdentity::Owner {
         // An operator has one mirror, so its new stream replaces its previous one.
         std::mem::replace(&mut *previous.lock(), cancellation.clone()).cancel();
     }
     let manifest = export.get_view().get_manifest().clone();
-    let frames = stream::unfold(export, |mut export| run_blocking(move || Some((export.next()?, export))));
+    let frames = stream::unfold(export, move |mut export| priority.run_step(move || Some((export.next()?, export))));
     create_table_body(frames, &manifest, cancellation)
 }

@@ -11,8 +11,8 @@ use tpir_feed::encode_chunk;
 use tpir_node::PeerIdentity;
 use tpir_protocol::feed::{CHUNK_GROUP_COUNT, LoadHeader, LoadRequest};
 use tpir_protocol::{decode, encode};
+use tpir_replication::TransferPriority;
 use tpir_replication::http::{RouteError, create_table_body};
-use tpir_replication::run_blocking;
 use tpir_store::StoreError;
 use tpir_table::MatrixId;
 
@@ -29,9 +29,9 @@ pub(super) async fn serve_load(
     feed.validate_request(identity, shard)?;
     let (store, operator) = (feed.replica.store.clone(), feed.operator);
     let draft = store.get_draft().filter(|draft| Some(draft.get_view().get_manifest().hash()) == draft_hash);
-    let view = match draft_hash {
-        Some(_) => draft.as_ref().ok_or(StoreError::NoTable)?.get_view().clone(),
-        None => store.get_view()?,
+    let (view, priority) = match draft_hash {
+        Some(_) => (draft.as_ref().ok_or(StoreError::NoTable)?.get_view().clone(), TransferPriority::Background),
+        None => (store.get_view()?, TransferPriority::Normal),
     };
     let manifest = view.get_manifest().clone();
     let header = encode(&LoadHeader { manifest: manifest.signed().clone(), metadata: view.get_metadata().clone() });
@@ -41,10 +41,11 @@ pub(super) async fn serve_load(
     });
     let chunks = stream::iter(chunk_ids).map(move |(matrix, chunk_index)| {
         let view = view.clone();
-        run_blocking(move || {
+        priority.run_step(move || {
             encode_chunk(operator, shard, geometries[matrix], chunk_index, |row_index| view.read_row(matrix, row_index))
         })
     });
-    let frames = stream::iter([Ok(header)]).chain(chunks.buffered(PARALLEL_CHUNK_COUNT));
+    let parallel_count = if draft_hash.is_some() { 1 } else { PARALLEL_CHUNK_COUNT };
+    let frames = stream::iter([Ok(header)]).chain(chunks.buffered(parallel_count));
     Ok(create_table_body(frames, &manifest, Default::default()))
 }

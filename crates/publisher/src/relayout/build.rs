@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use anyhow::{Context, Result, ensure};
 use tokio_util::sync::CancellationToken;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutJob, RelayoutPhase};
-use tpir_replication::{Position, run_blocking};
+use tpir_replication::{Position, create_background_pool, run_blocking};
 use tpir_store::{Draft, StagedTable, Store, View};
 use tpir_table::{MatrixId, TableChange, Transition};
 
@@ -57,10 +57,7 @@ const BUILD_THREAD_NICENESS: i32 = 10;
 
 /// The sequencer plans on the global pool, where its work would queue behind whole chunks.
 fn create_thread_pool() -> Result<rayon::ThreadPool> {
-    let thread_count = std::thread::available_parallelism()?.get().div_ceil(2);
-    // Elsewhere than on Linux, niceness belongs to the whole process. A failure only costs latency.
-    let lower_priority = |_| _ = cfg!(target_os = "linux").then(|| rustix::process::nice(BUILD_THREAD_NICENESS));
-    Ok(rayon::ThreadPoolBuilder::new().num_threads(thread_count).start_handler(lower_priority).build()?)
+    Ok(create_background_pool(BUILD_THREAD_NICENESS)?)
 }
 
 /// Returns `None` for the automatic width. See [`tpir_protocol::relayout::RelayoutRequest::row_bytes`]. Blocks.
