@@ -1,15 +1,16 @@
 #!/usr/bin/env bash
 # Builds the bindings, lints and type-checks their tests, and runs those against a local cluster.
 # Python runs from the built wheel, and Kotlin on the JVM. The Swift source is generated but not compiled.
+# Usage: bindings/test.sh [prepare]. `prepare` only installs the tools.
 source "$(dirname "$0")/toolchain.sh"
 
 prepare_rust_build
 prepare_python
 prepare_kotlin
 install_missing_commands jq:jq
+[[ ${1:-} != prepare ]] || exit 0
 
-# The whole workspace, so that the dependencies keep the features with which scripts/test has built them.
-cargo build --workspace --lib --bins
+build_test_targets
 bindings/build.sh "$CARGO_TARGET_DIR/debug/libtpir_bindings.so"
 
 export TPIR="$CARGO_TARGET_DIR/debug/tpir"

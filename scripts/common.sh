@@ -48,3 +48,8 @@ prepare_rust_build() {
   fi
   install_missing_commands cc:build-essential
 }
+
+# Builds the libraries and binaries with the dependency features of `cargo test --workspace`, so that all share one build.
+build_test_targets() {
+  cargo build --workspace --lib --bins --tests --examples
+}

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Builds web/, checks its format, lints and types, and tests it in Node.js, Chromium and Firefox against local clusters.
+# Usage: web/test.sh [prepare | run]. `prepare` stops before the tests. `run` only runs them, with the binary in TPIR.
 source "$(dirname "$0")/toolchain.sh"
 
 prepare_node
@@ -7,9 +8,13 @@ prepare_node
 [[ -n ${FIREFOX:-} ]] || command -v firefox >/dev/null || install_missing_commands firefox-esr:firefox-esr
 install_missing_commands openssl:openssl
 
-web/build.sh
-cargo build
+mode=${1:-all}
+if [[ $mode != run ]]; then
+  web/build.sh
+  npm run --prefix web --silent lint
+fi
+[[ $mode != prepare ]] || exit 0
+[[ $mode == run ]] || cargo build
 
 cd web
-npm run --silent lint
 node --import tsx --test --test-concurrency=3 test/*.test.ts
