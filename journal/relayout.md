@@ -65,3 +65,38 @@ Release builds on four cores of a shared host, 60,000 text records of 200 bytes,
 | One deferred title, 9 titled edits/s | No relayout in 62 s | Indexed after 20 s |
 | An operator is killed during an import of 30,000 titles | Exit 3 after 157 s, not searchable; the next import exits 3 | Exit 0 after 21 s, searchable |
 | Imports of 30,000 and 150,000 titles at once | Exit 3 after 25 s, and 0 after 47 s | Both exit 0 after 51 s |
+
+## Refusals on a shared host
+
+A relayout of 1M x 1 KB at half the peak refused 0.7% of the lookups on 32 vCPUs. To reproduce it: 250,000 x 1 KB of text,
+`--replicas 2`, all 24 nodes and the generator on four Zen 5 cores of a busy host, data in memory. The peak was 5,214/s
+in stages of 3 s; the load is 2,600/s with edits, from 3 s before the relayout until 5 s after it.
+
+A timeline by second cleared two suspects: the build, whose threads have the scan's niceness of 10, and the switch, after
+which the p99 was normal within two seconds. Refusals began in the second in which the download did. Nine nodes verified the
+draft on every core, and seven mirrors then encoded it, all at niceness 0: nine times the weight of a scan thread each.
+
+| Transfer of the draft, one run each | Refused | Worst p99 of a second, ms |
+|---|---|---|
+| Normal priority | 21,223 of 165,592 (a formatter ran beside it) | 5,729 |
+| A quarter of the cores, niceness 15 | 0 | 1,117 |
+| The same at niceness 19 | 0 | 1,382 |
+| Half of the cores, niceness 10, a pause of four times each step's run queue wait | 0 | 1,995 |
+| The same at niceness 15 (two runs) | 0 | 573, 455 |
+| Chosen: that, and one chunk at a time for each scan server (three runs) | 0 | 322, 422, 492 |
+
+I had guessed that more niceness would remove the remaining peak. But it falls into the scan servers' load, whose cost is
+in other threads: TLS, and page faults, which took 12% of the servers' CPU time on the scan threads themselves. Only a
+slower transfer spreads those. A fixed rate or duty cycle would also slow dedicated hosts, where the tail's limits bound the
+time that a distribution may take, so the pause follows the time in which the step had no core.
+
+| Alternated, three runs each | Before | After |
+|---|---|---|
+| Refused | 5,000 of 189,790; 16,992 of 253,985; 4,194 of 207,043 | 0 of 171,957; 236,587; 218,368 |
+| p99 of the run, ms | 5,000, the timeout | 191, 236, 253 |
+| One mirror's download, s | 5.9, 5.2, 3.5 | 14.6, 16.2, 11.4 |
+| Relayout, s | 67, 91, 73 | 60, 84, 78 |
+| Relayout without lookups, s | 43, 36, 36 | 39, 36, 43 |
+
+Two of the old binary's refusals fell into one second of the build, which has not changed. Left undone: faulting a draft's
+pages in on another thread than the scan's.
