@@ -353,3 +353,22 @@ fn one_lost_handshake_beside_two_dead_operators_fails_no_new_reader() {
         assert!(simulation.run_lookup("key-1").result.is_ok(), "seed {seed}");
     }
 }
+
+#[test]
+fn two_liars_that_advise_overload_cannot_shorten_the_retries_at_an_honest_operator() {
+    for seed in 0..50 {
+        let mut head_count = 0;
+        let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
+            1 | 2 => {
+                let advice = Some(Advice { min_priority: 1, ..Advice::default() });
+                Response { advice, body: Some(Vec::new()), ..Response::CONNECTION_REFUSED }
+            }
+            3 if request.path == HEAD_PATH && head_count < 2 => {
+                head_count += 1;
+                Response::CONNECTION_REFUSED
+            }
+            _ => respond_honestly(request),
+        });
+        assert!(simulation.run_lookup("key-1").result.is_ok(), "seed {seed}");
+    }
+}
