@@ -18,18 +18,6 @@ const SPAN_DELTA_COUNT: usize = PLANE_COUNT * SPAN_GROUP_COUNT;
 /// The GFNI kernels write this many rows as fast as one.
 const WRITE_ROW_COUNT: usize = 8;
 
-/// A query in progress, as one section sees it.
-pub(crate) struct Query<'a> {
-    pub product: Product,
-    pub version: u64,
-    /// The span at which the query joined the circular scan; `u32::MAX` if it has scanned nothing yet.
-    pub first_span_index: u32,
-    /// Counts as zero-extended if the matrix has grown since `version`.
-    pub share: &'a [u8],
-    /// Has an item for at least each of the section's blocks.
-    pub answer: &'a mut [u8],
-}
-
 #[derive(Default)]
 pub(crate) struct DeltaChunk {
     /// Never empty.

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use tpir_kernel::{Kernel, Scratch};
 use tpir_pir::{PLANE_BYTES, PLANE_COUNT};
 
-use crate::delta_chunk::{DeltaChunk, Query};
+use crate::delta_chunk::DeltaChunk;
 use crate::known_answer::CheckFailure;
 use crate::part::Product;
+use crate::query::Query;
 use crate::transposed_shares::{LANE_COUNT, LaneStrings, TransposedShares};
 use crate::update::{ChecksumDelta, PieceDelta};
 

@@ -6,8 +6,8 @@ use tokio::sync::oneshot;
 use tpir_protocol::feed::Shard;
 
 use crate::count_guard::CountGuard;
-use crate::delta_chunk::Query;
 use crate::part::PartLayout;
+use crate::query::Query;
 
 /// A job that some stripe drops without submitting its part closes the reply channel, which withholds the answer.
 pub(crate) struct Job {

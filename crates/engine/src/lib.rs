@@ -22,6 +22,7 @@ mod pacer;
 mod part;
 mod pool;
 mod proof;
+mod query;
 mod query_cost;
 mod section;
 mod settings;

@@ -7,9 +7,9 @@ use tpir_pir::BLOCK_BYTES;
 use tpir_protocol::feed::{BLOCK_CHECKSUM_BYTES, Shard};
 
 use crate::checked::CheckedMatrix;
-use crate::delta_chunk::Query;
 use crate::delta_log::DeltaLog;
 use crate::known_answer::{CheckFailure, get_share_bytes};
+use crate::query::Query;
 use crate::update::{ChecksumDelta, Delta, InitialRows, MatrixUpdate, PieceDelta};
 
 pub(crate) struct Section {

@@ -15,11 +15,11 @@ use tpir_protocol::feed::Shard;
 use tpir_table::TIER_COUNT;
 
 use crate::command::{Command, Statistics, VersionUpdate};
-use crate::delta_chunk::Query;
 use crate::job::Job;
 use crate::known_answer::CheckFailure;
 use crate::pacer::{Pacer, Step};
 use crate::part::Product;
+use crate::query::Query;
 use crate::section::Section;
 use crate::settings::EngineSettings;
 use crate::tiers::scan_tiers;

@@ -5,10 +5,10 @@ use std::borrow::Cow;
 use tpir_kernel::Scratch;
 use tpir_pir::fold_share;
 
-use crate::delta_chunk::Query;
 use crate::job::Job;
 use crate::known_answer::CheckFailure;
 use crate::proof::TIER_BLOCK_COUNT;
+use crate::query::Query;
 use crate::section::Section;
 
 /// Writes the whole proof of each job to its empty buffer. `tiers` are at `version`.

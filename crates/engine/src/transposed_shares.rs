@@ -5,7 +5,7 @@ use std::array;
 use tpir_kernel::{BitTile, Kernel};
 use tpir_pir::{PLANE_COUNT, SPAN_BYTES};
 
-use crate::delta_chunk::Query;
+use crate::query::Query;
 use crate::update::Target;
 
 /// The queries in one word.

@@ -13,10 +13,10 @@ use tpir_pir::{PLANE_COUNT, SPAN_GROUP_COUNT};
 use super::Failure;
 use super::bands::{CheckedBand, RowBands};
 use super::health::RESERVED_BYTES;
-use crate::delta_chunk::Query;
 use crate::delta_entries::DeltaEntries;
 use crate::job::Job;
 use crate::known_answer::CheckFailure;
+use crate::query::Query;
 use crate::transposed_shares::{LaneStrings, TransposedShares};
 use crate::update::{MatrixUpdate, Target};
 
