@@ -56,7 +56,7 @@ correction's arithmetic for a quorum query or half for a full one. The combined 
 ## Corrections in one engine
 
 At 100 times the edit rate, the engine on a GPU kept under a third of its peak ([gpu-scan.md](gpu-scan.md)), and the same
-code corrects answers on the CPU. `cargo bench -p tpir-engine --bench device` was run after each of three changes, in three
+code corrects answers on the CPU. `cargo bench -p tpir-scan-engine --bench device` was run after each of three changes, in three
 alternated rounds on four vCPUs of a busy Zen 5 host. Cells are thousands of masks a second at 833 edits/s. The emulator
 (`--device emulator --block-count 1`) has rows so narrow that it shows the host's work beside a GPU. The CPU column used
 `--device cpu --group-count 7168 --block-count 153 --query-count 128`.

@@ -111,7 +111,7 @@ every 50 new browsers a second, and record the servers' stolen CPU time from `/p
 A history is JSON Lines, compressed with gzip if the name ends in `.gz`. It starts with `history_format` and
 `header`, continues with `initial`, `lookup`, `edit`, `retry`, `audit`, `usage` and `available` entries, and
 closes with `end`. It holds keys and 64-bit value hashes, but no values.
-[`crates/bench/src/history/mod.rs`](../crates/bench/src/history/mod.rs) defines the entries.
+[`crates/testing/bench/src/history/mod.rs`](../crates/testing/bench/src/history/mod.rs) defines the entries.
 
 ### Fault harness
 
@@ -188,7 +188,7 @@ It uses the portable kernel, which keeps the peak low enough to exceed on one ho
 
 ### Planted bugs
 
-[`crates/harness/planted-bugs`](../crates/harness/planted-bugs) holds one patch for each bug. The script applies each to
+[`crates/testing/harness/planted-bugs`](../crates/testing/harness/planted-bugs) holds one patch for each bug. The script applies each to
 a scratch copy of the repository and requires the harness to report the matching violation.
 
 | Patch | Promise | Reported as |
@@ -210,7 +210,7 @@ a scratch copy of the repository and requires the harness to report the matching
 
 ### Model checking
 
-`crates/model` checks the rules behind P3 with stateright: an acknowledged edit is never lost, and no lookup misses it
+`crates/testing/model` checks the rules behind P3 with stateright: an acknowledged edit is never lost, and no lookup misses it
 after 60 s. The checker visits every state within the bounds below. The models are written separately from the servers,
 and call the servers' own `HeadClaims`, `MirrorTally`, `LeaseWithdrawal` and `Lease`. They check safety, and that
 recovery completes once the faults stop.
@@ -270,13 +270,13 @@ operators can follow it without a snapshot.
 | 2 | no | 103,475 |
 | 0 | yes | 416,229 |
 
-### Lease and vote floor models
+### Lease and vote bound models
 
 | Model | Faults and bounds | Property | States |
 |---|---|---|---|
 | A scan server's lease | 90 s, 3 polls delayed at will; a boot clock that stops, or a wall clock that steps once | The old version is not served 60 s after the acknowledgment. | 487,557 |
 | Lease withdrawal | A restored mirror host receives an acknowledgment at any step of a poll; any reply is lost | One poll later, no lower version is served. | 674 |
-| A publisher replica's vote floor | 3 replicas, 2 terms, 2 entries, 2 old or empty disks in succession | No log index is committed with two entries. | 400,463 |
+| A publisher replica's vote bound | 3 replicas, 2 terms, 2 entries, 2 old or empty disks in succession | No log index is committed with two entries. | 400,463 |
 | The same | 5 replicas, of which 2 campaign in 1 term; 2 entries; 1 old or empty disk, after which all 4 peers reply | The same | 1,179,296 |
 
 ### Weakened rules
@@ -371,7 +371,7 @@ the share is, nor the kernel's working memory and a few counters, such as the cu
 
 ### GPU scan
 
-With a [device](../docs/deployment.md#gpu), the engine keeps each matrix in device memory, in bands of 256 groups. `crates/device`
+With a [device](../docs/deployment.md#gpu), the engine keeps each matrix in device memory, in bands of 256 groups. `crates/operator/device`
 only adds bands, XORs pieces into them and multiplies a batch by a list of bands. Its binary tensor kernels (`wgmma` on
 Hopper, `mma` elsewhere) are generated as PTX, and compared with the CPU kernel at every start.
 
@@ -406,7 +406,7 @@ client sees, so slow clients cause no shedding.
 
 ### Kernel
 
-`crates/kernel` answers a batch of queries with one matrix product: queries times the operator's matrix, which has three
+`crates/operator/kernel` answers a batch of queries with one matrix product: queries times the operator's matrix, which has three
 bit planes for each group of six rows. A mask needs one binary product for each plane. Karatsuba's method turns a full
 query's GF(8) product into six: those three, and three of sums of two planes. Both use the same loops, and take turns on
 each block while it is in cache. The kernel is single-threaded; a scan server gives each thread its own columns.
@@ -469,7 +469,7 @@ own cap, 64 MB/s by default. Larger requests get 32 MB/s, falling to a tenth of 
 
 ### Routes
 
-All are `POST` over mutual TLS. The messages are in `crates/protocol/src/replication.rs` and `feed.rs`.
+All are `POST` over mutual TLS. The messages are in `crates/core/protocol/src/replication.rs` and `feed.rs`.
 
 | Path | Caller | Reply |
 |---|---|---|

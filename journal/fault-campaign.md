@@ -23,7 +23,7 @@ A model that wrote none of the changes below read them, and found none fully as 
 | 30 s of faults instead of 60 | The staleness check could fail in few schedules | Restored and run again |
 | The latency limit adds the injected lag | The old limit was wrong, but the new one also excuses cold clients, which have no floor | Open |
 | Lookups start in bursts | No schedule has unbatched Poisson load | Open |
-| More matrix bit flips | Detecting one of many passes | Single bits are covered by a unit test in `crates/scan` |
+| More matrix bit flips | Detecting one of many passes | Single bits are covered by a unit test in `crates/operator/scan` |
 | The shutdown test waits for hyper's dispatcher | It avoids a real race, which failed a request in 4 of 4,000 shutdowns ([transport.md](transport.md)) | Open. The client sees one missing reply |
 
 ## Product failures

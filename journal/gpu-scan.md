@@ -23,7 +23,7 @@ interpreter behind the driver's API, and `ptxas` reported no spill. The first ru
 
 ## One engine
 
-H200, driver 580, 16 Xeon vCPUs, commit f390b25. `cargo bench -p tpir-engine --bench device`: geometry 17,152 x 389 with
+H200, driver 580, 16 Xeon vCPUs, commit f390b25. `cargo bench -p tpir-scan-engine --bench device`: geometry 17,152 x 389 with
 random rows, proofs and known answers; each edit replaces a whole row; a query names a random version of the last second;
 every answer is compared with the CPU engine's. Three runs of 3 s.
 

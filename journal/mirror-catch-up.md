@@ -29,7 +29,7 @@ These were compared by argument and by tests, not by timing.
 
 ## What the model checker found
 
-The mirror rules, the lease and the vote floor held as first written. The publisher's first recovery rules (a new epoch
+The mirror rules, the lease and the vote bound held as first written. The publisher's first recovery rules (a new epoch
 only when the Raft log did not know the head, numbered from the clock) could lose an acknowledged edit in four ways:
 
 1. After two losses of every disk, a retry was acknowledged below an epoch that the first recovery had signed.

@@ -697,12 +697,12 @@ avoid two honest operators, so plan capacity for two operators down.
 
 | Claim | Test |
 |---|---|
-| All 35 coalitions see uniform shares, for every row and all randomness | [`crates/pir/tests/privacy.rs`](../crates/pir/tests/privacy.rs), exhaustive for 128 groups; for masks, in all 21 quorums |
+| All 35 coalitions see uniform shares, for every row and all randomness | [`crates/core/pir/tests/privacy.rs`](../crates/core/pir/tests/privacy.rs), exhaustive for 128 groups; for masks, in all 21 quorums |
 | Errors cancel for both halves or neither | The same file, for all 21 quorums and 8⁵ error patterns |
-| Sizes, order, counts, times and share distributions are equal between keys, also under selective corruption | [`privacy.rs`](../crates/client/tests/simulation/privacy.rs) in the client simulation |
-| Requests are not cancelled; the client's logs do not depend on the key | [`native.rs`](../crates/client/tests/simulation/native.rs) |
+| Sizes, order, counts, times and share distributions are equal between keys, also under selective corruption | [`privacy.rs`](../crates/client/client/tests/simulation/privacy.rs) in the client simulation |
+| Requests are not cancelled; the client's logs do not depend on the key | [`native.rs`](../crates/client/client/tests/simulation/native.rs) |
 | No share reaches another operator, a trace log or a metric | [`crates/cli/tests/cluster/privacy.rs`](../crates/cli/tests/cluster/privacy.rs) |
-| P2 with up to seven liars, P5 with two | [`liars.rs`](../crates/client/tests/simulation/liars.rs) |
-| P4 across concurrent lookups and clients that share a floor file | [`ordering.rs`](../crates/client/tests/simulation/ordering.rs), `native.rs` |
-| No return to a retired key; at most one operator replaced, across restarts; liars delay nothing meanwhile | [`root.rs`](../crates/client/tests/simulation/root.rs), and [`keys.rs`](../crates/cli/tests/cluster/keys.rs) on a cluster |
-| Decoders reject bad input without a panic | [`crates/fuzzing`](../crates/fuzzing/src/lib.rs): seeded mutations in `cargo test`, and libFuzzer with `scripts/fuzz` |
+| P2 with up to seven liars, P5 with two | [`liars.rs`](../crates/client/client/tests/simulation/liars.rs) |
+| P4 across concurrent lookups and clients that share a floor file | [`ordering.rs`](../crates/client/client/tests/simulation/ordering.rs), `native.rs` |
+| No return to a retired key; at most one operator replaced, across restarts; liars delay nothing meanwhile | [`root.rs`](../crates/client/client/tests/simulation/root.rs), and [`keys.rs`](../crates/cli/tests/cluster/keys.rs) on a cluster |
+| Decoders reject bad input without a panic | [`crates/testing/fuzzing`](../crates/testing/fuzzing/src/lib.rs): seeded mutations in `cargo test`, and libFuzzer with `scripts/fuzz` |

@@ -2,7 +2,7 @@
 
 Padding is scanned, so each point of fill is a point of lookup rate. Separator hashing pays for fill with eviction
 chains, and every rewritten row is a delta on every scan server. Row counts below come from
-`crates/placement/examples/edit_cost.rs` with 1M records, and are deterministic. Times are from a busy shared host.
+`crates/owner/placement/examples/edit_cost.rs` with 1M records, and are deterministic. Times are from a busy shared host.
 
 ## How full
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-With one of three replicas dead, restarting another stopped edits: the vote floor needs both peers. `tpir status` exited
+With one of three replicas dead, restarting another stopped edits: the vote bound needs both peers. `tpir status` exited
 with 0, and `TpirPublisherHasNoLeader` had no series to evaluate once all replicas were down. openraft also keeps a leader
 that has lost its majority, so the gauge stayed at 1 with two of three down. A leader whose disk hung stayed ready.
 

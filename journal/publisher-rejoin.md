@@ -11,9 +11,9 @@ committed entry. A replica cannot tell that its disk is old. The table has up to
 |---|---|---|---|
 | `allow_log_reversion` alone | unsafe | unsafe | none |
 | Rejoin as a learner under a new node id (the first design) | not detected | safe | membership changes, id allocation, a bootstrap step |
-| Vote floor at every start | safe | safe | a start needs both other replicas |
+| Vote bound at every start | safe | safe | a start needs both other replicas |
 
-Only the vote floor was built. Old disks need it anyway, and an empty disk is just the oldest disk once every replica
+Only the vote bound was built. Old disks need it anyway, and an empty disk is just the oldest disk once every replica
 writes the same first log entry. A learner would need the same two replicas, as the majority that adds it. The group is
 therefore static, and addresses come from the deployment file. `an_erased_replica_does_not_elect_an_outdated_one` runs
 the loss scenario from openraft's FAQ.

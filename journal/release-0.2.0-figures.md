@@ -111,7 +111,7 @@ some at 1,200/s.
 ## Search
 
 `cargo run --release -p tpir-search --example evaluate -- TABLE.jsonl... --searches SEARCHES.jsonl` measures an index.
-The share of 220 [held-out, model-labelled searches](../crates/search/tests/data/README.md) with a fitting MedQuAD
+The share of 220 [held-out, model-labelled searches](../crates/core/search/tests/data/README.md) with a fitting MedQuAD
 guide in the top five:
 
 | | All | Topics | Questions | Misspelt | Inflected | Split or joined | Abbreviations | Lay terms | Brand names |

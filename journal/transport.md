@@ -21,7 +21,7 @@ CAs is that there is no revocation: a leaked node key means replacing the CA.
 
 ## Measurements
 
-`cargo run -p tpir-node --example transport_cost` echoes 16.5 KB over loopback, 16 requests at a time, and reports CPU
+`cargo run -p tpir-server-runtime --example transport_cost` echoes 16.5 KB over loopback, 16 requests at a time, and reports CPU
 time including the kernel's. Dev profile (opt-level 2), on a shared 32-vCPU Zen 5 host at a load average of 85 to 190,
 so absolute times are high. Variants ran alternately; each cell is the median and range of three runs, in microseconds.
 

@@ -5,7 +5,7 @@
 An attempt names one version and needs five correct answers at it. Operators lag by different amounts, and two of them
 may claim any range. With two liars, only a version that all five honest operators serve can succeed.
 
-All figures are from the seeded simulation in `crates/client/tests/simulation`, in virtual time: 5 versions/s, 10 ms
+All figures are from the seeded simulation in `crates/client/client/tests/simulation`, in virtual time: 5 versions/s, 10 ms
 round trips, 60 ms queries. Each alternative was a one-line change to the client at commit 858c398.
 
 ## Choosing the version

@@ -10,7 +10,8 @@ run_with_wasm_toolchain cargo build --package tpir-wasm --target "$WASM_TARGET" 
   --target-dir "$CARGO_TARGET_DIR/web" \
   --config "target.$WASM_TARGET.rustflags = ['--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo', '--cfg=sha2_backend_soft=\"compact\"']"
 rm -rf web/generated web/lib web/wasm web/dist/site
-cargo run --package tpir-wasm-bindings --target-dir "$CARGO_TARGET_DIR/web" --config profile.dev.opt-level=0 -- \
+cargo run --package tpir-wasm --example generate_bindings \
+  --target-dir "$CARGO_TARGET_DIR/web" --config profile.dev.opt-level=0 -- \
   "$CARGO_TARGET_DIR/web/$WASM_TARGET/wasm/tpir_wasm.wasm" web/wasm
 
 cd web

@@ -1,4 +1,4 @@
-//! Runs the target of `crates/fuzzing` that `TPIR_FUZZ_TARGET` names. Start it with `scripts/fuzz`.
+//! Runs the target of `crates/testing/fuzzing` that `TPIR_FUZZ_TARGET` names. Start it with `scripts/fuzz`.
 
 #![no_main]
 

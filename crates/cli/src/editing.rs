@@ -35,7 +35,7 @@ pub struct EditorArguments {
 
 impl EditorArguments {
     pub fn create_client(&self) -> Result<ApiClient> {
-        Ok(ApiClient::new(&tpir_net::load_config(&self.config)?)?)
+        Ok(ApiClient::new(&tpir_files::load_config(&self.config)?)?)
     }
 
     pub fn print_result(&self, json: serde_json::Value, text: String) -> Result<()> {

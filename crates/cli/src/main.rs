@@ -1,6 +1,7 @@
 //! The `tpir` command.
 
 mod allocator;
+mod capacity;
 mod commands;
 mod editing;
 mod exit_code;

@@ -32,7 +32,7 @@ pub fn run_reader<T: Send>(
     request: impl AsyncFnOnce(&Client) -> T,
     report_output: impl FnOnce(T) -> Result<ExitCode> + Send,
 ) -> Result<ExitCode> {
-    let config: ClientConfig = tpir_net::load_config(&arguments.config)?;
+    let config: ClientConfig = tpir_files::load_config(&arguments.config)?;
     let factory = ClientFactory::new(&config)?;
     let lookup_timeout = Duration::from_secs(arguments.timeout.into());
     let options = ClientOptions { lookup_timeout, floor_file: config.floor_file, ..ClientOptions::default() };

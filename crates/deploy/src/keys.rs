@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use tpir_authority::{CertificateAuthority, IssuedIdentity};
 
+use crate::authority::{CertificateAuthority, IssuedIdentity};
 use crate::file_names::{CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, NODE_KEY};
 use crate::files::{FileMode, read_text, write_text};
 

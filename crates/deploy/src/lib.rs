@@ -1,5 +1,6 @@
 //! Creating the keys, configuration files and data directories of a deployment. See `docs/deployment.md`.
 
+pub mod authority;
 mod benchmark_chain;
 mod files;
 mod keys;

@@ -41,7 +41,7 @@ pub fn migrate_table(
     options: &MigrationOptions,
     list_existing_manifests: impl FnOnce() -> Result<Vec<VerifiedManifest>>,
 ) -> Result<MigrationReport> {
-    let deployment: Deployment = tpir_net::load_toml(&config.node.deployment_file)?;
+    let deployment: Deployment = tpir_files::load_toml(&config.node.deployment_file)?;
     let (signer, verifier) = (config.load_signer(&deployment.create_verifier())?, deployment.create_verifier());
     let lock = lock_directory(&config.data_directory)?;
     let existing_manifests = list_existing_manifests()?;
@@ -73,7 +73,7 @@ pub fn migrate_table(
 ///
 /// Since every other replica must reply, none of them runs release 0.1.0, and none is migrating too.
 pub async fn fetch_existing_manifests(config: &Config) -> Result<Vec<VerifiedManifest>> {
-    let mut peers = Peer::list_all(&config.node, &tpir_net::load_toml(&config.node.deployment_file)?)?;
+    let mut peers = Peer::list_all(&config.node, &tpir_files::load_toml(&config.node.deployment_file)?)?;
     peers.retain(|peer| peer.replica_index != Some(config.replica_index));
     let mut manifests = Vec::new();
     for (peer, result) in peers.iter().zip(Peer::fetch_all_manifests(&peers).await) {

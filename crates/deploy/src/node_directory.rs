@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tpir_authority::IssuedIdentity;
-use tpir_net::IdentityFiles;
-use tpir_node::NodeConfig;
 use tpir_protocol::deployment::Deployment;
+use tpir_server_runtime::NodeConfig;
+use tpir_transport::IdentityFiles;
 
+use crate::authority::IssuedIdentity;
 use crate::file_names::{
     CA_CERTIFICATE, DEPLOYMENT, NODE_CERTIFICATE, NODE_CONFIG, NODE_KEY, PREVIOUS_CERTIFICATE, SIGNING_KEY,
 };
@@ -29,7 +29,7 @@ pub struct NodeOptions {
 
 /// Creates `directory`, which must be absent or empty. Does not create the node's data directory.
 pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<()> {
-    let deployment: Deployment = tpir_net::load_toml(&options.deployment_file)?;
+    let deployment: Deployment = tpir_files::load_toml(&options.deployment_file)?;
     let is_publisher = options.role.get_role() == Role::Publisher;
     let identity = if is_publisher {
         issue_identity(&options.certificate, &[&deployment.owner_ca_certificate_pem], "the deployment's owner")

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
-use tpir_authority::CertificateAuthority;
 use tpir_pir::OperatorId;
 use tpir_protocol::browser_url::validate_browser_urls;
 use tpir_protocol::deployment::{OperatorDescriptor, split_address};
 
+use crate::authority::CertificateAuthority;
 use crate::file_names::DESCRIPTOR;
 use crate::files::{FileMode, create_empty_directory, write_toml};
 use crate::keys::write_authority;

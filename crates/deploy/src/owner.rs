@@ -4,13 +4,13 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tpir_authority::CertificateAuthority;
-use tpir_node::PeerVerifier;
 use tpir_pir::OperatorId;
 use tpir_protocol::browser_url::validate_browser_urls;
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor, split_address};
+use tpir_server_runtime::PeerVerifier;
 use tpir_table::{RootChain, TableId};
 
+use crate::authority::CertificateAuthority;
 use crate::file_names::EDITOR_CONFIG;
 use crate::files::{FileMode, create_empty_directory, write_toml};
 use crate::keys::write_authority;

@@ -14,7 +14,7 @@ use crate::root_publication::{create_scan_clients, fetch_manifest};
 /// Returns the newest manifest with the newest key's signature that an operator serves. An older key may be stolen, so
 /// its manifests do not count.
 pub async fn fetch_retirement_position(key_directory: &Path) -> Result<Position> {
-    let deployment: Deployment = tpir_net::load_toml(&key_directory.join(DEPLOYMENT))?;
+    let deployment: Deployment = tpir_files::load_toml(&key_directory.join(DEPLOYMENT))?;
     let (verifier, delegations) = (deployment.create_verifier(), deployment.verify_root()?.delegations);
     let [_, .., newest] = delegations[..] else {
         anyhow::bail!("there is one signing key; run `tpir owner rotate-signing-key` first");
@@ -34,7 +34,7 @@ pub async fn fetch_retirement_position(key_directory: &Path) -> Result<Position>
 
 /// Returns the head of the table in a stopped node's `data_directory`, after verifying every row.
 pub fn read_retirement_position(key_directory: &Path, data_directory: &Path) -> Result<Position> {
-    let deployment: Deployment = tpir_net::load_toml(&key_directory.join(DEPLOYMENT))?;
+    let deployment: Deployment = tpir_files::load_toml(&key_directory.join(DEPLOYMENT))?;
     let store = Store::open(data_directory, deployment.create_verifier())?;
     store.get_position().with_context(|| format!("{} has no valid table", data_directory.display()))
 }

@@ -7,12 +7,12 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tpir_device::DeviceName;
+use tpir_files::load_config;
 use tpir_kernel::Kernel;
-use tpir_net::load_config;
-use tpir_node::NodeConfig;
 use tpir_protocol::deployment::{Deployment, split_address};
 use tpir_protocol::feed::Shard;
 use tpir_scan::ScanSettings;
+use tpir_server_runtime::NodeConfig;
 
 use crate::file_names::{DATA_DIRECTORY, SIGNING_KEY};
 

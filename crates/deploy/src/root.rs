@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tpir_net::{hash_certificate_key, load_certificate};
-use tpir_node::PeerVerifier;
 use tpir_protocol::deployment::{Deployment, EditorConfig, OperatorDescriptor};
 use tpir_protocol::replication::Position;
 use tpir_publisher::load_signing_key;
+use tpir_server_runtime::PeerVerifier;
 use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
+use tpir_transport::{hash_certificate_key, load_certificate};
 
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
 use crate::files::{FileMode, write_text, write_toml};
@@ -24,7 +24,7 @@ pub struct RootSigner {
 impl RootSigner {
     /// By default the root key is `root.key`, or `signing.key` in a deployment that has only ever had one key.
     pub fn open(key_directory: &Path, root_key_file: Option<&Path>) -> Result<Self> {
-        let deployment: Deployment = tpir_net::load_toml(&key_directory.join(DEPLOYMENT))?;
+        let deployment: Deployment = tpir_files::load_toml(&key_directory.join(DEPLOYMENT))?;
         let document = deployment.verify_root()?;
         let is_root_online =
             document.delegations.iter().any(|entry| entry.key == document.root_key && !entry.is_retired);
@@ -122,7 +122,7 @@ impl RootSigner {
         write_toml(&key_directory.join(CLIENT_CONFIG), &client_config, FileMode::Public)?;
         let editor_path = key_directory.join(EDITOR_CONFIG);
         if !document.revoked_node_keys.is_empty() && editor_path.exists() {
-            let token = tpir_net::load_toml::<EditorConfig>(&editor_path)?.token;
+            let token = tpir_files::load_toml::<EditorConfig>(&editor_path)?.token;
             write_toml(&editor_path, &deployment.to_editor_config(token), FileMode::Secret)?;
         }
         Ok(document.serial)

@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
-use tpir_net::{HttpClient, TlsClientConfig};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_HEAD_REPLY_BYTES};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
 use tpir_protocol::{decode, encode};
 use tpir_table::{ManifestVerifier, SignedManifest, TableError};
+use tpir_transport::{HttpClient, TlsClientConfig};
 
 use crate::file_names::DEPLOYMENT;
 
@@ -29,7 +29,7 @@ pub struct Publication {
 ///
 /// Unless `is_forced`, fails first if readers would then reject a version that an operator serves.
 pub async fn publish_root(key_directory: &Path, is_forced: bool) -> Result<Publication> {
-    let deployment: Deployment = tpir_net::load_toml(&key_directory.join(DEPLOYMENT))?;
+    let deployment: Deployment = tpir_files::load_toml(&key_directory.join(DEPLOYMENT))?;
     let document = deployment.verify_root()?;
     let serial = document.serial;
     let mut stores = create_clients(&deployment.owner_ca_certificate_pem, &deployment.publishers)?;

@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::time::timeout;
-use tpir_net::{HttpClient, Identity, TlsClientConfig};
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
 use tpir_protocol::advice::{SUSPEND_PATH, Suspension};
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_ENDPOINT_COUNT, MAX_ENVELOPE_BYTES, MAX_HEAD_REPLY_BYTES};
 use tpir_protocol::{decode, encode};
+use tpir_transport::{HttpClient, Identity, TlsClientConfig};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -26,8 +26,8 @@ pub struct SuspensionResult {
 /// configuration is at `config_path`.
 pub async fn send_suspension(config_path: &Path, suspension: &Suspension) -> Result<Vec<SuspensionResult>> {
     ensure!(suspension.is_valid(), "suspend at most {MAX_FAULT_COUNT} operators, for at most 7 days");
-    let tpir_publisher::Config { node, .. } = tpir_net::load_config(config_path)?;
-    let deployment: Deployment = tpir_net::load_toml(&node.deployment_file)?;
+    let tpir_publisher::Config { node, .. } = tpir_files::load_config(config_path)?;
+    let deployment: Deployment = tpir_files::load_toml(&node.deployment_file)?;
     let identity = Identity::load(&node.identity)?;
     let send_to_operator = async |operator: &OperatorDescriptor| -> Result<Vec<SuspensionResult>> {
         let tls = TlsClientConfig::new(&operator.ca_certificate_pem, Some(&identity))?;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::runtime::Runtime;
-use tpir_net::{HttpClient, Traffic};
-use tpir_node::NodeConfig;
-use tpir_testing::deployment::TestDeployment;
+use tpir_fixtures::deployment::TestDeployment;
+use tpir_server_runtime::NodeConfig;
+use tpir_transport::{HttpClient, Traffic};
 
 use crate::layout::Shard;
 use crate::server::{Member, QUERY_PATH, Server, create_runtime};

@@ -14,8 +14,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 use tpir_kernel::Scratch;
-use tpir_net::HttpClient;
-use tpir_node::{Node, NodeConfig};
+use tpir_server_runtime::{Node, NodeConfig};
+use tpir_transport::HttpClient;
 
 use crate::layout::{Region, Shard};
 
@@ -52,7 +52,7 @@ impl Server {
             .with_state(Arc::new(Dispatcher { requests, members }));
         let (runtime, address) = (create_runtime(1), config.listen);
         runtime.spawn(async move { Node::start("scan", &config).await.unwrap().serve(router).await.unwrap() });
-        tpir_testing::wait_until("the server listens", || TcpStream::connect(address).is_ok());
+        tpir_fixtures::wait_until("the server listens", || TcpStream::connect(address).is_ok());
         Self { runtime, scan_cpu_ns }
     }
 

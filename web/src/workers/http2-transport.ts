@@ -5,7 +5,7 @@ import { type ClientHttp2Session, connect, type IncomingHttpHeaders, type Incomi
 import { checkServerIdentity } from "node:tls";
 import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, type Transport, type Trust } from "./transport.js";
 
-/** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-net` crate. */
+/** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-transport` crate. */
 const SERVER_NAME = "tpir.invalid";
 /** Larger than an answer, so that flow control adds no round trip. */
 const WINDOW_BYTES = 4 << 20;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
 use tpir_bench::load::{Generator, LoadOptions, Trace};
-use tpir_net::load_config;
+use tpir_files::load_config;
 
 use super::check::ReportArguments;
 use crate::runtime;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use tpir_net::load_config;
+use tpir_files::load_config;
 
 use crate::runtime::block_on;
 

@@ -9,10 +9,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use tpir_editor::{ApiClient, ApiError};
-use tpir_net::{Identity, load_config, load_toml};
+use tpir_files::{load_config, load_toml};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::edit::{CredentialRequest, EditorQuota, ErrorCode, compute_value_hash};
 use tpir_protocol::scope::KeyScope;
+use tpir_transport::Identity;
 
 use crate::editing::{ScopeArguments, run_editor_task};
 use crate::history_format::format_time;

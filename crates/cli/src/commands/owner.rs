@@ -130,7 +130,7 @@ impl RootArguments {
 
 impl DescriptorArguments {
     fn load_descriptors(&self) -> Result<Vec<OperatorDescriptor>> {
-        Ok(self.descriptor_files.iter().map(|path| tpir_net::load_toml(path)).collect::<Result<_, _>>()?)
+        Ok(self.descriptor_files.iter().map(|path| tpir_files::load_toml(path)).collect::<Result<_, _>>()?)
     }
 }
 

@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use tpir_capacity::{
-    Faults, Requirements, compute_plan, estimate_index_size, estimate_table_size, measure_device, measure_scan_rate,
-};
 use tpir_device::{DeviceError, DeviceName};
 use tpir_editor::{TableFile, TableFileArgs};
 use tpir_kernel::Kernel;
 use tpir_table::{Dictionary, Geometry, MAX_VALUE_BYTES, MatrixSize, Record};
 
+use crate::capacity::{
+    Faults, Requirements, compute_plan, estimate_index_size, estimate_table_size, measure_device, measure_scan_rate,
+};
 use crate::output::print_table;
 
 /// Batch sizes that differ by less than this share one measurement.

@@ -32,9 +32,9 @@ pub struct ProbeArguments {
 
 impl ProbeArguments {
     pub fn create_probe(&self) -> Result<Probe> {
-        let probe = Probe::new(tpir_net::load_config(&self.config)?, Duration::from_millis(self.max_latency_ms))?;
+        let probe = Probe::new(tpir_files::load_config(&self.config)?, Duration::from_millis(self.max_latency_ms))?;
         Ok(match &self.browser_ca_file {
-            Some(path) => probe.with_browser_roots(tpir_net::browser::load_roots(path)?),
+            Some(path) => probe.with_browser_roots(tpir_transport::browser::load_roots(path)?),
             None => probe,
         })
     }

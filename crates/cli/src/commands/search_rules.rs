@@ -29,7 +29,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     run_editor_task(async {
         match arguments {
             Arguments::Set { file, editor } => {
-                let (rules, client): (SearchRules, _) = (tpir_net::load_toml(&file)?, editor.create_client()?);
+                let (rules, client): (SearchRules, _) = (tpir_files::load_toml(&file)?, editor.create_client()?);
                 let version = client.set_search_rules(&rules).await?.version;
                 let missing_keys = client.get_search_rules().await?.missing_keys;
                 warn_of_missing_keys(&missing_keys);

@@ -10,10 +10,10 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
-use tpir_net::{HttpClient, TlsClientConfig};
 use tpir_probe::Probe;
 use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::edit::{ReplicaStatus, STATUS_PATH};
+use tpir_transport::{HttpClient, TlsClientConfig};
 
 use super::probe::ProbeArguments;
 use crate::exit_code;
@@ -70,7 +70,7 @@ struct PublisherStatus {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let probe = arguments.probe.create_probe()?;
-    let editor_config = arguments.editor_config.as_deref().map(tpir_net::load_config).transpose()?;
+    let editor_config = arguments.editor_config.as_deref().map(tpir_files::load_config).transpose()?;
     let report = crate::runtime::block_on_threads(2, fetch_report(probe, editor_config))?;
     if arguments.json {
         writeln!(stdout(), "{}", serde_json::to_string(&report)?)?;

@@ -1,7 +1,7 @@
 //! The operators that scan servers advise readers to avoid.
 
 use tpir_deploy::Role;
-use tpir_testing::fetch_metric;
+use tpir_fixtures::fetch_metric;
 
 use crate::fixture::{Fixture, get_metrics_address};
 

@@ -3,10 +3,10 @@ use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
-use tpir_net::{HttpClient, NetError, TlsClientConfig};
+use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, METADATA_PATH, QUERY_PATH, QueryKind, QueryRequest};
 use tpir_protocol::{decode, encode};
-use tpir_testing::{fetch_metric, wait_until};
+use tpir_transport::{HttpClient, NetError, TlsClientConfig};
 
 use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
 

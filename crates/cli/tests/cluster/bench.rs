@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use tpir_testing::{fetch_metric, wait_until};
+use tpir_fixtures::{fetch_metric, wait_until};
 
 use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
 
@@ -129,7 +129,7 @@ fn start_browser_cluster(max_connections: i64) -> Fixture {
     let fixture = Fixture::new();
     fixture.run_command(&fixture.format_up_command("--synthetic 500x200 --replicas 3 --browser-tls --no-start"));
     for process in fixture.list_processes().iter().filter(|process| process.name.starts_with("scan")) {
-        let mut config: toml::Table = tpir_net::load_toml(&process.get_config_file()).unwrap();
+        let mut config: toml::Table = tpir_files::load_toml(&process.get_config_file()).unwrap();
         if let Some(limits) = config["node"].get_mut("limits") {
             limits["max_connections"] = max_connections.into();
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tpir_editor::{ApiClient, ImportOptions, ImportPlan, ScannedFile, TableFile, apply_import};
-use tpir_testing::wait_until;
+use tpir_fixtures::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture};
 
@@ -146,7 +146,7 @@ fn an_import_keeps_a_correction_that_follows_its_comparison() {
     let fixture = start_fixture();
     fixture.write_file("feed.csv", TABLE.replace("500", "550").replace("one", "uno").replace("two", "dos"));
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client = ApiClient::new(&tpir_net::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
     let file = TableFile::open(&fixture.get_path("feed.csv"), &Default::default()).unwrap();
     let scanned_file = ScannedFile::new(&file, 100, drop).unwrap();
     let mut plan = runtime.block_on(ImportPlan::new(&client, scanned_file, ImportOptions::default())).unwrap();

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use tpir_deploy::{Role, RoleConfig};
-use tpir_testing::wait_until;
+use tpir_fixtures::wait_until;
 
 use crate::fixture::{Fixture, get_repository_path};
 
@@ -101,7 +101,7 @@ fn operators_cannot_share_a_browser_host() {
     let owner_command = create_operators(&fixture);
     let set_browser_url = |id: u8, url: &str| {
         let path = format!("operator-{id}/descriptor.toml");
-        let mut descriptor: toml::Table = tpir_net::load_toml(&fixture.get_path(&path)).unwrap();
+        let mut descriptor: toml::Table = tpir_files::load_toml(&fixture.get_path(&path)).unwrap();
         descriptor["browser_urls"] = vec![url].into();
         fixture.write_file(&path, descriptor.to_string());
     };

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 use tpir_deploy::Role;
-use tpir_testing::{fetch_http, fetch_metric};
+use tpir_fixtures::{fetch_http, fetch_metric};
 
 use crate::fixture::{Fixture, get_metrics_address};
 use crate::load::run_under_load;

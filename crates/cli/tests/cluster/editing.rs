@@ -4,7 +4,7 @@ use std::fs::File;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tpir_testing::wait_until;
+use tpir_fixtures::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture, SYNTHETIC_RECORD_COUNT};
 
@@ -246,7 +246,7 @@ fn a_large_import_is_indexed_by_a_relayout_unless_operators_are_down() {
     assert!(import_many_titles(&fixture, "asthma"));
     fixture.kill_operators(&[2, 5]);
     let client =
-        tpir_editor::ApiClient::new(&tpir_net::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+        tpir_editor::ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     wait_until("the receipts have expired", || !runtime.block_on(client.get_table_info()).unwrap().can_relayout);
     assert!(!import_many_titles(&fixture, "burns"));

@@ -10,8 +10,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tpir_client::{Client, ClientConfig};
 use tpir_deploy::local::{Cluster, Process};
-use tpir_testing::files::read_files;
-use tpir_testing::{PortRange, wait_until};
+use tpir_fixtures::files::read_files;
+use tpir_fixtures::{PortRange, wait_until};
 
 pub const SYNTHETIC_RECORD_COUNT: u64 = 500;
 pub const SYNTHETIC_VALUE_BYTES: usize = 200;
@@ -141,7 +141,7 @@ impl Fixture {
     }
 
     pub fn load_client_config(&self) -> ClientConfig {
-        ClientConfig { floor_file: None, ..tpir_net::load_toml(&self.get_path("client.toml")).unwrap() }
+        ClientConfig { floor_file: None, ..tpir_files::load_toml(&self.get_path("client.toml")).unwrap() }
     }
 
     pub fn create_client(&self) -> Client {

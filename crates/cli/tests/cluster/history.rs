@@ -1,7 +1,7 @@
 //! `history`, `revert`, restoring an export, and key prefixes.
 
 use serde_json::{Value, json};
-use tpir_testing::wait_until;
+use tpir_fixtures::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture};
 

@@ -4,14 +4,14 @@ use std::fs;
 
 use rustix::process::Signal;
 use tpir_deploy::Role;
-use tpir_net::{HttpClient, Identity, TlsClientConfig};
+use tpir_fixtures::files::copy_directory;
+use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::encode;
 use tpir_protocol::replication::{HEAD_PATH, HeadRequest};
 use tpir_protocol::root::{ROOT_PATH, RootRequest, RootUpdate};
 use tpir_table::{ManifestSigner, RootChain, RootDocument, TableError};
-use tpir_testing::files::copy_directory;
-use tpir_testing::{fetch_metric, wait_until};
+use tpir_transport::{HttpClient, Identity, TlsClientConfig};
 
 use crate::fixture::{Fixture, get_metrics_address};
 use crate::load::run_under_load;
@@ -26,7 +26,7 @@ pub fn wait_for_root_serial(fixture: &Fixture, serial: u32) {
 }
 
 pub fn load_deployment(fixture: &Fixture) -> Deployment {
-    tpir_net::load_toml(&fixture.get_path("keys/owner/deployment.toml")).unwrap()
+    tpir_files::load_toml(&fixture.get_path("keys/owner/deployment.toml")).unwrap()
 }
 
 /// Publishes a rotated signing key, installs it on each publisher, writes `rotated` and retires the older keys.

@@ -27,7 +27,7 @@ pub fn run_under_load(fixture: &Fixture, procedure: impl FnOnce()) {
         ..LoadOptions::default()
     };
     let runtime = Runtime::new().unwrap();
-    let editor_config = tpir_net::load_config(&fixture.get_path("editor.toml")).unwrap();
+    let editor_config = tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap();
     let generator = runtime.block_on(Generator::prepare(&fixture.load_client_config(), &editor_config, options, None));
     let generator = generator.unwrap();
     let history = std::thread::scope(|scope| {

@@ -6,7 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
-use tpir_testing::wait_until;
+use tpir_fixtures::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture};
 

@@ -3,7 +3,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tpir_testing::{fetch_http, wait_until};
+use tpir_fixtures::{fetch_http, wait_until};
 
 use crate::fixture::{ChildGuard, Fixture, get_metrics_address, get_repository_path};
 

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use tpir_client::{ClientFactory, NetError, Transport};
+use tpir_fixtures::fetch_http;
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, QUERY_PATH, QueryKind, QueryRequest};
 use tpir_protocol::{decode, encode};
-use tpir_testing::fetch_http;
 
 use crate::fixture::{Fixture, get_metrics_address};
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tpir_client::{NetError, Transport, TransportReply, Trust};
+use tpir_fixtures::{fetch_http, wait_until};
 use tpir_pir::{BLOCK_BYTES, OperatorId, SPAN_BYTES, add_row, compute_reference_answer, compute_reference_mask_answer};
 use tpir_probe::{Fault, Probe, Report};
 use tpir_protocol::lookup::{
@@ -14,7 +15,6 @@ use tpir_protocol::lookup::{
 };
 use tpir_protocol::{decode, encode};
 use tpir_table::{Blob, MatrixId};
-use tpir_testing::{fetch_http, wait_until};
 
 use crate::fixture::{ChildGuard, Fixture};
 

@@ -4,8 +4,8 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use tpir_testing::files::copy_directory;
-use tpir_testing::wait_until;
+use tpir_fixtures::files::copy_directory;
+use tpir_fixtures::wait_until;
 
 use crate::fixture::Fixture;
 

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 use tpir_deploy::Role;
-use tpir_testing::fetch_metric;
+use tpir_fixtures::fetch_metric;
 
 use crate::fixture::{Fixture, get_metrics_address};
 use crate::load::run_under_load;
@@ -34,7 +34,7 @@ fn command_starts_again_when_the_publishers_restart_and_needs_an_override_for_a_
 
     let report = std::thread::scope(|scope| {
         let command = scope.spawn(|| fixture.run_json_command("table relayout --config editor.toml"));
-        tpir_testing::wait_until("a mirror holds the draft", || fixture.get_path("mirror-1/data/draft-2").exists());
+        tpir_fixtures::wait_until("a mirror holds the draft", || fixture.get_path("mirror-1/data/draft-2").exists());
         fixture.stop_processes(Signal::KILL, |process| process.role == Role::Publisher);
         fixture.start_cluster("");
         command.join().unwrap()

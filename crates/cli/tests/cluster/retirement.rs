@@ -6,11 +6,11 @@ use std::path::Path;
 use rustix::process::Signal;
 use tpir_deploy::Role;
 use tpir_deploy::local::Process;
+use tpir_fixtures::files::copy_directory;
+use tpir_fixtures::wait_until;
 use tpir_protocol::deployment::Deployment;
 use tpir_store::Store;
 use tpir_table::{EPOCH_GAP, ManifestSigner, MatrixChange, MetadataDiff, PerMatrix, TableChange, VersionRecord};
-use tpir_testing::files::copy_directory;
-use tpir_testing::wait_until;
 
 use crate::fixture::Fixture;
 use crate::keys::{load_deployment, replace_signing_key};
@@ -64,7 +64,7 @@ fn create_forged_table() -> Fixture {
 fn wait_for_mirror(fixture: &Fixture, name: &str, version: u64) {
     let address = crate::fixture::get_metrics_address(&fixture.find_process(name));
     wait_until("the mirror has the version", || {
-        tpir_testing::fetch_metric(address, "tpir_mirror_version") >= Some(version as f64)
+        tpir_fixtures::fetch_metric(address, "tpir_mirror_version") >= Some(version as f64)
     });
 }
 

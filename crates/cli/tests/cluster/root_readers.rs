@@ -4,8 +4,8 @@ use std::fs;
 
 use rustix::process::Signal;
 use tpir_deploy::Role;
+use tpir_fixtures::wait_until;
 use tpir_protocol::deployment::OperatorDescriptor;
-use tpir_testing::wait_until;
 
 use crate::fixture::Fixture;
 

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::{Pid, Signal, kill_process};
 use tpir_deploy::Role;
 use tpir_deploy::local::Cluster;
-use tpir_testing::{fetch_metric, wait_until};
+use tpir_fixtures::{fetch_metric, wait_until};
 
 use crate::fixture::{Fixture, get_metrics_address};
 use crate::load::run_under_load;

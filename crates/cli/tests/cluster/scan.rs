@@ -4,19 +4,19 @@ use futures::future::join_all;
 use rustix::process::Signal;
 use tpir_deploy::Role;
 use tpir_editor::ApiClient;
-use tpir_net::{HttpClient, Identity, NetError, TlsClientConfig};
+use tpir_fixtures::table::sign_manifest;
 use tpir_protocol::edit::{EditRequest, Operation, ReserveRequest};
 use tpir_protocol::lookup::{DirectoryContent, Refusal};
 use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
 use tpir_table::synthetic::{generate_record, generate_value};
 use tpir_table::{GENESIS_VERSION, Manifest};
-use tpir_testing::table::sign_manifest;
+use tpir_transport::{HttpClient, Identity, NetError, TlsClientConfig};
 
 use crate::fixture::{Fixture, SYNTHETIC_RECORD_COUNT, SYNTHETIC_VALUE_BYTES};
 use crate::scan_client::{ScanClient, Snapshot};
 
 fn create_editor(fixture: &Fixture) -> ApiClient {
-    ApiClient::new(&tpir_net::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap()
+    ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap()
 }
 
 /// Returns the version that acknowledged the edit.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tpir_net::{HttpClient, TlsClientConfig};
+use tpir_fixtures::WAIT_TIMEOUT;
 use tpir_pir::{Quorum, decode_answers, generate_shares};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{
@@ -13,7 +13,7 @@ use tpir_protocol::lookup::{
 };
 use tpir_protocol::{decode, encode};
 use tpir_table::{Dictionary, Directory, Hash, ManifestVerifier, MatrixId, VerifiedManifest, verify_half};
-use tpir_testing::WAIT_TIMEOUT;
+use tpir_transport::{HttpClient, TlsClientConfig};
 
 use crate::fixture::Fixture;
 

@@ -52,7 +52,7 @@ fn records_history_credentials_and_root_documents_of_release_0_2_0_open_whole() 
 fn a_root_record_of_release_0_2_0_restores_its_root_document() {
     let fixture = Fixture::with_archived_cluster(ARCHIVE);
     let session = tpir_client::sans_io::Session::new(&fixture.load_client_config(), Default::default()).unwrap();
-    let (path, bytes) = tpir_testing::files::read_files(&fixture.get_path("client.floor.roots")).pop_first().unwrap();
+    let (path, bytes) = tpir_fixtures::files::read_files(&fixture.get_path("client.floor.roots")).pop_first().unwrap();
     let record = tpir_client::sans_io::RootRecord { name: path.display().to_string(), bytes };
     assert!(session.export_root_record().name.starts_with("1-"));
     session.import_root_records(&[record]).unwrap();

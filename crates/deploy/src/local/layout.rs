@@ -11,10 +11,10 @@ use rustix::process::{Resource, getrlimit};
 use tpir_device::DeviceName;
 use tpir_files::sync_directory;
 use tpir_kernel::Kernel;
-use tpir_node::Limits;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::feed::Shard;
+use tpir_server_runtime::Limits;
 
 use super::{CLUSTER_FILE, Cluster, Process};
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG};
@@ -66,8 +66,8 @@ impl Cluster {
         fs::create_dir(&staging_directory).with_context(|| format!("cannot write to {}", directory.display()))?;
         let result = write_nodes(&staging_directory, options, plan_nodes(&staging_directory, options, ports)).and_then(
             |processes| {
-                let editor_config: EditorConfig = tpir_net::load_toml(&staging_directory.join(EDITOR_CONFIG))?;
-                create_table(&tpir_net::load_config(&processes[0].get_config_file())?, editor_config.token)?;
+                let editor_config: EditorConfig = tpir_files::load_toml(&staging_directory.join(EDITOR_CONFIG))?;
+                create_table(&tpir_files::load_config(&processes[0].get_config_file())?, editor_config.token)?;
                 for process in processes[1..].iter().filter(|process| process.role != Role::Scan) {
                     process.load_config()?.initialize_data_directory()?;
                 }

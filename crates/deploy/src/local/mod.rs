@@ -36,7 +36,7 @@ impl Cluster {
 
     pub fn open(directory: &Path) -> Result<Self> {
         ensure!(Self::exists(directory), "{} holds no cluster; `tpir cluster up` creates one", directory.display());
-        let mut cluster: Self = tpir_net::load_toml(&directory.join(CLUSTER_FILE))?;
+        let mut cluster: Self = tpir_files::load_toml(&directory.join(CLUSTER_FILE))?;
         cluster.directory = std::path::absolute(directory)?;
         for process in &mut cluster.processes {
             process.directory = cluster.directory.join(&process.name);

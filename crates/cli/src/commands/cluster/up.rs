@@ -164,7 +164,7 @@ fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
 /// Returns once a lookup has succeeded and the started processes are ready.
 async fn start_cluster(cluster: &Cluster, launcher: &mut Launcher<'_>, timeout: Duration) -> Result<()> {
     let client_config_file = cluster.directory.join(CLIENT_CONFIG);
-    let factory = ClientFactory::new(&tpir_net::load_config(&client_config_file)?)?;
+    let factory = ClientFactory::new(&tpir_files::load_config(&client_config_file)?)?;
     let probe = tokio::spawn(wait_for_lookup(factory, timeout));
     let mut probe_finished_at = None;
     loop {

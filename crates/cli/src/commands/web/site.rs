@@ -51,7 +51,7 @@ pub struct Site {
 
 impl Site {
     pub fn load(arguments: SiteArguments) -> Result<Self> {
-        let config = ClientConfig { floor_file: None, ..tpir_net::load_config(&arguments.config)? };
+        let config = ClientConfig { floor_file: None, ..tpir_files::load_config(&arguments.config)? };
         Session::new(&config, EndpointPolicy::Browser)
             .with_context(|| format!("a browser cannot use {}", arguments.config.display()))?;
         let asset_directory = find_asset_directory(arguments.assets.assets)?;

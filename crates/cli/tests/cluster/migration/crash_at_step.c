@@ -15,7 +15,7 @@ static int rename_without_step(const char *source, const char *target) {
 #define fsync tracked_fsync
 #define fdatasync tracked_fdatasync
 #define rename rename_without_step
-#include "../../../../harness/src/fault/power_loss.c"
+#include "../../../../testing/harness/src/fault/power_loss.c"
 #undef fsync
 #undef fdatasync
 #undef rename

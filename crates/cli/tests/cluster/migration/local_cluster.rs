@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::json;
-use tpir_testing::files::read_files;
+use tpir_fixtures::files::read_files;
 
 use super::*;
 

@@ -1,4 +1,4 @@
-//! Migrating a cluster that release 0.1.0 wrote. `crates/migration/tests/fixtures/generate.sh` describes it.
+//! Migrating a cluster that release 0.1.0 wrote. `crates/core/migration/tests/fixtures/generate.sh` describes it.
 //!
 //! Its newest version is on publisher-2 and mirrors 1 to 5. Mirror 6 and the store of publisher-1, though not its Raft
 //! log, are two edits behind. publisher-0 and mirror 7 are backups from an earlier epoch.
@@ -11,13 +11,13 @@ mod real_deployment;
 use std::fs;
 
 use serde_json::Value;
-use tpir_testing::wait_until;
+use tpir_fixtures::wait_until;
 
 use crate::fixture::Fixture;
 
 const NEWEST_VERSION: u64 = 122;
 const MIGRATED_VERSION: u64 = NEWEST_VERSION + 1000;
-const ARCHIVE: &str = "crates/migration/tests/fixtures/cluster.tar.xz";
+const ARCHIVE: &str = "crates/core/migration/tests/fixtures/cluster.tar.xz";
 
 fn extract_old_cluster() -> Fixture {
     Fixture::with_archived_cluster(ARCHIVE)

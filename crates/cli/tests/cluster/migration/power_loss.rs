@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
+use tpir_fixtures::files::read_files;
 use tpir_migration::{Format1Files, Table};
 use tpir_protocol::deployment::Deployment;
 use tpir_store::Store;
 use tpir_table::{ManifestVerifier, MatrixId};
-use tpir_testing::files::read_files;
 
 use super::*;
 use crate::fixture::ChildGuard;
@@ -34,7 +34,7 @@ impl<'a> CrashingNode<'a> {
         let mut compiler = Command::new("cc");
         compiler.args(["-shared", "-fPIC", "-o"]).args([fixture.get_path("crash_at_step.so"), source]);
         assert!(compiler.status().unwrap().success());
-        let deployment: Deployment = tpir_net::load_toml(&fixture.get_path("deployment.toml")).unwrap();
+        let deployment: Deployment = tpir_files::load_toml(&fixture.get_path("deployment.toml")).unwrap();
         Self { fixture, name, source_name, verifier: deployment.create_verifier() }
     }
 

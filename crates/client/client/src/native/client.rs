@@ -1,0 +1,251 @@
+//! The asynchronous client.
+
+use std::mem;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_util::task::TaskTracker;
+
+use super::floor_file::FloorFile;
+use super::root_directory::RootDirectory;
+use super::worker::{run_before_deadline, run_with_margin};
+use super::{ClientError, ClientFactory, ClientOptions, Transport, TransportReply};
+use crate::sans_io::{Exchange, ExchangeEvent, Floor, Planner, PlannerStep, Reader, Request, Session};
+use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason};
+
+/// The time that [`Client::get`] allows for decoding a record, besides [`FetchedRow::compute_decoding_delay`]. Decoding
+/// takes microseconds, but one preemption can take 10 ms.
+const DECODING_TIMEOUT: Duration = Duration::from_millis(20);
+/// Replaces [`DECODING_TIMEOUT`] under [`ClientOptions::accepts_late_results`].
+const DECODING_MARGIN: Duration = Duration::from_millis(1);
+/// Progress is first checked after this long, and then at intervals of an eighth of the request's age.
+const FIRST_PROGRESS_CHECK_DELAY: Duration = Duration::from_millis(160);
+const MAX_PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A reader of one table. Clones share the connections and the floor. Lookups run inside a tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    pub(super) reader: Reader,
+    floor_file: Option<FloorFile>,
+    pub(super) accepts_late_results: bool,
+}
+
+struct Shared {
+    session: Session,
+    transport: Arc<dyn Transport>,
+    /// The session's trust revision that `transport` has received.
+    transport_revision: watch::Sender<u32>,
+    root_directory: Option<RootDirectory>,
+    lookup_permits: Semaphore,
+    clock_origin: Instant,
+    request_tasks: TaskTracker,
+}
+
+impl Client {
+    /// How much sooner [`Self::get`] returns a record under [`ClientOptions::accepts_late_results`].
+    pub const LATE_RESULT_SAVING: Duration = DECODING_TIMEOUT.saturating_sub(DECODING_MARGIN);
+
+    /// Creates a client from a `client.toml` file.
+    pub fn from_config_file(path: impl AsRef<Path>) -> Result<Self, ClientError> {
+        Self::new(&tpir_files::load_config(path.as_ref())?)
+    }
+
+    /// Creates a client with default options and the configuration's floor file. See [`ClientFactory`] for others.
+    pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        let factory = ClientFactory::new(config)?;
+        let options = ClientOptions { floor_file: config.floor_file.clone(), ..ClientOptions::default() };
+        factory.create_client(Arc::new(factory.create_transport(Arc::default())), options)
+    }
+
+    pub(super) fn from_parts(
+        session: Session,
+        transport: Arc<dyn Transport>,
+        floor: u64,
+        floor_file: Option<FloorFile>,
+        root_directory: Option<RootDirectory>,
+        options: &ClientOptions,
+    ) -> Self {
+        // A closed tracker still accepts tasks; closing only lets `wait` return when there are none.
+        let request_tasks = TaskTracker::new();
+        request_tasks.close();
+        let (floor, timeout) = (Floor::new(floor), options.lookup_timeout);
+        let reader = Reader { session: session.clone(), floor, timeout, generate_seed };
+        let lookup_permits = Semaphore::new(options.max_concurrent_lookups.get().min(Semaphore::MAX_PERMITS));
+        let shared = Shared {
+            session,
+            transport,
+            transport_revision: watch::Sender::new(0),
+            root_directory,
+            lookup_permits,
+            clock_origin: Instant::now(),
+            request_tasks,
+        };
+        Self { shared: Arc::new(shared), reader, floor_file, accepts_late_results: options.accepts_late_results }
+    }
+
+    /// Returns a separate logical client, with its own in-memory floor of 0, that shares this one's connections
+    /// and knowledge of versions.
+    pub fn fork(&self) -> Self {
+        Self { reader: Reader { floor: Floor::default(), ..self.reader.clone() }, floor_file: None, ..self.clone() }
+    }
+
+    /// Returns the version below which this client returns no result.
+    pub fn get_floor(&self) -> u64 {
+        self.reader.floor.get()
+    }
+
+    /// Returns whether the operators have changed in a way that this client cannot follow. Lookups may still
+    /// succeed, with fewer operators to spare. See [`crate::OUTDATED_CONFIG_MESSAGE`].
+    pub fn is_config_outdated(&self) -> bool {
+        self.shared.session.is_config_outdated()
+    }
+
+    /// Privately fetches the record with `key`. Requests already sent complete even if the future is dropped.
+    ///
+    /// It decodes the record on another thread and returns at a deadline that is the same for every key, so the time of
+    /// the caller's next request or close does not show how long that took. A later record is refused with
+    /// [`RefusalReason::DecodingTimedOut`].
+    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Outcome, Refusal> {
+        self.get_with_min_version(key, 0).await
+    }
+
+    /// Like [`Self::get`], but waits until five operators serve `min_version` or a later version.
+    pub async fn get_with_min_version(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<Outcome, Refusal> {
+        let mut planner = self.reader.start_lookup(key.as_ref(), min_version, None, self.get_time());
+        loop {
+            let row = self.run_lookup(&mut planner).await?;
+            let (version, attempt_count) = (row.version(), row.attempt_count());
+            let delay = row.compute_decoding_delay();
+            let result = if self.accepts_late_results {
+                Some(run_with_margin(DECODING_MARGIN + delay, || row.find_record()).await)
+            } else {
+                run_before_deadline(DECODING_TIMEOUT + delay, || row.prepare_decoder(), FetchedRow::find_record).await
+            };
+            if !planner.repeat_if_overtaken(version) {
+                return result.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, attempt_count))?;
+            }
+        }
+    }
+
+    /// Performs the network phase of [`Self::get_with_min_version`], and leaves the parsing of the row to the caller.
+    pub async fn fetch_row(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<FetchedRow, Refusal> {
+        self.run_lookup(&mut self.reader.start_lookup(key.as_ref(), min_version, None, self.get_time())).await
+    }
+
+    pub(super) fn get_time(&self) -> Duration {
+        self.shared.clock_origin.elapsed()
+    }
+
+    pub(super) async fn run_lookup(&self, planner: &mut Planner) -> Result<FetchedRow, Refusal> {
+        match self.run_planner(planner).await? {
+            PlannerStep::FindRecord(row) => Ok(row),
+            _ => unreachable!("a lookup has no other key-dependent step"),
+        }
+    }
+
+    /// Performs the steps of `planner` up to the next one that depends on a key, and returns that one.
+    pub(super) async fn run_planner(&self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
+        let Shared { clock_origin, lookup_permits, request_tasks, .. } = &*self.shared;
+        // Without a permit the deadline has passed, so the first poll refuses the lookup.
+        let _permit = timeout(planner.get_deadline().saturating_sub(self.get_time()), lookup_permits.acquire()).await;
+        let (event_sender, mut events) = mpsc::unbounded_channel();
+        loop {
+            match planner.poll(self.get_time()) {
+                PlannerStep::Send(exchange) => {
+                    request_tasks.spawn(self.shared.clone().run_exchange(exchange, event_sender.clone()));
+                }
+                PlannerStep::WaitUntil(time) => {
+                    let mut next_event = timeout_at(*clock_origin + time, events.recv()).await.ok().flatten();
+                    while let Some(event) = next_event {
+                        planner.handle_event(event);
+                        next_event = events.try_recv().ok();
+                    }
+                }
+                PlannerStep::PersistFloor(version) => {
+                    let attempt_count = planner.get_attempt_count();
+                    let refuse = |message| Refusal::new(RefusalReason::FloorStorage(message), attempt_count);
+                    self.shared.save_root_record().await.map_err(refuse)?;
+                    let Some(floor_file) = &self.floor_file else { continue };
+                    self.reader.floor.raise(floor_file.raise_version(version).await.map_err(refuse)?);
+                }
+                PlannerStep::Refuse(refusal) => return Err(refusal),
+                step => return Ok(step),
+            }
+        }
+    }
+
+    /// Waits until no request is outstanding. A lookup returns on five answers and leaves any other request running.
+    pub async fn wait_until_idle(&self) {
+        self.shared.request_tasks.wait().await;
+    }
+}
+
+impl Shared {
+    async fn run_exchange(self: Arc<Self>, mut exchange: Exchange, event_sender: mpsc::UnboundedSender<ExchangeEvent>) {
+        self.update_transport();
+        let result = self.await_reply(&mut exchange).await;
+        let Request { operator, endpoint, path, .. } = exchange.get_request();
+        let result = result.inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
+        // The receiver is gone once the lookup has ended; the session still uses the reply's status.
+        _ = event_sender.send(exchange.finish(result.ok(), self.clock_origin.elapsed()));
+        self.update_transport();
+        // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
+        _ = self.save_root_record().await;
+    }
+
+    fn update_transport(&self) {
+        self.transport_revision.send_if_modified(|transport_revision| {
+            let revision = self.session.get_trust_revision();
+            let has_changed = mem::replace(transport_revision, revision) != revision;
+            if has_changed {
+                self.transport.update_trust(&self.session.get_trust());
+            }
+            has_changed
+        });
+    }
+
+    async fn save_root_record(&self) -> Result<(), String> {
+        let Some(directory) = &self.root_directory else { return Ok(()) };
+        directory.save_record(&self.session).await
+    }
+
+    async fn await_reply(&self, exchange: &mut Exchange) -> Result<Bytes, NetError> {
+        let &Request { operator, ref endpoint, path, ref body, max_reply_bytes, .. } = exchange.get_request();
+        let (endpoint, sent_at) = (endpoint.clone(), Instant::now());
+        let mut revisions = self.transport_revision.subscribe();
+        let mut received_bytes = self.transport.count_received_bytes(operator, &endpoint);
+        let mut reply = self.transport.post(operator, &endpoint, path, body.clone(), max_reply_bytes);
+        let mut check_interval = FIRST_PROGRESS_CHECK_DELAY;
+        while exchange.is_permitted() {
+            tokio::select! {
+                biased;
+                _ = revisions.changed() => continue,
+                result = &mut reply => {
+                    let TransportReply { body, advice } = result?;
+                    advice.inspect(|header| exchange.record_advice(header, self.clock_origin.elapsed()));
+                    return Ok(body);
+                }
+                () = sleep(check_interval) => check_interval = MAX_PROGRESS_CHECK_INTERVAL.min(sent_at.elapsed() / 8),
+            }
+            let previous_bytes =
+                mem::replace(&mut received_bytes, self.transport.count_received_bytes(operator, &endpoint));
+            let now = self.clock_origin.elapsed();
+            exchange.record_bytes(received_bytes.abs_diff(previous_bytes), now);
+            if now >= exchange.get_deadline() {
+                return Err(NetError::Transport(format!("no complete reply within {:?}", sent_at.elapsed())));
+            }
+        }
+        Err(NetError::Transport("a root document has removed the operator".into()))
+    }
+}
+
+fn generate_seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).expect("the operating system's random generator is available");
+    seed
+}

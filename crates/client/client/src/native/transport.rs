@@ -1,0 +1,161 @@
+//! Delivery of requests to operators.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use tpir_pir::OperatorId;
+use tpir_protocol::advice::ADVICE_HEADER;
+use tpir_protocol::lookup::MAX_ENDPOINT_COUNT;
+use tpir_transport::{HttpClient, NetError, Revocations, TlsClientConfig, Traffic, read_body};
+
+use crate::Trust;
+
+/// A connection that has been unused for this long closes when the client next contacts its operator.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A reply with a 2xx status.
+#[derive(Clone, Debug)]
+pub struct TransportReply {
+    pub body: Bytes,
+    /// The value of [`ADVICE_HEADER`].
+    pub advice: Option<String>,
+}
+
+impl TransportReply {
+    /// Sends `request`. Any other status than 2xx is [`NetError::Status`].
+    pub async fn fetch(
+        client: &HttpClient,
+        request: http::Request<Bytes>,
+        max_reply_bytes: usize,
+    ) -> Result<Self, NetError> {
+        let response = client.send(request).await?;
+        let status = response.status();
+        let advice = response.headers().get(ADVICE_HEADER).and_then(|value| value.to_str().ok()).map(str::to_owned);
+        let body = read_body(response.into_body(), max_reply_bytes).await;
+        if !status.is_success() {
+            return Err(NetError::Status {
+                status,
+                message: String::from_utf8_lossy(&body.unwrap_or_default()).into(),
+            });
+        }
+        Ok(Self { body: body?, advice })
+    }
+}
+
+/// Sends requests for a [`crate::Client`], which applies the timeouts.
+pub trait Transport: Send + Sync {
+    /// Posts `body` and returns a successful reply. An implementation authenticates the server as
+    /// `operator` before it sends `body`, and fails a reply longer than `max_reply_bytes`.
+    fn post<'a>(
+        &'a self,
+        operator: OperatorId,
+        endpoint: &'a str,
+        path: &'a str,
+        body: Bytes,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>>;
+
+    /// Returns the number of bytes received from `endpoint` so far, unfinished replies included. While it grows, the
+    /// client does not time out requests as idle. A wrapper should forward it, since the default never grows.
+    fn count_received_bytes(&self, _operator: OperatorId, _endpoint: &str) -> u64 {
+        0
+    }
+
+    /// Receives the operators' CAs and the revoked keys whenever the client has learned newer ones than its
+    /// configuration has. A wrapper forwards it; otherwise it keeps accepting revoked servers.
+    fn update_trust(&self, trust: &Trust);
+}
+
+/// HTTP/2 over TLS, with one lazily opened connection per endpoint in use.
+pub struct HttpTransport {
+    /// Locked before `connections`. The TLS settings are those of its operators.
+    trust: RwLock<(Trust, Arc<[TlsClientConfig]>)>,
+    revocations: Revocations,
+    /// Indexed by [`OperatorId::index`].
+    connections: Vec<Mutex<Vec<Connection>>>,
+    traffic: Arc<Traffic>,
+}
+
+struct Connection {
+    client: HttpClient,
+    used_at: Instant,
+}
+
+impl HttpTransport {
+    pub(super) fn new(trust: Trust, tls_configs: Arc<[TlsClientConfig]>, traffic: Arc<Traffic>) -> Self {
+        Self {
+            connections: tls_configs.iter().map(|_| Mutex::default()).collect(),
+            revocations: Revocations::new(trust.root.revoked_node_keys.iter().copied()),
+            trust: RwLock::new((trust, tls_configs)),
+            traffic,
+        }
+    }
+
+    fn get_http_client(&self, operator: OperatorId, endpoint: &str) -> HttpClient {
+        let now = Instant::now();
+        let (_, tls_configs) = &*self.trust.read();
+        // Least recently used first. The bound matters when a liar keeps advertising new addresses.
+        let mut connections = self.connections[operator.index()].lock();
+        let client = match connections.iter().position(|connection| connection.client.address() == endpoint) {
+            Some(index) => connections.remove(index).client,
+            None => {
+                let tls = tls_configs[operator.index()].clone().with_revocations(&self.revocations);
+                HttpClient::for_slow_link(endpoint, &tls, self.traffic.clone())
+            }
+        };
+        connections.retain(|connection| now.duration_since(connection.used_at) < IDLE_TIMEOUT);
+        if connections.len() == MAX_ENDPOINT_COUNT {
+            connections.remove(0);
+        }
+        connections.push(Connection { client: client.clone(), used_at: now });
+        client
+    }
+}
+
+impl Transport for HttpTransport {
+    fn post<'a>(
+        &'a self,
+        operator: OperatorId,
+        endpoint: &'a str,
+        path: &'a str,
+        body: Bytes,
+        max_reply_bytes: usize,
+    ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
+        Box::pin(async move {
+            let request = http::Request::post(path).body(body)?;
+            TransportReply::fetch(&self.get_http_client(operator, endpoint), request, max_reply_bytes).await
+        })
+    }
+
+    fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
+        let connections = self.connections[operator.index()].lock();
+        let connection = connections.iter().find(|connection| connection.client.address() == endpoint);
+        connection.map_or(0, |connection| connection.client.count_received_bytes())
+    }
+
+    /// Several clients may share this transport, so it ignores whatever is older than what it has.
+    fn update_trust(&self, trust: &Trust) {
+        let (current, tls_configs) = &mut *self.trust.write();
+        if trust.root.serial > current.root.serial {
+            self.revocations.replace_keys(trust.root.revoked_node_keys.iter().copied());
+            current.root = trust.root.clone();
+        }
+        if trust.operators_serial <= current.operators_serial {
+            return;
+        }
+        for (index, (old, new)) in current.operators.iter().zip(&*trust.operators).enumerate() {
+            if old.ca_certificate_pem == new.ca_certificate_pem {
+                continue;
+            }
+            match TlsClientConfig::new(&new.ca_certificate_pem, None) {
+                Ok(tls) => Arc::make_mut(tls_configs)[index] = tls,
+                Err(error) => tracing::warn!(operator = %new.id, %error, "the new ca_certificate_pem is unusable"),
+            }
+            self.connections[index].lock().clear();
+        }
+        (current.operators, current.operators_serial) = (trust.operators.clone(), trust.operators_serial);
+    }
+}

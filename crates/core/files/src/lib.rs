@@ -1,0 +1,9 @@
+//! Configuration files and atomic file replacement.
+
+#![forbid(unsafe_code)]
+
+mod config;
+mod replacement;
+
+pub use config::{ConfigError, ResolvePaths, load_config, load_toml, resolve_path};
+pub use replacement::{DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, replace_file, sync_directory};

@@ -1,0 +1,21 @@
+//! Messages that tpir processes exchange, and their binary encoding. No I/O.
+
+pub mod advice;
+pub mod browser_url;
+mod codec;
+pub mod deployment;
+pub mod edit;
+pub mod feed;
+pub mod feed_checksum;
+pub mod history;
+pub mod lookup;
+pub mod peer;
+pub mod provenance;
+pub mod relayout;
+pub mod replication;
+pub mod root;
+pub mod scope;
+pub mod search_rules;
+pub mod strict_json;
+
+pub use codec::{DecodeError, StorageFormat, WIRE_FORMAT_VERSION, decode, encode};

@@ -1,0 +1,134 @@
+//! The rule by which a new publisher leader decides that it has every acknowledged version. No I/O.
+
+use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
+use tpir_table::GENESIS_VERSION;
+
+use crate::evidence::is_reached;
+use crate::{Evidence, HeadReply, Position};
+
+/// What the publishers' own disks show about the leader's head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PublisherLog {
+    /// The head is the Raft group's newest version, and a replica's complete high-water mark confirms that.
+    Complete,
+    /// The head is the Raft group's newest version, but every disk may be a backup.
+    Unverified,
+    /// The Raft group has lost versions.
+    Lost,
+}
+
+/// The replies of the replicas and mirrors, relative to the leader's head.
+#[derive(Clone, Debug)]
+pub struct MirrorTally {
+    head: Position,
+    /// `None` until the Raft group commits its first version.
+    committed_position: Option<Position>,
+    is_head_a_high_water_mark: bool,
+    newest_signed_version: u64,
+    acknowledged_version: u64,
+    /// The indices of the mirrors that hold nothing that the leader lacks.
+    agreeing_indices: Vec<usize>,
+    /// The agreeing mirrors with an intact disk.
+    intact_count: usize,
+    /// The agreeing mirrors that have held a newer version and lost it.
+    rolled_back_count: usize,
+    newer_indices: Vec<usize>,
+}
+
+impl MirrorTally {
+    /// `newest_signed_version` is the result of [`Self::get_newest_signed_version`] in an earlier round, or 0.
+    pub fn new(head: Position, committed_position: Option<Position>, newest_signed_version: u64) -> Self {
+        Self {
+            head,
+            committed_position,
+            is_head_a_high_water_mark: false,
+            newest_signed_version: newest_signed_version.max(head.version),
+            acknowledged_version: 0,
+            agreeing_indices: Vec::new(),
+            intact_count: 0,
+            rolled_back_count: 0,
+            newer_indices: Vec::new(),
+        }
+    }
+
+    /// Adds a publisher replica, which may be the leader itself.
+    pub fn add_replica(&mut self, evidence: Evidence, is_mark_complete: bool) {
+        self.is_head_a_high_water_mark |= is_mark_complete && evidence.high_water_mark == Some(self.head);
+        self.newest_signed_version = self.newest_signed_version.max(evidence.get_newest_version());
+    }
+
+    /// `version` is that of a verified acknowledgment.
+    pub fn record_acknowledged_version(&mut self, version: u64) {
+        self.acknowledged_version = self.acknowledged_version.max(version);
+        self.newest_signed_version = self.newest_signed_version.max(version);
+    }
+
+    pub fn add_mirror(&mut self, mirror_index: usize, reply: &HeadReply, evidence: Evidence) {
+        self.newest_signed_version = self.newest_signed_version.max(evidence.get_newest_version());
+        match reply.position {
+            Some(position) if position.version > self.head.version => self.newer_indices.push(mirror_index),
+            Some(position) if !is_reached(position, self.head) => {}
+            _ => {
+                self.agreeing_indices.push(mirror_index);
+                self.intact_count += usize::from(reply.status.is_disk_intact);
+                self.rolled_back_count += usize::from(evidence.get_newest_version() > self.head.version);
+            }
+        }
+    }
+
+    /// A version is signed only after Raft has committed it, so a signed version above the head proves a loss.
+    pub fn get_publisher_log(&self) -> PublisherLog {
+        let is_head_committed = match self.committed_position {
+            Some(position) => position == self.head,
+            // Any mirror can supply version 1, but only the replica that created it has it as its high-water mark.
+            None => self.head.version == GENESIS_VERSION && self.is_head_a_high_water_mark,
+        };
+        if !is_head_committed || self.newest_signed_version > self.head.version {
+            PublisherLog::Lost
+        } else if self.is_head_a_high_water_mark {
+            PublisherLog::Complete
+        } else {
+            PublisherLog::Unverified
+        }
+    }
+
+    /// Returns whether the leader may sign.
+    pub fn has_quorum(&self) -> bool {
+        let do_all_agree = self.agreeing_indices.len() == OPERATOR_COUNT;
+        match self.get_publisher_log() {
+            // Mirrors with lost disks need this leader in order to become intact.
+            PublisherLog::Complete => self.has_enough_mirrors_for_receipts(),
+            PublisherLog::Unverified => self.intact_count >= QUORUM_SIZE || do_all_agree,
+            PublisherLog::Lost => do_all_agree && !self.may_have_lost_every_copy(),
+        }
+    }
+
+    pub fn has_enough_mirrors_for_receipts(&self) -> bool {
+        self.agreeing_indices.len() >= QUORUM_SIZE
+    }
+
+    /// Only a table's first leader begins no epoch. An intact mirror shows that there was an earlier one; a mirror
+    /// that claims so falsely costs one empty version.
+    pub fn requires_epoch(&self) -> bool {
+        self.committed_position.is_some() || self.get_publisher_log() != PublisherLog::Complete || self.intact_count > 0
+    }
+
+    pub fn get_newest_signed_version(&self) -> u64 {
+        self.newest_signed_version
+    }
+
+    /// Returns the indices of the mirrors that claim a newer version.
+    pub fn get_newer_indices(&self) -> &[usize] {
+        &self.newer_indices
+    }
+
+    /// Returns the indices of the mirrors that have not replied, or hold something that the leader lacks.
+    pub fn list_missing_indices(&self) -> impl Iterator<Item = usize> {
+        (0..OPERATOR_COUNT).filter(|index| !self.agreeing_indices.contains(index))
+    }
+
+    /// Five receipts include three from honest mirrors.
+    fn may_have_lost_every_copy(&self) -> bool {
+        self.rolled_back_count > OPERATOR_COUNT - QUORUM_SIZE || self.acknowledged_version > self.head.version
+    }
+}

@@ -1,0 +1,91 @@
+//! The limits of each class of client. Only the owner's nodes and this organisation's are trusted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Semaphore;
+use tpir_pir::OPERATOR_COUNT;
+
+use crate::buffer_budget::BufferBudget;
+use crate::{Limits, PeerIdentity};
+
+const TRUSTED_STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const UNTRUSTED_STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const STREAM_WINDOWS_PER_CONNECTION: u32 = 8;
+const MAX_REQUESTS_PER_TRUSTED_CONNECTION: u32 = 16_384;
+/// Another operator's mirror needs one connection with one request. The rest covers those that it has abandoned.
+const MAX_CONNECTIONS_PER_OPERATOR: usize = 16;
+const MAX_REQUESTS_PER_OPERATOR_CONNECTION: u32 = 4;
+const MAX_BUFFER_BYTES_PER_OPERATOR: usize = 2 * tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES;
+const MIN_PENDING_RESET_COUNT: usize = 20;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(crate) struct ClientPolicy {
+    pub builder: Builder<TokioExecutor>,
+    /// Acquired after the handshake. Anonymous connections are limited before it instead.
+    pub connection_permits: Option<Semaphore>,
+    /// `None` for trusted clients, which also have no timeouts.
+    pub buffer_budget: Option<Arc<BufferBudget>>,
+}
+
+pub(crate) struct ClientPolicies {
+    own_identity: PeerIdentity,
+    trusted: ClientPolicy,
+    anonymous: ClientPolicy,
+    /// Separate, so that a faulty operator exhausts only its own limits.
+    operators: [ClientPolicy; OPERATOR_COUNT],
+}
+
+impl ClientPolicies {
+    pub fn new(own_identity: PeerIdentity, limits: &Limits, evicted_counter: &Counter) -> Self {
+        let create_budget = |max_bytes| Some(BufferBudget::new(max_bytes, evicted_counter.clone()));
+        Self {
+            own_identity,
+            trusted: ClientPolicy {
+                builder: create_builder(MAX_REQUESTS_PER_TRUSTED_CONNECTION, TRUSTED_STREAM_WINDOW_BYTES),
+                connection_permits: None,
+                buffer_budget: None,
+            },
+            anonymous: ClientPolicy {
+                builder: create_builder(limits.max_requests_per_connection.get(), UNTRUSTED_STREAM_WINDOW_BYTES),
+                connection_permits: None,
+                buffer_budget: create_budget((limits.max_buffer_mib.get() as usize) << 20),
+            },
+            operators: std::array::from_fn(|_| ClientPolicy {
+                builder: create_builder(MAX_REQUESTS_PER_OPERATOR_CONNECTION, UNTRUSTED_STREAM_WINDOW_BYTES),
+                connection_permits: Some(Semaphore::new(MAX_CONNECTIONS_PER_OPERATOR)),
+                buffer_budget: create_budget(MAX_BUFFER_BYTES_PER_OPERATOR),
+            }),
+        }
+    }
+
+    pub fn get_policy(&self, peer: PeerIdentity) -> &ClientPolicy {
+        match peer {
+            PeerIdentity::Anonymous => &self.anonymous,
+            PeerIdentity::Operator(id) if peer != self.own_identity => &self.operators[id.index()],
+            PeerIdentity::Operator(_) | PeerIdentity::Owner => &self.trusted,
+        }
+    }
+}
+
+fn create_builder(max_request_count: u32, stream_window_bytes: u32) -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new());
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .auto_date_header(false)
+        .max_concurrent_streams(max_request_count)
+        // After a stall, every open request may have been cancelled; exceeding this limit closes the connection.
+        .max_pending_accept_reset_streams(MIN_PENDING_RESET_COUNT.max(max_request_count as usize))
+        .max_frame_size(tpir_transport::MAX_HTTP2_FRAME_BYTES)
+        .initial_stream_window_size(stream_window_bytes)
+        .initial_connection_window_size(STREAM_WINDOWS_PER_CONNECTION * stream_window_bytes)
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .keep_alive_timeout(KEEP_ALIVE_TIMEOUT);
+    builder
+}

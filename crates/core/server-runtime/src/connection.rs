@@ -1,0 +1,170 @@
+//! Serving HTTP on one established connection.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{HeaderName, Method, Request, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+use tower_http::cors::{Any, CorsLayer};
+use tower_http::timeout::TimeoutBody;
+use tpir_protocol::advice::ADVICE_HEADER;
+use tpir_protocol::lookup::QUERY_PATH;
+use tpir_transport::SocketDriver;
+
+use crate::activity::{ConnectionActivity, TrackedBody};
+use crate::buffer_budget::ConnectionUsage;
+use crate::certificates::ClientKind;
+use crate::client_policy::ClientPolicies;
+use crate::connection_table::ConnectionSlot;
+use crate::gate::GatePass;
+use crate::monitoring::ConnectionMetrics;
+use crate::{GateFraction, Limits, PeerIdentity};
+
+const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(24 * 60 * 60);
+const OPERATOR_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Longer, because an export waits for the program that it is piped to.
+const PUBLISHER_WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub(crate) enum CloseReason {
+    Finished,
+    /// The server, or the client's organisation, has too many connections, or the client's certificate is revoked.
+    Rejected,
+    WriteTimeout,
+}
+
+pub(crate) struct HttpService {
+    router: Router,
+    browser_router: Router,
+    policies: ClientPolicies,
+    pub read_timeout: Duration,
+    write_timeout: Duration,
+    idle_timeout: Duration,
+    shutdown_token: CancellationToken,
+}
+
+impl HttpService {
+    pub fn new(
+        router: Router,
+        own_identity: PeerIdentity,
+        limits: &Limits,
+        metrics: &ConnectionMetrics,
+        shutdown_token: CancellationToken,
+    ) -> Self {
+        // Any origin may call: no route relies on cookies or other ambient credentials.
+        let cors = CorsLayer::new()
+            .allow_origin(Any)
+            .allow_methods([Method::GET, Method::POST])
+            .allow_headers([header::CONTENT_TYPE])
+            .expose_headers([HeaderName::from_static(ADVICE_HEADER)])
+            .max_age(PREFLIGHT_MAX_AGE);
+        Self {
+            browser_router: router.clone().layer(cors).with_state(()),
+            // `with_state` builds each handler's service once instead of once per request.
+            router: router.with_state(()),
+            policies: ClientPolicies::new(own_identity, limits, &metrics.slow_evictions),
+            read_timeout: Duration::from_secs(limits.read_timeout_seconds.get().into()),
+            write_timeout: match (limits.write_timeout_seconds, own_identity) {
+                (Some(seconds), _) => Duration::from_secs(seconds.get().into()),
+                (None, PeerIdentity::Owner) => PUBLISHER_WRITE_TIMEOUT,
+                (None, _) => OPERATOR_WRITE_TIMEOUT,
+            },
+            idle_timeout: Duration::from_secs(limits.idle_timeout_seconds.get().into()),
+            shutdown_token,
+        }
+    }
+
+    pub fn evict_slow_anonymous_connections(&self, now: Instant) {
+        if let Some(budget) = &self.policies.get_policy(PeerIdentity::Anonymous).buffer_budget {
+            budget.evict_slow_connections(now);
+        }
+    }
+
+    /// Returns when the connection has closed. On shutdown, eviction or idle timeout, open requests complete first.
+    /// `client` is `None` for a node.
+    pub async fn serve_connection<S>(
+        &self,
+        stream: S,
+        socket: &SocketDriver,
+        kind: ClientKind,
+        client: Option<(ConnectionSlot, GatePass)>,
+    ) -> CloseReason
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let (slot, pass) = client.unzip();
+        let (router, peer) = match kind {
+            ClientKind::Peer(peer) => (&self.router, peer),
+            ClientKind::Native => (&self.router, PeerIdentity::Anonymous),
+            ClientKind::Browser => (&self.browser_router, PeerIdentity::Anonymous),
+        };
+        let policy = self.policies.get_policy(peer);
+        let Ok(_permit) = policy.connection_permits.as_ref().map(Semaphore::try_acquire).transpose() else {
+            return CloseReason::Rejected;
+        };
+        let usage = policy.buffer_budget.clone().map(ConnectionUsage::new);
+        let is_trusted = usage.is_none();
+        let signals = slot.as_ref().map(|slot| slot.signals.clone()).unwrap_or_default();
+        let activity = ConnectionActivity::new(slot, usage.clone(), self.read_timeout);
+        let eviction_token = usage.as_ref().map(|usage| usage.eviction_token.clone()).unwrap_or_default();
+        let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
+            let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
+            request.extensions_mut().insert(peer);
+            request
+                .extensions_mut()
+                .insert(pass.as_ref().map_or(GateFraction(None), |pass| pass.record_request(ends_lookup, socket)));
+            let open_request = (!is_trusted).then(|| activity.start_request(ends_lookup));
+            let response = handle_request(router.clone(), request, usage.clone(), self.read_timeout);
+            async { response.await.map(|response| response.map(|body| TrackedBody::new(body, open_request))) }
+        });
+        // Polling a token locks it, so each connection polls its own child.
+        let shutdown_token = self.shutdown_token.child_token();
+        let is_anonymous = peer == PeerIdentity::Anonymous;
+        let mut stall = pin!(activity.wait_until_stalled(self.write_timeout));
+        let mut connection = pin!(policy.builder.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            biased;
+            _ = &mut connection => return CloseReason::Finished,
+            () = &mut stall, if !is_trusted => return CloseReason::WriteTimeout,
+            () = eviction_token.cancelled() => return CloseReason::Finished,
+            () = shutdown_token.cancelled() => {}
+            () = signals.close_token.cancelled() => {}
+            () = activity.wait_until_idle(self.idle_timeout), if is_anonymous => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        tokio::select! {
+            biased;
+            // An error here means that the client went away.
+            _ = &mut connection => {}
+            () = stall, if !is_trusted => return CloseReason::WriteTimeout,
+            () = signals.abort_token.cancelled() => {}
+            () = eviction_token.cancelled() => {}
+            // The client has not acknowledged the shutdown.
+            () = activity.wait_until_idle(self.read_timeout), if is_anonymous => {}
+        }
+        CloseReason::Finished
+    }
+}
+
+/// `usage` is `None` for a trusted client.
+async fn handle_request(
+    router: Router,
+    request: Request<Incoming>,
+    usage: Option<Arc<ConnectionUsage>>,
+    read_timeout: Duration,
+) -> Result<Response, Infallible> {
+    let Some(usage) = usage else { return router.oneshot(request).await };
+    // The refusal has no body, so it cannot wait for the client's window.
+    let Ok(_reservation) = usage.reserve_request() else { return Ok(StatusCode::SERVICE_UNAVAILABLE.into_response()) };
+    let request = request.map(|body| usage.clone().limit_request_body(Body::new(TimeoutBody::new(read_timeout, body))));
+    Ok(router.oneshot(request).await?.map(|body| usage.limit_reply_body(body)))
+}

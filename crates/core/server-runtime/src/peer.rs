@@ -1,0 +1,73 @@
+//! Mapping a client certificate to the organisation that issued it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rustls::RootCertStore;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use tpir_pir::OperatorId;
+use tpir_protocol::deployment::Deployment;
+use tpir_transport::tls::{get_crypto_provider, parse_authority};
+
+/// The sender of a request, as proven by mutual TLS. Present as an extension on every request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum PeerIdentity {
+    Anonymous,
+    Owner,
+    Operator(OperatorId),
+}
+
+impl fmt::Display for PeerIdentity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Anonymous => formatter.write_str("an anonymous client"),
+            Self::Owner => formatter.write_str("the owner"),
+            Self::Operator(id) => write!(formatter, "operator {}", id.get()),
+        }
+    }
+}
+
+/// The eight certificate authorities of a deployment.
+pub struct PeerVerifier {
+    pub(crate) combined_verifier: Arc<dyn ClientCertVerifier>,
+    verifiers: Vec<(PeerIdentity, Arc<dyn ClientCertVerifier>)>,
+}
+
+impl PeerVerifier {
+    /// Fails if a CA certificate is malformed or two organisations have the same CA key.
+    pub fn new(deployment: &Deployment) -> Result<Self> {
+        let owner = (PeerIdentity::Owner, &deployment.owner_ca_certificate_pem);
+        let operators = deployment.operators.iter().map(|o| (PeerIdentity::Operator(o.id), &o.ca_certificate_pem));
+        let mut combined_store = RootCertStore::empty();
+        let mut verifiers = Vec::new();
+        for (peer, ca_certificate_pem) in std::iter::once(owner).chain(operators) {
+            let store = parse_authority(ca_certificate_pem).with_context(|| format!("cannot trust {peer}"))?;
+            let anchor = store.roots[0].clone();
+            ensure!(
+                combined_store.roots.iter().all(|root| root.subject_public_key_info != anchor.subject_public_key_info),
+                "{peer} has the same CA key as another organisation"
+            );
+            combined_store.roots.push(anchor);
+            verifiers.push((peer, build_verifier(store)?));
+        }
+        Ok(Self { combined_verifier: build_verifier(combined_store)?, verifiers })
+    }
+
+    /// Returns the organisation whose CA signed `certificate` directly.
+    pub fn identify_issuer(&self, certificate: &CertificateDer) -> Result<PeerIdentity> {
+        let now = UnixTime::now();
+        self.verifiers
+            .iter()
+            .find(|(_, verifier)| verifier.verify_client_cert(certificate, &[], now).is_ok())
+            .map(|&(peer, _)| peer)
+            .context("the certificate has expired or was not issued by a CA in the deployment file")
+    }
+}
+
+fn build_verifier(store: RootCertStore) -> Result<Arc<dyn ClientCertVerifier>> {
+    let builder = WebPkiClientVerifier::builder_with_provider(Arc::new(store), get_crypto_provider());
+    Ok(builder.clear_root_hint_subjects().build()?)
+}

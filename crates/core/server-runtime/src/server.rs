@@ -1,0 +1,208 @@
+//! Listening sockets and connection admission. Client addresses are dropped at `accept`, so nothing can log them.
+
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::task::TaskTracker;
+use tpir_transport::{BufferedSocket, SocketDriver, read_tcp_info};
+
+use crate::Limits;
+use crate::certificates::{Certificates, ClientKind};
+use crate::connection::{CloseReason, HttpService};
+use crate::connection_table::{ConnectionSlot, ConnectionTable};
+use crate::gate::{Gate, GatePass};
+use crate::monitoring::{ConnectionMetrics, Monitoring};
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const ACCEPT_BACKLOG: u32 = 65_535;
+/// Replies beyond this wait in the process rather than in the kernel, so that admission sees a full network.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Handshakes allowed above `max_connections`, so that other nodes can connect to a full server.
+const RESERVED_PEER_HANDSHAKES: usize = 256;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Transport {
+    Tls,
+    Plaintext,
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    let listener = socket.bind(address).and_then(|()| socket.listen(ACCEPT_BACKLOG));
+    listener.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Leaves file descriptors for other nodes and for the store, which stops if it cannot create a file.
+fn compute_max_connections(limits: &Limits) -> usize {
+    let configured_count = u64::from(limits.max_connections.get());
+    let open_file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let max_connections =
+        (open_file_limit / 4 * 3).saturating_sub(RESERVED_PEER_HANDSHAKES as u64).clamp(1, configured_count);
+    if max_connections < configured_count {
+        tracing::info!(max_connections, open_file_limit, "the limit on open files lowers max_connections");
+    }
+    max_connections as usize
+}
+
+pub(crate) struct Server {
+    pub connection_tasks: TaskTracker,
+    service: HttpService,
+    certificates: Arc<Certificates>,
+    metrics: ConnectionMetrics,
+    anonymous_connections: Arc<ConnectionTable>,
+    gate: Gate,
+    reserved_permits: Arc<Semaphore>,
+    /// Bounds the sockets of unauthenticated clients, including those that have lost their slot and are about to close.
+    socket_permits: Arc<Semaphore>,
+}
+
+enum Admission {
+    AnyClient(ConnectionSlot, GatePass),
+    PeerOnly(OwnedSemaphorePermit),
+}
+
+impl Server {
+    pub fn new(
+        service: HttpService,
+        certificates: Arc<Certificates>,
+        monitoring: &Monitoring,
+        limits: &Limits,
+    ) -> Self {
+        let (max_connections, metrics) = (compute_max_connections(limits), monitoring.connection_metrics.clone());
+        Self {
+            connection_tasks: TaskTracker::new(),
+            anonymous_connections: ConnectionTable::new(max_connections, metrics.evicted.clone()),
+            gate: Gate::new(monitoring.load_controller.clone(), monitoring.egress.clone()),
+            reserved_permits: Arc::new(Semaphore::new(RESERVED_PEER_HANDSHAKES)),
+            socket_permits: Arc::new(Semaphore::new(max_connections + RESERVED_PEER_HANDSHAKES)),
+            service,
+            certificates,
+            metrics,
+        }
+    }
+
+    /// Runs until dropped.
+    pub async fn monitor_link(self: Arc<Self>) {
+        self.gate.monitor_link().await;
+    }
+
+    /// Runs until dropped.
+    pub async fn accept_connections(self: Arc<Self>, listener: TcpListener, transport: Transport) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, _)) => self.start_connection(stream, transport).await,
+                Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn start_connection(self: &Arc<Self>, stream: TcpStream, transport: Transport) {
+        self.metrics.accepted.inc();
+        let Some(admission) = self.admit_connection(&stream, transport) else {
+            self.metrics.rejected.inc();
+            return;
+        };
+        // After an admission, this waits only for tasks that are already closing their sockets.
+        let mut socket_permit = self.socket_permits.clone().acquire_owned().await.ok();
+        let server = self.clone();
+        self.connection_tasks.spawn(async move {
+            server.metrics.open.inc();
+            match server.run_connection(stream, transport, admission, &mut socket_permit).await {
+                Ok(CloseReason::Finished) => {}
+                Ok(CloseReason::Rejected) => _ = server.metrics.rejected.inc(),
+                Ok(CloseReason::WriteTimeout) => _ = server.metrics.write_timeouts.inc(),
+                Err(error) => {
+                    server.metrics.handshake_failures.inc();
+                    tracing::debug!(%error, "TLS handshake failed");
+                }
+            }
+            server.metrics.open.dec();
+        });
+    }
+
+    fn admit_connection(&self, stream: &TcpStream, transport: Transport) -> Option<Admission> {
+        let now = Instant::now();
+        if self.anonymous_connections.is_short_of_slots() {
+            self.service.evict_slow_anonymous_connections(now);
+        }
+        let admit_client = |pass| Some(Admission::AnyClient(self.anonymous_connections.admit_connection(now)?, pass));
+        match (
+            self.gate.admit_connection(read_tcp_info(stream).unwrap_or_default(), now).and_then(admit_client),
+            transport,
+        ) {
+            (Some(admission), _) => Some(admission),
+            (None, Transport::Tls) => {
+                Some(Admission::PeerOnly(self.reserved_permits.clone().try_acquire_owned().ok()?))
+            }
+            (None, Transport::Plaintext) => None,
+        }
+    }
+
+    /// Releases `admission` and `socket_permit` as soon as the client has authenticated as a node.
+    async fn run_connection(
+        &self,
+        stream: TcpStream,
+        transport: Transport,
+        admission: Admission,
+        socket_permit: &mut Option<OwnedSemaphorePermit>,
+    ) -> Result<CloseReason> {
+        let (socket, driver) = BufferedSocket::new(stream)?;
+        driver.run_connection(pin!(self.handle_connection(socket, &driver, transport, admission, socket_permit))).await
+    }
+
+    async fn handle_connection(
+        &self,
+        socket: BufferedSocket,
+        driver: &SocketDriver,
+        transport: Transport,
+        admission: Admission,
+        socket_permit: &mut Option<OwnedSemaphorePermit>,
+    ) -> Result<CloseReason> {
+        let (mut client, peer_permit) = match admission {
+            Admission::AnyClient(slot, pass) => (Some((slot, pass)), None),
+            Admission::PeerOnly(permit) => (None, Some(permit)),
+        };
+        driver.set_egress(client.is_some().then(|| self.gate.egress.clone()));
+        if let Transport::Plaintext = transport {
+            return Ok(self.service.serve_connection(socket, driver, ClientKind::Browser, client).await);
+        }
+        let peers_only = match &client {
+            Some((_, pass)) => !self.gate.wait_for_turn(pass).await,
+            None => true,
+        };
+        let handshake = self.certificates.accept_tls(socket, peers_only);
+        let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? else {
+            driver.reset_on_close();
+            return Ok(CloseReason::Rejected);
+        };
+        drop(peer_permit);
+        let mut revocation = None;
+        if let ClientKind::Peer(_) = kind {
+            (client, *socket_permit) = (None, None);
+            driver.set_egress(None);
+            revocation = Some(self.certificates.watch_revocation(&stream)?);
+        }
+        // Each of hyper's states would otherwise have room for the 1 KiB stream.
+        let stream = Box::new(stream);
+        Ok(tokio::select! {
+            biased;
+            Some(()) = futures::future::OptionFuture::from(revocation) => CloseReason::Rejected,
+            reason = self.service.serve_connection(stream, driver, kind, client) => reason,
+        })
+    }
+}

@@ -1,0 +1,147 @@
+use std::io::Read;
+use std::net::TcpStream;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use axum::body::{Body, BodyDataStream};
+use axum::http::Request;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt};
+use tpir_fixtures::wait_until;
+use tpir_transport::tls::ANONYMOUS_SERVER_NAME;
+use tpir_transport::{HttpClient, NetError};
+
+use crate::fixture::{Fixture, LARGE_REPLY_BYTES, OWNER, SERVER_OPERATOR, fetch_peer_name};
+
+/// Requests `/large` and reads only the first chunk. Returns `None` if the server refuses or resets the stream.
+async fn start_large_download(client: &HttpClient) -> Option<BodyDataStream> {
+    let request = Request::get("/large").body(Bytes::new()).unwrap();
+    let mut chunks = Body::new(client.send_checked(request).await.ok()?).into_data_stream();
+    chunks.next().await?.ok().map(|_| chunks)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_full_of_open_requests_rejects_anonymous_clients_and_accepts_nodes() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.max_connections = NonZeroU32::MIN;
+    fixture.start_node().await;
+    wait_until("the fixture's probe connection closes", || {
+        fixture.fetch_metric("tpir_tls_handshake_failures_total") == 1.0
+    });
+    let first_client = fixture.create_anonymous_client();
+    let request = tokio::spawn(async move { first_client.get("/blocked", 100).await });
+    fixture.barrier.wait().await;
+
+    assert!(matches!(fetch_peer_name(&fixture.create_anonymous_client()).await, Err(NetError::Connect { .. })));
+    fetch_peer_name(&fixture.create_client(SERVER_OPERATOR, Some(OWNER))).await.unwrap();
+
+    fixture.barrier.wait().await;
+    assert_eq!(request.await.unwrap().unwrap(), "unblocked");
+    wait_until("dropped clients have disconnected", || fixture.fetch_metric("tpir_connections_open") == 0.0);
+    assert_eq!(fixture.fetch_metric("tpir_connections_rejected_total"), 1.0);
+    fetch_peer_name(&fixture.create_anonymous_client()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_handshake_and_stalled_body_time_out() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.read_timeout_seconds = NonZeroU32::new(2).unwrap();
+    fixture.start_node().await;
+    let mut silent_socket = TcpStream::connect(fixture.config.listen).unwrap();
+
+    let mut sender = fixture.connect_http2(1 << 20).await;
+    let request = Request::post(format!("https://{ANONYMOUS_SERVER_NAME}/echo")).body(()).unwrap();
+    let (response, _unfinished_body) = sender.send_request(request, false).unwrap();
+    assert_eq!(response.await.unwrap().status(), 400);
+    assert_eq!(silent_socket.read(&mut [0]).unwrap(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connection_is_closed_and_reopened_on_demand() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.idle_timeout_seconds = NonZeroU32::MIN;
+    fixture.start_node().await;
+    let client = fixture.create_anonymous_client();
+    fetch_peer_name(&client).await.unwrap();
+    wait_until("the idle connection closes", || fixture.fetch_metric("tpir_connections_open") == 0.0);
+    assert_eq!(fetch_peer_name(&client).await.unwrap(), "an anonymous client");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_frees_cancelled_requests_while_the_server_allows_no_stream() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.max_requests_per_connection = NonZeroU32::MIN;
+    fixture.start_node().await;
+    let client = fixture.create_anonymous_client();
+    fetch_peer_name(&client).await.unwrap();
+    let mut blocked_request = Box::pin(client.get("/blocked", 100));
+    tokio::select! {
+        result = &mut blocked_request => panic!("{result:?}"),
+        _ = fixture.barrier.wait() => {}
+    }
+
+    let body: Arc<[u8]> = Arc::new([0; 100]);
+    for _ in 0..600 {
+        let mut request = Box::pin(client.post("/echo", Bytes::from_owner(body.clone()), 100));
+        assert!(request.as_mut().now_or_never().is_none());
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    assert!(Arc::strong_count(&body) < 300);
+
+    drop(blocked_request);
+    drop(client);
+    wait_until("every request is freed", || Arc::strong_count(&body) == 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_replies_are_bounded_and_one_connection_cannot_use_the_whole_budget() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.max_buffer_mib = NonZeroU32::new(100).unwrap();
+    fixture.start_node().await;
+    let clients = [(); 3].map(|()| fixture.create_anonymous_client());
+    let first_download = start_large_download(&clients[0]).await.unwrap();
+    assert!(start_large_download(&clients[0]).await.is_none());
+    let second_download = start_large_download(&clients[1]).await.unwrap();
+    assert!(start_large_download(&clients[2]).await.is_none());
+    fetch_peer_name(&clients[2]).await.unwrap();
+
+    drop((first_download, second_download, clients));
+    wait_until("dropped clients have disconnected", || fixture.fetch_metric("tpir_connections_open") == 0.0);
+    let client = fixture.create_anonymous_client();
+    for _ in 0..3 {
+        assert_eq!(client.get("/large", LARGE_REPLY_BYTES).await.unwrap().len(), LARGE_REPLY_BYTES);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn upload_that_exceeds_the_budget_is_refused_and_released() {
+    let mut fixture = Fixture::new();
+    fixture.config.limits.max_buffer_mib = NonZeroU32::MIN;
+    fixture.start_node().await;
+    let client = fixture.create_anonymous_client();
+    let error = client.post("/echo", vec![0; 600_000].into(), 1 << 20).await.unwrap_err();
+    assert!(error.to_string().contains("buffers are full"), "{error}");
+    assert_eq!(client.post("/echo", vec![0; 400_000].into(), 1 << 20).await.unwrap().len(), 400_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_operator_exhausts_only_its_own_buffers_and_connections() {
+    const FAULTY_OPERATOR: usize = 2;
+    let fixture = Fixture::new();
+    fixture.start_node().await;
+    let create_client = |issuer_index| fixture.create_client(SERVER_OPERATOR, Some(issuer_index));
+    let clients = [FAULTY_OPERATOR; 16].map(create_client);
+    for client in &clients {
+        fetch_peer_name(client).await.unwrap();
+    }
+    fetch_peer_name(&create_client(FAULTY_OPERATOR)).await.unwrap_err();
+
+    let mut downloads = Vec::new();
+    for client in &clients {
+        downloads.extend(start_large_download(client).await);
+    }
+    assert_eq!(downloads.len(), (256 << 20) / LARGE_REPLY_BYTES);
+    for issuer_index in [OWNER, SERVER_OPERATOR, FAULTY_OPERATOR + 1] {
+        assert!(start_large_download(&create_client(issuer_index)).await.is_some());
+    }
+}

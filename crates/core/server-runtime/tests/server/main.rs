@@ -1,0 +1,10 @@
+//! A node and `tpir_transport`'s client, over real sockets.
+
+mod authentication;
+mod eviction;
+mod fixture;
+mod lifecycle;
+mod limits;
+mod slow_clients;
+mod transfer;
+mod write_timeout;

@@ -1,0 +1,321 @@
+//! The store's handle and its writes.
+
+use std::path::Path;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tpir_table::{
+    Acknowledgment, Hash, ManifestVerifier, MatrixState, PerMatrix, TableChange, TableError, TableState, Transition,
+    VerifiedManifest, VersionRecord,
+};
+
+use crate::data_directory::DataDirectory;
+use crate::high_water_mark::HighWaterMark;
+use crate::log::Log;
+use crate::maintenance::{self, MaintenanceThread};
+use crate::recovery::{index_entry, verify_table};
+use crate::shared::{Shared, StoreOptions, write_version};
+use crate::{Draft, Position, Result, SnapshotExport, SnapshotImport, StagedTable, StoreError, TableBuilder, View};
+
+/// One data directory, which holds a table or is empty. Clones refer to the same store.
+#[derive(Clone)]
+pub struct Store {
+    _maintenance_thread: Arc<MaintenanceThread>,
+    shared: Arc<Shared>,
+}
+
+impl Store {
+    /// Opens an existing directory and verifies all of it. An empty or damaged directory opens with no table.
+    pub fn open(path: &Path, verifier: ManifestVerifier) -> Result<Self> {
+        Self::open_with_options(path, verifier, StoreOptions::default())
+    }
+
+    pub fn open_with_options(path: &Path, verifier: ManifestVerifier, options: StoreOptions) -> Result<Self> {
+        let shared = Arc::new(Shared {
+            options,
+            head: Arc::default(),
+            segment_lock: Mutex::default(),
+            writer: Mutex::default(),
+            failure: watch::Sender::default(),
+            draft: Mutex::default(),
+            verifier,
+            acknowledgment: watch::Sender::default(),
+            high_water_mark: OnceLock::new(),
+            directory: DataDirectory::open(path)?,
+        });
+        if let Some(table_path) = shared.directory.find_current_table()? {
+            match Log::open(&table_path)
+                .and_then(|log| shared.load_table(shared.writer.lock(), table_path.clone(), log, verify_table))
+            {
+                Err(StoreError::Damaged(reason)) => shared.head.record_damage(&reason),
+                // The owner has disowned this version by retiring its key at another.
+                Err(StoreError::Invalid(error @ TableError::UnauthorizedSigningKey { .. })) => {
+                    shared.directory.keep_table(&table_path)?;
+                    shared.head.record_damage(&error.to_string());
+                }
+                result => result?,
+            }
+        }
+        shared.load_draft()?;
+        Ok(Self { _maintenance_thread: Arc::new(MaintenanceThread::spawn(shared.clone())?), shared })
+    }
+
+    /// From now on, records each appended version in the file at `path` before it is exposed.
+    ///
+    /// The mark of a new file stays unset until a version is appended or [`Self::record_high_water_mark`] is called,
+    /// since neither the table found on the disk nor a snapshot shows what the node has held before.
+    pub fn with_high_water_mark(self, path: &Path) -> Result<Self> {
+        let mark = HighWaterMark::open(path, self.shared.directory.path(), &self.shared.verifier)?;
+        self.shared.acknowledgment.send_replace(mark.get_content().acknowledgment);
+        assert!(self.shared.high_water_mark.set(mark).is_ok(), "the store already has a high-water mark");
+        if let (Ok(view), Some(_)) = (self.get_view(), self.get_high_water_mark()) {
+            self.shared.raise_high_water_mark(view.get_manifest())?;
+        }
+        Ok(self)
+    }
+
+    /// Returns the newest manifest that this node has ever stored. Does not block.
+    pub fn get_high_water_mark(&self) -> Option<VerifiedManifest> {
+        self.shared.high_water_mark.get()?.get_content().manifest
+    }
+
+    /// Raises the high-water mark to the current version, even if it is unset.
+    pub fn record_high_water_mark(&self) -> Result<()> {
+        self.shared.with_writer(|view, _| self.shared.raise_high_water_mark(view.get_manifest()))
+    }
+
+    /// Returns whether the node has never held a version above its high-water mark. Does not block.
+    pub fn is_high_water_mark_complete(&self) -> bool {
+        self.shared.high_water_mark.get().is_some_and(|mark| mark.get_content().is_complete)
+    }
+
+    /// Durably records that the node has caught up, so nothing that it held before its mark was lost or copied matters.
+    pub fn complete_high_water_mark(&self) -> Result<()> {
+        let Some(mark) = self.shared.high_water_mark.get() else { return Ok(()) };
+        self.shared.record_failure(|| Ok(mark.update_content(|content| content.is_complete = true)?))
+    }
+
+    /// Returns the newest stored acknowledgment, unless its key has been retired since. Does not block.
+    pub fn get_acknowledgment(&self) -> Option<Acknowledgment> {
+        let acknowledgment = *self.shared.acknowledgment.borrow();
+        acknowledgment.filter(|acknowledgment| acknowledgment.is_key_current(&self.shared.verifier))
+    }
+
+    /// Returns the version of [`Self::get_acknowledgment`], or 0. It may be above the stored version.
+    pub fn get_acknowledged_version(&self) -> u64 {
+        self.get_acknowledgment().map_or(0, |acknowledgment| acknowledgment.version)
+    }
+
+    /// Signals each newly stored acknowledgment.
+    pub fn subscribe_to_acknowledgments(&self) -> watch::Receiver<Option<Acknowledgment>> {
+        self.shared.acknowledgment.subscribe()
+    }
+
+    /// Verifies `acknowledgment`, and stores it durably if its version is the highest so far.
+    pub fn record_acknowledgment(&self, acknowledgment: Acknowledgment) -> Result<()> {
+        let verifier = &self.shared.verifier;
+        acknowledgment.verify(verifier)?;
+        let keep_newest = |current: &mut Option<Acknowledgment>| {
+            let is_newer = |current: Acknowledgment| acknowledgment.version > current.version;
+            let is_replaced = current.is_none_or(|current| is_newer(current) || !current.is_key_current(verifier));
+            if is_replaced {
+                *current = Some(acknowledgment);
+            }
+            is_replaced
+        };
+        if let Some(mark) = self.shared.high_water_mark.get() {
+            let update_mark = || mark.update_content(|content| _ = keep_newest(&mut content.acknowledgment));
+            self.shared.record_failure(|| Ok(update_mark()?))?;
+        }
+        self.shared.acknowledgment.send_if_modified(keep_newest);
+        Ok(())
+    }
+
+    /// Returns the number of replaced tables that [`Self::install`] has kept and nobody has deleted.
+    pub fn count_superseded_tables(&self) -> Result<usize> {
+        Ok(self.shared.directory.count_superseded_tables()?)
+    }
+
+    /// Returns the newest fsynced version. Does not block.
+    pub fn get_view(&self) -> Result<View> {
+        self.shared.head.get_view()
+    }
+
+    /// Returns `None` while the store has no table. Does not block.
+    pub fn get_position(&self) -> Option<Position> {
+        self.get_view().ok().map(|view| view.get_position())
+    }
+
+    /// Follows [`Self::get_position`].
+    pub fn subscribe(&self) -> watch::Receiver<Option<Position>> {
+        self.shared.head.position.subscribe()
+    }
+
+    pub fn get_verifier(&self) -> &ManifestVerifier {
+        &self.shared.verifier
+    }
+
+    /// Returns the number of tables found damaged, at opening and since.
+    pub fn get_damage_count(&self) -> u64 {
+        self.shared.head.damage_count.load(Ordering::SeqCst)
+    }
+
+    /// Completes when a write has failed, also one in the background. The process must then exit.
+    pub async fn wait_for_failure(&self) -> StoreError {
+        let mut failure = self.shared.failure.subscribe();
+        let reason = failure.wait_for(Option::is_some).await.expect("the store holds the sender");
+        StoreError::Failed(reason.clone().unwrap_or_default())
+    }
+
+    /// Runs `action` on the current version and its Merkle trees. Writes wait until it returns.
+    pub fn with_state<T>(&self, action: impl FnOnce(&View, &TableState) -> T) -> Result<T> {
+        self.shared.with_writer(|view, writer| Ok(action(view, &writer.state)))
+    }
+
+    /// Computes the manifest that `change` would give the successor of the current version. Writes nothing.
+    pub fn prepare_version(&self, version: u64, change: &TableChange) -> Result<Transition> {
+        self.shared.with_writer(|view, writer| {
+            writer.state.prepare_version(version, change, |matrix, row_index| view.read_row(matrix, row_index))
+        })
+    }
+
+    /// Validates `record` as the successor of the current version, and commits it durably.
+    ///
+    /// If `record` starts the layout of the store's draft, the draft replaces the table, and the result is relative to
+    /// the draft. If it starts another layout, the error is [`TableError::LayoutRequired`].
+    pub fn append(&self, record: &VersionRecord) -> Result<Transition> {
+        self.append_prepared(record, None)
+    }
+
+    /// Like [`Self::append`], but does not validate the change again if `prepared` was computed from it on the current
+    /// version.
+    pub fn append_prepared(&self, record: &VersionRecord, prepared: Option<Transition>) -> Result<Transition> {
+        self.shared.verifier.verify(record.manifest.signed())?;
+        if self.get_draft().is_some_and(|draft| draft.get_state().manifest().layout_id == record.manifest.layout_id) {
+            return self.shared.switch_layout(record);
+        }
+        self.shared.with_writer(|view, writer| {
+            let read_row = |matrix, row_index| view.read_row(matrix, row_index);
+            let (manifest, current) = (&*record.manifest, view.get_manifest());
+            let is_successor = manifest.previous_hash == current.hash() && manifest.layout_id == current.layout_id;
+            let transition = match prepared {
+                Some(transition) if is_successor && transition.manifest == *manifest => transition,
+                _ => writer.state.verify_version(current, record, read_row)?,
+            };
+            let log = view.files().log.begin_write()?;
+            let (entry, segments) = write_version(&log, view, view.get_manifest(), record, &transition)?;
+            log.commit()?;
+            self.shared.raise_high_water_mark(&record.manifest)?;
+
+            writer.state.commit(&transition);
+            index_entry(&entry, &segments, &mut writer.entry_sizes);
+            let metadata = Arc::new(transition.matrices.each_ref().map(|matrix| matrix.metadata.clone()));
+            self.shared.head.expose_view(View::new(
+                view.files().clone(),
+                record.manifest.clone(),
+                metadata,
+                segments,
+            )?)?;
+            Ok(transition)
+        })
+    }
+
+    /// Keeps the draft `table` beside the current table, in place of any other draft.
+    pub fn set_draft(&self, table: StagedTable) -> Result<Draft> {
+        let view = self.get_view()?;
+        let (draft, staging) = Draft::open(table, &view, &self.shared.verifier)?;
+        self.shared.with_writer(|current, _| {
+            // The copied requests may not be those of a replacement.
+            if !Arc::ptr_eq(current.files(), view.files()) {
+                return Err(StoreError::NoTable);
+            }
+            if draft.get_state().manifest().layout_id == current.get_manifest().layout_id {
+                return Err(StoreError::InvalidSnapshot("the table has already switched to this draft".into()));
+            }
+            self.shared.directory.replace_draft(staging)?;
+            Ok(self.shared.draft.lock().replace(draft.clone()))
+        })?;
+        Ok(draft)
+    }
+
+    /// Does not block.
+    pub fn get_draft(&self) -> Option<Draft> {
+        self.shared.draft.lock().clone()
+    }
+
+    /// Clones of the draft stay readable.
+    pub fn discard_draft(&self) -> Result<()> {
+        let _writer_guard = self.shared.writer.lock();
+        let _draft = self.shared.draft.lock().take();
+        self.shared.record_failure(|| Ok(self.shared.directory.remove_draft()?))
+    }
+
+    /// Durably records that the store has caught up since it was last empty or damaged. Installations keep the flag.
+    ///
+    /// Fails with [`StoreError::NoTable`] if [`Self::get_damage_count`] is no longer `damage_count`.
+    pub fn mark_intact(&self, damage_count: u64) -> Result<()> {
+        self.shared.with_writer(|view, _| {
+            if self.get_damage_count() != damage_count {
+                return Err(StoreError::NoTable);
+            }
+            let log = view.files().log.begin_write()?;
+            log.set_intact_flag(true)?;
+            log.commit()?;
+            self.shared.head.expose_view(view.refresh(view.segments().clone())?)
+        })
+    }
+
+    /// Starts a table beside the current one.
+    pub fn create_table_builder(&self) -> Result<TableBuilder> {
+        TableBuilder::create(self.shared.directory.create_staging_directory()?)
+    }
+
+    /// Replaces the current table if `table` has a higher version, and returns whether it did. A crash leaves one
+    /// of the two, whole. The current table is deleted only if `table` provably contains all its edits.
+    pub fn install(&self, table: StagedTable) -> Result<bool> {
+        self.shared.verifier.verify(table.get_manifest().signed())?;
+        let _segment_guard = self.shared.segment_lock.lock();
+        let writer = self.shared.writer.lock();
+        let current = self.get_view().ok();
+        if current.as_ref().is_some_and(|view| table.get_position().version <= view.get_position().version) {
+            return Ok(false);
+        }
+        self.shared.record_failure(|| {
+            if let Some(view) = &current
+                && !table.contains_edits_of(view.get_manifest())?
+            {
+                self.shared.directory.keep_table(&view.files().path)?;
+            }
+            table.finalize_table(current.is_some_and(|view| view.is_intact()))?;
+            self.shared.promote_table(writer, &table.staging.keep(), table.log, table.state)?;
+            Ok(true)
+        })
+    }
+
+    pub fn export_snapshot(&self) -> Result<SnapshotExport> {
+        let (view, leaf_hashes) = self.read_leaf_hashes()?;
+        Ok(SnapshotExport::new(view, leaf_hashes))
+    }
+
+    /// Verifies the first frame of a snapshot from an untrusted source, and starts staging it.
+    pub fn import_snapshot(&self, header_frame: &[u8]) -> Result<SnapshotImport> {
+        SnapshotImport::start(&self.shared.directory, header_frame, |signed| self.shared.verifier.verify(signed))
+    }
+
+    /// Like [`Self::import_snapshot`], for the frames of [`Draft::export_snapshot`].
+    pub fn import_draft(&self, header_frame: &[u8]) -> Result<SnapshotImport> {
+        SnapshotImport::start(&self.shared.directory, header_frame, |signed| self.shared.verifier.verify_draft(signed))
+    }
+
+    /// Returns the current version and its leaves in row order.
+    pub fn read_leaf_hashes(&self) -> Result<(View, PerMatrix<Vec<Hash>>)> {
+        self.with_state(|view, state| (view.clone(), state.matrices().each_ref().map(MatrixState::list_leaves)))
+    }
+
+    /// Merges all versions that precede the retained log into the segments now, instead of gradually.
+    pub fn compact(&self) -> Result<()> {
+        maintenance::compact_all(&self.shared)
+    }
+}

@@ -1,0 +1,68 @@
+use tempfile::TempDir;
+use tpir_fixtures::files::{copy_directory, flip_bit};
+use tpir_fixtures::table::{create_request, open_store};
+use tpir_store::StoreError;
+use tpir_table::{Dictionary, TableError};
+
+use crate::{Fixture, import_frames};
+
+#[test]
+fn a_store_with_the_draft_switches_and_keeps_every_request() {
+    let (mut leader, mut follower) = (Fixture::new(300), Fixture::new(300));
+    [&mut leader, &mut follower].into_iter().for_each(|fixture| fixture.append_versions(3, 8));
+    let mut draft = leader.table.create_draft(7, Dictionary::default());
+    let mut frames = leader.store.set_draft(draft.stage_table(&leader.store)).unwrap().export_snapshot();
+    let header = frames.next().unwrap().unwrap();
+    assert!(follower.store.import_snapshot(&header).is_err());
+    let import = follower.store.import_draft(&header).unwrap();
+    let table = frames.try_fold(import, |import, frame| import.push_frame(&frame?)).unwrap().finish().unwrap();
+    draft.assert_equals_view(follower.store.set_draft(table).unwrap().get_view());
+    follower.append_versions(2, 8);
+    follower.store.mark_intact(0).unwrap();
+
+    let image = TempDir::new().unwrap();
+    copy_directory(follower.directory.path(), image.path());
+    let (old_table, old_view) = (follower.table.clone(), follower.store.get_view().unwrap());
+    draft.set_predecessor(&follower.table);
+    let switch = draft.apply_random_edits(8);
+    follower.store.append(&switch).unwrap();
+    follower.table = draft;
+    assert!(follower.store.get_draft().is_none());
+    old_table.assert_equals_view(&old_view);
+    let versions = follower.store.get_view().unwrap().read_versions_after(old_view.get_position(), 0).unwrap();
+    assert_eq!(versions, Some(vec![(&switch).into()]));
+    follower.append_versions(6, 8);
+    follower.store.compact().unwrap();
+    let follower = follower.reopen_store();
+    follower.assert_current();
+    let view = follower.store.get_view().unwrap();
+    assert!(view.is_intact());
+    assert!((2..=13).all(|version| view.find_request(&create_request(version).id).unwrap().is_some()));
+
+    // A crash before the rename at the end of the switch.
+    let switched_image = TempDir::new().unwrap();
+    copy_directory(image.path(), switched_image.path());
+    open_store(switched_image.path()).unwrap().append(&switch).unwrap();
+    std::fs::rename(switched_image.path().join("table-2"), switched_image.path().join("draft-1")).unwrap();
+    copy_directory(&image.path().join("table-1"), &switched_image.path().join("table-1"));
+    assert_eq!(open_store(switched_image.path()).unwrap().get_position(), Some((&switch.manifest).into()));
+
+    // A damaged draft is discarded, and nothing else.
+    flip_bit(&image.path().join("draft-1/records-000.segment"), 1000);
+    let restarted = open_store(image.path()).unwrap();
+    old_table.assert_equals_view(&restarted.get_view().unwrap());
+    assert!(!image.path().join("draft-1").exists());
+    assert!(matches!(restarted.append(&switch), Err(StoreError::Invalid(TableError::LayoutRequired { .. }))));
+    assert!(restarted.install(import_frames(&restarted, &follower.export_frames()).unwrap()).unwrap());
+    assert_eq!(restarted.count_superseded_tables().unwrap(), 0);
+}
+
+#[test]
+fn a_draft_is_never_installed_and_a_version_is_never_a_draft() {
+    let mut fixture = Fixture::new(20);
+    assert!(fixture.store.set_draft(fixture.table.stage_table(&fixture.store)).is_err());
+    fixture.append_versions(1, 1);
+    let directory = TempDir::new().unwrap();
+    let store = open_store(directory.path()).unwrap();
+    assert!(store.install(fixture.table.create_draft(7, Dictionary::default()).stage_table(&store)).is_err());
+}

@@ -1,0 +1,185 @@
+//! Loads the matrices from the mirror, applies each new version and renews the freshness lease.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use futures::future::select_all;
+use tokio::time::{sleep, timeout};
+use tpir_device::DeviceError;
+use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta};
+use tpir_protocol::{decode, encode};
+use tpir_scan_engine::DeviceTooSmall;
+use tpir_table::Hash;
+
+use crate::draft::DraftSlot;
+use crate::layout::{LayoutLoader, LayoutWriter, MAX_MESSAGE_BYTES, MESSAGE_TIMEOUT};
+use crate::lease::Timestamp;
+use crate::local::{LoadedTable, LocalShard};
+use crate::metrics::Metrics;
+use crate::window::VersionWindow;
+
+const POLL_WAIT_MS: u32 = 1000;
+/// A mirror that has not replied for this long hangs, and clients stop preferring this server's versions.
+const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Feed {
+    pub loader: Arc<LayoutLoader>,
+    pub instance_id: u64,
+    pub local: Arc<LocalShard>,
+    pub metrics: Metrics,
+}
+
+/// Suppresses consecutive repetitions of one warning.
+#[derive(Default)]
+struct WarningLog(String);
+
+impl WarningLog {
+    fn log_error(&mut self, message: &str, error: &anyhow::Error) {
+        let error = format!("{error:#}");
+        if self.0 != error {
+            tracing::warn!(error, "{message}");
+            self.0 = error;
+        }
+    }
+}
+
+impl Feed {
+    /// Returns only if `requires_device` is set and the first table does not fit there. Later ones go to the CPU.
+    pub async fn run(self, requires_device: bool) -> anyhow::Error {
+        let mut warnings = WarningLog::default();
+        loop {
+            let Err(error) = self.serve_table(requires_device && self.metrics.matrix_loads.get() == 0).await;
+            if error.is::<DeviceTooSmall>() {
+                return error;
+            }
+            if self.local.table.send_replace(None).is_some() {
+                warnings = WarningLog::default();
+            }
+            warnings.log_error("the matrix must be loaded from the mirror", &error);
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Loads the table and keeps it current until it must be rebuilt.
+    async fn serve_table(&self, requires_device: bool) -> Result<Infallible> {
+        let mut writer = self.loader.load_layout(None, requires_device).await?;
+        self.metrics.matrix_loads.inc();
+        let window = VersionWindow::new(writer.newest.clone());
+        self.local.table.send_replace(Some(LoadedTable { window, layouts: [writer.get_layout()].into() }));
+        let (mut draft, mut warnings) = (DraftSlot::default(), WarningLog::default());
+        loop {
+            tokio::select! {
+                biased;
+                () = self.wait_for_failure() => {
+                    if let Some(error) = self.get_device_error() {
+                        self.metrics.device_errors.inc();
+                        bail!("the device failed: {error}")
+                    }
+                    self.metrics.check_failures.inc();
+                    bail!("a known-answer check failed")
+                }
+                result = self.follow_mirror(&mut writer, &mut draft, &mut warnings) => result?,
+            }
+        }
+    }
+
+    /// Watches the matrices that are loaded now.
+    async fn wait_for_failure(&self) {
+        let futures = self.local.read_table(|table| {
+            Vec::from_iter(
+                table.iterate_matrices().map(|matrix| Box::pin(matrix.get_failure_token().cancelled_owned())),
+            )
+        });
+        select_all(futures.expect("only the feed unloads the table")).await;
+    }
+
+    fn get_device_error(&self) -> Option<DeviceError> {
+        self.local.read_table(|table| table.iterate_matrices().find_map(|matrix| matrix.get_device_error().cloned()))?
+    }
+
+    /// Polls the mirror once and applies its reply.
+    async fn follow_mirror(
+        &self,
+        writer: &mut LayoutWriter,
+        draft: &mut DraftSlot,
+        warnings: &mut WarningLog,
+    ) -> Result<()> {
+        // The mirror would wait for a forged version that this server reports.
+        self.loader.verifier.check_retirement(writer.newest.manifest.signed())?;
+        let sent_at = Timestamp::now();
+        let reply = match self.poll_mirror(writer, draft.get_loaded_hash()).await {
+            Ok(reply) => reply,
+            Err(error) => {
+                warnings.log_error("cannot renew the freshness lease", &error);
+                self.modify_table(|table| table.window.feed_deadline = None);
+                sleep(RETRY_DELAY).await;
+                return Ok(());
+            }
+        };
+        *warnings = WarningLog::default();
+        let deltas = match reply.outcome {
+            PollOutcome::Deltas(deltas) => deltas,
+            PollOutcome::DeltasAfterStaleHead(deltas) => {
+                self.modify_table(|table| table.window.revoke_lease());
+                deltas
+            }
+            PollOutcome::ReloadRequired => bail!("the mirror has no deltas for this version"),
+        };
+        let (is_unchanged, layout_id) = (deltas.is_empty(), writer.newest.manifest.layout_id);
+        for delta in deltas {
+            self.apply_delta(writer, draft, delta).await?;
+        }
+        if writer.newest.manifest.layout_id == layout_id {
+            draft.follow_announcement(&self.loader, reply.draft_hash);
+        }
+        let is_advancing = reply.head_version.is_some() && !reply.is_isolated;
+        self.modify_table(|table| {
+            table.record_poll(sent_at, reply.head_version);
+            table.window.feed_deadline = is_advancing.then(|| Instant::now() + STALL_TIMEOUT);
+        });
+        if is_unchanged && self.local.get_newest_served_version().is_none() {
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(())
+    }
+
+    async fn poll_mirror(&self, writer: &LayoutWriter, loaded_draft_hash: Option<Hash>) -> Result<PollReply> {
+        let manifest = &writer.newest.manifest;
+        let request = PollRequest {
+            shard: self.loader.shard,
+            version: manifest.version,
+            manifest_hash: manifest.hash(),
+            instance_id: self.instance_id,
+            loaded_draft_hash,
+            // Without a lease, the head is needed at once.
+            wait_ms: self.local.get_newest_served_version().map_or(0, |_| POLL_WAIT_MS),
+        };
+        let reply = self.loader.mirror.post(POLL_PATH, encode(&request).into(), MAX_MESSAGE_BYTES);
+        Ok(decode(&timeout(MESSAGE_TIMEOUT, reply).await??)?)
+    }
+
+    async fn apply_delta(&self, writer: &mut LayoutWriter, draft: &mut DraftSlot, delta: VersionDelta) -> Result<()> {
+        let manifest = self.loader.verifier.verify(&delta.manifest)?;
+        let (version, previous) = (manifest.version, writer.newest.manifest.clone());
+        ensure!(version > previous.version, "version {version} does not follow version {}", previous.version);
+        let is_relayout = manifest.layout_id != previous.layout_id;
+        if is_relayout {
+            *writer = draft.take_layout(manifest.layout_id).await?;
+            tracing::info!(version, "switching to a new layout");
+        }
+        let diffs = delta.matrices.each_ref().map(|delta| delta.metadata_diff.directory_diff.clone());
+        writer.apply_version(manifest, delta.matrices).await?;
+        self.modify_table(|table| {
+            table.layouts.extend(is_relayout.then(|| writer.get_layout()));
+            table.window.push_version(writer.newest.clone(), diffs);
+        });
+        Ok(())
+    }
+
+    fn modify_table(&self, modify: impl FnOnce(&mut LoadedTable)) {
+        self.local.table.send_if_modified(|table| table.as_mut().map(modify).is_some());
+    }
+}

@@ -1,0 +1,28 @@
+//! The scan server: holds one shard of an operator's matrices in memory and answers queries at any leased version.
+//!
+//! It has no durable state. `docs/architecture.md` describes the design.
+
+mod admission;
+mod balance;
+mod config;
+mod device;
+mod directory_log;
+mod dispatch;
+mod draft;
+mod fallback_monitor;
+mod feed;
+mod forward;
+mod layout;
+pub mod lease;
+mod local;
+mod membership;
+mod metrics;
+mod query;
+mod rate;
+mod routes;
+mod server;
+mod version;
+mod window;
+
+pub use config::{Config, ScanSettings};
+pub use server::run;

@@ -1,0 +1,122 @@
+//! This process's shard: the matrices together with the versions that they may answer at.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use tpir_protocol::feed::Shard;
+use tpir_protocol::lookup::{QueryRequest, Refusal};
+use tpir_protocol::peer::ReplicaLoad;
+use tpir_scan_engine::{CountGuard, MatrixVersion, PartLayout, ScanMatrix};
+use tpir_table::{Hash, LayoutId, PerMatrix};
+
+use crate::admission::Admission;
+use crate::balance::Balancer;
+use crate::lease::Timestamp;
+use crate::query::Query;
+use crate::version::Version;
+use crate::window::VersionWindow;
+
+/// How long a request waits for a version that is newer than this server's newest.
+const VERSION_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub(crate) struct Layout {
+    pub id: LayoutId,
+    pub matrices: PerMatrix<Arc<ScanMatrix>>,
+}
+
+pub(crate) struct LoadedTable {
+    pub window: VersionWindow,
+    /// The layouts of the window's versions, oldest first.
+    pub layouts: VecDeque<Layout>,
+}
+
+impl LoadedTable {
+    pub fn iterate_matrices(&self) -> impl Iterator<Item = &Arc<ScanMatrix>> {
+        self.layouts.iter().flat_map(|layout| layout.matrices.values())
+    }
+
+    /// Renews the lease, and frees the deltas and layouts that only expired versions need.
+    pub fn record_poll(&mut self, sent_at: Timestamp, head_version: Option<u64>) {
+        self.window.record_poll(sent_at, head_version);
+        let oldest = &self.window.oldest().manifest;
+        while self.layouts.pop_front_if(|layout| layout.id != oldest.layout_id).is_some() {}
+        self.iterate_matrices().for_each(|matrix| matrix.prune_versions(oldest.version));
+    }
+}
+
+pub(crate) struct LocalShard {
+    /// `None` while the matrix is being loaded. Only the feed writes it.
+    pub table: watch::Sender<Option<LoadedTable>>,
+    pub admission: Admission,
+    pub balance: Balancer,
+}
+
+impl LocalShard {
+    pub fn read_table<T>(&self, read: impl FnOnce(&LoadedTable) -> T) -> Option<T> {
+        self.table.borrow().as_ref().map(read)
+    }
+
+    pub fn get_load(&self, now: Instant) -> ReplicaLoad {
+        let scan = self.read_table(|table| {
+            let query_cost = table.layouts.back().map(|layout| layout.matrices.records.get_query_cost());
+            (query_cost.unwrap_or_default(), table.iterate_matrices().map(|matrix| matrix.estimate_delay()).sum())
+        });
+        let (query_cost, scan_delay): (Duration, Duration) = scan.unwrap_or_default();
+        self.balance.describe_load(query_cost, scan_delay + self.admission.get_write_delay(now))
+    }
+
+    /// Reserves memory for `request`, which may wait for its version or for other shards.
+    pub fn reserve_memory(&self, request: &QueryRequest) -> Result<CountGuard, Refusal> {
+        let geometry = self.read_table(|table| table.window.newest().manifest.matrices[request.matrix].geometry);
+        let layout = PartLayout {
+            shard: Shard::WHOLE,
+            geometry: geometry.ok_or(Refusal::Unavailable)?,
+            product: request.kind.into(),
+        };
+        // The stripes' sums and the assembled answer are in memory together.
+        self.admission.reserve_memory(request.share.len() + 2 * layout.byte_count())
+    }
+
+    /// Returns `None` if no version is served.
+    pub fn get_newest_served_version(&self) -> Option<u64> {
+        self.read_table(|LoadedTable { window, .. }| {
+            window.get_oldest_served_version().map(|_| window.newest().manifest.version)
+        })?
+    }
+
+    /// Waits up to [`VERSION_TIMEOUT`] until `is_present` holds, unless no table is loaded.
+    pub async fn wait_until(&self, is_present: impl Fn(&VersionWindow) -> bool) {
+        let is_done = |table: &Option<LoadedTable>| table.as_ref().is_none_or(|table| is_present(&table.window));
+        if !is_done(&self.table.borrow()) {
+            let _ = tokio::time::timeout(VERSION_TIMEOUT, self.table.subscribe().wait_for(is_done)).await;
+        }
+    }
+
+    /// Returns the served version with `manifest_hash`, after a short wait if `version` is newer than the newest.
+    pub async fn resolve_version(&self, manifest_hash: &Hash, version: u64) -> Result<Arc<Version>, Refusal> {
+        self.wait_until(|window| window.newest().manifest.version >= version).await;
+        self.read_table(|table| table.window.find_served_version(manifest_hash, version).cloned())
+            .ok_or(Refusal::Unavailable)?
+    }
+
+    /// Returns this shard's part of the answer.
+    pub async fn compute_part(&self, query: &Query) -> Result<Bytes, Refusal> {
+        let manifest = &query.version.manifest;
+        // The feed prunes under the write lock, so a version that is served here outlives the submission.
+        let submission = self.read_table(|table| {
+            table.window.find_served_version(&manifest.hash(), manifest.version)?;
+            let layout =
+                table.layouts.iter().rfind(|layout| layout.id == manifest.layout_id).ok_or(Refusal::VersionExpired)?;
+            let version = MatrixVersion::new(manifest, query.matrix);
+            Ok(layout.matrices[query.matrix].submit_query(version, query.kind.into(), query.share.clone()))
+        });
+        let submitted_at = Instant::now();
+        let part = submission.ok_or(Refusal::Unavailable)??.await.map_err(|_| Refusal::Unavailable)?;
+        let now = Instant::now();
+        self.balance.record_scan(now - submitted_at, now);
+        Ok(part.into())
+    }
+}

@@ -1,0 +1,147 @@
+//! Discovers the operator's other scan servers and tracks their health and load through heartbeats.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::{Mutex, RwLock};
+use tokio_util::sync::CancellationToken;
+use tpir_pir::OperatorId;
+use tpir_protocol::feed::Shard;
+use tpir_protocol::lookup::{Endpoint, MAX_ENDPOINT_COUNT};
+use tpir_protocol::peer::{HEARTBEAT_PATH, Heartbeat, ReplicaLoad};
+use tpir_protocol::{decode, encode};
+use tpir_server_runtime::Node;
+use tpir_transport::HttpClient;
+
+use crate::forward::Forwarder;
+use crate::local::LocalShard;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// A peer whose last heartbeat is older than this is stalled: it is used only if its shard has no other replica.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A learned peer is evicted after failing for this long. Seeds are never evicted.
+const PEER_EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) struct Peer {
+    client: HttpClient,
+    pub forwarder: Forwarder,
+    /// `None` after a failed heartbeat.
+    report: Mutex<Option<Report>>,
+}
+
+/// A peer's last heartbeat reply.
+struct Report {
+    heartbeat: Heartbeat,
+    received_at: Instant,
+}
+
+/// What replica selection knows of a peer that answers queries.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerHealth {
+    pub shard: Shard,
+    pub newest_version: u64,
+    pub is_stalled: bool,
+    pub is_draining: bool,
+    pub load: ReplicaLoad,
+}
+
+impl Peer {
+    pub fn get_health(&self) -> Option<PeerHealth> {
+        let report = self.report.lock();
+        let Report { ref heartbeat, received_at } = *report.as_ref()?;
+        let Heartbeat { shard, newest_version, is_draining, load, .. } = *heartbeat;
+        let is_stalled = received_at.elapsed() > STALL_TIMEOUT;
+        Some(PeerHealth { shard, newest_version: newest_version?, is_stalled, is_draining, load })
+    }
+}
+
+pub(crate) struct Membership {
+    pub node: Node,
+    pub operator: OperatorId,
+    pub local: Arc<LocalShard>,
+    pub drain_token: CancellationToken,
+    /// This server's heartbeat, of which only the fields that never change are meaningful.
+    pub identity: Heartbeat,
+    pub peers: RwLock<Vec<Arc<Peer>>>,
+}
+
+impl Membership {
+    pub fn create_heartbeat(&self) -> Heartbeat {
+        let peers = self.peers.read();
+        let known_addresses =
+            peers.iter().filter_map(|peer| peer.report.lock().as_ref()?.heartbeat.peer_address.clone());
+        Heartbeat {
+            newest_version: self.local.get_newest_served_version(),
+            is_draining: self.drain_token.is_cancelled(),
+            load: self.local.get_load(Instant::now()),
+            known_addresses: known_addresses.collect(),
+            ..self.identity.clone()
+        }
+    }
+
+    /// Returns the advertised servers, this one included, that clients should use.
+    pub fn list_endpoints(&self) -> Vec<Endpoint> {
+        let to_endpoint = |heartbeat: &Heartbeat| {
+            Some(Endpoint { address: heartbeat.public_address.clone()?, weight: heartbeat.load.weight })
+        };
+        let own = self.create_heartbeat();
+        let peers = self.peers.read();
+        let ready_peers =
+            peers.iter().filter(|peer| peer.get_health().is_some_and(|h| !h.is_stalled && !h.is_draining));
+        let peer_endpoints = ready_peers.filter_map(|peer| to_endpoint(&peer.report.lock().as_ref()?.heartbeat));
+        let own_endpoint = to_endpoint(&own).filter(|_| own.newest_version.is_some() && !own.is_draining);
+        own_endpoint.into_iter().chain(peer_endpoints).take(MAX_ENDPOINT_COUNT).collect()
+    }
+
+    /// Starts to monitor the sender of `heartbeat` and the peers that it knows.
+    pub fn learn_peers(self: &Arc<Self>, heartbeat: &Heartbeat) {
+        for address in heartbeat.peer_address.iter().chain(&heartbeat.known_addresses) {
+            self.add_peer(address, false);
+        }
+    }
+
+    pub fn add_peer(self: &Arc<Self>, address: &str, is_seed: bool) {
+        let is_listed = |peers: &[Arc<Peer>]| peers.iter().any(|peer| peer.client.address() == address);
+        if self.identity.peer_address.as_deref() == Some(address) || is_listed(&self.peers.read()) {
+            return;
+        }
+        let mut peers = self.peers.write();
+        if !is_listed(&peers) {
+            // Heartbeats have their own connection, so that they do not queue behind forwarded queries.
+            let create_client = || self.node.create_operator_client(self.operator, address);
+            let forwarder = Forwarder::start(create_client());
+            let peer = Arc::new(Peer { client: create_client(), forwarder, report: Mutex::new(None) });
+            peers.push(peer.clone());
+            tokio::spawn(
+                self.node.shutdown_token().run_until_cancelled_owned(self.clone().monitor_peer(peer, is_seed)),
+            );
+        }
+    }
+
+    async fn monitor_peer(self: Arc<Self>, peer: Arc<Peer>, is_seed: bool) {
+        let mut replied_at = Instant::now();
+        while is_seed || replied_at.elapsed() < PEER_EVICTION_TIMEOUT {
+            let heartbeat = self.exchange_heartbeats(&peer).await.ok().inspect(|heartbeat| {
+                replied_at = Instant::now();
+                self.learn_peers(heartbeat);
+            });
+            // A seed may be an alias of this server or of a peer that is listed under its own address.
+            let is_alias = |heartbeat: &Heartbeat| {
+                heartbeat.instance_id == self.identity.instance_id
+                    || heartbeat.peer_address.as_ref().is_some_and(|address| address != peer.client.address())
+            };
+            let heartbeat = heartbeat.filter(|heartbeat| !is_alias(heartbeat));
+            *peer.report.lock() = heartbeat.map(|heartbeat| Report { heartbeat, received_at: replied_at });
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+        self.peers.write().retain(|other| !Arc::ptr_eq(other, &peer));
+    }
+
+    async fn exchange_heartbeats(&self, peer: &Peer) -> Result<Heartbeat> {
+        const MAX_HEARTBEAT_BYTES: usize = 1 << 20;
+        let reply = peer.client.post(HEARTBEAT_PATH, encode(&self.create_heartbeat()).into(), MAX_HEARTBEAT_BYTES);
+        Ok(decode(&tokio::time::timeout(HEARTBEAT_TIMEOUT, reply).await??)?)
+    }
+}

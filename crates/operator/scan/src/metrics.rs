@@ -1,0 +1,74 @@
+//! Prometheus metrics. None of them depends on a share's contents.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::Histogram;
+use tpir_protocol::lookup::Refusal;
+use tpir_server_runtime::Node;
+
+const DURATION_BUCKETS_SECONDS: [f64; 10] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.25, 0.5, 1.0, 2.5];
+
+#[derive(Clone)]
+pub(crate) struct Metrics {
+    queries: Family<[(&'static str, &'static str); 1], Counter>,
+    pub query_duration: Histogram,
+    pub forwarded_queries: Counter,
+    pub check_failures: Counter,
+    pub device_errors: Counter,
+    device: Family<[(&'static str, String); 1], Gauge>,
+    pub matrix_loads: Counter,
+    pub version: Gauge,
+    pub queries_in_progress: Gauge,
+    pub matrix_bytes: Gauge,
+    pub delta_bytes: Gauge,
+}
+
+impl Metrics {
+    pub fn register(node: &Node, queries_in_progress: Gauge) -> Self {
+        let register_counter = |name, help| node.register_metric(name, help, Counter::default());
+        let register_gauge = |name, help| node.register_metric(name, help, Gauge::default());
+        Self {
+            queries: node.register_metric(
+                "scan_queries",
+                "Client queries by outcome: answered, overloaded, unavailable, version_expired or version_unknown",
+                Family::default(),
+            ),
+            query_duration: node.register_metric(
+                "scan_query_duration_seconds",
+                "Time from receiving a client query to answering it",
+                Histogram::new(DURATION_BUCKETS_SECONDS),
+            ),
+            forwarded_queries: register_counter("scan_forwarded_queries", "Queries sent to another shard or replica"),
+            check_failures: register_counter("scan_check_failures", "Failed known-answer checks"),
+            device_errors: register_counter("scan_device_errors", "Reloads after an error or the loss of the GPU"),
+            device: node.register_metric("scan_device", "1 for the device that scans the records", Family::default()),
+            matrix_loads: register_counter("scan_matrix_loads", "Completed loads of the matrix from the mirror"),
+            version: register_gauge("scan_version", "Newest version in the matrix"),
+            queries_in_progress: node.register_metric(
+                "scan_queries_in_progress",
+                "Client queries that are admitted and not yet answered",
+                queries_in_progress,
+            ),
+            matrix_bytes: register_gauge("scan_matrix_bytes", "Size of this shard's matrix"),
+            delta_bytes: register_gauge("scan_delta_bytes", "Size of the row deltas kept for older versions"),
+        }
+    }
+
+    /// `device_name` is `None` while no table is loaded.
+    pub fn set_device(&self, device_name: Option<String>) {
+        self.device.clear();
+        device_name.into_iter().for_each(|name| _ = self.device.get_or_create(&[("device", name)]).set(1));
+    }
+
+    pub fn count_query(&self, refusal: Option<Refusal>) {
+        let outcome = match refusal {
+            None => "answered",
+            Some(Refusal::Overloaded) => "overloaded",
+            Some(Refusal::Unavailable) => "unavailable",
+            Some(Refusal::VersionExpired) => "version_expired",
+            Some(Refusal::VersionUnknown) => "version_unknown",
+        };
+        self.queries.get_or_create(&[("outcome", outcome)]).inc();
+    }
+}

@@ -1,0 +1,237 @@
+//! HTTP handlers for clients and for the operator's other scan servers.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Extension, Router};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::Deserialize;
+use tpir_pir::{MAX_FAULT_COUNT, SPAN_BYTES, SPAN_GROUP_COUNT};
+use tpir_protocol::advice::{ADVICE_HEADER, SUSPEND_PATH, Suspension};
+use tpir_protocol::lookup::{
+    DEVICE_PATH, HEAD_PATH, HeadReply, HeadRequest, MAX_ENVELOPE_BYTES, METADATA_PATH, MetadataReply, MetadataRequest,
+    QUERY_PATH, QueryOutcome, QueryReply, QueryRequest, REPORT_PATH, Refusal, Report, ServerStatus,
+};
+use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
+use tpir_protocol::{decode, encode};
+use tpir_server_runtime::{GateFraction, PeerIdentity};
+use tpir_table::{Hash, MAX_GROUP_COUNT};
+use tpir_transport::{NetError, read_body};
+
+use crate::dispatch::Dispatcher;
+use crate::forward::MAX_BATCH_QUERY_COUNT;
+use crate::local::{LoadedTable, LocalShard};
+use crate::query::Query;
+
+const MAX_QUERY_BYTES: usize = MAX_GROUP_COUNT as usize / SPAN_GROUP_COUNT * SPAN_BYTES + MAX_ENVELOPE_BYTES;
+const MAX_PEER_REQUEST_BYTES: usize = MAX_BATCH_QUERY_COUNT * MAX_QUERY_BYTES;
+
+/// A status and its plain-text reason.
+type Rejection = (StatusCode, String);
+/// A body with its [`ADVICE_HEADER`].
+type AdvisedReply = ([(&'static str, String); 1], Bytes);
+type Outcome = Result<Bytes, Refusal>;
+
+/// An encoded answer. The connection drops it once it is written, which admission then records.
+struct TimedAnswer {
+    bytes: Vec<u8>,
+    ready_at: Instant,
+    local: Arc<LocalShard>,
+}
+
+impl AsRef<[u8]> for TimedAnswer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for TimedAnswer {
+    fn drop(&mut self) {
+        self.local.admission.record_write(self.ready_at, Instant::now());
+    }
+}
+
+pub(crate) fn create_router(dispatcher: Arc<Dispatcher>) -> Router {
+    Router::new()
+        .route(QUERY_PATH, post(handle_query))
+        .route(HEAD_PATH, post(handle_head))
+        .route(METADATA_PATH, post(handle_metadata))
+        .route(REPORT_PATH, post(handle_report))
+        .route(DEVICE_PATH, post(handle_device))
+        .route(SUSPEND_PATH, post(handle_suspend))
+        .route(HEARTBEAT_PATH, post(handle_heartbeat))
+        .route(FORWARD_PATH, post(handle_forward))
+        .with_state(dispatcher)
+}
+
+/// Omits the newest manifest if it has `known_hash`.
+pub(crate) fn get_status(dispatcher: &Dispatcher, known_hash: Option<&Hash>) -> ServerStatus {
+    let range = dispatcher.local.read_table(|table| table.window.get_range(known_hash)).flatten();
+    let is_draining = dispatcher.membership.drain_token.is_cancelled();
+    let reports_fallbacks = dispatcher.fallback_monitor.lock().has_many_fallbacks(Instant::now());
+    ServerStatus { range: range.filter(|_| dispatcher.has_every_shard()), is_draining, reports_fallbacks }
+}
+
+fn add_advice(dispatcher: &Dispatcher, gate_fraction: GateFraction, body: Bytes) -> AdvisedReply {
+    ([(ADVICE_HEADER, dispatcher.get_advice(gate_fraction).to_string())], body)
+}
+
+async fn handle_device(State(dispatcher): State<Arc<Dispatcher>>) -> Result<String, StatusCode> {
+    dispatcher.local.read_table(LoadedTable::get_device_name).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+}
+
+async fn handle_head(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(gate_fraction): Extension<GateFraction>,
+    body: Body,
+) -> Result<AdvisedReply, Rejection> {
+    let body = read_request(body, MAX_ENVELOPE_BYTES).await?;
+    let root_serial = if body.is_empty() { u64::MAX } else { decode_request::<HeadRequest>(&body)?.root_serial };
+    // The status is read first, so that the chain is new enough to verify its manifest.
+    let status = get_status(&dispatcher, None);
+    let root_chain = dispatcher.membership.node.get_root_chain_after(root_serial);
+    let reply = HeadReply { status, root_chain, endpoints: dispatcher.membership.list_endpoints() };
+    Ok(add_advice(&dispatcher, gate_fraction, encode(&reply).into()))
+}
+
+async fn handle_report(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
+    let Report { suspects } = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
+    if suspects.len() > MAX_FAULT_COUNT {
+        return Err((StatusCode::BAD_REQUEST, format!("a report names at most {MAX_FAULT_COUNT} suspects")));
+    }
+    dispatcher.fallback_monitor.lock().record_report(suspects.into_iter().collect(), Instant::now());
+    Ok(encode(&()))
+}
+
+async fn handle_suspend(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(peer): Extension<PeerIdentity>,
+    body: Body,
+) -> Result<Vec<u8>, Rejection> {
+    if peer != PeerIdentity::Owner {
+        return Err((StatusCode::FORBIDDEN, format!("this route is for the owner, not for {peer}")));
+    }
+    let suspension: Suspension = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
+    if !suspension.is_valid() {
+        return Err((StatusCode::BAD_REQUEST, format!("{suspension:?} names too many operators or lasts too long")));
+    }
+    tracing::info!(?suspension, "the owner has changed the suspended operators");
+    dispatcher.fallback_monitor.lock().suspension =
+        (suspension.operators.into_iter().collect(), Instant::now() + suspension.duration);
+    Ok(encode(&()))
+}
+
+async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
+    let request: MetadataRequest = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
+    if let Some(manifest_hash) = &request.manifest_hash {
+        dispatcher.local.wait_until(|window| window.find_version(manifest_hash).is_some()).await;
+    }
+    let reply: Option<MetadataReply> = dispatcher.local.read_table(|LoadedTable { window, .. }| {
+        let version = request.manifest_hash.map_or(Some(window.newest()), |hash| window.find_version(&hash));
+        Ok(window.create_metadata_update(version.ok_or(Refusal::VersionUnknown)?, &request))
+    });
+    let bytes = encode(&reply.unwrap_or(Err(Refusal::Unavailable)));
+    dispatcher.membership.node.egress().wait_for_turn(bytes.len()).await;
+    Ok(bytes)
+}
+
+async fn handle_query(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(gate_fraction): Extension<GateFraction>,
+    body: Body,
+) -> Result<AdvisedReply, Rejection> {
+    let body = read_request(body, MAX_QUERY_BYTES).await?;
+    let request: QueryRequest = decode_request(&body)?;
+    let received_at = Instant::now();
+    let compute_answer = async |query| dispatcher.compute_answer(&query, request.priority, gate_fraction).await;
+    let outcome = serve_query(&dispatcher, &request, &body, compute_answer).await?;
+    dispatcher.metrics.count_query(outcome.as_ref().err().copied());
+    let status = get_status(&dispatcher, Some(&request.manifest_hash));
+    let bytes = encode(&QueryReply { status, outcome: to_wire_outcome(&outcome) });
+    if outcome.is_err() {
+        return Ok(add_advice(&dispatcher, gate_fraction, bytes.into()));
+    }
+    dispatcher.membership.node.egress().wait_for_turn(bytes.len()).await;
+    let ready_at = Instant::now();
+    dispatcher.metrics.query_duration.observe((ready_at - received_at).as_secs_f64());
+    dispatcher.local.admission.record_answer(ready_at - received_at, ready_at);
+    let answer = TimedAnswer { bytes, ready_at, local: dispatcher.local.clone() };
+    Ok(add_advice(&dispatcher, gate_fraction, Bytes::from_owner(answer)))
+}
+
+async fn handle_heartbeat(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(peer): Extension<PeerIdentity>,
+    body: Body,
+) -> Result<Vec<u8>, Rejection> {
+    dispatcher.membership.learn_peers(&decode_request(&read_peer_request(&dispatcher, peer, body).await?)?);
+    Ok(encode(&dispatcher.membership.create_heartbeat()))
+}
+
+async fn handle_forward(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(peer): Extension<PeerIdentity>,
+    body: Body,
+) -> Result<Vec<u8>, Rejection> {
+    let body = read_peer_request(&dispatcher, peer, body).await?;
+    let requests: Vec<QueryRequest> = decode_request(&body)?;
+    let mut outcome_futures = Vec::with_capacity(requests.len());
+    for request in &requests {
+        outcome_futures
+            .push(serve_query(&dispatcher, request, &body, async |query| dispatcher.local.compute_part(&query).await));
+    }
+    let outcomes = try_join_all(outcome_futures).await?;
+    Ok(encode(&outcomes.iter().map(to_wire_outcome).collect::<Vec<_>>()))
+}
+
+/// Reserves memory for `request`, which borrows from `body`, resolves its version and calls `compute`. Rejects a share
+/// whose length is not that version's.
+async fn serve_query(
+    dispatcher: &Dispatcher,
+    request: &QueryRequest<'_>,
+    body: &Bytes,
+    compute: impl AsyncFnOnce(Query) -> Outcome,
+) -> Result<Outcome, Rejection> {
+    let local = &dispatcher.local;
+    let prepare = async {
+        Ok((local.reserve_memory(request)?, local.resolve_version(&request.manifest_hash, request.version).await?))
+    };
+    let (_reservation, version) = match prepare.await {
+        Ok(prepared) => prepared,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    let query = Query { version, matrix: request.matrix, kind: request.kind, share: body.slice_ref(request.share) };
+    let (share_bytes, expected_bytes) = (query.share.len(), query.geometry().share_bytes());
+    if share_bytes != expected_bytes {
+        return Err((StatusCode::BAD_REQUEST, format!("share has {share_bytes} bytes, expected {expected_bytes}")));
+    }
+    Ok(compute(query).await)
+}
+
+fn to_wire_outcome(outcome: &Outcome) -> QueryOutcome<'_> {
+    outcome.as_deref().map_or_else(|&refusal| QueryOutcome::Refused(refusal), QueryOutcome::Answer)
+}
+
+async fn read_peer_request(dispatcher: &Dispatcher, peer: PeerIdentity, body: Body) -> Result<Bytes, Rejection> {
+    let expected_peer = PeerIdentity::Operator(dispatcher.membership.operator);
+    if peer != expected_peer {
+        return Err((StatusCode::FORBIDDEN, format!("this route is for {expected_peer}, not for {peer}")));
+    }
+    read_request(body, MAX_PEER_REQUEST_BYTES).await
+}
+
+async fn read_request(body: Body, max_bytes: usize) -> Result<Bytes, Rejection> {
+    read_body(body, max_bytes).await.map_err(|error| match error {
+        NetError::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, error.to_string()),
+        _ => (StatusCode::BAD_REQUEST, error.to_string()),
+    })
+}
+
+fn decode_request<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Rejection> {
+    decode(body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
+}

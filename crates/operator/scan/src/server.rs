@@ -1,0 +1,167 @@
+//! Assembles a scan server from its configuration.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::{Mutex, RwLock};
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+use tpir_kernel::Kernel;
+use tpir_protocol::deployment::split_address;
+use tpir_protocol::peer::{Heartbeat, ReplicaLoad};
+use tpir_scan_engine::{Engine, EngineSettings};
+use tpir_server_runtime::{LoadController, Node};
+
+use crate::admission::Admission;
+use crate::balance::Balancer;
+use crate::config::{Config, ScanSettings};
+use crate::device::DeviceSelection;
+use crate::dispatch::Dispatcher;
+use crate::fallback_monitor::FallbackMonitor;
+use crate::feed::Feed;
+use crate::layout::LayoutLoader;
+use crate::local::{LoadedTable, LocalShard};
+use crate::membership::Membership;
+use crate::metrics::Metrics;
+use crate::routes::{create_router, get_status};
+
+/// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. On a
+/// shared host, an I/O thread that runs out of work therefore waits this long before it polls again.
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(8);
+/// A pass on a device takes about this long, and no scan thread needs the cache.
+const DEVICE_BUSY_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MIN_BUSY_QUERY_COUNT: i64 = 32;
+/// The rest of `core_share` is for connections, and for the host's other processes.
+const SHARED_HOST_CPU_FRACTION: f64 = 0.6;
+/// The target pass is `max_backlog_ms` divided by this. Idle cores are spent on short passes, but still shorter ones
+/// take the cores that connections need.
+const PASS_DIVISOR: u32 = 10;
+const CORE_SHARE_RANGE: std::ops::RangeInclusive<f64> = 0.01..=4096.0;
+
+/// Runs a scan server until it is told to shut down.
+pub fn run(config: Config) -> Result<()> {
+    let scan = &config.scan;
+    let single_addresses = [&scan.mirror_address, &scan.public_address, &scan.peer_address].into_iter().flatten();
+    for address in single_addresses.chain(scan.seed_addresses.iter().flatten()) {
+        split_address(address)?;
+    }
+    let max_delay = Duration::from_millis(scan.max_backlog_ms.get().into());
+    let settings = create_engine_settings(scan, max_delay)?;
+    let query_gauge = Gauge::default();
+    let selection = DeviceSelection::open(scan.device.unwrap_or_default())?;
+    let (io_core_count, poll_interval) = match (&selection.device, scan.core_share) {
+        (Some(_), _) => (settings.core_count, Some(DEVICE_BUSY_POLL_INTERVAL)),
+        (None, Some(_)) => (settings.core_count, Some(BUSY_POLL_INTERVAL)),
+        // The scan prefers the other half. A delay would be paid in each of a new reader's four round trips.
+        (None, None) => (settings.core_count.min(std::thread::available_parallelism()?.get().div_ceil(2) as f64), None),
+    };
+    let runtime = create_runtime(io_core_count, poll_interval, query_gauge.clone())?;
+    runtime.block_on(serve(config, settings, selection, max_delay, query_gauge))
+}
+
+/// With new readers, handshakes can need as much CPU time as the scan, whose threads yield to these.
+fn create_runtime(core_count: f64, poll_interval: Option<Duration>, query_gauge: Gauge) -> Result<Runtime> {
+    let thread_count = (core_count as usize).max(1);
+    let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.on_thread_park(move || {
+        if let Some(poll_interval) = poll_interval
+            && query_gauge.get() >= MIN_BUSY_QUERY_COUNT
+        {
+            std::thread::sleep(poll_interval);
+        }
+    });
+    builder.worker_threads(thread_count).enable_all().build().context("cannot start the async runtime")
+}
+
+async fn serve(
+    config: Config,
+    settings: EngineSettings,
+    selection: DeviceSelection,
+    max_delay: Duration,
+    query_gauge: Gauge,
+) -> Result<()> {
+    let scan = config.scan;
+    let node = Node::start("scan", &config.node).await?;
+    *node.load_controller().lock() = LoadController::new(max_delay, Instant::now());
+    let max_memory_bytes = (scan.max_query_memory_mib.get() as usize) << 20;
+    let admission = Admission::new(node.load_controller().clone(), max_memory_bytes, Instant::now());
+    let balance = Balancer::new(settings.target_pass_duration, Instant::now());
+    let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance });
+    let (operator, deployment) = (node.get_operator_id()?, node.deployment());
+    let descriptor = deployment.get_operator(operator);
+    tracing::info!(kernel = settings.kernel.name(), thread_count = settings.thread_count, "kernel selected");
+    selection.log_selection();
+
+    let metrics = Metrics::register(&node, query_gauge);
+    let loader = LayoutLoader {
+        mirror: node
+            .create_operator_client(operator, scan.mirror_address.as_ref().unwrap_or(&descriptor.mirror_address)),
+        operator,
+        shard: scan.shard,
+        verifier: node.verifier().clone(),
+        engine: Engine::start_with_device(settings, selection.device).context("cannot start the scan threads")?,
+    };
+    node.follow_root(loader.mirror.clone());
+    let instance_id = rand::random();
+    let feed = Feed { loader: Arc::new(loader), instance_id, local: local.clone(), metrics: metrics.clone() };
+    let feed_task = tokio::spawn(node.shutdown_token().run_until_cancelled_owned(feed.run(selection.is_required)));
+
+    let identity = Heartbeat {
+        instance_id,
+        peer_address: scan.peer_address.or_else(|| scan.public_address.clone()),
+        public_address: scan.public_address,
+        shard: scan.shard,
+        newest_version: None,
+        is_draining: false,
+        load: ReplicaLoad::default(),
+        known_addresses: Vec::new(),
+    };
+    let (drain_token, peers) = (node.drain_token(), RwLock::default());
+    let membership =
+        Arc::new(Membership { node: node.clone(), operator, local: local.clone(), drain_token, identity, peers });
+    for address in scan.seed_addresses.as_ref().unwrap_or(&descriptor.endpoints) {
+        membership.add_peer(address, true);
+    }
+
+    let dispatcher = Arc::new(Dispatcher {
+        shard: scan.shard,
+        local,
+        membership,
+        metrics,
+        fallback_monitor: Mutex::new(FallbackMonitor::new(Instant::now())),
+    });
+    let router = create_router(dispatcher.clone());
+    node.set_readiness_check(move || {
+        update_gauges(&dispatcher);
+        get_status(&dispatcher, None).range.is_some()
+    });
+    tokio::select! {
+        result = node.serve(router) => result,
+        Ok(Some(error)) = feed_task => Err(error),
+    }
+}
+
+fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<EngineSettings> {
+    let shard = scan.shard;
+    ensure!(shard.is_valid(), "shard.index {} must be less than shard.count {}", shard.index, shard.count);
+    if let Some(core_share) = scan.core_share {
+        ensure!(CORE_SHARE_RANGE.contains(&core_share), "core_share {core_share} must be in {CORE_SHARE_RANGE:?}");
+    }
+    let kernel = scan.kernel.as_deref().map_or_else(|| Ok(Kernel::detect()), str::parse)?;
+    let thread_count: u32 = scan.thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get().try_into()?;
+    let core_count = scan.core_share.unwrap_or(f64::INFINITY).min(thread_count.into());
+    let max_cpu_fraction = scan.core_share.map_or(1.0, |_| SHARED_HOST_CPU_FRACTION);
+    let target_pass_duration = max_delay / PASS_DIVISOR;
+    Ok(EngineSettings { kernel, shard, thread_count, core_count, max_cpu_fraction, target_pass_duration })
+}
+
+fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {
+    metrics.set_device(local.read_table(LoadedTable::get_device_name));
+    local.read_table(|table| {
+        metrics.version.set(table.window.newest().manifest.version as i64);
+        metrics.matrix_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_matrix_bytes() as i64).sum());
+        metrics.delta_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_delta_bytes() as i64).sum());
+    });
+}

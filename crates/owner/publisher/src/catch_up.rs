@@ -1,0 +1,131 @@
+//! Copying signed versions that the Raft log does not deliver, from other replicas or else from the mirrors.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use tpir_replication::{HeadReply, SourceClient, run_blocking, store_acknowledgment};
+use tpir_server_runtime::Node;
+use tpir_store::{Position, Store};
+
+use crate::local_table::LocalTable;
+
+pub const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
+pub const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const FIRST_MIRROR_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub struct Sources {
+    pub table: LocalTable,
+    /// The other replicas.
+    pub publishers: Vec<SourceClient>,
+    pub mirrors: Vec<SourceClient>,
+    /// Prevents two tasks from downloading the same snapshot.
+    download_lock: tokio::sync::Mutex<()>,
+}
+
+impl Sources {
+    pub fn new(node: &Node, replica_index: usize, table: LocalTable) -> Self {
+        let deployment = node.deployment();
+        let addresses = deployment.publishers.iter().enumerate().filter(|&(index, _)| index != replica_index);
+        let publishers = addresses.map(|(_, address)| node.create_owner_client(address));
+        let mirrors =
+            deployment.operators.iter().map(|peer| node.create_operator_client(peer.id, &peer.mirror_address));
+        Self::with_clients(table, publishers.map(SourceClient::new).collect(), mirrors.map(SourceClient::new).collect())
+    }
+
+    pub fn with_clients(table: LocalTable, publishers: Vec<SourceClient>, mirrors: Vec<SourceClient>) -> Self {
+        Self { table, publishers, mirrors, download_lock: Default::default() }
+    }
+
+    /// Returns the store's position once it satisfies `is_sufficient`, copying from any source whose head does.
+    pub async fn catch_up_until(&self, is_sufficient: impl Fn(Position) -> bool) -> Position {
+        let get_result = || self.table.store.get_position().filter(|&position| is_sufficient(position));
+        let mut rotation = MirrorRotation::default();
+        let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
+        loop {
+            if let Some(position) = get_result() {
+                return position;
+            }
+            let guard = self.download_lock.lock().await;
+            if get_result().is_some() {
+                continue;
+            }
+            match list_sufficient_sources(&self.publishers, 1, &is_sufficient).await[..] {
+                [index] => self.pull_from(&self.publishers[index]).await,
+                _ => {
+                    let candidates = list_sufficient_sources(&self.mirrors, usize::MAX, &is_sufficient).await;
+                    rotation.pull_from_next(self, &candidates).await;
+                }
+            }
+            drop(guard);
+            if get_result().is_none() {
+                if Instant::now() >= next_warning_at {
+                    tracing::warn!("no replica or mirror has delivered the version that this replica needs");
+                    next_warning_at = Instant::now() + WARNING_INTERVAL;
+                }
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Copies whatever `source` has that is newer than the store. The caller checks the store's position.
+    pub async fn pull_from(&self, source: &SourceClient) {
+        let table = self.table.clone();
+        if let Err(error) = source.pull(&self.table.store, move |transition| table.advance_planners(transition)).await {
+            tracing::warn!(source = source.address(), error = format!("{error:#}"), "cannot copy the table");
+        }
+        self.table.preload_planners();
+    }
+}
+
+/// Stores a confirmed leader's acknowledgment. Completes the high-water mark if the leader's own is complete and `store`
+/// has reached its head. A failed write stops the replica through [`Store::wait_for_failure`].
+pub async fn record_leader_reply(store: &Store, reply: &HeadReply) {
+    store_acknowledgment(store, reply).await;
+    let has_reached = |head: Position| store.get_position().is_some_and(|own| own.version >= head.version);
+    if reply.status.is_disk_intact && reply.position.is_some_and(has_reached) {
+        let store = store.clone();
+        let _ = run_blocking(move || store.complete_high_water_mark()).await;
+    }
+}
+
+/// Tries mirrors in turn. A lying mirror cannot be told from a large table, so the timeout doubles when it expires.
+#[derive(Default)]
+pub struct MirrorRotation {
+    next_index: usize,
+    timeout_count: u32,
+}
+
+impl MirrorRotation {
+    /// `candidates` are indices into [`Sources::mirrors`].
+    pub async fn pull_from_next(&mut self, sources: &Sources, candidates: &[usize]) {
+        let Some(&index) = candidates.iter().min_by_key(|&&index| (index < self.next_index, index)) else { return };
+        self.next_index = index + 1;
+        let limit = FIRST_MIRROR_TIMEOUT * 2u32.saturating_pow(self.timeout_count);
+        if timeout(limit, sources.pull_from(&sources.mirrors[index])).await.is_err() {
+            tracing::warn!(operator = index + 1, ?limit, "copying the table from a mirror timed out");
+            self.timeout_count += 1;
+        }
+    }
+}
+
+/// Returns the indices of the first `max_count` of `sources` that claim a sufficient head.
+async fn list_sufficient_sources(
+    sources: &[SourceClient],
+    max_count: usize,
+    is_sufficient: &impl Fn(Position) -> bool,
+) -> Vec<usize> {
+    let get_claim = |index: usize| async move {
+        Some((index, timeout(HEAD_TIMEOUT, sources[index].get_head()).await.ok()?.ok()?.position?))
+    };
+    let mut claims: FuturesUnordered<_> = (0..sources.len()).map(get_claim).collect();
+    let mut indices = Vec::new();
+    while indices.len() < max_count
+        && let Some(claim) = claims.next().await
+    {
+        indices.extend(claim.filter(|&(_, position)| is_sufficient(position)).map(|(index, _)| index));
+    }
+    indices
+}

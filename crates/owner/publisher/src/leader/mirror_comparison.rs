@@ -1,0 +1,96 @@
+//! The check that a new leader makes before it signs. [`MirrorTally`] decides; see `journal/publisher-recovery.md`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::StreamExt;
+use futures::future::{Either, join_all};
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tpir_protocol::replication::StalledRecovery;
+use tpir_replication::{Evidence, MirrorTally, PublisherLog};
+
+use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, WARNING_INTERVAL};
+use crate::replica::Replica;
+
+/// How long the last two mirrors may take to reply after a failover, and to deliver a version that they claim without
+/// evidence.
+const GRACE_PERIOD: Duration = Duration::from_millis(200);
+
+/// How the session continues the table.
+pub enum Continuation {
+    /// The first leader of a new table signs version 2 next.
+    FirstLeader,
+    Epoch,
+    /// The owner has accepted the loss of whatever is newer than the head.
+    ForcedEpoch {
+        newest_signed_version: u64,
+    },
+}
+
+/// Returns once the store has every acknowledged version, adopting from the mirrors whatever is newer than its head.
+///
+/// `is_failover` means that this process has followed an earlier leader, so its disk is no backup.
+pub async fn compare_with_mirrors(replica: &Replica, is_failover: bool) -> Result<Continuation> {
+    let (sources, recovery) = (&replica.sources, replica.recovery_override.begin_comparison());
+    let get_head = || anyhow::Ok(sources.table.store.get_view()?.get_position());
+    let (mut rotation, mut newest_signed_version) = (MirrorRotation::default(), 0);
+    let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
+    loop {
+        let head = get_head()?;
+        let mut tally = MirrorTally::new(head, replica.member.get_committed_position(), newest_signed_version);
+        poll_sources(replica, &mut tally, is_failover).await;
+        newest_signed_version = tally.get_newest_signed_version();
+        if tally.has_quorum() {
+            let pulls = tally.get_newer_indices().iter().map(|&index| sources.pull_from(&sources.mirrors[index]));
+            let _ = timeout(GRACE_PERIOD, join_all(pulls)).await;
+        } else if recovery.is_forced_at(head.version) && tally.has_enough_mirrors_for_receipts() {
+            tracing::warn!(version = head.version, newest_signed_version, "the owner has forced the recovery");
+            return Ok(Continuation::ForcedEpoch { newest_signed_version });
+        } else {
+            let missing_operators = tally.list_missing_indices().map(|index| index as u8 + 1).collect();
+            let stall = StalledRecovery { version: head.version, newest_signed_version, missing_operators };
+            if Instant::now() >= next_warning_at {
+                tracing::warn!(history = ?tally.get_publisher_log(), "edits wait for the mirrors: {stall}");
+                next_warning_at = Instant::now() + WARNING_INTERVAL;
+            }
+            recovery.report_stall(stall);
+            rotation.pull_from_next(sources, tally.get_newer_indices()).await;
+        }
+        let version = get_head()?.version;
+        if version > head.version {
+            tracing::warn!(own_version = head.version, version, "adopted a newer version from a mirror");
+        } else if tally.has_quorum() {
+            return Ok(if tally.requires_epoch() { Continuation::Epoch } else { Continuation::FirstLeader });
+        } else {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// After a cold start, every node gets the whole timeout, because any one of them may hold the only proof of a loss.
+async fn poll_sources(replica: &Replica, tally: &mut MirrorTally, is_failover: bool) {
+    let (sources, store) = (&replica.sources, &replica.table.store);
+    tally.add_replica(Evidence::from(store), store.is_high_water_mark_complete());
+    let is_complete = is_failover && tally.get_publisher_log() == PublisherLog::Complete;
+    let replicas = sources.publishers.iter().filter(|_| !is_complete);
+    let replicas = replicas.map(|source| Either::Left(async move { (None, source.fetch_report(store).await) }));
+    let mirrors = sources.mirrors.iter().enumerate();
+    let mirrors =
+        mirrors.map(|(index, source)| Either::Right(async move { (Some(index), source.fetch_report(store).await) }));
+    let mut reports: FuturesUnordered<_> = replicas.chain(mirrors).collect();
+    let mut deadline = Instant::now() + HEAD_TIMEOUT;
+    while let Ok(Some(report)) = timeout_at(deadline, reports.next()).await {
+        match report {
+            (Some(mirror_index), (Some(reply), evidence)) => tally.add_mirror(mirror_index, &reply, evidence),
+            (Some(_), (None, _)) => {}
+            (None, (reply, evidence)) => {
+                tally.add_replica(evidence, reply.is_some_and(|reply| reply.status.is_disk_intact))
+            }
+        }
+        if is_complete && tally.has_quorum() {
+            deadline = deadline.min(Instant::now() + GRACE_PERIOD);
+        }
+    }
+    tally.record_acknowledged_version(store.get_acknowledged_version());
+}

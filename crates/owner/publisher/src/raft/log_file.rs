@@ -1,0 +1,103 @@
+//! The redb file that holds the Raft log, the vote and the checkpoint. All calls block.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use redb::{Database, ReadableTable, Table, TableDefinition};
+use serde::{Deserialize, Serialize};
+
+use super::types::{Checkpoint, Entry, LogId, Vote};
+use crate::checked_value::{Corruption, decode_value, encode_value, is_corruption};
+
+const FILE_NAME: &str = "raft.redb";
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+
+/// Everything but the entries.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Header {
+    /// The size of the group. `None` before the first start.
+    pub replica_count: Option<usize>,
+    pub vote: Option<Vote>,
+    pub last_purged: Option<LogId>,
+    pub last_log_id: Option<LogId>,
+    pub checkpoint: Option<Checkpoint>,
+}
+
+#[derive(Default)]
+pub struct LogContent {
+    pub header: Header,
+    pub entries: BTreeMap<u64, Entry>,
+}
+
+impl Header {
+    /// The indices of the entries that the log holds.
+    pub fn get_index_range(&self) -> std::ops::Range<u64> {
+        let get_next_index = |log_id: Option<LogId>| log_id.map_or(0, |log_id| log_id.index + 1);
+        get_next_index(self.last_purged)..get_next_index(self.last_log_id)
+    }
+}
+
+pub struct LogFile(Database);
+
+impl LogFile {
+    /// Opens or creates the file in `directory`. A corrupt file is replaced by an empty one, which the vote bound
+    /// makes safe.
+    pub fn open(directory: &Path) -> Result<(Self, LogContent)> {
+        let path = directory.join(FILE_NAME);
+        let result = match Self::load(&path) {
+            Err(error) if is_corruption(&error) => {
+                tracing::error!(path = %path.display(), error = format!("{error:#}"), "discarding a corrupt Raft log");
+                std::fs::remove_file(&path)?;
+                Self::load(&path)
+            }
+            result => result,
+        };
+        tpir_files::sync_directory(directory)?;
+        result.with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// Durably stores `header` and `new_entries`, and removes the entries outside the header's index range.
+    pub fn write(&self, header: &Header, new_entries: &[Entry]) -> Result<(), redb::Error> {
+        let transaction = self.0.begin_write()?;
+        transaction.open_table(HEADER)?.insert((), encode_value(header).as_slice())?;
+        write_entries(&mut transaction.open_table(ENTRIES)?, header, new_entries)?;
+        Ok(transaction.commit()?)
+    }
+
+    fn load(path: &Path) -> Result<(Self, LogContent)> {
+        // Without the integrity check, redb may panic on a damaged file.
+        let database = Database::builder().set_cache_size(0).set_check_integrity_on_open(true).create(path);
+        let file = Self(database.map_err(redb::Error::from)?);
+        let (header, entries) = file.read_values()?;
+        let header: Header = header.as_deref().map(decode_value).transpose()?.unwrap_or_default();
+        let entries =
+            entries.into_iter().map(|value| decode_value(&value).map(|entry: Entry| (entry.log_id.index, entry)));
+        let entries: BTreeMap<_, _> = entries.collect::<Result<_>>()?;
+        ensure!(entries.keys().copied().eq(header.get_index_range()), Corruption("entries are not contiguous"));
+        Ok((file, LogContent { header, entries }))
+    }
+
+    /// Reads in a write transaction, whose commit syncs whatever a killed process left in the page cache.
+    #[expect(clippy::type_complexity)]
+    fn read_values(&self) -> Result<(Option<Vec<u8>>, Vec<Vec<u8>>), redb::Error> {
+        let transaction = self.0.begin_write()?;
+        let header = transaction.open_table(HEADER)?.get(())?.map(|value| value.value().to_vec());
+        let mut entries = Vec::new();
+        for item in transaction.open_table(ENTRIES)?.iter()? {
+            entries.push(item?.1.value().to_vec());
+        }
+        transaction.commit()?;
+        Ok((header, entries))
+    }
+}
+
+fn write_entries(table: &mut Table<u64, &[u8]>, header: &Header, new_entries: &[Entry]) -> Result<(), redb::Error> {
+    for entry in new_entries {
+        table.insert(entry.log_id.index, encode_value(entry).as_slice())?;
+    }
+    let index_range = header.get_index_range();
+    table.retain_in(..index_range.start, |_, _| false)?;
+    Ok(table.retain_in(index_range.end.., |_, _| false)?)
+}

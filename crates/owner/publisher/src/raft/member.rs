@@ -1,0 +1,250 @@
+//! This replica's membership in the group: joining safely, keeping the table current, and leaving.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{EntryPayload, Instant, Membership, SnapshotPolicy};
+use parking_lot::Mutex;
+use tpir_server_runtime::Node;
+use tpir_store::Position;
+use tpir_table::ManifestSigner;
+use tpir_transport::HttpClient;
+
+use super::log_file::Header;
+use super::log_store::LogStore;
+use super::network::NetworkFactory;
+use super::state_machine::{Raft, StateMachine};
+use super::types::{Entry, LeaderId, LogId, Vote};
+use super::vote_bound::{VoteBound, collect_vote_bound};
+use crate::catch_up::{RETRY_DELAY, Sources};
+use crate::config::{Config, RaftSettings};
+
+const BOUND_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const HEARTBEAT_LIFETIME_LEASE_COUNT: u32 = 3;
+/// Compaction keeps this much of a log of large entries, and one more entry.
+const RETAINED_LOG_BYTES: usize = 16 << 20;
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Member {
+    replica_index: usize,
+    settings: RaftSettings,
+    data_directory: PathBuf,
+    pub(super) log: LogStore,
+    pub(super) network: NetworkFactory,
+    pub(super) sources: Arc<Sources>,
+    state_machine: StateMachine,
+    /// The replica neither votes for a log that ends before this id nor campaigns with one.
+    log_bound: Mutex<Option<LogId>>,
+    raft: OnceLock<Raft>,
+}
+
+impl Member {
+    /// Blocks while the log is read.
+    pub fn open(config: &Config, node: &Node, sources: Arc<Sources>, signer: ManifestSigner) -> Result<Self> {
+        let log = LogStore::open(&config.data_directory)?;
+        let replica_count = node.deployment().publishers.len();
+        let stored_count = log.get_header().replica_count.unwrap_or(replica_count);
+        ensure!(
+            stored_count == replica_count,
+            "the deployment has {replica_count} publishers, but the Raft log belongs to a group of {stored_count}"
+        );
+        Ok(Self {
+            replica_index: config.replica_index,
+            settings: config.raft,
+            data_directory: config.data_directory.clone(),
+            state_machine: StateMachine::new(log.clone(), sources.clone(), signer),
+            log,
+            network: NetworkFactory::new(node),
+            sources,
+            log_bound: Mutex::default(),
+            raft: OnceLock::new(),
+        })
+    }
+
+    /// Returns `None` until [`Self::join_group`] has completed.
+    pub fn get_raft(&self) -> Option<&Raft> {
+        self.raft.get()
+    }
+
+    /// By replica index, this replica included.
+    pub fn get_clients(&self) -> &[HttpClient] {
+        self.network.clients()
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.log.get_header().vote.map_or(0, |vote| vote.leader_id.term)
+    }
+
+    /// Returns whether the replica has joined the group, its log has reached the vote bound, and its disk responds.
+    pub fn is_electable(&self) -> bool {
+        self.get_raft().is_some_and(|raft| raft.runtime_config().is_elect_enabled()) && !self.is_disk_stalled()
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        self.log.disk_monitor.is_stalled()
+    }
+
+    /// On the leader, counts itself and the replicas that have recently acknowledged a heartbeat. Otherwise 0.
+    pub fn count_connected_replicas(&self) -> usize {
+        let heartbeats = self.get_raft().and_then(|raft| raft.data_metrics().borrow_watched().heartbeat.clone());
+        let max_age = HEARTBEAT_LIFETIME_LEASE_COUNT * Duration::from_millis(self.settings.leader_lease_ms.into());
+        let connected_replicas = heartbeats.into_iter().flatten().filter(|&(node_id, acknowledged_at)| {
+            node_id == self.replica_index as u64 || acknowledged_at.is_some_and(|time| time.elapsed() < max_age)
+        });
+        connected_replicas.count()
+    }
+
+    /// Returns the newest version that this replica knows the group to have committed.
+    pub fn get_committed_position(&self) -> Option<Position> {
+        self.state_machine.checkpoint.borrow().committed_position
+    }
+
+    /// Obtains a table and the vote bound, then starts Raft with elections disabled.
+    pub async fn join_group(&self) -> Result<&Raft> {
+        if self.sources.table.store.get_position().is_none() {
+            tracing::info!("the data directory has no table; copying it from a replica or a mirror");
+            self.sources.catch_up_until(|_| true).await;
+        }
+        let bound = self.fetch_vote_bound().await;
+        *self.log_bound.lock() = bound.last_log_id;
+        // Uncommitted, because a committed vote would claim that this replica follows, or is, that leader.
+        let bound_vote = bound.vote.map(|vote| Vote { committed: false, ..vote });
+        let replica_count = self.network.clients().len();
+        let update = |header: &mut Header| {
+            header.replica_count = Some(replica_count);
+            if bound_vote > header.vote {
+                header.vote = bound_vote;
+            }
+        };
+        let first_entry = self.log.get_header().last_log_id.is_none().then(|| create_first_entry(replica_count));
+        self.log.write_durably(update, Vec::from_iter(first_entry)).await?;
+
+        let config = Arc::new(create_raft_config(self.settings).validate()?);
+        let (node_id, network) = (self.replica_index as u64, self.network.clone());
+        let raft = Raft::new(node_id, config, network, self.log.clone(), self.state_machine.clone()).await?;
+        tracing::info!(replica_index = self.replica_index, "joined the Raft group");
+        Ok(self.raft.get_or_init(|| raft))
+    }
+
+    /// Runs until Raft stops on a storage error.
+    pub async fn run(&self, raft: &Raft) -> anyhow::Error {
+        let wait = raft.wait(None);
+        tokio::select! {
+            _ = async { tokio::join!(self.enable_elections_at_bound(raft), self.keep_table_current(), self.limit_log_size(raft)) } => {}
+            never = self.log.disk_monitor.run_probes(&self.data_directory) => match never {},
+            _ = wait.metrics(|metrics| metrics.running_state.is_err(), "failure") => {}
+        }
+        let reason = raft.is_initialized().await.err().map(|fatal| fatal.to_string());
+        anyhow!("Raft stopped: {}", reason.unwrap_or_default())
+    }
+
+    /// Transfers leadership, if this replica has it, so that the others need not wait for an election timeout.
+    pub async fn leave_group(&self) {
+        if let Some(raft) = self.get_raft() {
+            let replication = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+            let followers = replication.into_iter().filter(|(node_id, _)| node_id != raft.node_id());
+            if let Some((successor, _)) = followers.max_by_key(|&(_, matched_log_id)| matched_log_id)
+                && raft.trigger().transfer_leader(successor).await.is_ok()
+            {
+                // The listener is closed, so the outcome is not observable.
+                tokio::time::sleep(TRANSFER_TIMEOUT).await;
+            }
+            let _ = tokio::time::timeout(TRANSFER_TIMEOUT, raft.shutdown()).await;
+        }
+        self.log.close().await;
+    }
+
+    pub(super) fn is_below_bound(&self, last_log_id: Option<LogId>) -> bool {
+        last_log_id < *self.log_bound.lock()
+    }
+
+    async fn fetch_vote_bound(&self) -> VoteBound {
+        // The replica writes entry 0 by itself.
+        let is_log_empty = self.log.get_header().last_log_id.is_none_or(|log_id| log_id.index == 0);
+        collect_vote_bound(self.network.clients(), self.replica_index, is_log_empty).await
+    }
+
+    async fn enable_elections_at_bound(&self, raft: &Raft) {
+        let wait_for_log = async {
+            while self.is_below_bound(self.log.get_header().last_log_id) {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        };
+        // The replica that set the bound may lose its own disk. Asking again is as safe as restarting.
+        let refresh_bound = async {
+            loop {
+                tokio::time::sleep(BOUND_REFRESH_INTERVAL).await;
+                let bound = self.fetch_vote_bound().await;
+                *self.log_bound.lock() = bound.last_log_id;
+            }
+        };
+        tokio::select! {
+            () = wait_for_log => raft.runtime_config().elect(true),
+            _ = refresh_bound => {}
+        }
+    }
+
+    /// openraft compacts the log by entry count only. It purges no entry that follows the stored checkpoint.
+    async fn limit_log_size(&self, raft: &Raft) {
+        loop {
+            if let Some(index) = self.log.find_index_before(RETAINED_LOG_BYTES) {
+                let stored_log_id = self.log.get_header().checkpoint.and_then(|checkpoint| checkpoint.last_applied);
+                let applied_log_id = self.state_machine.checkpoint.borrow().last_applied;
+                if stored_log_id < applied_log_id && stored_log_id.is_none_or(|log_id| log_id.index < index) {
+                    let _ = raft.trigger().snapshot().await;
+                }
+                let _ = raft.trigger().purge_log(index).await;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Copies the table after an installed checkpoint is ahead of the store, or the store has found damage.
+    async fn keep_table_current(&self) {
+        let mut checkpoints = self.state_machine.checkpoint.subscribe();
+        let mut positions = self.sources.table.store.subscribe();
+        loop {
+            self.catch_up_with_commit().await;
+            tokio::select! {
+                _ = checkpoints.changed() => {}
+                _ = positions.changed() => {}
+            }
+        }
+    }
+
+    /// Returns once the store has every version that this replica has applied.
+    pub async fn catch_up_with_commit(&self) {
+        let committed_version = self.get_committed_position().map_or(0, |position| position.version);
+        self.sources.catch_up_until(|head| head.version >= committed_version).await;
+    }
+}
+
+/// Every replica writes the same first entry, so none has to initialise the group, and an empty disk is merely the
+/// oldest possible disk.
+fn create_first_entry(replica_count: usize) -> Entry {
+    let membership = Membership::new_with_defaults(vec![(0..replica_count as u64).collect()], []);
+    Entry { log_id: LogId::new(LeaderId { term: 0, node_id: 0 }, 0), payload: EntryPayload::Membership(membership) }
+}
+
+fn create_raft_config(settings: RaftSettings) -> openraft::Config {
+    let lease_ms = u64::from(settings.leader_lease_ms);
+    openraft::Config {
+        cluster_name: "tpir".into(),
+        heartbeat_interval: lease_ms / 8,
+        election_timeout_min: lease_ms / 2,
+        election_timeout_max: lease_ms,
+        enable_elect: false,
+        enable_pre_vote: Some(true),
+        // A former leader would campaign at once, ignoring `enable_elect` and thus the vote bound.
+        enable_leader_restore: Some(false),
+        // A leader that sends but cannot receive would otherwise renew its followers' leases forever.
+        quorum_loss_probe_interval: Some(3 * lease_ms),
+        allow_log_reversion: Some(true),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(settings.retained_entry_count.get()),
+        max_in_snapshot_log_to_keep: settings.retained_entry_count.get(),
+        ..Default::default()
+    }
+}

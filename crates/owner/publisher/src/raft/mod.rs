@@ -1,0 +1,18 @@
+//! The Raft group, on openraft. Its members are the deployment's publishers, and never change.
+
+mod disk_monitor;
+mod log_file;
+mod log_store;
+mod member;
+mod network;
+mod routes;
+mod state_machine;
+#[cfg(test)]
+mod storage_tests;
+mod types;
+mod vote_bound;
+
+pub use member::Member;
+pub use routes::build_router;
+pub use state_machine::Raft;
+pub use types::{LeaderId, Proposal};

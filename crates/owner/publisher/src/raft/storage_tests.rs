@@ -1,0 +1,91 @@
+//! Tests of the Raft log and the state machine.
+
+use std::sync::Arc;
+
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, RaftLogReader, StorageError};
+use tempfile::TempDir;
+use tpir_fixtures::table::{get_signing_key, get_verifier};
+use tpir_store::Store;
+use tpir_table::ManifestSigner;
+
+use super::log_store::LogStore;
+use super::state_machine::StateMachine;
+use super::types::{Entry, LeaderId, LogId, TypeConfig, Vote};
+use crate::catch_up::Sources;
+use crate::history::History;
+use crate::local_table::LocalTable;
+
+struct Builder;
+
+impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for Builder {
+    async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<TypeConfig>> {
+        let (directory, signer) = (tempfile::tempdir().unwrap(), ManifestSigner::new(get_signing_key()));
+        let store = Store::open(directory.path(), get_verifier()).unwrap();
+        let history = History::open(directory.path(), Default::default()).unwrap();
+        let sources = Arc::new(Sources::with_clients(LocalTable::new(store, history), Vec::new(), Vec::new()));
+        let log = LogStore::open(directory.path()).unwrap();
+        Ok((directory, log.clone(), StateMachine::new(log, sources, signer)))
+    }
+}
+
+fn create_entry(term: u64, index: u64) -> Entry {
+    Entry { log_id: LogId::new(LeaderId { term, node_id: 0 }, index), payload: EntryPayload::Blank }
+}
+
+/// Returns a directory whose log has the entries 3 to 5 of term 1 and 6 of term 2.
+async fn create_log() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let mut log = LogStore::open(directory.path()).unwrap();
+    log.blocking_append((0..9).map(|index| create_entry(1, index))).await.unwrap();
+    log.save_vote(&Vote::new(2, 1)).await.unwrap();
+    log.truncate_after(Some(create_entry(1, 5).log_id)).await.unwrap();
+    log.blocking_append([create_entry(2, 6)]).await.unwrap();
+    log.purge(create_entry(1, 2).log_id).await.unwrap();
+    log.close().await;
+    directory
+}
+
+async fn read_log(directory: &TempDir) -> (Option<Vote>, Vec<(u64, u64)>) {
+    let mut log = LogStore::open(directory.path()).unwrap();
+    let entries = log.try_get_log_entries(..).await.unwrap();
+    log.close().await;
+    (log.get_header().vote, entries.iter().map(|entry| (entry.log_id.leader_id.term, entry.log_id.index)).collect())
+}
+
+#[tokio::test]
+async fn the_storage_passes_openrafts_suite() {
+    Suite::test_all(Builder).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_reopened_log_has_every_write_and_no_entry_after_a_gap() {
+    let directory = create_log().await;
+    let mut log = LogStore::open(directory.path()).unwrap();
+    assert!(log.blocking_append([create_entry(2, 7), create_entry(2, 9)]).await.is_err());
+    log.close().await;
+    assert_eq!(read_log(&directory).await, (Some(Vote::new(2, 1)), vec![(1, 3), (1, 4), (1, 5), (2, 6)]));
+}
+
+/// redb may fall back to its previous commit, which the vote bound treats like any old disk.
+#[tokio::test]
+async fn a_damaged_file_opens_as_an_empty_or_earlier_log() {
+    let directory = create_log().await;
+    let path = directory.path().join("raft.redb");
+    let (expected, original) = (read_log(&directory).await, std::fs::read(&path).unwrap());
+    let used_offsets: Vec<_> = (0..original.len()).filter(|&offset| ![0, 0xFF].contains(&original[offset])).collect();
+    let flipped_files = used_offsets.iter().step_by(used_offsets.len() / 60).map(|&offset| {
+        let mut bytes = original.clone();
+        bytes[offset] ^= 1 << (offset % 8);
+        bytes
+    });
+    let mut discarded_count = 0;
+    for bytes in flipped_files.chain([10, 1000, original.len() / 2].map(|length| original[..length].to_vec())) {
+        std::fs::write(&path, bytes).unwrap();
+        let content = read_log(&directory).await;
+        assert!(content == expected || content == (None, Vec::new()), "{content:?}");
+        discarded_count += usize::from(content != expected);
+    }
+    assert!(discarded_count > 3, "{discarded_count}");
+}

@@ -1,0 +1,149 @@
+//! The state that a publisher's tasks and request handlers share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Context, Result, ensure};
+use tpir_protocol::edit::ReplicaStatus;
+use tpir_replication::{DraftFollower, Source, SourceStatus, retry_until_key_is_known, run_blocking};
+use tpir_server_runtime::{Node, PeerIdentity, RootState};
+use tpir_store::{Store, locate_high_water_mark};
+use tpir_table::{ManifestSigner, VerifiedManifest};
+
+use crate::catch_up::Sources;
+use crate::config::Config;
+use crate::history::History;
+use crate::local_table::LocalTable;
+use crate::metrics::Metrics;
+use crate::raft::Member;
+use crate::recovery_override::RecoveryOverride;
+use crate::session::Leadership;
+
+pub(crate) struct Replica {
+    pub config: Config,
+    root: Arc<RootState>,
+    pub table: LocalTable,
+    pub sources: Arc<Sources>,
+    pub member: Arc<Member>,
+    pub leadership: Arc<Leadership>,
+    /// Serves the table to mirrors and collects their receipts.
+    pub source: Source,
+    /// Keeps another leader's draft.
+    pub drafts: DraftFollower,
+    /// Signs drafts. Only the Raft state machine signs versions.
+    pub signer: ManifestSigner,
+    /// False while the table is a version 1 that no other node may copy yet.
+    pub is_table_published: AtomicBool,
+    pub recovery_override: Arc<RecoveryOverride>,
+    pub metrics: Metrics,
+}
+
+impl Replica {
+    /// Checks `config`, and opens the store and the signing key once the root document names their keys.
+    pub async fn open(node: &Node, config: Config) -> Result<Self> {
+        let (deployment, identity) = (node.deployment(), node.own_identity());
+        ensure!(
+            identity == PeerIdentity::Owner,
+            "a publisher needs the owner's certificate, but node.identity belongs to {identity}"
+        );
+        config.validate(deployment)?;
+        let mark_path = locate_high_water_mark(config.high_water_mark_file.as_deref(), &config.data_directory)?;
+        node.follow_root_durably(&mark_path)?;
+        if config.load_signer(node.verifier()).is_err() {
+            node.get_root_state().refresh().await;
+        }
+        let open_store = || {
+            let (path, mark_path, verifier) =
+                (config.data_directory.clone(), mark_path.clone(), node.verifier().clone());
+            run_blocking(move || Ok(Store::open(&path, verifier)?.with_high_water_mark(&mark_path)?))
+        };
+        let (store, node) = (retry_until_key_is_known(node.get_root_state(), open_store).await?, node.clone());
+        run_blocking(move || Self::from_store(&node, config, store)).await
+    }
+
+    /// Blocks while the history and the Raft log are opened.
+    fn from_store(node: &Node, config: Config, store: Store) -> Result<Self> {
+        let signer = config.load_signer(node.verifier())?;
+        let history = History::open(&config.data_directory, config.history)?;
+        let table = LocalTable::new(store, history);
+        table.preload_planners();
+        let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
+        let member = Arc::new(Member::open(&config, node, sources.clone(), signer.clone())?);
+        let leadership = Arc::new(Leadership::default());
+        let (source_leadership, store) = (leadership.clone(), table.store.clone());
+        let source = Source::new(table.store.clone(), move || {
+            let (status, draft) = (source_leadership.clone().get_source_status(), store.get_draft());
+            let (ready_draft_hash, is_disk_intact) =
+                (draft.map(|draft| draft.get_hash()), store.is_high_water_mark_complete());
+            async move { SourceStatus { ready_draft_hash, is_disk_intact, ..status.await } }
+        });
+        Ok(Self {
+            config,
+            root: node.get_root_state(),
+            drafts: DraftFollower::new(table.store.clone()),
+            signer,
+            table,
+            sources,
+            member,
+            leadership,
+            source,
+            is_table_published: AtomicBool::new(false),
+            recovery_override: Arc::default(),
+            metrics: Metrics::register(node),
+        })
+    }
+
+    /// Fails if `manifest`, on which a leader would sign, may be a forgery with a retired key.
+    ///
+    /// The replica may have copied it before it learned of the retirement, so it asks for the root document first.
+    pub async fn check_manifest_origin(&self, manifest: &VerifiedManifest) -> Result<()> {
+        if self.member.get_committed_position() == Some(manifest.into()) {
+            return Ok(());
+        }
+        self.root.clone().refresh().await;
+        self.table
+            .store
+            .get_verifier()
+            .verify(manifest.signed())
+            .map(drop)
+            .context("the stored table may be forged; see \"If versions were forged\" in the runbook")
+    }
+
+    /// Completes when `version` is acknowledged.
+    pub async fn wait_for_receipts(&self, version: u64) {
+        self.source.wait_for_acknowledgment(version, self.config.edits.ack_quorum).await;
+    }
+
+    /// Returns whether a relayout may start without the owner's request, and every operator could take part.
+    pub fn can_relayout(&self) -> bool {
+        self.config.edits.automatic_relayout && self.source.get_receipt_versions().iter().all(Option::is_some)
+    }
+
+    pub fn get_status(&self) -> ReplicaStatus {
+        let version = self.table.store.get_position().map(|position| position.version);
+        ReplicaStatus {
+            replica_index: self.config.replica_index,
+            is_leader: self.leadership.get_session().is_some(),
+            term: self.member.get_term(),
+            connected_mirror_count: self.source.get_receipt_versions().iter().flatten().count(),
+            version,
+            is_ready: version.is_some() && self.member.is_electable(),
+            replica_count: self.member.get_clients().len(),
+            connected_replica_count: self.member.count_connected_replicas(),
+            ack_quorum: self.config.edits.ack_quorum,
+        }
+    }
+
+    /// Also refreshes the gauges, since it runs before each scrape.
+    pub fn check_readiness(&self) -> bool {
+        let (status, metrics) = (self.get_status(), &self.metrics);
+        metrics.is_leader.set(status.can_commit().into());
+        metrics.replicas.set(status.replica_count as i64);
+        metrics.disk_stalled.set(self.member.is_disk_stalled().into());
+        metrics.term.set(status.term as i64);
+        metrics.version.set(status.version.unwrap_or(0) as i64);
+        metrics.table_damage.inner().store(self.table.store.get_damage_count(), std::sync::atomic::Ordering::Relaxed);
+        // Otherwise disks that are replaced in turn could lose the only copies of the history.
+        status.is_ready && self.table.history.is_synchronized.load(std::sync::atomic::Ordering::SeqCst)
+    }
+}

@@ -1,0 +1,66 @@
+//! One publisher process: start-up and shutdown.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::Result;
+use axum::middleware::map_request_with_state;
+use tpir_migration::ArchivedData;
+use tpir_server_runtime::Node;
+
+use crate::config::Config;
+use crate::first_start::{find_unpublished_genesis, hide_unpublished_table, publish_table};
+use crate::leader::run_terms;
+use crate::relayout::follow_draft_orders;
+use crate::replica::Replica;
+use crate::{api, history, raft};
+
+/// Runs a replica until SIGTERM, SIGINT or a failed disk write.
+pub async fn run(config: Config) -> Result<()> {
+    let node = Node::start("publisher", &config.node).await?;
+    let (path, verifier) = (config.data_directory.clone(), node.deployment().create_verifier());
+    let archived_data = tokio::task::spawn_blocking(move || ArchivedData::create(&path, &verifier)).await??;
+    let Some(replica) = node.drain_token().run_until_cancelled(Box::pin(Replica::open(&node, config))).await else {
+        return Ok(());
+    };
+    let replica = Arc::new(replica?);
+    let _retirement = archived_data.map(|data| data.spawn_retirement(replica.table.store.clone()));
+    replica.is_table_published.store(find_unpublished_genesis(&replica.table.store).is_none(), Ordering::SeqCst);
+    let monitored_replica = replica.clone();
+    node.set_readiness_check(move || monitored_replica.check_readiness());
+    let source_router =
+        replica.source.build_router().route_layer(map_request_with_state(replica.clone(), hide_unpublished_table));
+    let router = api::build_router(&replica)
+        .merge(raft::build_router(&replica.member))
+        .merge(history::build_router(&replica.table.history))
+        .merge(source_router)
+        .merge(replica.recovery_override.clone().build_router());
+
+    let run_member = async {
+        // Boxed, because the future would overflow the stack of a thread that moves it a few times.
+        let result =
+            node.drain_token().run_until_cancelled(Box::pin(run_raft_member(&replica))).await.unwrap_or(Ok(()));
+        replica.member.leave_group().await;
+        result
+    };
+    tokio::try_join!(node.serve(router), run_member).map(drop)
+}
+
+/// Returns only on a failure.
+async fn run_raft_member(replica: &Arc<Replica>) -> Result<()> {
+    let run_group = async {
+        publish_table(replica).await?;
+        let raft = replica.member.join_group().await?;
+        tokio::select! {
+            error = replica.member.run(raft) => Err(error),
+            Err(error) = history::maintain_history(replica) => Err(error),
+            never = run_terms(replica, raft) => match never {},
+        }
+    };
+    tokio::select! {
+        biased;
+        error = replica.table.store.wait_for_failure() => Err(error.into()),
+        result = run_group => result,
+        never = follow_draft_orders(replica) => match never {},
+    }
+}

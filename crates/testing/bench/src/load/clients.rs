@@ -1,0 +1,91 @@
+//! Creates instrumented clients and records their lookups.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tpir_client::{Client, ClientFactory, ClientOptions, EndpointPolicy, Outcome, Refusal, Transport};
+use tpir_transport::Traffic;
+
+use super::browser::BrowserProfile;
+use super::reply_faults::FaultyTransport;
+use super::resource_monitor::{MonitoredTransport, ResourceMonitor};
+use super::{Clock, LoadOptions};
+use crate::history::{Digest, Lookup, LookupOutcome};
+
+/// Wraps the transport of every client of a run.
+pub type TransportWrapper = Box<dyn Fn(Arc<dyn Transport>) -> Arc<dyn Transport> + Send + Sync>;
+
+pub(super) struct Connector {
+    pub factory: ClientFactory,
+    /// `None` for native clients.
+    pub browser_profile: Option<Arc<BrowserProfile>>,
+    pub resource_monitor: Arc<ResourceMonitor>,
+    pub options: Arc<LoadOptions>,
+    pub clock: Clock,
+    pub wrapper: Option<TransportWrapper>,
+    pub warm_traffic: Arc<Traffic>,
+    pub cold_traffic: Arc<Traffic>,
+}
+
+/// A lookup that has not started. The fields are those of [`Lookup`].
+pub struct ScheduledLookup {
+    pub client: u64,
+    pub key: String,
+    pub is_cold: bool,
+    pub scheduled_us: u64,
+}
+
+impl Connector {
+    /// Returns a client with no connections or state, whose bytes are added to `traffic`.
+    pub fn create_client(&self, traffic: &Arc<Traffic>, options: ClientOptions) -> Result<Client> {
+        let endpoint_policy = if self.options.is_browser { EndpointPolicy::Browser } else { options.endpoint_policy };
+        let mut transport = self.create_transport(traffic);
+        if self.options.stall_share > 0.0 || !self.options.corrupt_operators.is_empty() {
+            transport =
+                Arc::new(FaultyTransport { inner: transport, options: self.options.clone(), clock: self.clock });
+        }
+        if let Some(wrap_transport) = &self.wrapper {
+            transport = wrap_transport(transport);
+        }
+        // Thousands of readers share these cores, which would miss deadlines that one reader's device meets.
+        let (lookup_timeout, accepts_late_results) = (self.options.lookup_timeout, true);
+        let options = ClientOptions { endpoint_policy, lookup_timeout, accepts_late_results, ..options };
+        Ok(self.factory.create_client(transport, options)?)
+    }
+
+    /// Returns a transport with no connections and no injected faults, whose bytes are added to `traffic`.
+    pub fn create_transport(&self, traffic: &Arc<Traffic>) -> Arc<dyn Transport> {
+        let inner: Box<dyn Transport> = match &self.browser_profile {
+            Some(profile) => Box::new(profile.create_transport(traffic.clone())),
+            None => Box::new(self.factory.create_transport(traffic.clone())),
+        };
+        Arc::new(MonitoredTransport { inner, monitor: self.resource_monitor.clone() })
+    }
+}
+
+impl ScheduledLookup {
+    /// Performs the lookup now.
+    pub async fn run_lookup(self, client: &Client, clock: Clock) -> Lookup {
+        let started_us = clock.get_time_us();
+        let result = client.get(&self.key).await;
+        self.create_result(result, started_us, clock)
+    }
+
+    /// Describes a lookup that has just ended.
+    pub(super) fn create_result(self, result: Result<Outcome, Refusal>, started_us: u64, clock: Clock) -> Lookup {
+        let mut finished_us = clock.get_time_us();
+        let (attempt_count, outcome) = match result {
+            Ok(answer) => {
+                // A default client returns this much later than the generator's, which accept late results.
+                finished_us += Client::LATE_RESULT_SAVING.as_micros() as u64;
+                let content = answer.record().map(|record| Digest::from_value(&record.value));
+                (answer.attempt_count(), LookupOutcome::Answered { version: answer.version(), content })
+            }
+            Err(refusal) => {
+                (refusal.attempt_count, LookupOutcome::Refused { reason: refusal.reason.get_code().into() })
+            }
+        };
+        let Self { client, key, is_cold, scheduled_us } = self;
+        Lookup { client, key, is_cold, scheduled_us, started_us, finished_us, attempt_count, outcome }
+    }
+}
