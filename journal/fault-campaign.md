@@ -295,3 +295,14 @@ on `dba513b` passed on another host, with 82% where 80% is required. Five operat
 **The harness's own mistakes.** The first flash crowd had no bound, and ran out of file descriptors. Four development builds
 on four cores starved each other, and that trial was discarded. The planted bugs ran on the code of `2323dd9`, and all 15 were
 caught; `ignore-newer-versions` by only 2 stale answers.
+
+## The promise check after the link limiter
+
+Seeds 101 to 125 add the migration from format 1, suspension and lost handshakes. Three planted bugs, in release builds at
+200 lookups/s, show that their checks can fail: 138 and 200 lost edits, 337 queries to a suspended operator against 339, and 125
+and 43 refusals. The last was first **missed** by seeds 1 to 4, and also by 106, 111 and 121. The bug needs an operator with a
+single endpoint, which those presumably lack, so the patch names seeds 101 and 116.
+
+One early run of seed 115 **failed**: a new reader was refused as `unavailable` with two operators down. Three schedules and a
+connection flood shared four cores then, and the median latency was 1.6 s, so the connection gate is the likely cause. Alone on
+those cores at 600 lookups/s, it and six schedules of `lag`, `stale-quorum`, `overload` and `all-paused` passed.

@@ -137,3 +137,33 @@ of the row therefore determine an honest member's mask exactly. Sending it to th
 without a pass if, and only if, the guess was right. No test could have seen this, since the client's traffic was unchanged.
 **No server state that an outsider can probe may depend on a share.** A cache would need a random token in its key that
 only the client and that operator know.
+
+# Confirming the fixes for lost corrections, misdrawn doses and leaks
+
+A model that wrote none of the product ran the same scripts against local clusters of `feb287c` and `df4192e`.
+
+| Reproduction | `df4192e` | `feb287c` |
+|---|---|---|
+| Restore after a correction to 650 mg and a bad import | 5000 mg | 650 mg |
+| A feed meets three corrections, before and after their history expires | Undone | Kept, also after each publisher disk was replaced |
+| Doses in Arabic, Hebrew and Markdown, in Chromium at 390 pixels | Reversed or cut | As written |
+| Shares to two removed operators in 30 lookups: command line; Node.js | 47; 60 | 0; 0 |
+| The page's first query, without and with a decoder stall of 700 ms | 88-89 ms; 762-792 ms | 103-106 ms; 106-113 ms |
+| Term-dependent steps while three liars claim expiry | 101 | 1 |
+| Undo after the back/forward cache; a double tap; `prepare` before the stored roots | All three leak | None |
+| Readers refused beside 4,260 slow uploads to each of three servers, with `max_buffer_mib = 256` | 15 of 20 | 0 of 20 |
+| A guide's position among 1,200 copies under another credential, for four kinds of prefix | Absent for `asthma` | Sixth or better |
+| That credential's rank, wide row, reservation, relayout and rewrites | All take effect | Refused or bounded |
+
+The slow uploads first failed to reproduce on the old release: it counts received bytes, not declared ones, and the last
+100 KB must be filled by small requests. An upload at 4 KB/s survives that load. It is evicted if the other connections
+reconnect and send 95 KB each, because a new connection then looks faster.
+
+## Review of the changes up to the link limiter
+
+Reading them for P1 to P5 found one fault, before it landed. A client cut its retries short if any operator advised
+overload, so two liars that advised it and then failed could turn two lost handshakes into a refusal. A simulation reproduces
+that. Only the advice of an operator that has not failed counts now.
+
+Two costs were left, both from reading. Suspending two honest operators displaces reported liars from the advice. On a slow
+link, a gap between the first heads opens connections to further replicas.
