@@ -306,3 +306,28 @@ single endpoint, which those presumably lack, so the patch names seeds 101 and 1
 One early run of seed 115 **failed**: a new reader was refused as `unavailable` with two operators down. Three schedules and a
 connection flood shared four cores then, and the median latency was 1.6 s, so the connection gate is the likely cause. Alone on
 those cores at 600 lookups/s, it and six schedules of `lag`, `stale-quorum`, `overload` and `all-paused` passed.
+
+The campaign ran on `cf1b4c0`, two seeds in turn on each of 63 8-core hosts. 115 of 125 passed, among them 1, 24, 64 and 115.
+
+| Promise | What the records show |
+|---|---|
+| P1 | No repeat among 63.7 million shares. Independence of the key rests on the simulation and on reading |
+| P2, P3, P4, idempotent retries | No violation in 11,890,663 answers and 221,428 edits |
+| P5 with lag, two down, two liars, suspension, overload and pauses | Holds |
+| P5 just after more than two operators stop lying | **Fails** in seeds 101 and 120 |
+| Rotation, relayout, upgrade, replacement, migration, old and lost disks | No episode failed |
+| Imports and reverts | No wrong record, but seven schedules could not run theirs |
+| Forgeries with a retired key, scopes, browsers, a saturated link, the GPU | In no schedule |
+
+**Seed 120** (not fixed). Seven operators advised the highest `min-priority`. Clients obey advice for 1 s, so they shed 439
+lookups after the lie had ended.
+
+**Seed 101** (not fixed). Seven operators flipped bits in answers and metadata for 8 s. When they stopped, the waiting lookups
+queried at once, the host had 5% of idle CPU time, and 295 lookups were refused. From the code, the backlog's limit covers
+lookups that wait for a version but not for metadata. Counting those too is the next thing to try.
+
+**Seeds 19, 32, 47, 68, 111, 118 and 119** imported after a migration or a loss of history. Such an import is now refused
+without `--accept-gaps-before`, even for new keys, since any of them may have been deleted in the gap. The harness did not pass it.
+
+**Seed 15** made 2,131 corruptions, of which one was detected and none changed an answer, so they missed the matrix. The injector
+lists addresses only after a detection. The matrix probably moved after that, when the table grew.
