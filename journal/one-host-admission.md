@@ -72,12 +72,41 @@ ran in sequence while the controller was still settling, so neither change was a
 
 With `--browser`, the generator ran out of its 20,000 file descriptors in overload, so that has no result.
 
+## Zen 5, at 94ad539
+
+An otherwise idle host of 32 vCPUs, default settings without pinning, and `--max-keys 50000`. docs/performance.md has the main
+figures. Further stages of 4 s, as lookups/s (p99 ms):
+
+| Layout | Without stalls | With stalls |
+|---|---|---|
+| 28 servers | 10,000 (113); 12,000 (159); 14,000 (171); 16,000 (199) | 7,000 (166); 9,000 (175); 16,000 (737); 20,000 (2,121, 24% refused) |
+| 7 servers | | 20,000 (176); 26,000 (1,266, 7% refused) |
+
+- **Short stages overstate the rate.** 20,000/s had a p99 of 176 ms over 4 s, and missed in three runs of 60 s. The cause was not
+  found. Queries at older versions, which cost more as edits accumulate, and other tenants are candidates.
+- The base rates were chosen before the sweeps, and are at least an eighth below the short stages' peaks. Goodput shares are
+  therefore overstated, and the loads called 80% are about 70%.
+- Two liars at 2,500/s caused no refusal with 7 servers, with a false priority (p99 59 ms) or alternating advice (139 ms).
+
+## Against f65740c, on Zen 3
+
+599832a, 28 servers, three alternated runs of `scripts/find-peak` with stages of 4 s on an idle host. A search had 60 s, and an
+unfinished one continued in the next run.
+
+| Peak, lookups/s | f65740c | 599832a |
+|---|---|---|
+| Text, warm | 31; refusals from 458 | 5,053, 5,678, 5,678 |
+| Text, all cold | 22; refusals at 400 | 935, 1,178, 1,178 |
+| Random, warm | 52; refusals from 678 | 58; refusals from 1,376 |
+
+On this host one pass of 28 uncompressed matrices takes about 250 ms, so the low peaks measure idle latency, not capacity.
+
 ## What remains
 
 - **Replicas on one host.** Each streams a whole matrix for a quarter of the queries. Their median never fell below about
   100 ms, and unpaced they were no faster, which suggests that memory bandwidth is the limit. A stall then costs over
   250 ms. Their normal delay is probably close to the controller's target too, which would explain the slow recovery.
-- **Relayouts.** With the build at niceness 19, all 2,124 refusals of one run fell into the last 7 s of 51, when mirrors and 28
+- **Relayouts** (since fixed; see [relayout.md](relayout.md)). With the build at niceness 19, all 2,124 refusals of one run fell into the last 7 s of 51, when mirrors and 28
   servers presumably load the draft at normal priority. Pacing that load is the next thing to try. With unpaced scans, niceness
   19 kept a relayout from finishing in over two minutes, so the build has the scan's niceness of 10. Its gain was not measured alone.
 

@@ -30,9 +30,6 @@ pub enum Arguments {
         /// Make the credential invalid after this time, such as 90d or 12h [default: never]
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         expires_in: Option<Duration>,
-        /// Has no effect: every prefix is accepted.
-        #[arg(long, hide = true)]
-        allow_any_prefix: bool,
         #[command(flatten)]
         scope: ScopeArguments,
         #[command(flatten)]
