@@ -18,8 +18,7 @@ use crate::step::Step;
 
 const KEY_PREFIX: &str = "import/";
 const LOOKUP_SAMPLE_COUNT: usize = 20;
-
-/// Values by key.
+const GAP_OPTION: &str = "--accept-gaps-before";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ImportParameters {
@@ -133,7 +132,17 @@ impl<'a> Feed<'a> {
         report["version"].as_u64().with_context(|| format!("{report} has no version"))
     }
 
+    /// As the runbook advises after a loss of history, repeats a refused import with the [`GAP_OPTION`] that it names.
     async fn run_editor_command(&self, arguments: &[&str]) -> Result<String> {
+        let result = self.run_logged_command(arguments).await;
+        let message = result.as_ref().err().map(ToString::to_string).unwrap_or_default();
+        match message.split_whitespace().skip_while(|&word| word != GAP_OPTION).nth(1) {
+            Some(version) => self.run_logged_command(&[arguments, &[GAP_OPTION, version]].concat()).await,
+            None => result,
+        }
+    }
+
+    async fn run_logged_command(&self, arguments: &[&str]) -> Result<String> {
         let config_file = self.cluster.layout.directory.join(EDITOR_CONFIG);
         let result = self.cluster.run_command(&[arguments, &["--json"]].concat(), &config_file).await;
         self.cluster.log.write_line("harness", format_args!("tpir {}: {result:?}", arguments[0]));

@@ -25,6 +25,8 @@ const CHUNK_BYTES: usize = 1024;
 /// A chunk of uniformly random bytes has about 251 distinct values.
 const MIN_DISTINCT_BYTE_COUNT: usize = 240;
 const REQUIRED_DETECTION_COUNT: usize = 8;
+/// The matrix may move when the table grows, so it is located again after this many corruptions.
+const CORRUPTIONS_PER_SEARCH: usize = 64;
 const INJECTION_TIMEOUT: Duration = Duration::from_secs(90);
 const RELOAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FAILURE_METRIC: &str = "tpir_scan_check_failures_total";
@@ -48,7 +50,7 @@ pub async fn corrupt_matrix(
     let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem"));
     let memory = memory.context("cannot open the scan server's memory")?;
     let (client, deadline) = (cluster.create_lookup_client(node)?, Instant::now() + INJECTION_TIMEOUT);
-    let (mut detection_count, mut corruption_count, mut addresses) = (0, 0, Vec::new());
+    let (mut detection_count, mut corruption_count, mut addresses) = (0, 0_usize, Vec::new());
     while detection_count < REQUIRED_DETECTION_COUNT {
         ensure!(Instant::now() < deadline, "{} detected {detection_count} of {corruption_count} errors", node.name());
         let failure_count = fetch_failure_count(node)?;
@@ -56,7 +58,7 @@ pub async fn corrupt_matrix(
             sleep(RELOAD_POLL_INTERVAL).await;
             continue;
         };
-        if addresses.is_empty() {
+        if addresses.is_empty() || corruption_count.is_multiple_of(CORRUPTIONS_PER_SEARCH) {
             addresses = block_in_place(|| find_random_chunks(pid, &memory))?;
         }
         let chunk_address = *addresses.choose(&mut rng).context("the scan server holds no random data")?;
