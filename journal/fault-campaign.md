@@ -331,3 +331,7 @@ without `--accept-gaps-before`, even for new keys, since any of them may have be
 
 **Seed 15** made 2,131 corruptions, of which one was detected and none changed an answer, so they missed the matrix. The injector
 lists addresses only after a detection. The matrix probably moved after that, when the table grew.
+
+The harness now passes the option that the refusal names, and lists addresses again after 64 corruptions. No check or limit
+changed. With that, on the product code of `fdf88f3`, these eight seeds ran once more and passed. One pass does not prove the
+cause of seed 15. Seeds 101 and 120 were not repeated.
