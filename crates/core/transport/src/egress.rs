@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::socket::SocketState;
 use crate::tcp_info::TcpInfo;
 
 /// Bounds the effect of requests that are cancelled after their reservation.
@@ -15,7 +14,12 @@ const MAX_DELAY: Duration = Duration::from_secs(2);
 pub struct Egress {
     pacer: Mutex<Option<Pacer>>,
     /// The sockets that have sent bytes since their last sample, or had unacknowledged ones then.
-    active_sockets: Mutex<Vec<Weak<Mutex<SocketState>>>>,
+    active_sockets: Mutex<Vec<Weak<Mutex<dyn SampledSocket>>>>,
+}
+
+pub(crate) trait SampledSocket: Send {
+    /// Returns whether the socket stays active.
+    fn add_to_sample(&mut self, sample: &mut EgressSample) -> bool;
 }
 
 struct Pacer {
@@ -77,7 +81,7 @@ impl Egress {
         delay
     }
 
-    pub(crate) fn add_active_socket(&self, socket: Weak<Mutex<SocketState>>) {
+    pub(crate) fn add_active_socket(&self, socket: Weak<Mutex<dyn SampledSocket>>) {
         self.active_sockets.lock().push(socket);
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::egress::{Egress, EgressSample};
+use crate::egress::{Egress, EgressSample, SampledSocket};
 use crate::tcp_info::{TcpInfo, read_tcp_info};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -55,7 +55,7 @@ impl PooledBuffer {
     }
 }
 
-pub(crate) struct SocketState {
+struct SocketState {
     stream: TcpStream,
     write_buffer: PooledBuffer,
     received_bytes: u64,
@@ -86,9 +86,10 @@ impl SocketState {
         }
         Poll::Ready(Ok(()))
     }
+}
 
-    /// Returns whether the socket stays active.
-    pub(crate) fn add_to_sample(&mut self, sample: &mut EgressSample) -> bool {
+impl SampledSocket for SocketState {
+    fn add_to_sample(&mut self, sample: &mut EgressSample) -> bool {
         let Some(share) = &mut self.egress_share else { return false };
         let info = read_tcp_info(&self.stream).unwrap_or_default();
         sample.add_socket(&std::mem::replace(&mut share.sampled_info, info), &info);
