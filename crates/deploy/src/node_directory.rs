@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use tpir_protocol::deployment::Deployment;
 use tpir_server_runtime::NodeConfig;
-use tpir_transport::IdentityFiles;
+use tpir_transport::{IdentityFiles, load_certificate};
 
 use crate::authority::IssuedIdentity;
 use crate::file_names::{
@@ -61,12 +61,16 @@ pub fn create_node_directory(directory: &Path, options: NodeOptions) -> Result<(
 }
 
 /// Replaces the key and certificate in a node directory. A running node loads them on SIGHUP. The old certificate
-/// is kept, for its revocation.
+/// is added to those that are kept for revocation, since the node may still use any of them.
 pub fn renew_certificate(directory: &Path, options: &CertificateOptions) -> Result<()> {
     let ca_certificate_pem = read_text(&directory.join(CA_CERTIFICATE))?;
     let identity = issue_identity(options, &[&ca_certificate_pem], "this node's organisation")?;
-    if let Ok(previous) = read_text(&directory.join(NODE_CERTIFICATE)) {
-        write_text(&directory.join(PREVIOUS_CERTIFICATE), &previous, FileMode::Public)?;
+    let [current_path, previous_path] = [NODE_CERTIFICATE, PREVIOUS_CERTIFICATE].map(|name| directory.join(name));
+    let read_optional_text = |path: &Path| if path.exists() { read_text(path) } else { Ok(String::new()) };
+    let (current, previous) = (read_optional_text(&current_path)?, read_optional_text(&previous_path)?);
+    // A damaged certificate would make the others in the file unreadable.
+    if load_certificate(&current_path).is_ok() {
+        write_text(&previous_path, &format!("{}\n{previous}", current.trim_end()), FileMode::Public)?;
     }
     write_identity(directory, &identity)
 }

@@ -2,13 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tpir_protocol::deployment::{Deployment, EditorConfig, OperatorDescriptor};
 use tpir_protocol::replication::Position;
 use tpir_publisher::load_signing_key;
-use tpir_server_runtime::PeerVerifier;
+use tpir_server_runtime::{PeerVerifier, has_certificate_expired};
 use tpir_table::{Delegation, PublisherKey, RootDocument, SigningKey};
-use tpir_transport::{hash_certificate_key, load_certificate};
+use tpir_transport::{hash_certificate_key, load_certificates};
 
 use crate::file_names::{CLIENT_CONFIG, DEPLOYMENT, EDITOR_CONFIG, ROOT_KEY, SIGNING_KEY};
 use crate::files::{FileMode, write_text, write_toml};
@@ -91,16 +91,20 @@ impl RootSigner {
         self.commit_with_root(&key)
     }
 
-    /// Revokes the key of the node certificate in `path`.
+    /// Revokes the key of every node certificate in `path` that has not expired.
     pub fn revoke_certificate(mut self, path: &Path) -> Result<u64> {
-        let certificate = load_certificate(path)?;
-        let issuer = PeerVerifier::new(&self.deployment)?.identify_issuer(&certificate);
-        issuer.with_context(|| format!("{} is not a valid node certificate", path.display()))?;
-        let key = hash_certificate_key(&certificate)?;
-        if self.document.revoked_node_keys.contains(&key) {
-            bail!("{} is revoked already", path.display());
+        let (verifier, mut keys) = (PeerVerifier::new(&self.deployment)?, Vec::new());
+        let describe_error = || format!("{} is not a valid node certificate", path.display());
+        for certificate in load_certificates(path)? {
+            if !has_certificate_expired(&certificate).with_context(describe_error)? {
+                verifier.identify_issuer(&certificate).with_context(describe_error)?;
+                keys.push(hash_certificate_key(&certificate)?);
+            }
         }
-        self.document.revoked_node_keys.push(key);
+        ensure!(!keys.is_empty(), "{}: it holds no unexpired certificate", describe_error());
+        keys.retain(|key| !self.document.revoked_node_keys.contains(key));
+        ensure!(!keys.is_empty(), "{} is revoked already", path.display());
+        self.document.revoked_node_keys.extend(keys);
         self.commit()
     }
 

@@ -8,10 +8,10 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
 use tpir_protocol::advice::{SUSPEND_PATH, Suspension};
-use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
+use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, MAX_ENDPOINT_COUNT, MAX_ENVELOPE_BYTES, MAX_HEAD_REPLY_BYTES};
 use tpir_protocol::{decode, encode};
-use tpir_transport::{HttpClient, Identity, TlsClientConfig};
+use tpir_transport::{HttpClient, Identity, Revocations, TlsClientConfig};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -26,11 +26,11 @@ pub struct SuspensionResult {
 /// configuration is at `config_path`.
 pub async fn send_suspension(config_path: &Path, suspension: &Suspension) -> Result<Vec<SuspensionResult>> {
     ensure!(suspension.is_valid(), "suspend at most {MAX_FAULT_COUNT} operators, for at most 7 days");
-    let tpir_publisher::Config { node, .. } = tpir_files::load_config(config_path)?;
-    let deployment: Deployment = tpir_files::load_toml(&node.deployment_file)?;
-    let identity = Identity::load(&node.identity)?;
+    let config: tpir_publisher::Config = tpir_files::load_config(config_path)?;
+    let deployment = tpir_publisher::fetch_owner_deployment(&config).await?;
+    let (identity, revocations) = (Identity::load(&config.node.identity)?, Revocations::from(&deployment));
     let send_to_operator = async |operator: &OperatorDescriptor| -> Result<Vec<SuspensionResult>> {
-        let tls = TlsClientConfig::new(&operator.ca_certificate_pem, Some(&identity))?;
+        let tls = TlsClientConfig::new(&operator.ca_certificate_pem, Some(&identity))?.with_revocations(&revocations);
         let send_to_server = async |address: String| {
             let client = HttpClient::new(&address, &tls);
             let reply =

@@ -73,7 +73,7 @@ pub enum Arguments {
     RevokeCertificate {
         #[command(flatten)]
         root: RootArguments,
-        /// The node's node.crt, or its previous.crt after `tpir node renew`.
+        /// The node's node.crt, or its previous.crt, which holds every certificate that `tpir node renew` has replaced.
         #[arg(value_name = "CERTIFICATE")]
         certificate_file: PathBuf,
     },

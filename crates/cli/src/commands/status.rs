@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use tpir_probe::Probe;
 use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::edit::{ReplicaStatus, STATUS_PATH};
-use tpir_transport::{HttpClient, TlsClientConfig};
+use tpir_transport::{HttpClient, Revocations, TlsClientConfig};
 
 use super::probe::ProbeArguments;
 use crate::exit_code;
@@ -117,7 +117,8 @@ async fn fetch_report(mut probe: Probe, editor_config: Option<EditorConfig>) -> 
 
 async fn fetch_publisher_statuses(config: Option<EditorConfig>) -> Result<Vec<PublisherStatus>> {
     let Some(config) = config else { return Ok(Vec::new()) };
-    let tls = TlsClientConfig::new(&config.owner_ca_certificate_pem, None)?;
+    let revocations = Revocations::new(config.revoked_node_keys.iter().map(|key| key.0));
+    let tls = TlsClientConfig::new(&config.owner_ca_certificate_pem, None)?.with_revocations(&revocations);
     let requests = config.publishers.into_iter().map(async |address| {
         let result = fetch_replica_status(HttpClient::new(&address, &tls)).await;
         PublisherStatus { address, error: format_error(&result), status: result.ok() }

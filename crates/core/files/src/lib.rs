@@ -7,3 +7,6 @@ mod replacement;
 
 pub use config::{ConfigError, ResolvePaths, load_config, load_toml, resolve_path};
 pub use replacement::{DEFAULT_MODE, OWNER_ONLY_MODE, commit_file, replace_file, sync_directory};
+
+/// The systemd units set it, because they can write to no other directory outside the data directory.
+pub const STATE_DIRECTORY_VARIABLE: &str = "TPIR_STATE_DIRECTORY";

@@ -14,6 +14,8 @@ use tokio_rustls::server::TlsStream;
 use tpir_protocol::deployment::Deployment;
 use tpir_transport::tls::{ANONYMOUS_SERVER_NAME, PEER_SERVER_NAME, get_crypto_provider};
 use tpir_transport::{Identity, Revocations, hash_certificate_key};
+use x509_parser::certificate::Validity;
+use x509_parser::time::ASN1Time;
 
 use crate::{NodeConfig, PeerIdentity, PeerVerifier};
 
@@ -69,8 +71,7 @@ impl Certificates {
             ensure!(issuer == self.own_identity, "the certificate belongs to {issuer}, not {}", self.own_identity);
             Ok(())
         });
-        let public_result = (self.public_identity.iter())
-            .try_for_each(|identity| identity.reload(|certificate| parse_expiry_timestamp(certificate).map(drop)));
+        let public_result = self.public_identity.iter().try_for_each(|identity| identity.reload(check_validity_period));
         self.update_expiry_timestamp().and(node_result).and(public_result)
     }
 
@@ -108,16 +109,27 @@ impl Certificates {
     fn update_expiry_timestamp(&self) -> Result<()> {
         let mut earliest = i64::MAX;
         for identity in std::iter::once(&self.identity).chain(&self.public_identity) {
-            earliest = earliest.min(parse_expiry_timestamp(&identity.get_leaf_certificate())?);
+            earliest = earliest.min(parse_validity(&identity.get_leaf_certificate())?.not_after.timestamp());
         }
         self.expiry_timestamp.set(earliest);
         Ok(())
     }
 }
 
-fn parse_expiry_timestamp(certificate: &CertificateDer) -> Result<i64> {
+pub fn has_certificate_expired(certificate: &CertificateDer) -> Result<bool> {
+    Ok(parse_validity(certificate)?.not_after < ASN1Time::now())
+}
+
+fn check_validity_period(certificate: &CertificateDer) -> Result<()> {
+    let validity = parse_validity(certificate)?;
+    let Validity { not_before, not_after } = &validity;
+    ensure!(validity.is_valid(), "the public certificate is valid only from {not_before} to {not_after}");
+    Ok(())
+}
+
+fn parse_validity(certificate: &CertificateDer) -> Result<Validity> {
     let (_, parsed) = x509_parser::parse_x509_certificate(certificate).context("malformed certificate")?;
-    Ok(parsed.validity().not_after.timestamp())
+    Ok(parsed.validity().clone())
 }
 
 fn build_server_config(identity: &Identity, verifier: Arc<dyn ClientCertVerifier>) -> Result<Arc<ServerConfig>> {

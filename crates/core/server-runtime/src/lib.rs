@@ -17,15 +17,18 @@ mod link_meter;
 mod load_controller;
 mod logging;
 mod monitoring;
+mod newest_deployment;
 mod node;
 mod peer;
 mod root_state;
 mod server;
 mod signals;
 
+pub use certificates::has_certificate_expired;
 pub use config::{Limits, LogFormat, NodeConfig};
 pub use delay_meter::DelayMeter;
 pub use load_controller::{GateFraction, LoadController};
+pub use newest_deployment::fetch_newest_deployment;
 pub use node::Node;
 pub use peer::{PeerIdentity, PeerVerifier};
 pub use root_state::RootState;

@@ -17,12 +17,15 @@ use tpir_transport::{HttpClient, Identity, TlsClientConfig};
 use crate::certificates::Certificates;
 use crate::connection::HttpService;
 use crate::monitoring::Monitoring;
-use crate::root_state::RootState;
+use crate::root_state::{POLL_INTERVAL, RootSource, RootState};
 use crate::server::{Server, Transport, bind_listener};
 use crate::{LoadController, NodeConfig, PeerIdentity, logging, signals};
 
 /// How long open requests may take to complete after the listener has closed.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Between a scan server's polls of each node other than its mirror.
+const SECONDARY_POLL_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Clones refer to the same node.
 #[derive(Clone)]
@@ -154,7 +157,22 @@ impl Node {
 
     /// Adopts the root documents that `source` learns, until shutdown.
     pub fn follow_root(&self, source: HttpClient) {
-        tokio::spawn(self.shutdown_token().run_until_cancelled_owned(self.0.root.clone().follow_source(source)));
+        self.spawn_root_poll(Arc::new(move || source.clone()), POLL_INTERVAL);
+    }
+
+    /// Adopts the root documents of the mirror that `get_mirror` returns. Also polls every publisher and mirror, less
+    /// often, since that mirror may be down or may be the holder of a revoked key.
+    pub fn follow_root_of_mirror(&self, get_mirror: impl Fn() -> HttpClient + Send + Sync + 'static) -> Result<()> {
+        self.spawn_root_poll(Arc::new(get_mirror), POLL_INTERVAL);
+        for source in self.0.root.create_anonymous_sources()? {
+            self.spawn_root_poll(source, SECONDARY_POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    fn spawn_root_poll(&self, source: RootSource, interval: Duration) {
+        let poll = self.0.root.clone().follow_source(source, interval);
+        tokio::spawn(self.shutdown_token().run_until_cancelled_owned(poll));
     }
 
     /// Unlike a clone of the node, it may be part of the state that the readiness check holds.

@@ -1,7 +1,7 @@
 //! The newest root document that this node knows, and its exchange with other nodes.
 
 use std::io::{ErrorKind, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,30 +14,44 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use tpir_files::{OWNER_ONLY_MODE, replace_file};
-use tpir_protocol::deployment::Deployment;
+use tpir_files::{DEFAULT_MODE, replace_file};
+use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
 use tpir_protocol::{StorageFormat, decode, encode};
 use tpir_table::{ManifestVerifier, RootChain, RootDocument};
-use tpir_transport::{HttpClient, Revocations};
+use tpir_transport::{HttpClient, Revocations, TlsClientConfig};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Of the [`RootUpdate`] in the root file.
 const FILE_FORMAT: StorageFormat = StorageFormat(2);
+
+/// Returns the current client of a node that is polled for root documents.
+pub(crate) type RootSource = Arc<dyn Fn() -> HttpClient + Send + Sync>;
+
+struct RootFile {
+    path: PathBuf,
+    /// Whether an update is rejected if it cannot be written. A store keeps versions that only the update verifies.
+    is_required: bool,
+}
 
 pub struct RootState {
     pub(crate) verifier: ManifestVerifier,
     pub(crate) revocations: Revocations,
     pub(crate) serial: Gauge,
     /// Held while an update is checked, written and applied.
-    file: Mutex<Option<PathBuf>>,
+    file: Mutex<Option<RootFile>>,
+    /// Anybody can offer an update, so offers occupy at most one blocking thread.
+    offer_permit: Arc<Semaphore>,
     /// With whether its operators are the signed ones.
     update: Mutex<(RootUpdate, bool)>,
-    sources: Mutex<Vec<HttpClient>>,
+    sources: Mutex<Vec<RootSource>>,
+    /// The content of the deployment file.
+    deployment: Deployment,
     /// The newest document of the deployment file.
     configured: RootDocument,
 }
@@ -58,7 +72,9 @@ impl RootState {
             serial: Gauge::default(),
             file: Mutex::default(),
             update: Mutex::new((update.clone(), false)),
+            offer_permit: Arc::new(Semaphore::new(1)),
             sources: Mutex::default(),
+            deployment: deployment.clone(),
             configured: deployment.verify_root().context("cannot use the deployment file's root_chain")?,
         };
         // A deployment file may give other addresses than the signed ones. The node then passes on only later updates.
@@ -69,15 +85,66 @@ impl RootState {
 
     /// Adopts the update in the file at `path`, if there is one, and writes later updates to it. Blocks.
     pub(crate) fn attach_file(&self, path: PathBuf) -> Result<()> {
-        let load = || match std::fs::read(&path) {
+        self.load_file(&path)?;
+        *self.file.lock() = Some(RootFile { path, is_required: true });
+        Ok(())
+    }
+
+    /// Like [`Self::attach_file`], for a process without a store. It applies an update even if it cannot write it.
+    pub fn attach_cache_file(&self, path: PathBuf) -> Result<()> {
+        self.load_file(&path)?;
+        *self.file.lock() = Some(RootFile { path, is_required: false });
+        Ok(())
+    }
+
+    pub(crate) fn load_file(&self, path: &Path) -> Result<()> {
+        let load = || match std::fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             bytes => self.adopt_update(FILE_FORMAT.decode(&bytes?)?),
         };
         load().with_context(|| {
             format!("cannot load {}; install the owner's newest deployment file, then delete it", path.display())
-        })?;
-        *self.file.lock() = Some(path);
-        Ok(())
+        })
+    }
+
+    /// Returns the deployment file with the newest root document and its operators. An operator keeps a descriptor that
+    /// the file has changed from the signed one, for example to name a proxy, until the operator is replaced.
+    pub fn get_newest_deployment(&self) -> Deployment {
+        let (update, deployment) = (&self.update.lock().0, self.deployment.clone());
+        if self.verifier.get_root().serial == self.configured.serial {
+            return deployment;
+        }
+        let select_descriptor = |(local, signed): (OperatorDescriptor, &OperatorDescriptor)| {
+            let configured_hash = self.configured.operator_hashes.get(local.id.index());
+            let is_edited = configured_hash.is_some_and(|&hash| hash != local.compute_hash());
+            if is_edited && local.ca_certificate_pem == signed.ca_certificate_pem { local } else { signed.clone() }
+        };
+        Deployment {
+            // The owner may have dropped the start of the chain.
+            publisher_key: self.configured.root_key,
+            root_chain: update.chain.skip_through(self.configured.serial),
+            operators: deployment.operators.into_iter().zip(&update.operators).map(select_descriptor).collect(),
+            ..deployment
+        }
+    }
+
+    /// Returns a source for each publisher and mirror. They are anonymous, so they use none of an operator's connections.
+    pub(crate) fn create_anonymous_sources(&self) -> Result<Vec<RootSource>> {
+        let Deployment { publishers, owner_ca_certificate_pem, operators, .. } = &self.get_newest_deployment();
+        let groups =
+            operators.iter().map(|peer| (&peer.ca_certificate_pem, std::slice::from_ref(&peer.mirror_address)));
+        let mut sources = Vec::<RootSource>::new();
+        for (ca_certificate_pem, addresses) in groups.chain([(owner_ca_certificate_pem, &publishers[..])]) {
+            let tls = TlsClientConfig::new(ca_certificate_pem, None)?;
+            for client in addresses.iter().map(|address| HttpClient::new(address, &tls)) {
+                sources.push(Arc::new(move || client.clone()));
+            }
+        }
+        Ok(sources)
+    }
+
+    pub(crate) fn add_source(&self, source: RootSource) {
+        self.sources.lock().push(source);
     }
 
     pub(crate) fn get_chain_after(&self, serial: u64) -> RootChain {
@@ -90,13 +157,14 @@ impl RootState {
     }
 
     /// Adopts every newer document that `source` learns. Never returns.
-    pub(crate) fn follow_source(self: Arc<Self>, source: HttpClient) -> impl Future<Output = ()> {
-        self.sources.lock().push(source.clone());
-        self.poll_repeatedly(source)
+    pub(crate) fn follow_source(self: Arc<Self>, source: RootSource, interval: Duration) -> impl Future<Output = ()> {
+        self.add_source(source.clone());
+        self.poll_repeatedly(source, interval)
     }
 
-    async fn poll_repeatedly(self: Arc<Self>, source: HttpClient) {
+    async fn poll_repeatedly(self: Arc<Self>, get_source: RootSource, interval: Duration) {
         loop {
+            let source = get_source();
             if let Err(error) = self.clone().poll_source(&source).await {
                 tracing::debug!(
                     source = source.address(),
@@ -104,13 +172,13 @@ impl RootState {
                     "cannot poll the root document"
                 );
             }
-            sleep(POLL_INTERVAL).await;
+            sleep(interval).await;
         }
     }
 
     /// Polls every source now. Returns when all have replied or failed, or after [`REFRESH_TIMEOUT`].
     pub async fn refresh(self: Arc<Self>) {
-        let sources = self.sources.lock().clone();
+        let sources = Vec::from_iter(self.sources.lock().iter().map(|get_source| get_source()));
         let polls = sources.iter().map(|source| self.clone().poll_source(source));
         let _ = timeout(REFRESH_TIMEOUT, join_all(polls)).await;
     }
@@ -134,9 +202,11 @@ impl RootState {
             starts_at(&first) || update.chain.may_be_trimmed() && starts_at(&self.configured),
             "the root chain does not start at publisher_key; install the owner's newest deployment file"
         );
-        if let Some(path) = &*file {
-            replace_file(path, OWNER_ONLY_MODE, |file| file.write_all(&FILE_FORMAT.encode(&update)))
-                .with_context(|| format!("cannot write {}", path.display()))?;
+        if let Some(RootFile { path, is_required }) = &*file {
+            match replace_file(path, DEFAULT_MODE, |file| file.write_all(&FILE_FORMAT.encode(&update))) {
+                Err(error) if !is_required => tracing::warn!(%error, ?path, "cannot store the root document"),
+                result => result.with_context(|| format!("cannot write {}", path.display()))?,
+            }
         }
         tracing::info!(serial = document.serial, "adopted a root document");
         self.apply_update(update, true)
@@ -157,8 +227,9 @@ async fn exchange_root(State(state): State<Arc<RootState>>, body: Bytes) -> Resu
     let exchange = async {
         let request: RootRequest = decode(&body)?;
         if let Some(update) = request.update {
-            let state = state.clone();
-            spawn_blocking(move || state.adopt_update(update)).await??;
+            // Until it has the permit, the offer ends with its request.
+            let (permit, state) = (state.offer_permit.clone().acquire_owned().await?, state.clone());
+            spawn_blocking(move || (state.adopt_update(update), permit).0).await??;
         }
         let document = state.verifier.get_root();
         let (serial, document_hash) = (document.serial, document.compute_hash());

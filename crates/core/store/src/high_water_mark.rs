@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tpir_files::sync_directory;
+use tpir_files::{STATE_DIRECTORY_VARIABLE, sync_directory};
 use tpir_table::{Acknowledgment, ManifestVerifier, SignedManifest, TableError, VerifiedManifest};
 
 use crate::checksum::{decode_checked, encode_checked};
@@ -23,8 +23,6 @@ use crate::{Result, StoreError};
 const SLOT_BYTES: usize = 4096;
 const SLOT_COUNT: usize = 2;
 const FILE_NAME: &str = "high-water-mark";
-/// The systemd units set it, because they can write to no other directory outside the data directory.
-const STATE_DIRECTORY_VARIABLE: &str = "TPIR_STATE_DIRECTORY";
 
 pub(crate) struct HighWaterMark {
     /// Holds the exclusive lock.

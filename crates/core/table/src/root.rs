@@ -78,18 +78,20 @@ impl RootDocument {
         }
         let mut newest = None;
         for signed in &chain.0 {
-            let (current, (document, message, signatures)) = (newest.as_ref().unwrap_or(self), split_document(signed)?);
-            if document.serial <= current.serial {
+            let (current, signed) = (newest.as_ref().unwrap_or(self), split_document(signed)?);
+            if signed.serial <= current.serial {
                 continue;
             }
-            if document.table_id != self.table_id {
-                return Err(TableError::WrongTable { expected: self.table_id, actual: document.table_id });
+            if signed.table_id != self.table_id {
+                return Err(TableError::WrongTable { expected: self.table_id, actual: signed.table_id });
             }
-            for (key, signature) in [current.root_key, document.root_key].iter().zip(signatures) {
-                let result = key.verify_signature(message, signature);
-                result
-                    .map_err(|_| TableError::InvalidRootChain("a document lacks the trusted root key's signature"))?;
-            }
+            let verify_signature = |key: PublisherKey, signature| {
+                let result = key.verify_signature(signed.message, signature);
+                result.map_err(|_| TableError::InvalidRootChain("a document lacks the trusted root key's signature"))
+            };
+            verify_signature(current.root_key, &signed.signatures[0])?;
+            let document = signed.decode_document()?;
+            verify_signature(document.root_key, &signed.signatures[1])?;
             newest = Some(document);
         }
         Ok(newest)
@@ -102,7 +104,9 @@ impl RootChain {
     /// Returns the chain that ends in `document`. `previous_root` is the root key so far, and `root` the document's.
     pub fn append(&self, document: &RootDocument, previous_root: &SigningKey, root: &SigningKey) -> Self {
         // A document that its own root key signed twice changed no root key, so no reader needs it any more.
-        let changes_root = |signed: &&ByteBuf| split_document(signed).is_ok_and(|(_, _, [old, new])| old != new);
+        let changes_root = |signed: &&ByteBuf| {
+            split_document(signed).is_ok_and(|SignedDocument { signatures: [old, new], .. }| old != new)
+        };
         let message = [MAGIC, &serialize(document), document.retirement_hash.as_slice().as_flattened()].concat();
         let signatures = [previous_root, root].map(|key| key.sign(&message).to_bytes());
         let signed = [&message, signatures.as_flattened()].concat();
@@ -114,7 +118,7 @@ impl RootChain {
     pub fn trim_to_limit(&mut self) -> Option<PublisherKey> {
         let mut first_key = None;
         while self.count_bytes() > Self::MAX_BYTES && self.0.len() > 1 {
-            first_key = Some(split_document(&self.0.remove(0)).ok()?.0.root_key);
+            first_key = Some(split_document(&self.0.remove(0)).ok()?.decode_document().ok()?.root_key);
         }
         first_key
     }
@@ -126,13 +130,13 @@ impl RootChain {
 
     /// Returns the documents that are newer than `serial`. They start from the root key of that document.
     pub fn skip_through(&self, serial: u64) -> Self {
-        let is_newer = |signed: &&ByteBuf| split_document(signed).is_ok_and(|(document, ..)| document.serial > serial);
+        let is_newer = |signed: &&ByteBuf| split_document(signed).is_ok_and(|signed| signed.serial > serial);
         Self(self.0.iter().filter(is_newer).cloned().collect())
     }
 
     /// Returns the unverified serial of the last document, or zero.
     pub fn get_claimed_serial(&self) -> u64 {
-        self.0.last().and_then(|signed| split_document(signed).ok()).map_or(0, |(document, ..)| document.serial)
+        self.0.last().and_then(|signed| split_document(signed).ok()).map_or(0, |signed| signed.serial)
     }
 
     fn count_bytes(&self) -> usize {
@@ -146,15 +150,33 @@ impl RootChain {
 
 type Signatures = [[u8; SIGNATURE_LENGTH]; 2];
 
-/// Returns the unverified document, the signed bytes and the signatures.
-fn split_document(signed: &[u8]) -> Result<(RootDocument, &[u8], &Signatures), TableError> {
+const MALFORMED_DOCUMENT: TableError = TableError::InvalidRootChain("a document is malformed");
+
+/// An unverified document, of which only the first two fields are decoded.
+struct SignedDocument<'a> {
+    table_id: TableId,
+    serial: u64,
+    /// The signed bytes.
+    message: &'a [u8],
+    signatures: &'a Signatures,
+}
+
+impl SignedDocument<'_> {
+    /// Decompresses every key in the document, so a document from the network must have a valid signature first.
+    fn decode_document(&self) -> Result<RootDocument, TableError> {
+        let (document, extension) =
+            postcard::take_from_bytes(&self.message[MAGIC.len()..]).map_err(|_| MALFORMED_DOCUMENT)?;
+        Ok(RootDocument { retirement_hash: extension.first_chunk().copied(), ..document })
+    }
+}
+
+fn split_document(signed: &[u8]) -> Result<SignedDocument<'_>, TableError> {
     let split = || {
         let (message, signatures) = signed.split_at_checked(signed.len().checked_sub(size_of::<Signatures>())?)?;
-        let (document, extension) = postcard::take_from_bytes(message.strip_prefix(MAGIC)?).ok()?;
-        let document = RootDocument { retirement_hash: extension.first_chunk().copied(), ..document };
-        Some((document, message, signatures.as_chunks().0.try_into().ok()?))
+        let (table_id, serial) = postcard::from_bytes(message.strip_prefix(MAGIC)?).ok()?;
+        Some(SignedDocument { table_id, serial, message, signatures: signatures.as_chunks().0.try_into().ok()? })
     };
-    split().ok_or(TableError::InvalidRootChain("a document is malformed"))
+    split().ok_or(MALFORMED_DOCUMENT)
 }
 
 impl Serialize for RootChain {
@@ -174,5 +196,24 @@ impl<'de> Deserialize<'de> for RootChain {
         }
         let bytes: Vec<u8> = hex::deserialize(deserializer)?;
         postcard::from_bytes(&bytes).map(Self).map_err(|_| D::Error::custom("root_chain is truncated or malformed"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_document_is_decoded_only_after_its_signature_is_verified() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let table_id = TableId([7; 16]);
+        let first = RootDocument::from_single_key(table_id, (&key).into());
+        let message = [MAGIC, &serialize(&(table_id, 1u64)), b"no key"].concat();
+        let verify_chain = |signer: &SigningKey| {
+            let signed = [&message, [signer.sign(&message).to_bytes(); 2].as_flattened()].concat();
+            first.verify_successor(&RootChain(vec![signed.into()])).unwrap_err().to_string()
+        };
+        assert!(verify_chain(&SigningKey::from_bytes(&[2; 32])).contains("lacks the trusted root key's signature"));
+        assert!(verify_chain(&key).contains("malformed"));
     }
 }

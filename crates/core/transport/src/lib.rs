@@ -28,5 +28,5 @@ pub use identity::{Identity, IdentityFiles};
 pub use revocations::{KeyHash, Revocations, hash_certificate_key};
 pub use socket::{BufferedSocket, SocketDriver};
 pub use tcp_info::{TcpInfo, read_tcp_info};
-pub use tls::{TlsClientConfig, TlsError, load_certificate};
+pub use tls::{TlsClientConfig, TlsError, load_certificate, load_certificates};
 pub use traffic::Traffic;

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use rustls::pki_types::CertificateDer;
 use rustls::server::ParsedCertificate;
 use tokio::sync::watch;
+use tpir_protocol::deployment::Deployment;
 use tpir_protocol::root::hash_node_key;
 
 /// The hash of a certificate's public key. Unlike the certificate's bytes, the holder cannot vary it.
@@ -29,6 +30,12 @@ impl Revocations {
 
     pub async fn wait_until_revoked(&self, key: &KeyHash) {
         self.0.subscribe().wait_for(|keys| keys.contains(key)).await.expect("self holds the sender");
+    }
+}
+
+impl From<&Deployment> for Revocations {
+    fn from(deployment: &Deployment) -> Self {
+        Self::new(deployment.create_verifier().get_root().revoked_node_keys.iter().copied())
     }
 }
 

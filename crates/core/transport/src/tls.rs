@@ -86,6 +86,13 @@ pub fn load_certificate(path: &Path) -> Result<CertificateDer<'static>, TlsError
         .map_err(|error| TlsError::InvalidFile { path: path.into(), reason: error.to_string() })
 }
 
+/// Reads every certificate of a PEM file.
+pub fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|error| TlsError::InvalidFile { path: path.into(), reason: error.to_string() })
+}
+
 /// Parses one CA certificate into a trust store that holds nothing else.
 pub fn parse_authority(ca_certificate_pem: &str) -> Result<RootCertStore, TlsError> {
     let certificate = CertificateDer::from_pem_slice(ca_certificate_pem.as_bytes())

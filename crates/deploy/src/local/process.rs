@@ -1,16 +1,18 @@
 //! One process of a local cluster.
 //!
 //! A node inherits its pid file, exclusively locked, as standard input. The lock therefore lasts exactly as long as
-//! the process, and a stale pid is never signalled.
+//! the process, and a stale pid is never signalled. The number in the file is valid only in the PID namespace that
+//! started the node, so a process counts as the node only if it has that standard input.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tpir_pir::OperatorId;
@@ -20,6 +22,9 @@ use crate::{Role, RoleConfig};
 
 const PID_FILE: &str = "pid";
 const LOG_FILE: &str = "node.log";
+/// A process that is exiting holds its lock for a moment after it has closed its standard input.
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const UNLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,8 +50,24 @@ impl Process {
         RoleConfig::load(self.role, &self.get_config_file())
     }
 
-    /// Returns `None` unless the process is running.
+    /// Returns `None` unless the process is running. Fails if it runs where the caller cannot see it.
     pub fn find_pid(&self) -> Result<Option<i32>> {
+        let (path, started_at) = (self.directory.join(PID_FILE), Instant::now());
+        while let Some(recorded_pid) = self.read_locked_pid()? {
+            if let Some(pid) = find_lock_holder(&path, recorded_pid) {
+                return Ok(Some(pid));
+            }
+            ensure!(
+                started_at.elapsed() < UNLOCK_TIMEOUT,
+                "{} runs in another container or as another user; repeat the command there",
+                self.name
+            );
+            std::thread::sleep(UNLOCK_POLL_INTERVAL);
+        }
+        Ok(None)
+    }
+
+    fn read_locked_pid(&self) -> Result<Option<i32>> {
         let path = self.directory.join(PID_FILE);
         let read_pid = || match File::open(&path)?.try_lock_shared() {
             Ok(()) => Ok(None),
@@ -101,7 +122,52 @@ impl Process {
     }
 }
 
+/// Returns the pid, in the caller's namespace, of the process whose standard input is `pid_file`.
+fn find_lock_holder(pid_file: &Path, recorded_pid: i32) -> Option<i32> {
+    // Other systems have no PID namespaces.
+    if !cfg!(target_os = "linux") {
+        return Some(recorded_pid);
+    }
+    let read_file_id = |path: &Path| fs::metadata(path).ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    let file_id = read_file_id(pid_file)?;
+    // The main thread of an exiting process can end long before the others.
+    let is_holder = |pid: &i32| {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        threads.any(|thread| read_file_id(&thread.path().join("fd/0")) == Some(file_id))
+    };
+    Some(recorded_pid).filter(is_holder).or_else(|| {
+        let entries = fs::read_dir("/proc").ok()?.flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).find(is_holder)
+    })
+}
+
 fn is_absent_or_empty(directory: &Path) -> bool {
     fs::read_dir(directory)
         .map_or_else(|error| error.kind() == ErrorKind::NotFound, |mut entries| entries.next().is_none())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn a_signal_reaches_the_holder_of_the_pid_file_and_not_the_process_with_its_number() {
+        let directory = tempfile::tempdir().unwrap();
+        let process =
+            Process { name: "node".into(), role: Role::Scan, operator: None, directory: directory.path().into() };
+        let mut unrelated = Command::new("sleep").arg("60").spawn().unwrap();
+        let mut pid_file = File::create(directory.path().join(PID_FILE)).unwrap();
+        pid_file.lock().unwrap();
+        writeln!(pid_file, "{}", unrelated.id()).unwrap();
+        let error = process.send_signal(Signal::TERM).unwrap_err();
+        assert!(error.to_string().contains("runs in another container"), "{error}");
+
+        let mut node = Command::new("sleep").arg("60").stdin(pid_file).spawn().unwrap();
+        process.send_signal(Signal::TERM).unwrap();
+        unrelated.kill().unwrap();
+        let signals = [node.wait(), unrelated.wait()].map(|status| status.unwrap().signal());
+        assert_eq!(signals, [Signal::TERM, Signal::KILL].map(|signal| Some(signal.as_raw())));
+    }
 }

@@ -19,6 +19,7 @@ use crate::local::LocalShard;
 use crate::membership::{Membership, Peer, PeerHealth};
 use crate::metrics::Metrics;
 use crate::query::Query;
+use crate::state_files::StateFiles;
 use crate::version::Version;
 
 /// Added to the silence timeout, since a query waits briefly for its batch.
@@ -30,6 +31,8 @@ pub(crate) struct Dispatcher {
     pub membership: Arc<Membership>,
     pub metrics: Metrics,
     pub fallback_monitor: Mutex<FallbackMonitor>,
+    /// Locked while a suspension is applied and stored, so that the file holds the latest.
+    pub state_files: Mutex<StateFiles>,
 }
 
 impl Dispatcher {

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
+use tpir_protocol::advice::Suspension;
 use tpir_protocol::lookup::QueryKind;
 
 use crate::rate::RateMeter;
@@ -22,7 +23,7 @@ pub(crate) struct FallbackMonitor {
     fallback_rate: RateMeter,
     report_rates: [RateMeter; OPERATOR_COUNT],
     /// The operators that the owner has suspended, and until when.
-    pub suspension: (OperatorSet, Instant),
+    suspension: (OperatorSet, Instant),
 }
 
 impl FallbackMonitor {
@@ -33,6 +34,10 @@ impl FallbackMonitor {
             report_rates: std::array::from_fn(|_| RateMeter::new(now)),
             suspension: (OperatorSet::default(), now),
         }
+    }
+
+    pub fn set_suspension(&mut self, suspension: &Suspension, now: Instant) {
+        self.suspension = (suspension.operators.iter().copied().collect(), now + suspension.duration);
     }
 
     pub fn record_query(&mut self, kind: QueryKind, now: Instant) {

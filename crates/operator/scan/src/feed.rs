@@ -157,7 +157,8 @@ impl Feed {
             // Without a lease, the head is needed at once.
             wait_ms: self.local.get_newest_served_version().map_or(0, |_| POLL_WAIT_MS),
         };
-        let reply = self.loader.mirror.post(POLL_PATH, encode(&request).into(), MAX_MESSAGE_BYTES);
+        let mirror = self.loader.mirror.get_client();
+        let reply = mirror.post(POLL_PATH, encode(&request).into(), MAX_MESSAGE_BYTES);
         Ok(decode(&timeout(MESSAGE_TIMEOUT, reply).await??)?)
     }
 

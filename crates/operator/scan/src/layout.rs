@@ -11,9 +11,9 @@ use tpir_protocol::feed::{LOAD_PATH, LoadHeader, LoadRequest, MatrixDelta, Shard
 use tpir_protocol::{decode, encode};
 use tpir_scan_engine::{Engine, MatrixVersion, MatrixWriter};
 use tpir_table::{Hash, ManifestVerifier, MatrixId, PerMatrix, VerifiedManifest};
-use tpir_transport::HttpClient;
 
 use crate::local::Layout;
+use crate::mirror_link::MirrorLink;
 use crate::version::Version;
 
 pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
@@ -43,7 +43,7 @@ impl LayoutWriter {
 }
 
 pub(crate) struct LayoutLoader {
-    pub mirror: HttpClient,
+    pub mirror: Arc<MirrorLink>,
     pub operator: OperatorId,
     pub shard: Shard,
     pub verifier: ManifestVerifier,
@@ -56,8 +56,9 @@ impl LayoutLoader {
     pub async fn load_layout(&self, draft_hash: Option<Hash>, requires_device: bool) -> Result<LayoutWriter> {
         let started_at = Instant::now();
         let request = encode(&LoadRequest { shard: self.shard, draft_hash }).into();
+        let mirror = self.mirror.get_client();
         let mut frames =
-            timeout(MESSAGE_TIMEOUT, self.mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES)).await??;
+            timeout(MESSAGE_TIMEOUT, mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES)).await??;
         let header = timeout(MESSAGE_TIMEOUT, frames.try_next()).await??.context("the load stream is empty")?;
         let LoadHeader { manifest, metadata } = decode(&header)?;
         let manifest = match draft_hash {

@@ -1,6 +1,6 @@
 //! The scan server: holds one shard of an operator's matrices in memory and answers queries at any leased version.
 //!
-//! It has no durable state. `docs/architecture.md` describes the design.
+//! It stores nothing about the table or lookups. `docs/architecture.md` describes the design.
 
 mod admission;
 mod balance;
@@ -17,10 +17,12 @@ pub mod lease;
 mod local;
 mod membership;
 mod metrics;
+mod mirror_link;
 mod query;
 mod rate;
 mod routes;
 mod server;
+mod state_files;
 mod version;
 mod window;
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
 use tpir_pir::OperatorId;
@@ -16,12 +17,15 @@ use tpir_transport::HttpClient;
 
 use crate::forward::Forwarder;
 use crate::local::LocalShard;
+use crate::mirror_link::get_own_descriptor;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer whose last heartbeat is older than this is stalled: it is used only if its shard has no other replica.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A learned peer is evicted after failing for this long. Seeds are never evicted.
+/// Between two resolutions of the seeds' names.
+const SEED_INTERVAL: Duration = Duration::from_secs(2);
+/// A peer is evicted after failing for this long. The next resolution adds it again if a seed still names it.
 const PEER_EVICTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Peer {
@@ -98,11 +102,29 @@ impl Membership {
     /// Starts to monitor the sender of `heartbeat` and the peers that it knows.
     pub fn learn_peers(self: &Arc<Self>, heartbeat: &Heartbeat) {
         for address in heartbeat.peer_address.iter().chain(&heartbeat.known_addresses) {
-            self.add_peer(address, false);
+            self.add_peer(address);
         }
     }
 
-    pub fn add_peer(self: &Arc<Self>, address: &str, is_seed: bool) {
+    /// Monitors every address of every seed, since one name can stand for several servers, this one included. Without
+    /// `seed_addresses`, the seeds are the endpoints of the operator's newest descriptor. Never returns.
+    pub async fn follow_seeds(self: Arc<Self>, seed_addresses: Option<Vec<String>>) {
+        loop {
+            let seeds =
+                seed_addresses.clone().unwrap_or_else(|| get_own_descriptor(&self.node, self.operator).endpoints);
+            join_all(seeds.iter().map(|seed| self.resolve_seed(seed))).await;
+            tokio::time::sleep(SEED_INTERVAL).await;
+        }
+    }
+
+    async fn resolve_seed(self: &Arc<Self>, seed: &str) {
+        match tokio::net::lookup_host(seed).await {
+            Ok(addresses) => addresses.for_each(|address| self.add_peer(&address.to_string())),
+            Err(error) => tracing::debug!(seed, %error, "cannot resolve a seed address"),
+        }
+    }
+
+    fn add_peer(self: &Arc<Self>, address: &str) {
         let is_listed = |peers: &[Arc<Peer>]| peers.iter().any(|peer| peer.client.address() == address);
         if self.identity.peer_address.as_deref() == Some(address) || is_listed(&self.peers.read()) {
             return;
@@ -114,23 +136,23 @@ impl Membership {
             let forwarder = Forwarder::start(create_client());
             let peer = Arc::new(Peer { client: create_client(), forwarder, report: Mutex::new(None) });
             peers.push(peer.clone());
-            tokio::spawn(
-                self.node.shutdown_token().run_until_cancelled_owned(self.clone().monitor_peer(peer, is_seed)),
-            );
+            tokio::spawn(self.node.shutdown_token().run_until_cancelled_owned(self.clone().monitor_peer(peer)));
         }
     }
 
-    async fn monitor_peer(self: Arc<Self>, peer: Arc<Peer>, is_seed: bool) {
+    async fn monitor_peer(self: Arc<Self>, peer: Arc<Peer>) {
         let mut replied_at = Instant::now();
-        while is_seed || replied_at.elapsed() < PEER_EVICTION_TIMEOUT {
+        while replied_at.elapsed() < PEER_EVICTION_TIMEOUT {
             let heartbeat = self.exchange_heartbeats(&peer).await.ok().inspect(|heartbeat| {
                 replied_at = Instant::now();
                 self.learn_peers(heartbeat);
             });
-            // A seed may be an alias of this server or of a peer that is listed under its own address.
+            // A seed may be an alias of this server or of a peer that is listed under its own address. A peer that gives
+            // the same name as this server is not listed under it.
             let is_alias = |heartbeat: &Heartbeat| {
                 heartbeat.instance_id == self.identity.instance_id
-                    || heartbeat.peer_address.as_ref().is_some_and(|address| address != peer.client.address())
+                    || heartbeat.peer_address != self.identity.peer_address
+                        && heartbeat.peer_address.as_ref().is_some_and(|address| address != peer.client.address())
             };
             let heartbeat = heartbeat.filter(|heartbeat| !is_alias(heartbeat));
             *peer.report.lock() = heartbeat.map(|heartbeat| Report { heartbeat, received_at: replied_at });

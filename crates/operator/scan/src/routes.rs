@@ -1,7 +1,7 @@
 //! HTTP handlers for clients and for the operator's other scan servers.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -121,8 +121,15 @@ async fn handle_suspend(
         return Err((StatusCode::BAD_REQUEST, format!("{suspension:?} names too many operators or lasts too long")));
     }
     tracing::info!(?suspension, "the owner has changed the suspended operators");
-    dispatcher.fallback_monitor.lock().suspension =
-        (suspension.operators.into_iter().collect(), Instant::now() + suspension.duration);
+    let result = tokio::task::spawn_blocking(move || {
+        let state_files = dispatcher.state_files.lock();
+        dispatcher.fallback_monitor.lock().set_suspension(&suspension, Instant::now());
+        state_files.store_suspension(&suspension, SystemTime::now())
+    });
+    if let Err(error) = result.await.unwrap_or_else(|error| Err(error.into())) {
+        tracing::warn!(error = format!("{error:#}"), "cannot store the suspension");
+        return Err((StatusCode::INTERNAL_SERVER_ERROR, format!("accepted only until a restart: {error:#}")));
+    }
     Ok(encode(&()))
 }
 

@@ -1,7 +1,7 @@
 //! Assembles a scan server from its configuration.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, RwLock};
@@ -25,7 +25,9 @@ use crate::layout::LayoutLoader;
 use crate::local::{LoadedTable, LocalShard};
 use crate::membership::Membership;
 use crate::metrics::Metrics;
+use crate::mirror_link::MirrorLink;
 use crate::routes::{create_router, get_status};
+use crate::state_files::StateFiles;
 
 /// Under load, a wake-up for every message costs more than the message, and it evicts a scan thread's cache. On a
 /// shared host, an I/O thread that runs out of work therefore waits this long before it polls again.
@@ -89,21 +91,21 @@ async fn serve(
     let admission = Admission::new(node.load_controller().clone(), max_memory_bytes, Instant::now());
     let balance = Balancer::new(settings.target_pass_duration, Instant::now());
     let local = Arc::new(LocalShard { table: watch::Sender::new(None), admission, balance });
-    let (operator, deployment) = (node.get_operator_id()?, node.deployment());
-    let descriptor = deployment.get_operator(operator);
+    let (operator, state_files) = (node.get_operator_id()?, StateFiles::locate(&config.node.deployment_file));
+    node.get_root_state().attach_cache_file(state_files.root_file.clone())?;
     tracing::info!(kernel = settings.kernel.name(), thread_count = settings.thread_count, "kernel selected");
     selection.log_selection();
 
     let metrics = Metrics::register(&node, query_gauge);
+    let mirror = Arc::new(MirrorLink::new(node.clone(), operator, scan.mirror_address));
     let loader = LayoutLoader {
-        mirror: node
-            .create_operator_client(operator, scan.mirror_address.as_ref().unwrap_or(&descriptor.mirror_address)),
+        mirror: mirror.clone(),
         operator,
         shard: scan.shard,
         verifier: node.verifier().clone(),
         engine: Engine::start_with_device(settings, selection.device).context("cannot start the scan threads")?,
     };
-    node.follow_root(loader.mirror.clone());
+    node.follow_root_of_mirror(move || mirror.get_client())?;
     let instance_id = rand::random();
     let feed = Feed { loader: Arc::new(loader), instance_id, local: local.clone(), metrics: metrics.clone() };
     let feed_task = tokio::spawn(node.shutdown_token().run_until_cancelled_owned(feed.run(selection.is_required)));
@@ -121,16 +123,22 @@ async fn serve(
     let (drain_token, peers) = (node.drain_token(), RwLock::default());
     let membership =
         Arc::new(Membership { node: node.clone(), operator, local: local.clone(), drain_token, identity, peers });
-    for address in scan.seed_addresses.as_ref().unwrap_or(&descriptor.endpoints) {
-        membership.add_peer(address, true);
-    }
+    // A key may have been revoked while this server was down.
+    node.get_root_state().refresh().await;
+    tokio::spawn(node.shutdown_token().run_until_cancelled_owned(membership.clone().follow_seeds(scan.seed_addresses)));
 
+    let mut fallback_monitor = FallbackMonitor::new(Instant::now());
+    match state_files.load_suspension(SystemTime::now()) {
+        Ok(suspension) => suspension.iter().for_each(|stored| fallback_monitor.set_suspension(stored, Instant::now())),
+        Err(error) => tracing::warn!(error = format!("{error:#}"), "ignoring the stored suspension"),
+    }
     let dispatcher = Arc::new(Dispatcher {
         shard: scan.shard,
         local,
         membership,
         metrics,
-        fallback_monitor: Mutex::new(FallbackMonitor::new(Instant::now())),
+        fallback_monitor: Mutex::new(fallback_monitor),
+        state_files: Mutex::new(state_files),
     });
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {

@@ -10,14 +10,14 @@ use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tpir_protocol::deployment::Deployment;
 use tpir_protocol::replication::{RECOVERY_PATH, RecoveryRequest, StalledRecovery};
 use tpir_protocol::{decode, encode};
 use tpir_replication::http::RouteError;
 use tpir_server_runtime::PeerIdentity;
-use tpir_transport::{HttpClient, Identity, TlsClientConfig};
+use tpir_transport::{HttpClient, Identity, Revocations, TlsClientConfig};
 
 use crate::config::Config;
+use crate::owner_deployment::fetch_owner_deployment;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 1024;
@@ -77,9 +77,10 @@ impl Drop for ComparisonGuard<'_> {
 ///
 /// `config` is that of any replica; it provides the owner's certificate.
 pub async fn request_recovery(config: &Config, accepted_version: Option<u64>) -> Result<Option<StalledRecovery>> {
-    let deployment: Deployment = tpir_files::load_toml(&config.node.deployment_file)?;
+    let deployment = fetch_owner_deployment(config).await?;
     let identity = Identity::load(&config.node.identity)?;
-    let tls = TlsClientConfig::new(&deployment.owner_ca_certificate_pem, Some(&identity))?;
+    let tls = TlsClientConfig::new(&deployment.owner_ca_certificate_pem, Some(&identity))?
+        .with_revocations(&Revocations::from(&deployment));
     let send_request = async |address: &String| -> Result<Option<StalledRecovery>> {
         let (client, body) = (HttpClient::new(address, &tls), encode(&RecoveryRequest { accepted_version }));
         let reply = tokio::time::timeout(REQUEST_TIMEOUT, client.post(RECOVERY_PATH, body.into(), MAX_REPLY_BYTES));

@@ -79,6 +79,27 @@ async fn sighup_reloads_the_certificate_without_closing_connections() {
     fetch_peer_name(&fixture.create_anonymous_client()).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn sighup_keeps_the_public_certificate_if_the_new_one_has_expired() {
+    let mut fixture = Fixture::new();
+    fixture.config.public_identity = Some(fixture.write_identity("public", OUTSIDER, 50));
+    fixture.start_node().await;
+    let fetch_expiry = || fixture.fetch_metric("tpir_certificate_expiry_timestamp_seconds");
+    let old_expiry = fetch_expiry();
+
+    let files = fixture.write_identity("expired", OUTSIDER, 0);
+    let certificate = tpir_transport::load_certificate(&files.certificate_file).unwrap();
+    wait_until("the certificate expires", || tpir_server_runtime::has_certificate_expired(&certificate).unwrap());
+    let public_files = fixture.config.public_identity.as_ref().unwrap();
+    std::fs::rename(files.key_file, &public_files.key_file).unwrap();
+    std::fs::rename(files.certificate_file, &public_files.certificate_file).unwrap();
+    fixture.write_identity("server", SERVER_OPERATOR, 100);
+    kill_process(getpid(), Signal::HUP).unwrap();
+
+    wait_until("the certificates are reloaded", || fetch_expiry() != old_expiry);
+    assert_eq!(((fetch_expiry() - old_expiry) / 86_400.0).round(), 49.0);
+}
+
 #[test]
 fn reload_with_a_mismatched_key_keeps_the_previous_certificate() {
     let fixture = Fixture::new();

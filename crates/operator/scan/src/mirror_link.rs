@@ -1,0 +1,43 @@
+//! The connection to the operator's mirror, which follows the mirror's address in the newest root document.
+
+use parking_lot::Mutex;
+use tpir_pir::OperatorId;
+use tpir_protocol::deployment::OperatorDescriptor;
+use tpir_server_runtime::Node;
+use tpir_transport::HttpClient;
+
+pub(crate) struct MirrorLink {
+    node: Node,
+    operator: OperatorId,
+    /// The `mirror_address` setting, which no root document changes.
+    configured_address: Option<String>,
+    /// With the serial of the root document at which its address was selected.
+    client: Mutex<Option<(u64, HttpClient)>>,
+}
+
+impl MirrorLink {
+    pub fn new(node: Node, operator: OperatorId, configured_address: Option<String>) -> Self {
+        Self { node, operator, configured_address, client: Mutex::default() }
+    }
+
+    pub fn get_client(&self) -> HttpClient {
+        let (serial, mut current) = (self.node.verifier().get_root().serial, self.client.lock());
+        let client = match current.take() {
+            Some((selected_serial, client)) if selected_serial == serial => client,
+            previous => {
+                let descriptor = get_own_descriptor(&self.node, self.operator);
+                let address = self.configured_address.as_ref().unwrap_or(&descriptor.mirror_address);
+                let previous = previous.map(|(_, client)| client).filter(|client| client.address() == address);
+                previous.unwrap_or_else(|| self.node.create_operator_client(self.operator, address))
+            }
+        };
+        current.insert((serial, client)).1.clone()
+    }
+}
+
+/// Returns the newest descriptor of this server's organisation, and not that of one which has replaced it as `operator`.
+pub(crate) fn get_own_descriptor(node: &Node, operator: OperatorId) -> OperatorDescriptor {
+    let configured = node.deployment().get_operator(operator);
+    let newest = node.get_root_state().get_newest_deployment().get_operator(operator).clone();
+    if newest.ca_certificate_pem == configured.ca_certificate_pem { newest } else { configured.clone() }
+}
