@@ -1,7 +1,7 @@
 //! HTTP bodies.
 
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use bytes::{Bytes, BytesMut};
 use http_body::Frame;
@@ -10,6 +10,7 @@ use http_body_util::combinators::UnsyncBoxBody;
 
 use crate::NetError;
 use crate::connection::StreamSlot;
+use crate::stall::ReplyTimer;
 
 /// An outgoing body. In a server, wrap it with `axum::body::Body::new`.
 pub type Body = UnsyncBoxBody<Bytes, NetError>;
@@ -18,14 +19,22 @@ pub type Body = UnsyncBoxBody<Bytes, NetError>;
 pub struct ReplyBody {
     pub(crate) stream: h2::RecvStream,
     pub(crate) _slot: StreamSlot,
+    pub(crate) timer: Option<ReplyTimer>,
 }
 
 impl http_body::Body for ReplyBody {
     type Data = Bytes;
-    type Error = h2::Error;
+    type Error = NetError;
 
-    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let Some(chunk) = ready!(self.stream.poll_data(context)?) else { return Poll::Ready(None) };
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, NetError>>> {
+        let Poll::Ready(chunk) = self.stream.poll_data(context)? else {
+            let stall = self.timer.as_mut().map_or(Poll::Pending, |timer| timer.poll_stall(context));
+            return stall.map(|error| Some(Err(error)));
+        };
+        let Some(chunk) = chunk else { return Poll::Ready(None) };
+        if let Some(timer) = &mut self.timer {
+            timer.record_progress();
+        }
         self.stream.flow_control().release_capacity(chunk.len())?;
         Poll::Ready(Some(Ok(Frame::data(chunk))))
     }

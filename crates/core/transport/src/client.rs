@@ -13,6 +13,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::connection::{Connection, Link, MAX_HTTP2_FRAME_BYTES, RequestData, run_connection};
 use crate::error::format_error_chain;
+use crate::stall::{ReplyTimer, UploadProgress};
 use crate::tls::ANONYMOUS_SERVER_NAME;
 use crate::{FrameStream, NetError, ReplyBody, TlsClientConfig, Traffic, read_body, read_frames};
 
@@ -24,11 +25,15 @@ const MAX_ERROR_BODY_BYTES: usize = 16 << 10;
 
 /// One connection, opened on first use and reopened after a failure. Clones share it.
 ///
-/// A dead server is detected within 8 s. A live server that withholds its reply is not: the caller sets the timeout.
+/// A dead server is detected within 8 s. A live server that withholds its reply is not: the caller sets the timeout,
+/// or uses [`HttpClient::with_stall_timeout`].
 /// Dropping a request's future resets its stream; if the stream had not opened, the body is not sent.
 /// A request that may have reached the server is never repeated.
 #[derive(Clone)]
-pub struct HttpClient(Arc<Shared>);
+pub struct HttpClient {
+    shared: Arc<Shared>,
+    stall_timeout: Option<Duration>,
+}
 
 struct Shared {
     link: Arc<Link>,
@@ -68,7 +73,7 @@ impl HttpClient {
         shared_traffic: Arc<Traffic>,
         is_slow: bool,
     ) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             link: Arc::new(Link {
                 address,
                 tls: tls.clone(),
@@ -80,21 +85,28 @@ impl HttpClient {
             unsent_request_permits: Arc::new(Semaphore::new(MAX_UNSENT_REQUESTS)),
             state: Mutex::new(ConnectionState::Unused),
             attempt_finished: Notify::new(),
-        }))
+        });
+        Self { shared, stall_timeout: None }
+    }
+
+    /// Returns a client on the same connection. Each of its requests fails with [`NetError::Stalled`] once neither its
+    /// body nor its reply has moved for `timeout`, however long the whole transfer takes.
+    pub fn with_stall_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), stall_timeout: Some(timeout) }
     }
 
     pub fn address(&self) -> &str {
-        &self.0.link.address
+        &self.shared.link.address
     }
 
     /// Returns the TCP payload bytes that this client's connections have received, unfinished replies included.
     pub fn count_received_bytes(&self) -> u64 {
-        self.0.link.traffic.received.load(Ordering::Relaxed)
+        self.shared.link.traffic.received.load(Ordering::Relaxed)
     }
 
     /// Returns whether a connection is opening, or is open and accepts requests. Performs no I/O.
     pub fn is_connected(&self) -> bool {
-        match &mut *self.0.state.lock() {
+        match &mut *self.shared.state.lock() {
             ConnectionState::Connecting => true,
             ConnectionState::Open(connection) => connection.accepts_requests(),
             ConnectionState::Unused | ConnectionState::Failed { .. } => false,
@@ -131,6 +143,22 @@ impl HttpClient {
 
     /// Sends `request`, whose URI is a path and query, and returns the reply whatever its status.
     pub async fn send(&self, request: Request<Bytes>) -> Result<Response<ReplyBody>, NetError> {
+        let Some(timeout) = self.stall_timeout else { return self.send_with_progress(request, None).await };
+        let progress = UploadProgress::new();
+        let mut response = tokio::select! {
+            biased;
+            response = self.send_with_progress(request, Some(progress.clone())) => response?,
+            error = progress.wait_for_stall(timeout) => return Err(error),
+        };
+        response.body_mut().timer = Some(ReplyTimer::new(timeout));
+        Ok(response)
+    }
+
+    async fn send_with_progress(
+        &self,
+        request: Request<Bytes>,
+        progress: Option<UploadProgress>,
+    ) -> Result<Response<ReplyBody>, NetError> {
         let (mut head, bytes) = request.into_parts();
         let mut uri_parts = head.uri.into_parts();
         uri_parts.scheme = Some(http::uri::Scheme::HTTPS);
@@ -140,8 +168,8 @@ impl HttpClient {
         if bytes.len() > MAX_HTTP2_FRAME_BYTES as usize {
             head.headers.insert(header::CONTENT_LENGTH, bytes.len().into());
         }
-        let permit = self.0.unsent_request_permits.clone().acquire_owned().await;
-        let body = RequestData { bytes, _permit: permit.expect("the semaphore is never closed") };
+        let permit = self.shared.unsent_request_permits.clone().acquire_owned().await;
+        let body = RequestData { bytes, progress, _permit: permit.expect("the semaphore is never closed") };
         self.use_connection(|connection| connection.send_request(Request::from_parts(head, ()), body)).await?.await
     }
 
@@ -161,7 +189,7 @@ impl HttpClient {
         let mut has_waited = false;
         loop {
             let (attempt_finished, previous_state) = {
-                let mut state = self.0.state.lock();
+                let mut state = self.shared.state.lock();
                 if let ConnectionState::Open(connection) = &mut *state
                     && (has_waited || connection.accepts_requests())
                 {
@@ -172,7 +200,7 @@ impl HttpClient {
                 {
                     return Err(error.clone());
                 }
-                (self.0.attempt_finished.notified(), std::mem::replace(&mut *state, ConnectionState::Connecting))
+                (self.shared.attempt_finished.notified(), std::mem::replace(&mut *state, ConnectionState::Connecting))
             };
             if !matches!({ previous_state }, ConnectionState::Connecting) {
                 self.start_connection();
@@ -184,8 +212,8 @@ impl HttpClient {
 
     /// The attempt runs in its own task: concurrent requests share it, and cancelling one does not abort it.
     fn start_connection(&self) {
-        let link = self.0.link.clone();
-        let mut attempt = ConnectionAttempt(Arc::downgrade(&self.0));
+        let link = self.shared.link.clone();
+        let mut attempt = ConnectionAttempt(Arc::downgrade(&self.shared));
         tokio::spawn(async move {
             if let Err(error) = run_connection(&link, |connection| attempt.set_result(Ok(connection))).await {
                 attempt.set_result(Err(&format_error_chain(&*error)));
@@ -219,6 +247,6 @@ impl Drop for ConnectionAttempt {
 
 impl fmt::Debug for HttpClient {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("HttpClient").field(&self.0.link.address).finish()
+        formatter.debug_tuple("HttpClient").field(&self.shared.link.address).finish()
     }
 }

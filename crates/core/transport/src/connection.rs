@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 
 use crate::dial::connect_socket;
+use crate::stall::UploadProgress;
 use crate::traffic::{Traffic, count_traffic};
 use crate::{BoxError, BufferedSocket, NetError, ReplyBody, SocketDriver, TlsClientConfig, hash_certificate_key};
 
@@ -34,11 +35,14 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is pinged if it receives nothing for this long after a request has started or was seen open.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(6);
+/// An upload that delivers less within [`KEEP_ALIVE_TIMEOUT`] does not excuse a missed ping.
+const MIN_MOVED_BYTES: u64 = 32 << 10;
 const STREAM_LIMIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request's body. h2 drops it, and so releases the permit, when it has been sent or discarded.
 pub(crate) struct RequestData {
     pub bytes: Bytes,
+    pub progress: Option<UploadProgress>,
     pub _permit: OwnedSemaphorePermit,
 }
 
@@ -53,6 +57,9 @@ impl Buf for RequestData {
 
     fn advance(&mut self, byte_count: usize) {
         self.bytes.advance(byte_count);
+        if let Some(progress) = &self.progress {
+            progress.record_progress();
+        }
     }
 }
 
@@ -160,7 +167,7 @@ impl Connection {
             stream.reserve_capacity(body.bytes.len().min(1));
             let mut request = OpenRequest { stream, unsent_body: Some(body), is_answered: false };
             let response = poll_fn(|context| request.poll_response(&mut response, context)).await?;
-            Ok(response.map(|stream| ReplyBody { stream, _slot: slot }))
+            Ok(response.map(|stream| ReplyBody { stream, _slot: slot, timer: None }))
         }
     }
 }
@@ -252,13 +259,20 @@ async fn wait_until_unusable(mut ping_pong: PingPong, activity: &Activity, drive
         }
         let mut pong = pin!(ping_pong.ping(Ping::opaque()));
         loop {
-            let received_bytes = driver.get_received_bytes();
+            let (received_bytes, backlog) = (driver.get_received_bytes(), driver.read_tcp_info());
+            // A paused server's kernel also accepts bytes, but only until its buffer is full.
+            let is_backlog_moving = || {
+                backlog.zip(driver.read_tcp_info()).is_some_and(|(before, after)| {
+                    before.has_unacknowledged_bytes && after.delivered_bytes > before.delivered_bytes + MIN_MOVED_BYTES
+                })
+            };
             match timeout(KEEP_ALIVE_TIMEOUT, &mut pong).await {
                 Ok(Ok(_)) => break,
                 // The acknowledgment is behind a reply that is still arriving.
                 Err(_) if has_open_request() && driver.get_received_bytes() != received_bytes => {}
                 // The ping may be behind a request that is still leaving.
                 Err(_) if has_open_request() && is_slow_link => activity.is_unresponsive.store(true, Ordering::Release),
+                Err(_) if has_open_request() && is_backlog_moving() => {}
                 Ok(Err(_)) | Err(_) => return,
             }
         }

@@ -1,6 +1,8 @@
 //! Errors of requests and streams.
 
 use std::error::Error;
+use std::io;
+use std::time::Duration;
 
 use http::StatusCode;
 
@@ -14,6 +16,9 @@ pub enum NetError {
     /// The connection or stream failed. The server may have processed the request.
     #[error("transport failed: {0}")]
     Transport(String),
+    /// See [`crate::HttpClient::with_stall_timeout`]. The server may have processed the request.
+    #[error("the request made no progress for {timeout:?}")]
+    Stalled { timeout: Duration },
     /// The server replied with a status other than 2xx. `message` is its body and is untrusted.
     #[error("server replied {status}: {message:?}")]
     Status { status: StatusCode, message: String },
@@ -25,7 +30,9 @@ pub enum NetError {
 
 impl NetError {
     pub(crate) fn from_transport(error: impl Into<BoxError>) -> Self {
-        Self::Transport(format_error_chain(&*error.into()))
+        let error = error.into();
+        let own_error = error.downcast_ref().or_else(|| error.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref());
+        own_error.cloned().unwrap_or_else(|| Self::Transport(format_error_chain(&*error)))
     }
 }
 

@@ -14,6 +14,7 @@ mod frames;
 mod identity;
 mod revocations;
 mod socket;
+mod stall;
 mod tcp_info;
 pub mod tls;
 mod traffic;

@@ -6,5 +6,6 @@ mod fixture;
 mod lifecycle;
 mod limits;
 mod slow_clients;
+mod stall_timeout;
 mod transfer;
 mod write_timeout;
