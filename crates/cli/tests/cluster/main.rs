@@ -9,6 +9,7 @@ mod device;
 mod editing;
 mod fixture;
 mod history;
+mod history_expiry;
 mod keys;
 mod lifecycle;
 mod load;

@@ -1,12 +1,12 @@
 //! Consistent reads of one version.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tpir_protocol::replication::EncodedVersion;
+use tpir_protocol::replication::{EncodedVersion, RequestBatch};
 use tpir_table::{
     Hash, MatrixId, MatrixMetadata, MetadataDiff, PerMatrix, Record, RowChange, RowPatch, SignedManifest,
     VerifiedManifest,
@@ -93,6 +93,12 @@ impl View {
     /// Searches the newest [`tpir_protocol::replication::RETAINED_REQUEST_COUNT`] requests.
     pub fn find_request(&self, id: &Hash) -> Result<Option<StoredRequest>> {
         self.detect_damage(|| self.files().request_index.lock().find_request(self.log(), id))
+    }
+
+    /// Returns the oldest retained batch that has the request `request_index` or a later one, and its requests' indices.
+    pub fn find_request_batch(&self, request_index: u64) -> Result<Option<(Range<u64>, RequestBatch)>> {
+        let batch = self.detect_damage(|| self.log().read_request_batches(request_index + 1..)?.next().transpose())?;
+        Ok(batch.map(|(end, batch)| (end.saturating_sub(batch.requests.len() as u64)..end, batch)))
     }
 
     /// Returns whether `position` is this version, or a predecessor that the log still reaches.

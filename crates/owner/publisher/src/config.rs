@@ -93,7 +93,7 @@ impl Default for EditSettings {
 
 impl Default for HistorySettings {
     fn default() -> Self {
-        const { Self { retention_days: NonZeroU32::new(90).unwrap(), max_bytes: NonZeroU64::new(100_000_000_000).unwrap() } }
+        const { Self { retention_days: NonZeroU32::new(90).unwrap(), max_bytes: NonZeroU64::new(600_000_000_000).unwrap() } }
     }
 }
 

@@ -17,6 +17,7 @@ mod metrics;
 mod owner_deployment;
 mod quota;
 mod raft;
+mod readiness;
 mod recovery_override;
 mod rejection;
 mod relayout;

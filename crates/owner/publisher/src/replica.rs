@@ -1,7 +1,7 @@
 //! The state that a publisher's tasks and request handlers share.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use tpir_protocol::edit::ReplicaStatus;
@@ -34,6 +34,8 @@ pub(crate) struct Replica {
     pub signer: ManifestSigner,
     /// False while the table is a version 1 that no other node may copy yet.
     pub is_table_published: AtomicBool,
+    /// The version that the table must have for the replica to be ready.
+    pub catch_up_target: OnceLock<u64>,
     pub recovery_override: Arc<RecoveryOverride>,
     pub metrics: Metrics,
 }
@@ -65,6 +67,7 @@ impl Replica {
     fn from_store(node: &Node, config: Config, store: Store) -> Result<Self> {
         let signer = config.load_signer(node.verifier())?;
         let history = History::open(&config.data_directory, config.history)?;
+        let history = history.with_table(node.deployment().table_id, store.get_view().ok().as_ref())?;
         let table = LocalTable::new(store, history);
         table.preload_planners();
         let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
@@ -88,6 +91,7 @@ impl Replica {
             leadership,
             source,
             is_table_published: AtomicBool::new(false),
+            catch_up_target: OnceLock::new(),
             recovery_override: Arc::default(),
             metrics: Metrics::register(node),
         })
@@ -119,6 +123,12 @@ impl Replica {
         self.config.edits.automatic_relayout && self.source.get_receipt_versions().iter().all(Option::is_some)
     }
 
+    /// Returns whether the table has every version that was acknowledged before this replica joined the group.
+    pub fn is_caught_up(&self) -> bool {
+        let version = self.table.store.get_position().map(|position| position.version);
+        version.zip(self.catch_up_target.get()).is_some_and(|(version, &target)| version >= target)
+    }
+
     pub fn get_status(&self) -> ReplicaStatus {
         let version = self.table.store.get_position().map(|position| position.version);
         ReplicaStatus {
@@ -127,7 +137,7 @@ impl Replica {
             term: self.member.get_term(),
             connected_mirror_count: self.source.get_receipt_versions().iter().flatten().count(),
             version,
-            is_ready: version.is_some() && self.member.is_electable(),
+            is_ready: self.is_caught_up() && self.member.is_electable(),
             replica_count: self.member.get_clients().len(),
             connected_replica_count: self.member.count_connected_replicas(),
             ack_quorum: self.config.edits.ack_quorum,
@@ -144,6 +154,6 @@ impl Replica {
         metrics.version.set(status.version.unwrap_or(0) as i64);
         metrics.table_damage.inner().store(self.table.store.get_damage_count(), std::sync::atomic::Ordering::Relaxed);
         // Otherwise disks that are replaced in turn could lose the only copies of the history.
-        status.is_ready && self.table.history.is_synchronized.load(std::sync::atomic::Ordering::SeqCst)
+        status.is_ready && self.table.history.is_complete.load(std::sync::atomic::Ordering::SeqCst)
     }
 }

@@ -11,6 +11,7 @@ use tpir_server_runtime::Node;
 use crate::config::Config;
 use crate::first_start::{find_unpublished_genesis, hide_unpublished_table, publish_table};
 use crate::leader::run_terms;
+use crate::readiness::set_catch_up_target;
 use crate::relayout::follow_draft_orders;
 use crate::replica::Replica;
 use crate::{api, history, raft};
@@ -32,7 +33,7 @@ pub async fn run(config: Config) -> Result<()> {
         replica.source.build_router().route_layer(map_request_with_state(replica.clone(), hide_unpublished_table));
     let router = api::build_router(&replica)
         .merge(raft::build_router(&replica.member))
-        .merge(history::build_router(&replica.table.history))
+        .merge(history::build_router(&replica.table))
         .merge(source_router)
         .merge(replica.recovery_override.clone().build_router());
 
@@ -54,6 +55,7 @@ async fn run_raft_member(replica: &Arc<Replica>) -> Result<()> {
         tokio::select! {
             error = replica.member.run(raft) => Err(error),
             Err(error) = history::maintain_history(replica) => Err(error),
+            never = set_catch_up_target(replica, raft) => match never {},
             never = run_terms(replica, raft) => match never {},
         }
     };

@@ -1,7 +1,5 @@
 //! The routes that read the history.
 
-use std::sync::atomic::Ordering;
-
 use anyhow::Result;
 use axum::body::Body;
 use axum::{Extension, Json};
@@ -121,10 +119,7 @@ pub async fn open_history(caller: &Caller) -> Result<(HistoryReader, View, KeySc
 }
 
 async fn open_history_at(caller: &Caller, view: &View) -> Result<HistoryReader, ErrorReply> {
-    let (history, manifest) = (caller.state.replica.table.history.clone(), view.get_manifest().clone());
-    if !history.is_synchronized.load(Ordering::SeqCst) {
-        return Err(create_unavailable_error("it is copying the history from another replica"));
-    }
-    history.wait_for_insertion().await;
-    run_blocking(move || history.begin_read(&manifest)).await
+    let (history, view) = (caller.state.replica.table.history.clone(), view.clone());
+    let reader = run_blocking(move || history.begin_synchronized_read(&view)).await?;
+    reader.ok_or_else(|| create_unavailable_error("it is copying the history from another replica"))
 }

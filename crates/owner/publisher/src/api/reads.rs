@@ -36,7 +36,7 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
     let scoped_credential = caller.credential.clone().filter(|_| !key_prefixes.is_unrestricted());
     let read_import_limit = move || {
         let Some(credential) = scoped_credential else { return Ok(history.settings.get_max_import_bytes()) };
-        let reader = history.begin_read(history_view.get_manifest())?;
+        let reader = history.begin_read(&history_view)?;
         let share = HistoryShare::read(&reader, &history_view, history.settings, &credential.name)?;
         Ok(share.count_free_bytes(true) / MAX_STORED_SIZE_RATIO)
     };

@@ -1,6 +1,8 @@
 //! The archive: the [`Digest`]s of expired batches by key, and the requests that they cover. Blocks.
 //!
 //! Digests merge in any order and any number of times, so a replica can copy an archive that is still changing.
+//!
+//! It grows with every key that is ever edited. At its size limit, its older half is discarded and becomes a gap.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range, RangeInclusive};
@@ -13,14 +15,41 @@ use tpir_protocol::history::HistoryGap;
 use super::batch::{BatchHeader, Chunk};
 use super::digest::{Digest, compact_digests};
 use super::reader::HistoryReader;
+use super::store::estimate_stored_bytes;
 use super::tables::{Access, Tables, Writer};
 use crate::checked_value::{decode_value, encode_value};
+use crate::config::HistorySettings;
+
+/// The archive may have `history.max_bytes` divided by this, or [`MIN_LIMIT_BYTES`] if that is more.
+const LIMIT_DIVISOR: u64 = 4;
+const MIN_LIMIT_BYTES: u64 = 4 << 20;
+/// The keys whose discarded digests one step removes. A request has at most 10,000.
+const SHRINK_STEP_KEY_COUNT: usize = 1 << 15;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ArchiveState {
+    /// An estimate of the pages that the digests occupy.
+    stored_bytes: u64,
+    /// What precedes this has been discarded.
+    pub start: Boundary,
+    /// Where the archive ended when it passed half of its limit.
+    midpoint: Option<Boundary>,
+    /// Later keys may still have digests that precede `start`.
+    shrink_cursor: Option<String>,
+}
+
+/// The end of a version's requests.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Boundary {
+    pub request_count: u64,
+    version: u64,
+}
 
 /// Consecutive requests whose edits are all in the archive.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ArchivedRange {
     pub requests: Range<u64>,
-    versions: RangeInclusive<u64>,
+    pub versions: RangeInclusive<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +68,12 @@ pub(super) struct ArchivePage {
     pub digests: BTreeMap<String, Vec<Digest>>,
 }
 
+impl ArchiveState {
+    pub fn is_shrinking(&self) -> bool {
+        self.shrink_cursor.is_some()
+    }
+}
+
 impl ArchivedRange {
     pub fn contains_requests(&self, requests: &Range<u64>) -> bool {
         self.requests.start <= requests.start && requests.end <= self.requests.end
@@ -54,7 +89,7 @@ impl<A: Access> Tables<A> {
         self.digests.get(key)?.map_or(Ok(Vec::new()), |value| decode_value(value.value()))
     }
 
-    fn list_archived_ranges(&self) -> Result<Vec<ArchivedRange>> {
+    pub(super) fn list_archived_ranges(&self) -> Result<Vec<ArchivedRange>> {
         self.archived_ranges.iter()?.map(|item| decode_value(item?.1.value())).collect()
     }
 }
@@ -90,7 +125,7 @@ impl Writer<'_> {
             digests.retain(|digest| digest.is_resolved() || !is_covered(digest));
             digests.extend(new_digests);
             compact_digests(&mut digests, None);
-            self.digests.insert(&*key, &*encode_value(&digests))?;
+            self.replace_digests(&key, digests)?;
         }
         Ok(())
     }
@@ -99,6 +134,12 @@ impl Writer<'_> {
         &mut self,
         ArchivedRange { mut requests, mut versions }: ArchivedRange,
     ) -> Result<()> {
+        let start = self.extended_state.archive.start;
+        if requests.end <= start.request_count {
+            return Ok(());
+        } else if requests.start < start.request_count {
+            (requests.start, versions) = (start.request_count, start.version + 1..=*versions.end());
+        }
         for other in self.list_archived_ranges()? {
             if other.requests.start <= requests.end && requests.start <= other.requests.end {
                 self.archived_ranges.remove(other.requests.start)?;
@@ -109,6 +150,81 @@ impl Writer<'_> {
         self.archived_ranges.insert(requests.start, &*encode_value(&ArchivedRange { requests, versions }))?;
         Ok(())
     }
+
+    /// Discards the older half of an archive that exceeds its limit, in steps of a bounded duration.
+    pub(super) fn limit_archive(&mut self, settings: HistorySettings) -> Result<()> {
+        let max_bytes = (settings.max_bytes.get() / LIMIT_DIVISOR).max(MIN_LIMIT_BYTES);
+        let (ranges, archive) = (self.list_archived_ranges()?, &mut self.extended_state.archive);
+        if !archive.is_shrinking() && archive.stored_bytes > max_bytes / 2 {
+            let end =
+                ranges.last().map(|last| Boundary { request_count: last.requests.end, version: *last.versions.end() });
+            archive.midpoint = archive.midpoint.or(end);
+            if let Some(midpoint) = archive.midpoint.take_if(|_| archive.stored_bytes > max_bytes) {
+                tracing::warn!(
+                    last_version = midpoint.version,
+                    "the history's archive exceeds a quarter of history.max_bytes; its oldest edits become a gap"
+                );
+                (archive.start, archive.shrink_cursor) = (midpoint, Some(String::new()));
+                self.archived_ranges.retain(|_, _| false)?;
+                ranges.into_iter().try_for_each(|range| self.add_archived_range(range))?;
+            }
+        }
+        let Some(cursor) = self.extended_state.archive.shrink_cursor.take() else { return Ok(()) };
+        let items = self.digests.range((Bound::Excluded(&*cursor), Bound::Unbounded))?.take(SHRINK_STEP_KEY_COUNT);
+        let mut keys: Vec<String> = items.map(|item| Ok(item?.0.value().to_owned())).collect::<Result<_>>()?;
+        let start_version = self.extended_state.archive.start.version;
+        for key in &keys {
+            let digests = self.read_digests(key)?;
+            if digests.iter().any(|digest| digest.edit.origin.version <= start_version) {
+                self.replace_digests(key, digests)?;
+            }
+        }
+        if keys.len() == SHRINK_STEP_KEY_COUNT {
+            self.extended_state.archive.shrink_cursor = keys.pop();
+        }
+        Ok(())
+    }
+
+    /// Also lets the expired batches be stored again.
+    pub(super) fn clear_archive(&mut self) -> Result<()> {
+        self.digests.retain(|_, _| false)?;
+        self.archived_ranges.retain(|_, _| false)?;
+        self.extended_state.archive = ArchiveState::default();
+        self.extended_state.lost_requests.clear();
+        self.state.expired_request_count = 0;
+        Ok(())
+    }
+
+    /// Counts the digests of a release without [`ArchiveState`].
+    pub(super) fn initialize_archive_bytes(&mut self) -> Result<()> {
+        if self.extended_state.archive.stored_bytes == 0 {
+            for item in self.digests.iter()? {
+                let (key, value) = item?;
+                self.extended_state.archive.stored_bytes += estimate_row_bytes(key.value(), value.value());
+            }
+        }
+        Ok(())
+    }
+
+    /// Omits those of `digests` that precede the archive's start.
+    fn replace_digests(&mut self, key: &str, mut digests: Vec<Digest>) -> Result<()> {
+        let archive = &mut self.extended_state.archive;
+        digests.retain(|digest| digest.edit.origin.version > archive.start.version);
+        let old_value = if digests.is_empty() {
+            self.digests.remove(key)?
+        } else {
+            let value = encode_value(&digests);
+            archive.stored_bytes += estimate_row_bytes(key, &value);
+            self.digests.insert(key, &*value)?
+        };
+        let old_bytes = old_value.map_or(0, |value| estimate_row_bytes(key, value.value()));
+        archive.stored_bytes = archive.stored_bytes.saturating_sub(old_bytes);
+        Ok(())
+    }
+}
+
+fn estimate_row_bytes(key: &str, value: &[u8]) -> u64 {
+    2 * key.len() as u64 + estimate_stored_bytes(value)
 }
 
 impl HistoryReader {

@@ -1,87 +1,129 @@
-//! Copying the batches that the Raft log did not deliver, or their archive, from the other replicas, and removing
-//! expired batches.
+//! Copying the batches that the Raft log did not deliver, or their archive, from the other replicas.
 
 use std::convert::Infallible;
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use axum::http::StatusCode;
-use axum::routing::{MethodRouter, post};
-use axum::{Extension, Router};
-use bytes::Bytes;
+use anyhow::Result;
+use futures::StreamExt;
 use redb::Durability;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
-use tpir_protocol::{decode, encode};
-use tpir_server_runtime::PeerIdentity;
-use tpir_transport::HttpClient;
+use tokio::time::{Instant, sleep};
+use tpir_store::View;
 
-use super::archive::{ArchivePage, ArchiveRequest};
-use super::batch::{HistoryBatch, get_unix_time_ms};
+use super::batch::HistoryBatch;
+use super::maintenance::run_with_view;
+use super::peers::{Peer, REPLY_BYTES, query_peers};
 use super::reader::HistoryReader;
-use super::recorder::MAX_HISTORY_BATCH_BYTES;
 use super::store::History;
+use super::tables::BatchBinding;
+use super::timeline::{Verdict, check_batch, contradicts_archive};
 use crate::catch_up::RETRY_DELAY;
 use crate::replica::Replica;
 
-/// Takes a range of request numbers, and returns the newest [`HistoryBatch`]es within it.
-const BATCHES_PATH: &str = "/v1/raft/history";
-/// Takes an [`ArchiveRequest`], and returns an [`ArchivePage`].
-const ARCHIVE_PATH: &str = "/v1/raft/history-archive";
-const REPLY_BYTES: usize = 2 << 20;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often the others are asked again for batches that none of them had.
+/// How often the others are asked again for batches that none of them delivered.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Ranges of requests whose batches are missing.
+/// Ranges of requests that the history should have, and lacks.
 #[derive(Default, PartialEq)]
-struct Gaps {
-    unexpired: Vec<Range<u64>>,
+pub(super) struct Gaps {
+    pub unexpired: Vec<Range<u64>>,
     unarchived: Vec<Range<u64>>,
 }
 
-pub fn build_router(history: &History) -> Router {
-    Router::new()
-        .route(BATCHES_PATH, build_route(history, |reader, requests| reader.read_batches(requests, REPLY_BYTES)))
-        .route(ARCHIVE_PATH, build_route(history, |reader, request| reader.read_archive_page(&request, REPLY_BYTES)))
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    /// The gaps have changed.
+    Copied,
+    /// The peer has none of the requests.
+    Absent,
+    /// The peer may have some of the requests.
+    Unanswered,
 }
 
-/// Only holders of an owner certificate may use the route.
-fn build_route<Request: DeserializeOwned + Send + 'static, Reply: Serialize + 'static>(
-    history: &History,
-    read_reply: fn(HistoryReader, Request) -> Result<Reply>,
-) -> MethodRouter {
-    let history = history.clone();
-    post(async move |Extension(peer): Extension<PeerIdentity>, body: Bytes| {
-        if peer != PeerIdentity::Owner {
-            return Err((StatusCode::FORBIDDEN, "this route requires a certificate of the owner".into()));
+impl Gaps {
+    pub fn is_within(&self, ranges: &[Range<u64>]) -> bool {
+        self.iterate_ranges().all(|gap| ranges.iter().any(|range| range.start <= gap.start && gap.end <= range.end))
+    }
+
+    fn iterate_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.unexpired.iter().chain(&self.unarchived).cloned()
+    }
+}
+
+impl HistoryReader {
+    pub(super) fn list_missing_requests(&self) -> Result<Gaps> {
+        let select_from = |gaps: Vec<(Range<u64>, _)>, min_start: u64| {
+            let ranges = gaps.into_iter().map(|(requests, _)| requests.start.max(min_start)..requests.end);
+            ranges.filter(|requests| !requests.is_empty()).collect()
+        };
+        let archive_start = self.tables.extended_state.archive.start.request_count;
+        Ok(Gaps {
+            unexpired: select_from(self.list_gaps()?, self.tables.state.expired_request_count),
+            unarchived: select_from(self.list_unarchived_gaps()?, archive_start),
+        })
+    }
+}
+
+impl History {
+    /// Fills gaps with unverified batches that `view` confirms. Blocks.
+    pub(super) fn restore_unverified_batches(&self, view: &View) -> Result<()> {
+        for gap in self.begin_read(view)?.list_missing_requests()?.unexpired {
+            loop {
+                let batches = self.begin_read(view)?.tables.read_confirmed_batches(view, &gap, REPLY_BYTES)?;
+                if batches.is_empty() {
+                    break;
+                }
+                self.write_verified(view, |writer| {
+                    batches.iter().try_for_each(|(batch, requests_hash)| {
+                        let (requests, version) = (&batch.header.requests, batch.header.version);
+                        writer.unverified_batches.remove((requests.start, requests.end, version, *requests_hash))?;
+                        writer.insert_batch(batch, Some(BatchBinding::for_copy(batch, *requests_hash))).map(drop)
+                    })
+                })?;
+            }
         }
-        let request = decode(&body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
-        let encode_reply =
-            move || anyhow::Ok(encode(&read_reply(history.begin_read_at(u64::MAX, u64::MAX)?, request)?));
-        let reply = async { spawn_blocking(encode_reply).await? };
-        reply.await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))
-    })
+        Ok(())
+    }
+
+    /// Stores those of `batches` that may be of `view`'s timeline, and returns whether there was a new one. Blocks.
+    fn insert_copied_batches(&self, view: &View, batches: &[HistoryBatch], is_verified: bool) -> Result<bool> {
+        let mut is_changed = false;
+        self.write_verified(view, |writer| {
+            for batch in batches {
+                let binding = match check_batch(view, &batch.header, None)? {
+                    Verdict::Confirmed(hash) => is_verified.then(|| BatchBinding::for_copy(batch, hash)),
+                    Verdict::Unknown => None,
+                    Verdict::Contradicted | Verdict::Pending => continue,
+                };
+                is_changed |= writer.insert_batch(batch, binding)?;
+            }
+            Ok(())
+        })?;
+        Ok(is_changed)
+    }
+
+    /// Removes the stored batch with the requests of `batch`. Blocks.
+    fn withdraw_batch(&self, batch: &HistoryBatch) -> Result<()> {
+        self.write(Durability::Immediate, |writer| {
+            let headers = writer.list_overlapping_headers(&batch.header.requests)?;
+            headers.iter().try_for_each(|stored| writer.withdraw_batch(stored))
+        })
+    }
 }
 
 /// Returns only if the history cannot be read or written.
-pub async fn maintain_history(replica: &Replica) -> Result<Infallible> {
-    let history = &replica.table.history;
+pub(super) async fn fill_gaps(replica: &Replica) -> Result<Infallible> {
     let (mut unavailable_gaps, mut retry_at) = (Gaps::default(), Instant::now());
     loop {
-        if let Some(gaps) = expire_and_list_gaps(replica).await?
+        if let Some(gaps) = list_gaps(replica).await?
+            && gaps != Gaps::default()
             && (gaps != unavailable_gaps || Instant::now() >= retry_at)
         {
-            if copy_batches(replica, &gaps.unexpired).await? || copy_archive(replica, &gaps.unarchived).await? {
-                history.is_synchronized.store(false, Ordering::SeqCst);
+            if search_replicas(replica, &gaps).await? {
                 retry_at = Instant::now();
                 continue;
             }
-            history.is_synchronized.store(true, Ordering::SeqCst);
             (unavailable_gaps, retry_at) = (gaps, Instant::now() + RETRY_INTERVAL);
         }
         sleep(RETRY_DELAY).await;
@@ -89,66 +131,89 @@ pub async fn maintain_history(replica: &Replica) -> Result<Infallible> {
 }
 
 /// Returns `None` while there is no table.
-async fn expire_and_list_gaps(replica: &Replica) -> Result<Option<Gaps>> {
-    let Ok(manifest) = replica.table.store.get_view().map(|view| view.get_manifest().clone()) else { return Ok(None) };
-    let history = replica.table.history.clone();
-    history.wait_for_insertion().await;
-    let list_gaps = move || {
-        history.remove_expired_batches(get_unix_time_ms())?;
-        let reader = history.begin_read(&manifest)?;
-        let gaps = reader.list_gaps()?.into_iter();
-        let gaps =
-            gaps.map(|(requests, _)| requests.start.max(reader.tables.state.expired_request_count)..requests.end);
-        let unexpired = gaps.filter(|requests| !requests.is_empty()).collect();
-        let unarchived = reader.list_unarchived_gaps()?.into_iter().map(|(requests, _)| requests).collect();
-        let gaps = Gaps { unexpired, unarchived };
-        anyhow::Ok((gaps, reader.tables.state.stored_bytes, history.measure_disk_space()?))
-    };
-    let (gaps, stored_bytes, disk_space) = spawn_blocking(list_gaps).await??;
-    replica.metrics.disk_available_bytes.set(disk_space.available_bytes as i64);
-    replica.metrics.history_bytes.set(stored_bytes as i64);
-    replica.metrics.history_missing_requests.set(gaps.unexpired.iter().map(|gap| (gap.end - gap.start) as i64).sum());
-    Ok(Some(gaps))
+async fn list_gaps(replica: &Replica) -> Result<Option<Gaps>> {
+    run_with_view(replica, |history, view| history.begin_read(view)?.list_missing_requests()).await
 }
 
-/// Stores the first reply that has batches for one of `gaps`, and returns whether there was one.
-async fn copy_batches(replica: &Replica, gaps: &[Range<u64>]) -> Result<bool> {
-    let clients = list_peers(replica);
-    for requests in gaps.iter().rev().filter(|_| !clients.is_empty()) {
-        let replies = clients.iter().map(|client| Box::pin(fetch_batches(client, requests)));
-        if let Ok((batches, _)) = futures::future::select_ok(replies).await {
-            let history = replica.table.history.clone();
-            spawn_blocking(move || history.insert_batches(&batches, Durability::Immediate)).await??;
+/// Looks for the requests of `gaps` here and on the other replicas, and returns whether the gaps have changed.
+async fn search_replicas(replica: &Replica, gaps: &Gaps) -> Result<bool> {
+    run_with_view(replica, History::restore_unverified_batches).await?;
+    if list_gaps(replica).await?.as_ref() != Some(gaps) {
+        return Ok(true);
+    }
+    let (mut peers, mut has_every_answer) = (query_peers(replica), true);
+    while let Some(peer) = peers.next().await {
+        let outcome = match peer {
+            Ok(peer) => copy_from_peer(replica, &peer, gaps).await?,
+            Err(_) => Outcome::Unanswered,
+        };
+        if outcome == Outcome::Copied {
             return Ok(true);
         }
+        has_every_answer &= outcome == Outcome::Absent;
+    }
+    let ranges = Vec::from_iter(gaps.iterate_ranges());
+    *replica.table.history.requested_ranges.lock() = ranges.clone();
+    if has_every_answer {
+        run_with_view(replica, |history, view| history.record_lost_requests(view, ranges)).await?;
     }
     Ok(false)
 }
 
-/// Fails if the replica has no such batch.
-async fn fetch_batches(client: &HttpClient, requests: &Range<u64>) -> Result<Vec<HistoryBatch>> {
-    let batches: Vec<HistoryBatch> = send_request(client, BATCHES_PATH, requests).await?;
-    ensure!(!batches.is_empty(), "the replica has no batch of the requests {requests:?}");
-    Ok(batches)
+/// Stores one reply of batches, or else the peer's archive. Fails only if this replica's history does.
+async fn copy_from_peer(replica: &Replica, peer: &Peer<'_>, gaps: &Gaps) -> Result<Outcome> {
+    for requests in gaps.unexpired.iter().rev() {
+        match copy_batches(replica, peer, requests).await? {
+            Outcome::Absent => {}
+            outcome => return Ok(outcome),
+        }
+    }
+    let outcome = copy_archive(replica, peer, &gaps.unarchived).await?;
+    let is_behind = |request_count: u64| gaps.iterate_ranges().any(|gap| gap.end > request_count);
+    let is_behind = peer.status.is_some_and(|status| is_behind(status.position.request_count));
+    Ok(if outcome == Outcome::Absent && is_behind { Outcome::Unanswered } else { outcome })
 }
 
-/// Merges the archive of the first replica that covers a part of `gaps`, and returns whether there was one.
-async fn copy_archive(replica: &Replica, gaps: &[Range<u64>]) -> Result<bool> {
-    let (clients, history) = (list_peers(replica), &replica.table.history);
-    if gaps.is_empty() || clients.is_empty() {
-        return Ok(false);
+async fn copy_batches(replica: &Replica, peer: &Peer<'_>, requests: &Range<u64>) -> Result<Outcome> {
+    let Ok(batches) = peer.fetch_batches(requests).await else { return Ok(Outcome::Unanswered) };
+    let Some(start) = batches.last().map(|oldest| oldest.header.requests.start) else { return Ok(Outcome::Absent) };
+    // The gap may have followed batches of another timeline that are too old for the store to contradict.
+    let find_predecessor =
+        move |history: &History, view: &View| history.begin_read(view)?.tables.find_unproven_predecessor(view, start);
+    let Some(predecessor) = run_with_view(replica, find_predecessor).await? else { return Ok(Outcome::Unanswered) };
+    let is_verified = peer.status.is_some();
+    if let Some(predecessor) = predecessor.filter(|_| is_verified) {
+        let Ok(copies) = peer.fetch_batches(&(start - 1..start)).await else { return Ok(Outcome::Unanswered) };
+        if copies.first().is_some_and(|copy| *copy != predecessor) {
+            let history = replica.table.history.clone();
+            spawn_blocking(move || history.withdraw_batch(&predecessor)).await??;
+        }
     }
-    let first_pages = clients.into_iter().map(|client| {
-        Box::pin(async move { anyhow::Ok((client, fetch_archive_page(client, gaps, String::new()).await?)) })
-    });
-    let Ok(((client, mut page), _)) = futures::future::select_ok(first_pages).await else { return Ok(false) };
-    history.is_synchronized.store(false, Ordering::SeqCst);
-    let mut ranges = page.ranges.clone();
+    let insert = move |history: &History, view: &View| history.insert_copied_batches(view, &batches, is_verified);
+    Ok(match run_with_view(replica, insert).await? {
+        Some(true) => Outcome::Copied,
+        Some(false) => Outcome::Absent,
+        None => Outcome::Unanswered,
+    })
+}
+
+/// Merges the peer's archive if it covers a part of `gaps`.
+async fn copy_archive(replica: &Replica, peer: &Peer<'_>, gaps: &[Range<u64>]) -> Result<Outcome> {
+    if gaps.is_empty() {
+        return Ok(Outcome::Absent);
+    }
+    let Ok(mut page) = peer.fetch_archive_page(gaps, String::new()).await else { return Ok(Outcome::Unanswered) };
+    let (history, mut ranges, checked_ranges) = (&replica.table.history, page.ranges.clone(), page.ranges.clone());
+    match run_with_view(replica, move |_, view| contradicts_archive(view, &checked_ranges)).await? {
+        Some(false) if !ranges.is_empty() => {}
+        Some(_) => return Ok(Outcome::Absent),
+        None => return Ok(Outcome::Unanswered),
+    }
     while let Some(last_key) = page.digests.keys().next_back().cloned() {
         let history = history.clone();
         spawn_blocking(move || history.write(Durability::Immediate, |writer| writer.merge_archive_page(page)))
             .await??;
-        let Ok(next_page) = fetch_archive_page(client, gaps, last_key).await else { return Ok(true) };
+        let Ok(next_page) = peer.fetch_archive_page(gaps, last_key).await else { return Ok(Outcome::Unanswered) };
         page = next_page;
         // The other replica may have lost its file between two pages.
         ranges.retain(|range| page.ranges.iter().any(|other| other.contains_requests(&range.requests)));
@@ -159,27 +224,5 @@ async fn copy_archive(replica: &Replica, gaps: &[Range<u64>]) -> Result<bool> {
             ranges.into_iter().try_for_each(|range| writer.add_archived_range(range))
         })
     };
-    spawn_blocking(add_ranges).await?.map(|()| true)
-}
-
-/// Fails if the replica's archive covers no part of `gaps`.
-async fn fetch_archive_page(client: &HttpClient, gaps: &[Range<u64>], after_key: String) -> Result<ArchivePage> {
-    let request = ArchiveRequest { missing_requests: gaps.to_vec(), after_key };
-    let page: ArchivePage = send_request(client, ARCHIVE_PATH, &request).await?;
-    ensure!(!page.ranges.is_empty(), "the replica has archived none of the requests {gaps:?}");
-    Ok(page)
-}
-
-async fn send_request<Reply: DeserializeOwned>(
-    client: &HttpClient,
-    path: &str,
-    request: &impl Serialize,
-) -> Result<Reply> {
-    let reply = client.post(path, encode(request).into(), 2 * MAX_HISTORY_BATCH_BYTES);
-    Ok(decode(&timeout(REQUEST_TIMEOUT, reply).await??)?)
-}
-
-fn list_peers(replica: &Replica) -> Vec<&HttpClient> {
-    let clients = replica.member.get_clients().iter().enumerate();
-    clients.filter(|&(index, _)| index != replica.config.replica_index).map(|(_, client)| client).collect()
+    spawn_blocking(add_ranges).await?.map(|()| Outcome::Copied)
 }

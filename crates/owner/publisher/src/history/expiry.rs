@@ -5,7 +5,7 @@ use redb::ReadableTable;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
 use tpir_protocol::history::create_revert_ids;
 
-use super::batch::BatchHeader;
+use super::batch::{BatchHeader, get_unix_time_ms};
 use super::selection::{EDITOR_REVERT_PREFIX, parse_editor_revert_id};
 use super::tables::{Access, StoredHeader, Tables, read_headers};
 use crate::config::HistorySettings;
@@ -15,6 +15,8 @@ const HOUR_MS: u64 = 60 * 60 * 1000;
 const PIN_DURATION_MS: u64 = HOUR_MS;
 /// A pinned batch expires at this multiple of `history.max_bytes`.
 const MAX_PINNED_SIZE_RATIO: u64 = 2;
+/// Bounds the time of one search for batches that are older than the retention period.
+const MAX_AGED_BATCH_COUNT: usize = 4096;
 
 impl HistorySettings {
     pub fn get_max_import_bytes(&self) -> u64 {
@@ -36,14 +38,32 @@ impl HistorySettings {
 }
 
 impl<A: Access> Tables<A> {
-    /// Returns the oldest batch if it has expired at `unix_time_ms`.
-    pub fn find_expired_batch(&self, settings: HistorySettings, unix_time_ms: u64) -> Result<Option<StoredHeader>> {
+    /// Returns the oldest batch if the history is too large, or if the batch ends within `aged_request_count`.
+    pub fn find_expired_batch(
+        &self,
+        settings: HistorySettings,
+        aged_request_count: u64,
+    ) -> Result<Option<StoredHeader>> {
         let Some(oldest) = read_headers(&self.headers, 0..u64::MAX)?.next().transpose()? else { return Ok(None) };
         let (stored_bytes, max_bytes) = (self.state.stored_bytes, settings.max_bytes.get());
-        let age_ms = unix_time_ms.saturating_sub(oldest.header.unix_time_ms);
-        let is_due = stored_bytes > max_bytes || age_ms > u64::from(settings.retention_days.get()) * 24 * HOUR_MS;
+        let is_due = stored_bytes > max_bytes || oldest.header.requests.end <= aged_request_count;
         let may_pin = stored_bytes <= max_bytes.saturating_mul(MAX_PINNED_SIZE_RATIO);
-        Ok((is_due && !(may_pin && self.is_being_reverted(&oldest.header, unix_time_ms)?)).then_some(oldest))
+        Ok((is_due && !(may_pin && self.is_being_reverted(&oldest.header, get_unix_time_ms())?)).then_some(oldest))
+    }
+
+    /// Returns a number of first requests that have expired, or are older than the retention period at `unix_time_ms`.
+    pub fn count_aged_requests(&self, settings: HistorySettings, unix_time_ms: u64) -> Result<u64> {
+        let retention_ms = u64::from(settings.retention_days.get()) * 24 * HOUR_MS;
+        let mut request_count = self.state.expired_request_count;
+        for stored in read_headers(&self.headers, 0..u64::MAX)?.take(MAX_AGED_BATCH_COUNT) {
+            let header = stored?.header;
+            let start_ms = self.find_binding(&header)?.map_or(header.unix_time_ms, |binding| binding.unix_time_ms);
+            if unix_time_ms.saturating_sub(start_ms) <= retention_ms {
+                break;
+            }
+            request_count = header.requests.end;
+        }
+        Ok(request_count)
     }
 
     fn is_being_reverted(&self, header: &BatchHeader, unix_time_ms: u64) -> Result<bool> {

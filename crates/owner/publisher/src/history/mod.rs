@@ -10,6 +10,8 @@ mod backfill;
 mod batch;
 mod digest;
 mod expiry;
+mod maintenance;
+mod peers;
 mod precondition;
 mod provenance;
 mod reader;
@@ -21,9 +23,13 @@ mod store;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod timeline;
+#[cfg(test)]
+mod timeline_tests;
 
-pub use backfill::{build_router, maintain_history};
 pub use batch::{Attribution, Entry, HistoryBatch, get_unix_time_ms};
+pub use maintenance::maintain_history;
+pub use peers::build_router;
 pub use precondition::UneditedCondition;
 pub use reader::HistoryReader;
 pub use recorder::{MAX_HISTORY_BATCH_BYTES, MAX_STORED_SIZE_RATIO, Recorder, ReplacedBytes, bound_stored_bytes};

@@ -150,21 +150,17 @@ impl HistoryReader {
         Ok(gaps)
     }
 
-    /// Returns the newest batches within `requests`, until they exceed `max_bytes`.
+    /// Returns the newest batches that overlap `requests`, until they exceed `max_bytes`.
     pub(super) fn read_batches(&self, requests: Range<u64>, max_bytes: usize) -> Result<Vec<HistoryBatch>> {
         let (mut batches, mut byte_count) = (Vec::new(), 0);
-        for header in self.list_headers(requests.clone())?.rev() {
+        for header in self.list_headers(0..requests.end)?.rev() {
             let header = header?;
-            if byte_count >= max_bytes {
+            if byte_count >= max_bytes || header.requests.end <= requests.start {
                 break;
-            } else if header.requests.end <= requests.end {
-                let chunks =
-                    self.tables.chunks.range((header.requests.start, 0)..=(header.requests.start, u32::MAX))?;
-                let chunks = chunks.map(|item| decode_value(item?.1.value())).collect::<Result<_>>()?;
-                let batch = HistoryBatch { header, chunks };
-                byte_count += size_of_val(&batch) + batch.count_bytes();
-                batches.push(batch);
             }
+            let batch = self.tables.read_batch(header)?;
+            byte_count += size_of_val(&batch) + batch.count_bytes();
+            batches.push(batch);
         }
         Ok(batches)
     }

@@ -1,18 +1,20 @@
-//! The history's file and its writes. Calls block unless they are `async`.
+//! The history's file and its writes. All calls block.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use redb::{CompactionMode, Database, Durability, Key, ReadableDatabase, ReadableTable, Table};
-use tokio::task::{JoinHandle, spawn_blocking};
-use tpir_table::Manifest;
+use tpir_store::{StoreError, View};
+use tpir_table::{Manifest, TableId};
 
-use super::batch::{BatchHeader, Chunk, HistoryBatch, get_unix_time_ms};
+use super::batch::{BatchHeader, Chunk, HistoryBatch};
 use super::reader::HistoryReader;
-use super::tables::{self, ChunkId, State, StoredHeader, Writer, read_headers};
+use super::tables::{self, BatchBinding, ChunkId, State, StoredHeader, Writer, read_headers};
 use crate::checked_value::{decode_value, encode_value, is_corruption};
 use crate::config::HistorySettings;
 use crate::disk_space::DiskSpace;
@@ -24,6 +26,10 @@ const PARTITION_KEY_COUNT: u64 = 1 << 16;
 pub(super) const ROW_OVERHEAD_BYTES: u64 = 48;
 /// Bounds the time for which expiry by age delays an insertion.
 const MAX_EXPIRED_BYTES: u64 = 16 << 20;
+/// Bounds the batches that each read verifies again while no batch is inserted.
+const MAX_UNRECORDED_REQUEST_COUNT: u64 = 1024;
+/// What a [`BatchBinding`] adds to its batch's size.
+const BINDING_BYTES: u64 = 160;
 
 /// Clones refer to the same history.
 #[derive(Clone)]
@@ -31,11 +37,18 @@ pub struct History {
     database: Arc<Database>,
     path: Arc<Path>,
     pub settings: HistorySettings,
-    /// Held from before a version enters the table until its batch is readable.
-    insertion_lock: Arc<tokio::sync::Mutex<()>>,
-    /// False while another replica may have batches that this one lacks.
-    pub is_synchronized: Arc<AtomicBool>,
+    /// True while the table has caught up, and no other replica has a batch that this one lacks.
+    pub is_complete: Arc<AtomicBool>,
+    /// The gaps for which each other replica has been asked, whether or not it replied.
+    pub(super) requested_ranges: Arc<Mutex<Vec<Range<u64>>>>,
+    /// A majority of the replicas finds the requests before this one older than the retention period.
+    pub(super) aged_request_count: Arc<AtomicU64>,
 }
+
+/// The table was replaced a moment ago, or the reader's version was.
+#[derive(Debug, thiserror::Error)]
+#[error("the history has versions of another timeline than the table")]
+pub struct OtherTimeline;
 
 impl History {
     /// Opens or creates the file in `directory`. A corrupt file is replaced by an empty one.
@@ -45,10 +58,14 @@ impl History {
             let database =
                 Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path);
             let database = Arc::new(database.map_err(redb::Error::from)?);
-            let (insertion_lock, is_synchronized) = Default::default();
-            let mut history = Self { database, path: path.as_path().into(), settings, insertion_lock, is_synchronized };
-            history.write(Durability::Immediate, |writer| writer.initialize_editor_bytes())?;
-            history.shrink_file().map(|()| history)
+            let (path, (is_complete, requested_ranges, aged_request_count)) =
+                (path.as_path().into(), Default::default());
+            let history = Self { database, path, settings, is_complete, requested_ranges, aged_request_count };
+            history.write(Durability::Immediate, |writer| {
+                writer.initialize_editor_bytes()?;
+                writer.initialize_archive_bytes()
+            })?;
+            anyhow::Ok(history)
         };
         let result = match open_file() {
             Err(error) if is_corruption(&error) => {
@@ -62,64 +79,117 @@ impl History {
         result.with_context(|| format!("cannot open {}", path.display()))
     }
 
-    /// Starts to store a committed batch. It is not fsynced, since the Raft log has it until [`Self::sync_to_disk`].
-    pub async fn start_insertion<G: Send + 'static>(
-        &self,
-        batch: HistoryBatch,
-        write_guard: G,
-    ) -> JoinHandle<Result<()>> {
-        let (history, guard) = (self.clone(), self.insertion_lock.clone().lock_owned().await);
-        spawn_blocking(move || {
-            let _guards = (guard, write_guard);
-            history.insert_batches(&[batch], Durability::None)
+    /// Fails if the file belongs to another table than `table_id`. `view` is the table's current version, if it has one.
+    pub fn with_table(mut self, table_id: TableId, view: Option<&View>) -> Result<Self> {
+        let result = self.write(Durability::Immediate, |writer| writer.check_table_id(table_id));
+        result.with_context(|| format!("cannot open {}", self.path.display()))?;
+        let stored_bytes = self.begin_read_at(u64::MAX, u64::MAX)?.tables.state.stored_bytes;
+        self.write_with_any_table(view, |_, _| Ok(()))?;
+        // After `max_bytes` was lowered. Expiry alone only frees pages within the file.
+        if stored_bytes > self.settings.max_bytes.get() {
+            Arc::get_mut(&mut self.database).context("the history is shared")?.compact(CompactionMode::Balanced)?;
+        }
+        Ok(self)
+    }
+
+    /// Durably stores the batch of the committed version `manifest`. `view` is the table's current version, if it has one.
+    pub fn insert_committed_batch(&self, batch: &HistoryBatch, manifest: &Manifest, view: Option<&View>) -> Result<()> {
+        self.write_with_any_table(view, |writer, view| {
+            writer.insert_committed_batch(batch, manifest.requests_hash, view)
         })
     }
 
-    /// Completes when the batch of every version that the Raft log has delivered to the table is readable.
-    pub async fn wait_for_insertion(&self) {
-        drop(self.insertion_lock.lock().await);
+    /// Durably keeps batches whose versions may not be committed. Each fills a gap once the table has its version.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn save_unverified_batches<'a>(
+        &self,
+        batches: impl IntoIterator<Item = (&'a HistoryBatch, &'a Manifest)>,
+    ) -> Result<()> {
+        self.write(Durability::Immediate, |writer| {
+            let mut batches = batches.into_iter();
+            batches.try_for_each(|(batch, manifest)| writer.insert_unverified_batch(batch, manifest.requests_hash))
+        })
     }
 
-    /// Returns the history up to the version of `manifest`.
-    pub fn begin_read(&self, manifest: &Manifest) -> Result<HistoryReader> {
-        self.begin_read_at(manifest.version, manifest.request_count)
+    /// Returns the history up to the version of `view`. Fails with [`OtherTimeline`] if that version contradicts it.
+    pub fn begin_read(&self, view: &View) -> Result<HistoryReader> {
+        let reader = self.begin_read_at(view.get_manifest().version, view.get_manifest().request_count)?;
+        ensure!(reader.tables.find_contradictions(view)?.is_empty(), OtherTimeline);
+        Ok(reader)
+    }
+
+    /// Like [`Self::begin_read`], but returns `None` while the history is being verified, or has a gap for which the
+    /// other replicas have not been asked yet.
+    pub fn begin_synchronized_read(&self, view: &View) -> Result<Option<HistoryReader>> {
+        let reader = match self.begin_read(view) {
+            Err(error) if error.is::<OtherTimeline>() => return Ok(None),
+            result => result?,
+        };
+        let state = &reader.tables.extended_state;
+        let unavailable_ranges = [&state.lost_requests[..], &self.requested_ranges.lock()].concat();
+        let is_synchronized =
+            state.table_id.is_some() && reader.list_missing_requests()?.is_within(&unavailable_ranges);
+        Ok(is_synchronized.then_some(reader))
     }
 
     pub fn measure_disk_space(&self) -> Result<DiskSpace> {
         DiskSpace::measure(&self.path)
     }
 
-    /// Returns space to the file system after `max_bytes` was lowered. Expiry alone only frees pages within the file.
-    fn shrink_file(&mut self) -> Result<()> {
-        let stored_bytes = self.begin_read_at(u64::MAX, u64::MAX)?.tables.state.stored_bytes;
-        if stored_bytes > self.settings.max_bytes.get() {
-            self.remove_expired_batches(get_unix_time_ms())?;
-            Arc::get_mut(&mut self.database).context("the history is shared")?.compact(CompactionMode::Balanced)?;
-        }
-        Ok(())
-    }
-
-    pub fn sync_to_disk(&self) -> Result<()> {
-        self.write(Durability::Immediate, |_| Ok(()))
-    }
-
     pub(super) fn begin_read_at(&self, version: u64, request_count: u64) -> Result<HistoryReader> {
         HistoryReader::open(&self.database.begin_read()?, version, request_count)
     }
 
-    pub(super) fn insert_batches(&self, batches: &[HistoryBatch], durability: Durability) -> Result<()> {
-        self.write(durability, |writer| {
-            batches.iter().try_for_each(|batch| writer.insert_batch(batch))?;
-            writer.remove_expired_batches(self.settings, get_unix_time_ms())
+    /// Removes what `view` contradicts, and some of what has expired. Writes nothing if there is no need.
+    ///
+    /// `is_table_confirmed` means that `view` has every version that the group had committed at this replica's start.
+    pub(super) fn update_for_table(&self, view: &View, is_table_confirmed: bool) -> Result<()> {
+        let tables = self.begin_read_at(u64::MAX, u64::MAX)?.tables;
+        let (state, request_count) = (&tables.extended_state, view.get_manifest().request_count);
+        let needs_binding = is_table_confirmed && state.table_id.is_none();
+        let expired_batch = tables.find_expired_batch(self.settings, self.aged_request_count.load(Ordering::SeqCst))?;
+        let is_due = needs_binding
+            || request_count.abs_diff(state.verified_request_count) > MAX_UNRECORDED_REQUEST_COUNT
+            || expired_batch.is_some_and(|stored| stored.header.requests.end <= request_count)
+            || state.archive.is_shrinking()
+            || !tables.find_contradictions(view)?.is_empty();
+        drop(tables);
+        if !is_due {
+            return Ok(());
+        }
+        self.write_verified(view, |writer| if needs_binding { writer.bind_to_table(view) } else { Ok(()) })
+    }
+
+    /// Durably records that no other replica has any request of `ranges`.
+    pub(super) fn record_lost_requests(&self, view: &View, ranges: Vec<Range<u64>>) -> Result<()> {
+        if self.begin_read(view)?.tables.extended_state.lost_requests == ranges {
+            return Ok(());
+        }
+        self.write_verified(view, |writer| {
+            writer.extended_state.lost_requests = ranges;
+            Ok(())
         })
     }
 
-    /// Removes some of the batches that have expired at `unix_time_ms`. Writes nothing if there are none.
-    pub(super) fn remove_expired_batches(&self, unix_time_ms: u64) -> Result<()> {
-        if self.begin_read_at(u64::MAX, u64::MAX)?.tables.find_expired_batch(self.settings, unix_time_ms)?.is_none() {
-            return Ok(());
+    /// Durably removes what `view` contradicts, runs `action`, and removes some of what has expired.
+    pub(super) fn write_verified(&self, view: &View, action: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
+        self.write(Durability::Immediate, |writer| {
+            writer.remove_contradictions(view)?;
+            action(writer)?;
+            writer.remove_expired_batches(self.settings, self.aged_request_count.load(Ordering::SeqCst))
+        })
+    }
+
+    /// Like [`Self::write_verified`], but runs `action` without a view if there is no table or it is found damaged.
+    fn write_with_any_table(
+        &self,
+        view: Option<&View>,
+        action: impl Fn(&mut Writer, Option<&View>) -> Result<()>,
+    ) -> Result<()> {
+        match view.map(|view| self.write_verified(view, |writer| action(writer, Some(view)))) {
+            Some(result) if !result.as_ref().is_err_and(|error| error.is::<StoreError>()) => result,
+            _ => self.write(Durability::Immediate, |writer| action(writer, None)),
         }
-        self.write(Durability::Immediate, |writer| writer.remove_expired_batches(self.settings, unix_time_ms))
     }
 
     pub(super) fn write(&self, durability: Durability, action: impl FnOnce(&mut Writer) -> Result<()>) -> Result<()> {
@@ -128,24 +198,21 @@ impl History {
         let mut writer = Writer::open(&&transaction)?;
         action(&mut writer)?;
         transaction.open_table(tables::STATE)?.insert((), &*encode_value(&writer.state))?;
+        transaction.open_table(tables::EXTENDED_STATE)?.insert((), &*encode_value(&writer.extended_state))?;
         drop(writer);
         transaction.commit().context("cannot write the history")
     }
 }
 
 impl Writer<'_> {
-    /// Of batches that share a request number, the one with the highest version stays: a recovery replaced the others.
-    fn insert_batch(&mut self, HistoryBatch { header, chunks }: &HistoryBatch) -> Result<()> {
+    /// Withdraws any other batch that shares a request number. Returns false if `batch` is stored already or has expired.
+    pub(super) fn insert_batch(&mut self, batch: &HistoryBatch, binding: Option<BatchBinding>) -> Result<bool> {
+        let HistoryBatch { header, chunks } = batch;
         let (start, end) = (header.requests.start, header.requests.end);
-        let conflicts = read_headers(&self.headers, 0..end)?.rev();
-        let conflicts = conflicts.take_while(|other| !matches!(other, Ok(other) if other.header.requests.end <= start));
-        let conflicts: Vec<StoredHeader> = conflicts.collect::<Result<_>>()?;
-        if start < self.state.expired_request_count
-            || conflicts.iter().any(|other| other.header.version >= header.version)
-        {
-            return Ok(());
+        if start < self.state.expired_request_count || self.contains_batch(batch)? {
+            return Ok(false);
         }
-        conflicts.iter().try_for_each(|other| self.remove_batch(other))?;
+        self.list_overlapping_headers(&header.requests)?.iter().try_for_each(|other| self.withdraw_batch(other))?;
 
         let predecessor = read_headers(&self.headers, 0..start)?.next_back().transpose()?;
         if predecessor.is_none_or(|predecessor| predecessor.header.requests.end != start) {
@@ -153,6 +220,10 @@ impl Writer<'_> {
         }
         self.run_starts.remove(end)?;
         let mut stored_bytes = estimate_stored_bytes(&encode_value(header));
+        if let Some(binding) = binding {
+            self.bindings.insert(start, &*encode_value(&binding))?;
+            stored_bytes += BINDING_BYTES;
+        }
         for (chunk_index, chunk) in (0..).zip(chunks) {
             let value = encode_value(chunk);
             self.chunks.insert((start, chunk_index), &*value)?;
@@ -166,7 +237,19 @@ impl Writer<'_> {
         self.headers.insert(start, &*encode_value(&StoredHeader { header: header.clone(), stored_bytes }))?;
         self.state.stored_bytes += stored_bytes;
         self.add_editor_bytes(start, stored_bytes, 1)?;
-        self.add_import_bytes(header, stored_bytes as i64)
+        self.add_import_bytes(header, stored_bytes as i64).map(|()| true)
+    }
+
+    pub(super) fn contains_batch(&self, batch: &HistoryBatch) -> Result<bool> {
+        let start = batch.header.requests.start;
+        let Some(stored) = read_headers(&self.headers, start..start + 1)?.next().transpose()? else { return Ok(false) };
+        Ok(stored.header == batch.header && self.read_batch(stored.header)? == *batch)
+    }
+
+    pub(super) fn list_overlapping_headers(&self, requests: &Range<u64>) -> Result<Vec<StoredHeader>> {
+        let is_earlier = |stored: &StoredHeader| stored.header.requests.end <= requests.start;
+        let headers = read_headers(&self.headers, 0..requests.end)?.rev();
+        headers.take_while(|stored| !stored.as_ref().is_ok_and(is_earlier)).collect()
     }
 
     /// Counts the batches of a release without the table `editor_bytes`.
@@ -217,10 +300,11 @@ impl Writer<'_> {
         Ok(())
     }
 
-    fn remove_batch(&mut self, StoredHeader { header, stored_bytes }: &StoredHeader) -> Result<()> {
+    pub(super) fn remove_batch(&mut self, StoredHeader { header, stored_bytes }: &StoredHeader) -> Result<()> {
         let BatchHeader { requests, import_parts, .. } = header;
         self.add_editor_bytes(requests.start, *stored_bytes, -1)?;
         self.headers.remove(requests.start)?;
+        self.bindings.remove(requests.start)?;
         self.chunks.retain_in((requests.start, 0)..=(requests.start, u32::MAX), |_, _| false)?;
         for (part_index, part) in (0..).zip(import_parts) {
             self.import_parts.remove((&*part.import_id, requests.start, part_index))?;
@@ -233,17 +317,21 @@ impl Writer<'_> {
         self.add_import_bytes(header, -(*stored_bytes as i64))
     }
 
-    fn remove_expired_batches(&mut self, settings: HistorySettings, unix_time_ms: u64) -> Result<()> {
+    /// Digests cannot be removed from the archive again, so only verified batches expire.
+    pub(super) fn remove_expired_batches(&mut self, settings: HistorySettings, aged_request_count: u64) -> Result<()> {
         let (min_bytes, mut expired_version) = (self.state.stored_bytes.saturating_sub(MAX_EXPIRED_BYTES), None);
         while (self.state.stored_bytes > min_bytes || self.state.stored_bytes > settings.max_bytes.get())
-            && let Some(oldest) = self.find_expired_batch(settings, unix_time_ms)?
+            && let Some(oldest) = self.find_expired_batch(settings, aged_request_count)?
+            && oldest.header.requests.end <= self.extended_state.verified_request_count
         {
             self.archive_batch(&oldest.header)?;
+            self.limit_archive(settings)?;
             self.remove_batch(&oldest)?;
             self.state.expired_request_count = oldest.header.requests.end;
             expired_version = Some(oldest.header.version);
         }
-        let Some(expired_version) = expired_version else { return Ok(()) };
+        let Some(expired_version) = expired_version else { return self.limit_archive(settings) };
+        self.unverified_batches.retain_in(..(self.state.expired_request_count, 0, 0, [0; 32]), |_, _| false)?;
         for item in self.partitions.extract_if(.., |_, max_version| max_version <= expired_version)? {
             let partition = item?.0.value();
             self.key_index.retain_in((partition, 0, 0, 0)..(partition + 1, 0, 0, 0), |_, _| false)?;
@@ -267,7 +355,7 @@ fn estimate_chunk_bytes(chunk: &Chunk, value: &[u8]) -> u64 {
 }
 
 /// redb leaves pages at least half full, and rounds a large value's page up to a power of two.
-fn estimate_stored_bytes(value: &[u8]) -> u64 {
+pub(super) fn estimate_stored_bytes(value: &[u8]) -> u64 {
     let byte_count = value.len() as u64 + ROW_OVERHEAD_BYTES;
     if byte_count <= 2048 { 2 * byte_count } else { byte_count.next_power_of_two() }
 }

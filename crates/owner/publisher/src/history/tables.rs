@@ -1,10 +1,15 @@
 //! The tables of the history's redb file. A batch is named by the start of its range of requests.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use redb::{Key, ReadOnlyTable, ReadTransaction, ReadableTable, Table, TableDefinition, Value, WriteTransaction};
 use serde::{Deserialize, Serialize};
 
-use super::batch::BatchHeader;
+use tpir_table::{Hash, TableId};
+
+use super::archive::ArchiveState;
+use super::batch::{BatchHeader, HistoryBatch};
 use crate::checked_value::decode_value;
 
 /// A batch and a chunk index in it.
@@ -12,13 +17,22 @@ pub type ChunkId = (u64, u32);
 
 /// The only value is a [`State`].
 pub const STATE: TableDefinition<(), &[u8]> = TableDefinition::new("state");
+/// The only value is an [`ExtendedState`].
+pub const EXTENDED_STATE: TableDefinition<(), &[u8]> = TableDefinition::new("extended_state");
 
 /// The tables in one transaction.
 pub struct Tables<A: Access> {
     pub state: State,
+    pub extended_state: ExtendedState,
     /// Batch to [`StoredHeader`].
     pub headers: A::Table<u64, &'static [u8]>,
     pub chunks: A::Table<ChunkId, &'static [u8]>,
+    /// Batch to [`BatchBinding`]. A batch has none if release 0.3.0 or earlier stored it, or if it was copied when the
+    /// store no longer had its requests.
+    pub bindings: A::Table<u64, &'static [u8]>,
+    /// The start and end of a batch's requests, its version and its `requests_hash` to the [`HistoryBatch`]. No reader
+    /// sees these.
+    pub unverified_batches: A::Table<(u64, u64, u64, Hash), &'static [u8]>,
     /// The batches whose predecessor is absent.
     pub run_starts: A::Table<u64, ()>,
     /// An import's id, a batch, and an index into that batch's `import_parts`.
@@ -57,11 +71,39 @@ pub struct State {
     pub partition_key_count: u64,
 }
 
+/// The state that files of release 0.3.0 and earlier lack.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ExtendedState {
+    /// `None` until such a file is known to belong to the table.
+    pub table_id: Option<TableId>,
+    /// The batches up to this request are of one timeline.
+    pub verified_request_count: u64,
+    /// Gaps that every other replica was found to have too.
+    pub lost_requests: Vec<Range<u64>>,
+    pub archive: ArchiveState,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BatchBinding {
+    /// That of the manifest of the batch's version.
+    pub requests_hash: Hash,
+    /// The start of the retention period. It is this replica's own time of the commit if it has one, so that a leader's
+    /// wrong clock expires nothing.
+    pub unix_time_ms: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct StoredHeader {
     pub header: BatchHeader,
     /// An estimate of the pages that the batch occupies.
     pub stored_bytes: u64,
+}
+
+impl BatchBinding {
+    /// For a batch that this replica did not get from the Raft log.
+    pub fn for_copy(batch: &HistoryBatch, requests_hash: Hash) -> Self {
+        Self { requests_hash, unix_time_ms: batch.header.unix_time_ms }
+    }
 }
 
 impl Access for ReadTransaction {
@@ -83,10 +125,14 @@ impl<'a> Access for &'a WriteTransaction {
 impl<A: Access> Tables<A> {
     pub fn open(transaction: &A) -> Result<Self> {
         let state = transaction.open(STATE)?.get(())?.map(|value| decode_value(value.value())).transpose()?;
+        let extended_state = transaction.open(EXTENDED_STATE)?.get(())?.map(|value| decode_value(value.value()));
         Ok(Self {
             state: state.unwrap_or_default(),
+            extended_state: extended_state.transpose()?.unwrap_or_default(),
             headers: transaction.open(TableDefinition::new("headers"))?,
             chunks: transaction.open(TableDefinition::new("chunks"))?,
+            bindings: transaction.open(TableDefinition::new("bindings"))?,
+            unverified_batches: transaction.open(TableDefinition::new("unverified_batches"))?,
             run_starts: transaction.open(TableDefinition::new("run_starts"))?,
             import_parts: transaction.open(TableDefinition::new("import_parts"))?,
             import_bytes: transaction.open(TableDefinition::new("import_bytes"))?,
@@ -97,12 +143,18 @@ impl<A: Access> Tables<A> {
             archived_ranges: transaction.open(TableDefinition::new("archived_ranges"))?,
         })
     }
+
+    /// Returns the stored batch that has `header`.
+    pub(super) fn read_batch(&self, header: BatchHeader) -> Result<HistoryBatch> {
+        let chunks = self.chunks.range((header.requests.start, 0)..=(header.requests.start, u32::MAX))?;
+        Ok(HistoryBatch { chunks: chunks.map(|item| decode_value(item?.1.value())).collect::<Result<_>>()?, header })
+    }
 }
 
 /// Returns the headers of the batches that start in `starts`.
 pub fn read_headers(
     table: &impl ReadableTable<u64, &'static [u8]>,
-    starts: std::ops::Range<u64>,
+    starts: Range<u64>,
 ) -> Result<impl DoubleEndedIterator<Item = Result<StoredHeader>>> {
     Ok(table.range(starts)?.map(|item| decode_value(item?.1.value())))
 }

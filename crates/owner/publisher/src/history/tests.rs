@@ -16,6 +16,23 @@ use crate::config::HistorySettings;
 
 const DAY_MS: u64 = 86_400_000;
 
+/// Writes without a table, as if it confirmed every batch.
+impl History {
+    pub(super) fn insert_batches(&self, batches: &[HistoryBatch], durability: Durability) -> anyhow::Result<()> {
+        self.write(durability, |writer| {
+            writer.extended_state.verified_request_count = u64::MAX;
+            batches.iter().try_for_each(|batch| writer.insert_batch(batch, None).map(drop))?;
+            writer.remove_expired_batches(self.settings, 0)
+        })
+    }
+
+    pub(super) fn remove_expired_batches(&self, unix_time_ms: u64) -> anyhow::Result<()> {
+        self.write(Durability::Immediate, |writer| {
+            writer.remove_expired_batches(self.settings, writer.count_aged_requests(self.settings, unix_time_ms)?)
+        })
+    }
+}
+
 fn create_batch(history: &History, version: u64, requests: Range<u64>, entries: &[Entry]) -> HistoryBatch {
     let mut recorder = Recorder::default();
     recorder.add_request(Attribution::default(), Default::default(), entries.to_vec());
@@ -64,17 +81,6 @@ fn gaps_are_exactly_the_missing_requests_in_any_order_of_insertion() {
 }
 
 #[test]
-fn a_recovery_replaces_the_batches_of_superseded_versions() {
-    let directory = tempfile::tempdir().unwrap();
-    let history = History::open(directory.path(), HistorySettings::default()).unwrap();
-    for (version, requests) in [(2, 0..1), (3, 1..2), (4, 2..4), (103, 1..3), (3, 1..2)] {
-        insert_edit(&history, version, requests);
-    }
-    let reader = history.begin_read_at(103, 3).unwrap();
-    assert_eq!((list_versions(&reader), reader.list_gaps().unwrap()), (vec![103, 2], vec![]));
-}
-
-#[test]
 fn batches_expire_after_the_retention_period_and_do_not_return() {
     let directory = tempfile::tempdir().unwrap();
     let history = History::open(directory.path(), HistorySettings::default()).unwrap();
@@ -89,6 +95,32 @@ fn batches_expire_after_the_retention_period_and_do_not_return() {
 }
 
 #[test]
+fn a_batch_expires_by_age_only_if_this_replica_and_a_majority_agree() {
+    let select = |own_count, peer_counts: &[u64]| maintenance::select_agreed_count(own_count, peer_counts, 2);
+    assert_eq!([select(90, &[]), select(90, &[90]), select(90, &[90, 0, 0, 0])], [0, 0, 0]);
+    assert_eq!([select(90, &[5, 90, 7, 3]), select(4, &[90, 90]), select(9, &[9, 9])], [7, 4, 9]);
+    assert_eq!(maintenance::select_agreed_count(9, &[], 0), 9);
+}
+
+#[test]
+fn the_default_size_holds_the_retention_period_at_the_production_rate() {
+    const SAMPLE_COUNT: u64 = 100;
+    let (directory, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(3));
+    let history = History::open(directory.path(), HistorySettings::default()).unwrap();
+    // The worst case: each edit has a version of its own, and replaces an incompressible value.
+    for index in 0..SAMPLE_COUNT {
+        let mut value = vec![0u8; 4096];
+        rng.fill(&mut value[..]);
+        let batch = create_batch(&history, index + 2, index..index + 1, &[create_entry(&format!("{index:64}"), value)]);
+        let binding = tables::BatchBinding::for_copy(&batch, [0; 32]);
+        history.write(Durability::None, |writer| writer.insert_batch(&batch, Some(binding)).map(drop)).unwrap();
+    }
+    let edit_bytes = history.begin_read_at(u64::MAX, u64::MAX).unwrap().tables.state.stored_bytes / SAMPLE_COUNT;
+    let required_bytes = edit_bytes * 30_000 * 24 * u64::from(history.settings.retention_days.get());
+    assert!(required_bytes <= history.settings.max_bytes.get(), "{edit_bytes} bytes for each edit");
+}
+
+#[test]
 fn the_file_stays_near_max_bytes() {
     const MAX_BYTES: u64 = 16 << 20;
     let (directory, mut rng) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(2));
@@ -99,8 +131,7 @@ fn the_file_stays_near_max_bytes() {
         let entries = Vec::from_iter((0..entry_count).map(|key| {
             let mut value = vec![0u8; value_bytes];
             rng.fill(&mut value[..]);
-            // The archive grows with the table, so most keys repeat.
-            create_entry(&format!("{}-{key}", if key == 0 { index } else { index % 16 }), value)
+            create_entry(&format!("{index}-{key}"), value)
         }));
         let durability = if index % 16 == 0 { Durability::Immediate } else { Durability::None };
         history.insert_batches(&[create_batch(&history, index + 2, index..index + 1, &entries)], durability).unwrap();
@@ -108,6 +139,13 @@ fn the_file_stays_near_max_bytes() {
     let file_bytes = std::fs::metadata(directory.path().join("history.redb")).unwrap().len();
     assert!(file_bytes < 3 * MAX_BYTES, "{file_bytes}");
     let reader = history.begin_read_at(801, 800).unwrap();
+    // Every key without a digest is covered by a gap.
+    let [(discarded_requests, _)] = &reader.list_unarchived_gaps().unwrap()[..] else { panic!("expected one gap") };
+    for index in 0..reader.tables.state.expired_request_count {
+        let digests = reader.tables.read_digests(&format!("{index}-0")).unwrap();
+        assert_eq!(digests.is_empty(), discarded_requests.contains(&index), "{index}");
+    }
+    assert!(discarded_requests.end < reader.tables.state.expired_request_count);
     assert_eq!(["0-0", "797-0"].map(|key| reader.read_key_history(key, None).unwrap().edits.len()), [0, 1]);
 }
 

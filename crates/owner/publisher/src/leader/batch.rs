@@ -109,7 +109,7 @@ pub fn build_batch(
         body_hashes: BTreeMap::new(),
         history: Recorder::default(),
         scoped_history_bytes: 0,
-        earlier_history: table.history.begin_read(view.get_manifest())?.into(),
+        earlier_history: table.history.begin_read(&view)?.into(),
         history_settings: table.history.settings,
         disk_space: table.history.measure_disk_space()?,
     };

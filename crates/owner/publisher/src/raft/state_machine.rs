@@ -36,12 +36,18 @@ impl StateMachine {
         Self { log, sources, signer, checkpoint }
     }
 
-    /// Stores the version and its history concurrently.
+    /// Stores the history first, so that no version is signed while only Raft logs hold its history.
     async fn apply_proposal(&self, proposal: &mut Proposal) -> Result<()> {
-        let Some(batch) = proposal.history.take() else { return self.append_version(proposal).await };
-        let insertion = self.sources.table.history.start_insertion(*batch, self.log.disk_monitor.track_write()).await;
-        self.append_version(proposal).await?;
-        insertion.await?
+        if let Some(batch) = proposal.history.take() {
+            let (table, manifest) = (self.sources.table.clone(), proposal.manifest.clone());
+            let write_guard = self.log.disk_monitor.track_write();
+            let insert = move || {
+                let _write_guard = write_guard;
+                table.history.insert_committed_batch(&batch, &manifest, table.store.get_view().ok().as_ref())
+            };
+            tokio::task::spawn_blocking(insert).await??;
+        }
+        self.append_version(proposal).await
     }
 
     /// Returns once the store has the version of `proposal` or a later one.
@@ -77,9 +83,6 @@ impl StateMachine {
 
     async fn store_checkpoint(&self) -> io::Result<Checkpoint> {
         let checkpoint = self.checkpoint.borrow().clone();
-        // Entries before the checkpoint are never replayed.
-        let history = self.sources.table.history.clone();
-        tokio::task::spawn_blocking(move || history.sync_to_disk()).await?.map_err(io::Error::other)?;
         let update = |header: &mut Header| {
             // A snapshot that is built may finish after a newer one is installed.
             if header.checkpoint.as_ref().is_none_or(|stored| stored.last_applied <= checkpoint.last_applied) {

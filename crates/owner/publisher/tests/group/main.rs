@@ -8,6 +8,7 @@ mod failover;
 mod fixture;
 mod genesis;
 mod history;
+mod history_recovery;
 mod imports;
 mod openapi;
 mod preconditions;
