@@ -97,6 +97,9 @@ fn assess_edits(publishers: &[PublisherStatus]) -> EditAvailability {
         let reason = format!("{connected_mirror_count} mirrors reach the leader; an edit needs {ack_quorum}");
         return EditAvailability::Stopped { reason };
     }
+    if leader.is_disk_full {
+        return EditAvailability::Stopped { reason: "the leader's disk is nearly full".into() };
+    }
     let available_count = ready_count.min(connected_replica_count);
     match available_count.saturating_sub(leader.get_majority_count()) {
         0 => EditAvailability::NoMargin {

@@ -27,5 +27,7 @@ mod runbook;
 mod scan;
 mod scan_client;
 mod scan_discovery;
+mod scan_faults;
 mod search_rules;
+mod status;
 mod upgrade;

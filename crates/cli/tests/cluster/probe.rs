@@ -293,3 +293,16 @@ fn status_names_expiring_and_missing_public_certificates() {
     fixture.start_cluster("");
     assert!(run_status(3).contains("4 operators serve browsers"));
 }
+
+#[test]
+fn probe_reports_no_refusal_while_two_operators_refuse_every_query_as_overloaded() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let report = run_round(&fixture, |operator, _, path, _, reply| {
+        if path != QUERY_PATH || operator.get() > 2 {
+            return Ok(reply);
+        }
+        let outcome = QueryOutcome::Refused(tpir_protocol::lookup::Refusal::Overloaded);
+        Ok(encode(&QueryReply { outcome, ..decode(&reply).unwrap() }).into())
+    });
+    assert_eq!((&report.lookup_refusal, list_operators(&report, Fault::Failing)), (&None, vec![1, 2]), "{report:#?}");
+}

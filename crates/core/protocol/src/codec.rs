@@ -3,7 +3,11 @@
 //! Messages share one version. Each kind of stored data has its own [`StorageFormat`], so a change of the wire format
 //! leaves files readable.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// First byte of every binary message.
 pub const WIRE_FORMAT_VERSION: u8 = 2;
@@ -53,6 +57,35 @@ pub fn encode<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
 /// Decodes exactly one message. Byte slices in the result borrow from `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     decode_with_version(WIRE_FORMAT_VERSION, bytes, DecodeError::UnsupportedVersion)
+}
+
+/// Deserialises a sequence of at most `MAX_COUNT` elements. An element can take far more memory than bytes of a message,
+/// so the limit on a message's size does not bound the memory that decoding it takes.
+pub(crate) fn deserialize_bounded<'de, D: Deserializer<'de>, T: Deserialize<'de>, const MAX_COUNT: usize>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    struct BoundedVisitor<T>(usize, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for BoundedVisitor<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            write!(formatter, "at most {} elements", self.0)
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+            let mut elements = Vec::new();
+            while let Some(element) = sequence.next_element()? {
+                if elements.len() == self.0 {
+                    return Err(A::Error::invalid_length(self.0 + 1, &self));
+                }
+                elements.push(element);
+            }
+            Ok(elements)
+        }
+    }
+
+    deserializer.deserialize_seq(BoundedVisitor(MAX_COUNT, PhantomData))
 }
 
 fn encode_with_version<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8> {

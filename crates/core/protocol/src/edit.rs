@@ -415,6 +415,9 @@ pub struct ReplicaStatus {
     /// The number of receipts that an edit needs.
     #[serde(default)]
     pub ack_quorum: usize,
+    /// Whether the replica has too little free disk space to accept any edit as the leader.
+    #[serde(default)]
+    pub is_disk_full: bool,
 }
 
 impl ReplicaStatus {

@@ -8,6 +8,10 @@ use crate::feed::Shard;
 
 /// `POST` [`Heartbeat`], answered with the receiver's [`Heartbeat`].
 pub const HEARTBEAT_PATH: &str = "/v1/peer/heartbeat";
+/// In a heartbeat reply: the oldest version that the sender answers at. Release 0.3.0 sends no header.
+pub const OLDEST_VERSION_HEADER: &str = "tpir-oldest-version";
+/// In a heartbeat reply: 1 if the sender receives no versions, otherwise 0.
+pub const FEED_STALLED_HEADER: &str = "tpir-feed-stalled";
 /// `POST` a list of [`crate::lookup::QueryRequest`], answered with one [`crate::lookup::QueryOutcome`] each.
 /// An answer holds the receiver's shard only: the proof blocks if it is the last shard, then its row blocks.
 pub const FORWARD_PATH: &str = "/v1/peer/forward";
@@ -29,7 +33,7 @@ pub struct Heartbeat {
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct ReplicaLoad {
-    /// The time that the admitted queries need in the scan and on their way to the network.
+    /// The time that the admitted queries need in the scan.
     pub delay: Duration,
     /// See [`crate::lookup::Endpoint::weight`].
     pub weight: u32,

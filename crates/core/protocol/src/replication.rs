@@ -6,8 +6,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tpir_table::{
-    Acknowledgment, Hash, Manifest, MatrixMetadata, PerMatrix, RequestRecord, SignedManifest, VerifiedManifest,
+    Acknowledgment, Hash, MAX_ROW_COUNT, Manifest, MatrixId, MatrixMetadata, PerMatrix, RequestRecord, SignedManifest,
+    VerifiedManifest,
 };
+
+use crate::codec::deserialize_bounded;
 
 /// `POST` [`HeadRequest`], answered with [`HeadReply`].
 pub const HEAD_PATH: &str = "/v1/replication/head";
@@ -32,6 +35,9 @@ pub const ACKNOWLEDGMENT_HEADER: &str = "tpir-acknowledgment";
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
 pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
 pub const MAX_SNAPSHOT_FRAME_BYTES: usize = 112 << 20;
+/// A source ends a reply at about 4 MiB, which holds far fewer signed manifests than this.
+const MAX_REPLY_VERSION_COUNT: usize = 1 << 17;
+const MAX_TABLE_ROW_COUNT: usize = MatrixId::ALL.len() * MAX_ROW_COUNT as usize;
 /// Every copy of the table remembers at least this many of the newest request ids.
 pub const RETAINED_REQUEST_COUNT: u64 = 1 << 20;
 
@@ -155,7 +161,7 @@ pub struct VersionsRequest {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum VersionsReply {
     /// Consecutive successors of the requested version, possibly ending before the head. Empty if none is newer.
-    Versions(Vec<EncodedVersion>),
+    Versions(#[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_REPLY_VERSION_COUNT>")] Vec<EncodedVersion>),
     /// The requested version is superseded, or precedes the source's log. `head` proves that a newer one exists.
     SnapshotRequired { head: SignedManifest },
 }
@@ -185,6 +191,7 @@ pub struct SnapshotHeader {
 /// At least one row, without padding.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SnapshotRows<'a> {
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_TABLE_ROW_COUNT>")]
     pub row_lengths: Vec<u32>,
     #[serde(with = "serde_bytes")]
     pub rows: &'a [u8],
@@ -196,4 +203,21 @@ pub struct RequestBatch {
     pub version: u64,
     pub previous_requests_hash: Hash,
     pub requests: Vec<RequestRecord>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode, encode};
+
+    #[test]
+    fn replies_with_more_elements_than_any_source_sends_are_malformed() {
+        for excess_count in [0, 1] {
+            let version = EncodedVersion { manifest: Vec::new().into(), changes: Vec::new() };
+            let versions = encode(&VersionsReply::Versions(vec![version; MAX_REPLY_VERSION_COUNT + excess_count]));
+            let rows = encode(&SnapshotRows { row_lengths: vec![0; MAX_TABLE_ROW_COUNT + excess_count], rows: &[] });
+            let results = [decode::<VersionsReply>(&versions).is_ok(), decode::<SnapshotRows>(&rows).is_ok()];
+            assert_eq!(results, [excess_count == 0; 2]);
+        }
+    }
 }

@@ -18,6 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 /// Approximately the stream, headers and task of one request.
 const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
+/// The handle and the allocation of one chunk of an upload.
+const CHUNK_OVERHEAD_BYTES: usize = 64;
 /// A connection that holds more than this may use only half of the budget, so a few cannot exclude all others.
 const CONNECTION_ALLOWANCE_BYTES: usize = 256 << 10;
 /// Memory is short above this fraction of the budget, which is below the half at which refusals start.
@@ -119,12 +121,13 @@ impl ConnectionUsage {
         self.reserve_bytes(REQUEST_OVERHEAD_BYTES)
     }
 
-    /// Reserves each received chunk until the body is dropped, since the handler accumulates them.
+    /// Reserves each received chunk until the body is dropped, since the handler accumulates them. Each is copied,
+    /// because a slice of the connection's read buffer would keep that whole buffer allocated.
     pub fn limit_request_body(self: Arc<Self>, body: Body) -> Body {
         let mut reservation = Reservation { usage: self, byte_count: 0 };
         let map_data = move |data: Bytes| {
             reservation.usage.record_transfer(data.len());
-            reservation.add_bytes(data.len()).map(|()| data)
+            reservation.add_bytes(CHUNK_OVERHEAD_BYTES + data.len()).map(|()| Bytes::copy_from_slice(&data))
         };
         Body::new(MappedBody { body, map_data })
     }
@@ -240,5 +243,25 @@ impl<F: FnMut(Bytes) -> Result<Bytes, BudgetExceeded> + Unpin> HttpBody for Mapp
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, TryStreamExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn chunks_of_an_upload_retain_no_read_buffer_and_count_with_their_overhead() {
+        let read_buffer = Bytes::from(vec![0; 1 << 20]);
+        let collect_chunks = async |chunk_count| {
+            let usage = ConnectionUsage::new(BufferBudget::new(64 << 10, Counter::default()));
+            let chunks = futures::stream::repeat(read_buffer.slice(..1)).take(chunk_count).map(anyhow::Ok);
+            usage.limit_request_body(Body::from_stream(chunks)).into_data_stream().try_collect::<Vec<_>>().await
+        };
+        let chunks = collect_chunks(100).await.unwrap();
+        assert!(chunks.len() == 100 && read_buffer.is_unique());
+        assert!(collect_chunks(10_000).await.is_err());
     }
 }

@@ -8,12 +8,16 @@ use hyper_util::server::conn::auto::Builder;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Semaphore;
 use tpir_pir::OPERATOR_COUNT;
+use tpir_transport::MAX_HTTP2_FRAME_BYTES;
 
 use crate::buffer_budget::BufferBudget;
 use crate::{Limits, PeerIdentity};
 
 const TRUSTED_STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const UNTRUSTED_STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// An unfinished HTTP/2 frame or HTTP/1.1 header is in no budget. This is the least frame size that HTTP/2 allows.
+const MAX_ANONYMOUS_FRAME_BYTES: u32 = 16 << 10;
+const MAX_HTTP1_BUFFER_BYTES: usize = 16 << 10;
 const STREAM_WINDOWS_PER_CONNECTION: u32 = 8;
 const MAX_REQUESTS_PER_TRUSTED_CONNECTION: u32 = 16_384;
 /// Another operator's mirror needs one connection with one request. The rest covers those that it has abandoned.
@@ -46,17 +50,29 @@ impl ClientPolicies {
         Self {
             own_identity,
             trusted: ClientPolicy {
-                builder: create_builder(MAX_REQUESTS_PER_TRUSTED_CONNECTION, TRUSTED_STREAM_WINDOW_BYTES),
+                builder: create_builder(
+                    MAX_REQUESTS_PER_TRUSTED_CONNECTION,
+                    TRUSTED_STREAM_WINDOW_BYTES,
+                    MAX_HTTP2_FRAME_BYTES,
+                ),
                 connection_permits: None,
                 buffer_budget: None,
             },
             anonymous: ClientPolicy {
-                builder: create_builder(limits.max_requests_per_connection.get(), UNTRUSTED_STREAM_WINDOW_BYTES),
+                builder: create_builder(
+                    limits.max_requests_per_connection.get(),
+                    UNTRUSTED_STREAM_WINDOW_BYTES,
+                    MAX_ANONYMOUS_FRAME_BYTES,
+                ),
                 connection_permits: None,
                 buffer_budget: create_budget((limits.max_buffer_mib.get() as usize) << 20),
             },
             operators: std::array::from_fn(|_| ClientPolicy {
-                builder: create_builder(MAX_REQUESTS_PER_OPERATOR_CONNECTION, UNTRUSTED_STREAM_WINDOW_BYTES),
+                builder: create_builder(
+                    MAX_REQUESTS_PER_OPERATOR_CONNECTION,
+                    UNTRUSTED_STREAM_WINDOW_BYTES,
+                    MAX_HTTP2_FRAME_BYTES,
+                ),
                 connection_permits: Some(Semaphore::new(MAX_CONNECTIONS_PER_OPERATOR)),
                 buffer_budget: create_budget(MAX_BUFFER_BYTES_PER_OPERATOR),
             }),
@@ -72,9 +88,9 @@ impl ClientPolicies {
     }
 }
 
-fn create_builder(max_request_count: u32, stream_window_bytes: u32) -> Builder<TokioExecutor> {
+fn create_builder(max_request_count: u32, stream_window_bytes: u32, max_frame_bytes: u32) -> Builder<TokioExecutor> {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new());
+    builder.http1().timer(TokioTimer::new()).max_buf_size(MAX_HTTP1_BUFFER_BYTES);
     builder
         .http2()
         .timer(TokioTimer::new())
@@ -82,7 +98,7 @@ fn create_builder(max_request_count: u32, stream_window_bytes: u32) -> Builder<T
         .max_concurrent_streams(max_request_count)
         // After a stall, every open request may have been cancelled; exceeding this limit closes the connection.
         .max_pending_accept_reset_streams(MIN_PENDING_RESET_COUNT.max(max_request_count as usize))
-        .max_frame_size(tpir_transport::MAX_HTTP2_FRAME_BYTES)
+        .max_frame_size(max_frame_bytes)
         .initial_stream_window_size(stream_window_bytes)
         .initial_connection_window_size(STREAM_WINDOWS_PER_CONNECTION * stream_window_bytes)
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)

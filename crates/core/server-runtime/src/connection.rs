@@ -19,7 +19,7 @@ use tower_http::cors::{Any, CorsLayer};
 use tower_http::timeout::TimeoutBody;
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::QUERY_PATH;
-use tpir_transport::SocketDriver;
+use tpir_transport::{ClientId, SocketDriver};
 
 use crate::activity::{ConnectionActivity, TrackedBody};
 use crate::buffer_budget::ConnectionUsage;
@@ -107,6 +107,7 @@ impl HttpService {
             ClientKind::Native => (&self.router, PeerIdentity::Anonymous),
             ClientKind::Browser => (&self.browser_router, PeerIdentity::Anonymous),
         };
+        let client_id = pass.as_ref().map_or_else(|| ClientId::from_name(peer), |pass| pass.client);
         let policy = self.policies.get_policy(peer);
         let Ok(_permit) = policy.connection_permits.as_ref().map(Semaphore::try_acquire).transpose() else {
             return CloseReason::Rejected;
@@ -119,6 +120,7 @@ impl HttpService {
         let service = hyper::service::service_fn(|mut request: Request<Incoming>| {
             let ends_lookup = request.method() == Method::POST && request.uri().path() == QUERY_PATH;
             request.extensions_mut().insert(peer);
+            request.extensions_mut().insert(client_id);
             request
                 .extensions_mut()
                 .insert(pass.as_ref().map_or(GateFraction(None), |pass| pass.record_request(ends_lookup, socket)));

@@ -2,31 +2,36 @@
 
 use std::time::{Duration, Instant};
 
+use tpir_transport::ClientId;
+
 const WINDOW_DURATION: Duration = Duration::from_millis(125);
-/// Fewer samples than this in a window show slow clients rather than a queue.
-const MIN_SAMPLE_COUNT: u32 = 10;
+/// A delay or a loss that fewer clients than this see at once is that of their own links, however many samples they give.
+pub(crate) const MIN_CLIENT_COUNT: usize = 10;
 
 /// A slow or hostile client cannot raise a minimum, so it cannot cause the refusal of a client that is being served.
 pub struct DelayMeter {
     window_started_at: Instant,
-    sample_count: u32,
+    /// The first [`MIN_CLIENT_COUNT`] clients of the window.
+    clients: Vec<ClientId>,
     min_sample: Duration,
-    /// The result of the last window that had enough samples, and when that ended.
+    /// The result of the last window that had enough clients, and when that ended.
     previous: Option<(Duration, Instant)>,
 }
 
 impl DelayMeter {
     pub fn new(now: Instant) -> Self {
-        Self { window_started_at: now, sample_count: 0, min_sample: Duration::MAX, previous: None }
+        Self { window_started_at: now, clients: Vec::new(), min_sample: Duration::MAX, previous: None }
     }
 
-    pub fn record_sample(&mut self, sample: Duration, now: Instant) {
+    pub fn record_sample(&mut self, client: ClientId, sample: Duration, now: Instant) {
         self.advance_window(now);
-        self.sample_count += 1;
+        if self.clients.len() < MIN_CLIENT_COUNT && !self.clients.contains(&client) {
+            self.clients.push(client);
+        }
         self.min_sample = self.min_sample.min(sample);
     }
 
-    /// Returns `None` if no recent window had enough samples. One empty window may lie between two bursts.
+    /// Returns `None` if no recent window had enough clients. One empty window may lie between two bursts.
     pub fn get_min_sample(&mut self, now: Instant) -> Option<Duration> {
         self.advance_window(now);
         let (sample, _) = self.previous.filter(|&(_, ended_at)| now < ended_at + 2 * WINDOW_DURATION)?;
@@ -36,7 +41,7 @@ impl DelayMeter {
     fn advance_window(&mut self, now: Instant) {
         let ends_at = self.window_started_at + WINDOW_DURATION;
         if now >= ends_at {
-            let result = (self.sample_count >= MIN_SAMPLE_COUNT).then_some((self.min_sample, ends_at));
+            let result = (self.clients.len() == MIN_CLIENT_COUNT).then_some((self.min_sample, ends_at));
             *self = Self { previous: result.or(self.previous), ..Self::new(now) };
         }
     }
@@ -48,11 +53,11 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
-    /// Returns the delay after one window with `samples`, and then `idle_time`.
+    /// Returns the delay after one window with `samples`, each from another client, and then `idle_time`.
     fn measure_delay(samples: &[Duration], idle_time: Duration) -> Option<Duration> {
         let start = Instant::now();
         let mut meter = DelayMeter::new(start);
-        samples.iter().for_each(|&sample| meter.record_sample(sample, start));
+        (0..).zip(samples).for_each(|(index, &sample)| meter.record_sample(ClientId::from_name(index), sample, start));
         meter.get_min_sample(start + WINDOW_DURATION + idle_time)
     }
 
@@ -62,5 +67,13 @@ mod tests {
         assert_eq!(measure_delay(&[SECOND; 100], 2 * WINDOW_DURATION), None);
         assert_eq!(measure_delay(&[SECOND; 9], Duration::ZERO), None);
         assert_eq!(measure_delay(&[&[SECOND; 100][..], &[SECOND / 100]].concat(), Duration::ZERO), Some(SECOND / 100));
+    }
+
+    #[test]
+    fn many_samples_of_a_few_clients_show_no_queue() {
+        let start = Instant::now();
+        let mut meter = DelayMeter::new(start);
+        (0..1000).for_each(|index| meter.record_sample(ClientId::from_name(index % 9), SECOND, start));
+        assert_eq!(meter.get_min_sample(start + WINDOW_DURATION), None);
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tpir_transport::{Egress, SocketDriver, TcpInfo};
+use tpir_transport::{ClientId, Egress, SocketDriver, TcpInfo};
 
 use crate::link_limiter::{LinkLimiter, SAMPLE_INTERVAL};
 use crate::load_controller::{GateFraction, LoadController};
@@ -28,6 +28,7 @@ pub(crate) struct Gate {
 
 /// An admitted connection.
 pub(crate) struct GatePass {
+    pub client: ClientId,
     controller: Arc<Mutex<LoadController>>,
     fraction: f64,
     accepted_at: Instant,
@@ -54,11 +55,12 @@ impl Gate {
         }
     }
 
-    pub fn admit_connection(&self, tcp_info: TcpInfo, now: Instant) -> Option<GatePass> {
+    pub fn admit_connection(&self, client: ClientId, tcp_info: TcpInfo, now: Instant) -> Option<GatePass> {
         // Operators at different distances, or with different accept queues, agree on when the client began to connect.
         let started_at = SystemTime::now() - tcp_info.idle_time - tcp_info.round_trip * 3 / 2;
         let fraction = self.controller.lock().admit_connection(started_at, now)?;
         Some(GatePass {
+            client,
             controller: self.controller.clone(),
             fraction,
             accepted_at: now,
@@ -89,7 +91,7 @@ impl GatePass {
             && self.request_count.fetch_add(1, Relaxed) < MAX_VISIT_REQUEST_COUNT;
         if let Some(info) = socket.read_tcp_info() {
             let own_min = (!is_first_visit).then_some(info.min_round_trip);
-            self.controller.lock().record_round_trip(info.round_trip, own_min, now);
+            self.controller.lock().record_round_trip(self.client, info.round_trip, own_min, now);
         }
         if is_first_visit && is_query && self.has_query.swap(true, Relaxed) {
             self.controller.lock().record_further_query(self.fraction, now);

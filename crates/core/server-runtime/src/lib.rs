@@ -1,7 +1,8 @@
 //! What every server role shares: configuration, TLS listeners, peer authentication, logs, metrics and shutdown.
 //!
 //! A role calls [`Node::start`], builds an `axum::Router` and passes it to [`Node::serve`]. Handlers learn who is
-//! calling from `axum::Extension<PeerIdentity>`, and how the caller was admitted from `axum::Extension<GateFraction>`.
+//! calling from `axum::Extension<PeerIdentity>` and `axum::Extension<ClientId>`, and how the caller was admitted from
+//! `axum::Extension<GateFraction>`.
 
 mod activity;
 mod buffer_budget;

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use tpir_transport::EgressSample;
 
+use crate::delay_meter::MIN_CLIENT_COUNT;
+
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const WINDOW_SAMPLE_COUNT: usize = 5;
 /// The link is congested while this share of the bytes, beyond the usual one, are retransmissions.
 const MIN_EXCESS_LOSS: f64 = 0.05;
-/// Loss at fewer sockets, in number or in share, is that of the clients' own links.
-const MIN_LOSSY_SOCKET_COUNT: u64 = 8;
+/// Loss at a smaller share of the sockets is that of the clients' own links.
 const MIN_LOSSY_SOCKET_SHARE: f64 = 0.05;
 const USUAL_LOSS_MEMORY: Duration = Duration::from_secs(30);
 /// During congestion the limit is this share of the link's rate.
@@ -57,9 +58,10 @@ impl LinkLimiter {
         let window: Duration = self.samples.iter().map(|&(_, duration)| duration).sum();
         let delivered_rate = sum_field(|sample| sample.delivered_bytes) / window.as_secs_f64();
         let loss = sum_field(|sample| sample.retransmitted_bytes) / sum_field(|sample| sample.sent_bytes).max(1.0);
-        let min_lossy_count = (MIN_LOSSY_SOCKET_SHARE * sum_field(|sample| sample.sending_socket_count))
-            .max(MIN_LOSSY_SOCKET_COUNT as f64);
-        let is_shared = sum_field(|sample| sample.retransmitting_socket_count) >= min_lossy_count;
+        let min_lossy_count = MIN_LOSSY_SOCKET_SHARE * sum_field(|sample| sample.sending_socket_count);
+        // A sum over the samples would count one client once in each.
+        let is_shared = sum_field(|sample| sample.retransmitting_socket_count) >= min_lossy_count
+            && self.samples.iter().any(|(sample, _)| sample.retransmitting_client_count >= MIN_CLIENT_COUNT as u64);
 
         if is_shared && loss > self.usual_loss + MIN_EXCESS_LOSS {
             let estimate = self.estimate.get_or_insert_default();
@@ -123,6 +125,7 @@ mod tests {
                 delivered_bytes: delivered as u64,
                 sending_socket_count: 1000,
                 retransmitting_socket_count: socket_count * u64::from(sent > delivered),
+                retransmitting_client_count: socket_count * u64::from(sent > delivered),
             };
             limit = limiter.update_limit(sample, SAMPLE_INTERVAL);
             (sent_sum, delivered_sum) = (sent_sum + sent, delivered_sum + delivered);
@@ -161,5 +164,19 @@ mod tests {
             run_link(&mut limiter, LINK_RATE, link_rate, 0.0, 500, seconds);
         }
         assert!(run_link(&mut limiter, LINK_RATE, 2.0 * LINK_RATE, 0.0, 500, 1.0).0 > 0.999 * LINK_RATE);
+    }
+
+    #[test]
+    fn two_clients_that_withhold_acknowledgments_set_no_limit_on_a_quiet_server() {
+        let mut limiter = LinkLimiter::default();
+        let sample = EgressSample {
+            sent_bytes: 100_000,
+            retransmitted_bytes: 90_000,
+            delivered_bytes: 10_000,
+            sending_socket_count: 21,
+            retransmitting_socket_count: 20,
+            retransmitting_client_count: 2,
+        };
+        assert!((0..100).all(|_| limiter.update_limit(sample, SAMPLE_INTERVAL).is_none()));
     }
 }

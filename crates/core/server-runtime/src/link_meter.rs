@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use tpir_transport::ClientId;
+
 use crate::delay_meter::DelayMeter;
 
 /// The time constant of the base, which is long so that one nearby client barely moves it.
@@ -25,10 +27,19 @@ impl LinkMeter {
     }
 
     /// `own_min` is the least round trip of the same connection, unless that may have opened behind the queue.
-    pub fn record_round_trip(&mut self, round_trip: Duration, own_min: Option<Duration>, now: Instant) {
-        self.round_trips.record_sample(round_trip, now);
-        self.delays
-            .record_sample(round_trip.saturating_sub(own_min.or(self.base_round_trip).unwrap_or(round_trip)), now);
+    pub fn record_round_trip(
+        &mut self,
+        client: ClientId,
+        round_trip: Duration,
+        own_min: Option<Duration>,
+        now: Instant,
+    ) {
+        self.round_trips.record_sample(client, round_trip, now);
+        self.delays.record_sample(
+            client,
+            round_trip.saturating_sub(own_min.or(self.base_round_trip).unwrap_or(round_trip)),
+            now,
+        );
     }
 
     pub fn get_base_round_trip(&self) -> Option<Duration> {

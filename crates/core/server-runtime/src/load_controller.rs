@@ -9,6 +9,8 @@ mod capacity;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
+use tpir_transport::ClientId;
+
 use self::capacity::Capacity;
 use crate::link_meter::LinkMeter;
 
@@ -37,6 +39,9 @@ const PEAK_RATE_MEMORY: Duration = Duration::from_secs(30);
 const MIN_FRACTION: f64 = 1.0 / 256.0;
 /// One tick lowers the fraction by at most this factor.
 const MAX_DECREASE: f64 = 0.8;
+/// A longer delay counts as this multiple of `max_delay`. Less is already enough to shed all that can be shed, and a
+/// backlog that no query measures again drains only in real time.
+const MAX_SAMPLE_RATIO: u32 = 10;
 /// Bounds the link delay for which answers are counted when they leave.
 const MAX_TICK_COUNT: usize = 16 * TICKS_PER_PERIOD;
 
@@ -124,7 +129,7 @@ impl LoadController {
         let max_rank = (self.unshed_rank * UNSHED_RANK_MARGIN * 256.0).ceil() / 256.0;
         let is_sampled = gate_fraction.is_none() && convert_priority_to_rank(priority) < max_rank;
         self.current_tick.offered_count += f64::from(is_sampled) / max_rank;
-        self.current_tick.query_delay.add_sample(delay);
+        self.current_tick.query_delay.add_sample(self.limit_sample(delay));
     }
 
     /// A connection counts as one query. This records another on one that passed the gate at `gate_fraction`.
@@ -136,7 +141,7 @@ impl LoadController {
     /// Records how long replies wait because the server paces them.
     pub(crate) fn record_egress_delay(&mut self, delay: Duration, now: Instant) {
         self.advance_time(now);
-        self.egress_delay = delay;
+        self.egress_delay = self.limit_sample(delay);
     }
 
     pub fn record_answer(&mut self, now: Instant) {
@@ -155,20 +160,27 @@ impl LoadController {
     /// Records that a handshake has waited for `delay`, and returns whether it should still start.
     pub fn admit_handshake(&mut self, delay: Duration, now: Instant) -> bool {
         self.advance_time(now);
-        self.current_tick.handshake_delay.add_sample(delay);
+        self.current_tick.handshake_delay.add_sample(self.limit_sample(delay));
         delay <= self.max_delay
     }
 
     /// Records the round trip of a client's connection, and its least one unless the connection is new.
-    pub fn record_round_trip(&mut self, round_trip: Duration, own_min: Option<Duration>, now: Instant) {
+    pub fn record_round_trip(
+        &mut self,
+        client: ClientId,
+        round_trip: Duration,
+        own_min: Option<Duration>,
+        now: Instant,
+    ) {
         self.advance_time(now);
-        self.link.record_round_trip(round_trip, own_min, now);
+        self.link.record_round_trip(client, self.limit_sample(round_trip), own_min, now);
     }
 
     /// The hard limit, for clients that ignore the published priority and for a backlog that has already arrived.
     /// `load` is the ratio of some resource's use to its limit. A gradual slope keeps operators' decisions alike.
     pub fn is_within_hard_limit(&self, priority: u8, delay: Duration, load: f64) -> bool {
-        let delay = delay + self.egress_delay + self.ticks.front().map_or(Duration::ZERO, |tick| tick.link_delay);
+        let link_delay = self.ticks.front().map_or(Duration::ZERO, |tick| tick.link_delay);
+        let delay = delay.saturating_add(self.egress_delay + link_delay);
         convert_priority_to_rank(priority) < delay.div_duration_f64(self.max_delay).max(load).max(1.0).powi(-2)
     }
 
@@ -187,6 +199,10 @@ impl LoadController {
     pub fn get_delay(&mut self, now: Instant) -> Duration {
         self.advance_time(now);
         self.delay
+    }
+
+    fn limit_sample(&self, delay: Duration) -> Duration {
+        delay.min(self.max_delay * MAX_SAMPLE_RATIO)
     }
 
     fn advance_time(&mut self, now: Instant) {
@@ -236,8 +252,8 @@ impl LoadController {
             let drain_time = self.compute_drain_time(capacity.age);
             capacity.record_tick(answer_rate, self.peak_rate, headroom, drain_time);
             let correction = (headroom * target_delay.div_duration_f64(drain_time)).exp();
-            let fraction =
-                correction * capacity.answers_per_tick / self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count);
+            let offered_rate = self.compute_rate(RATE_TICK_COUNT, |tick| tick.offered_count);
+            let fraction = if offered_rate > 0.0 { correction * capacity.answers_per_tick / offered_rate } else { 1.0 };
             // Shedding that has ended resumes only at half the target delay.
             let fraction = if !capacity.idle_time.is_zero() && headroom > 0.5 { 1.0 } else { fraction };
             let max_fraction = if standing_delay > self.max_delay { self.admitted_fraction } else { 1.0 };

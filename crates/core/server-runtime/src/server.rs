@@ -1,4 +1,4 @@
-//! Listening sockets and connection admission. Client addresses are dropped at `accept`, so nothing can log them.
+//! Listening sockets and connection admission. Only a [`ClientId`] outlasts `accept`, so nothing can log an address.
 
 use std::net::SocketAddr;
 use std::pin::pin;
@@ -10,7 +10,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
-use tpir_transport::{BufferedSocket, SocketDriver, read_tcp_info};
+use tpir_transport::{BufferedSocket, ClientId, SocketDriver, read_tcp_info};
 
 use crate::Limits;
 use crate::certificates::{Certificates, ClientKind};
@@ -101,7 +101,9 @@ impl Server {
     pub async fn accept_connections(self: Arc<Self>, listener: TcpListener, transport: Transport) {
         loop {
             match listener.accept().await {
-                Ok((stream, _)) => self.start_connection(stream, transport).await,
+                Ok((stream, address)) => {
+                    self.start_connection(stream, ClientId::identify_connection(address.ip()), transport).await
+                }
                 Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -111,9 +113,9 @@ impl Server {
         }
     }
 
-    async fn start_connection(self: &Arc<Self>, stream: TcpStream, transport: Transport) {
+    async fn start_connection(self: &Arc<Self>, stream: TcpStream, client: ClientId, transport: Transport) {
         self.metrics.accepted.inc();
-        let Some(admission) = self.admit_connection(&stream, transport) else {
+        let Some(admission) = self.admit_connection(&stream, client, transport) else {
             self.metrics.rejected.inc();
             return;
         };
@@ -135,14 +137,14 @@ impl Server {
         });
     }
 
-    fn admit_connection(&self, stream: &TcpStream, transport: Transport) -> Option<Admission> {
+    fn admit_connection(&self, stream: &TcpStream, client: ClientId, transport: Transport) -> Option<Admission> {
         let now = Instant::now();
         if self.anonymous_connections.is_short_of_slots() {
             self.service.evict_slow_anonymous_connections(now);
         }
         let admit_client = |pass| Some(Admission::AnyClient(self.anonymous_connections.admit_connection(now)?, pass));
         match (
-            self.gate.admit_connection(read_tcp_info(stream).unwrap_or_default(), now).and_then(admit_client),
+            self.gate.admit_connection(client, read_tcp_info(stream).unwrap_or_default(), now).and_then(admit_client),
             transport,
         ) {
             (Some(admission), _) => Some(admission),
@@ -177,7 +179,7 @@ impl Server {
             Admission::AnyClient(slot, pass) => (Some((slot, pass)), None),
             Admission::PeerOnly(permit) => (None, Some(permit)),
         };
-        driver.set_egress(client.is_some().then(|| self.gate.egress.clone()));
+        driver.set_egress(client.as_ref().map(|(_, pass)| (self.gate.egress.clone(), pass.client)));
         if let Transport::Plaintext = transport {
             return Ok(self.service.serve_connection(socket, driver, ClientKind::Browser, client).await);
         }

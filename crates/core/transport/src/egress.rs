@@ -1,10 +1,12 @@
 //! The link that a server's sockets share: what it delivers and loses, and a queue that paces replies.
 
+use std::collections::HashSet;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::ClientId;
 use crate::tcp_info::TcpInfo;
 
 /// Bounds the effect of requests that are cancelled after their reservation.
@@ -18,8 +20,8 @@ pub struct Egress {
 }
 
 pub(crate) trait SampledSocket: Send {
-    /// Returns whether the socket stays active.
-    fn add_to_sample(&mut self, sample: &mut EgressSample) -> bool;
+    /// Returns whether the socket stays active. Adds its client to `lossy_clients` if it has retransmitted.
+    fn add_to_sample(&mut self, sample: &mut EgressSample, lossy_clients: &mut HashSet<ClientId>) -> bool;
 }
 
 struct Pacer {
@@ -37,6 +39,7 @@ pub struct EgressSample {
     pub delivered_bytes: u64,
     pub sending_socket_count: u64,
     pub retransmitting_socket_count: u64,
+    pub retransmitting_client_count: u64,
 }
 
 impl Egress {
@@ -59,7 +62,11 @@ impl Egress {
     /// Makes a system call for each active socket. Retransmissions use the link too, so they delay later replies.
     pub fn collect_sample(&self, now: Instant) -> EgressSample {
         let (mut sockets, mut sample) = (std::mem::take(&mut *self.active_sockets.lock()), EgressSample::default());
-        sockets.retain(|socket| socket.upgrade().is_some_and(|socket| socket.lock().add_to_sample(&mut sample)));
+        let mut lossy_clients = HashSet::new();
+        sockets.retain(|socket| {
+            socket.upgrade().is_some_and(|socket| socket.lock().add_to_sample(&mut sample, &mut lossy_clients))
+        });
+        sample.retransmitting_client_count = lossy_clients.len() as u64;
         self.active_sockets.lock().append(&mut sockets);
         self.reserve_bytes(sample.retransmitted_bytes.min(sample.delivered_bytes) as usize, now);
         sample
@@ -82,7 +89,13 @@ impl Egress {
     }
 
     pub(crate) fn add_active_socket(&self, socket: Weak<Mutex<dyn SampledSocket>>) {
-        self.active_sockets.lock().push(socket);
+        let sockets = &mut *self.active_sockets.lock();
+        // A server that collects no samples would otherwise keep every socket that it has ever had.
+        if sockets.len() == sockets.capacity() {
+            sockets.retain(|socket| socket.strong_count() > 0);
+            sockets.reserve(sockets.len());
+        }
+        sockets.push(socket);
     }
 }
 
@@ -116,5 +129,21 @@ mod tests {
             egress.set_rate_limit(limit, now);
             assert_eq!(egress.get_delay(now).as_millis(), expected_ms);
         }
+    }
+
+    #[test]
+    fn closed_sockets_are_freed_without_a_sample() {
+        struct IdleSocket;
+        impl SampledSocket for IdleSocket {
+            fn add_to_sample(&mut self, _: &mut EgressSample, _: &mut HashSet<ClientId>) -> bool {
+                false
+            }
+        }
+        let egress = Egress::default();
+        for _ in 0..1000 {
+            let socket: std::sync::Arc<Mutex<dyn SampledSocket>> = std::sync::Arc::new(Mutex::new(IdleSocket));
+            egress.add_active_socket(std::sync::Arc::downgrade(&socket));
+        }
+        assert!(egress.active_sockets.lock().len() < 10);
     }
 }

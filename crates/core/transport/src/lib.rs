@@ -6,6 +6,7 @@
 mod body;
 pub mod browser;
 mod client;
+mod client_id;
 mod connection;
 mod dial;
 mod egress;
@@ -21,6 +22,7 @@ mod traffic;
 
 pub use body::{Body, ReplyBody, read_body};
 pub use client::HttpClient;
+pub use client_id::ClientId;
 pub use connection::MAX_HTTP2_FRAME_BYTES;
 pub use egress::{Egress, EgressSample};
 pub use error::{BoxError, NetError};

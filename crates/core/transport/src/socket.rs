@@ -4,6 +4,7 @@
 //! one poll of the connection has written at once. `journal/io-cost.md` has the measurements.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::ClientId;
 use crate::egress::{Egress, EgressSample, SampledSocket};
 use crate::tcp_info::{TcpInfo, read_tcp_info};
 
@@ -65,6 +67,7 @@ struct SocketState {
 /// A socket's part in an [`Egress`].
 struct EgressShare {
     egress: Arc<Egress>,
+    client: ClientId,
     /// Whether the egress has the socket in its list.
     is_active: bool,
     sampled_info: TcpInfo,
@@ -89,9 +92,11 @@ impl SocketState {
 }
 
 impl SampledSocket for SocketState {
-    fn add_to_sample(&mut self, sample: &mut EgressSample) -> bool {
+    fn add_to_sample(&mut self, sample: &mut EgressSample, lossy_clients: &mut HashSet<ClientId>) -> bool {
         let Some(share) = &mut self.egress_share else { return false };
         let info = read_tcp_info(&self.stream).unwrap_or_default();
+        lossy_clients
+            .extend((info.retransmitted_bytes > share.sampled_info.retransmitted_bytes).then_some(share.client));
         sample.add_socket(&std::mem::replace(&mut share.sampled_info, info), &info);
         share.is_active = info.has_unacknowledged_bytes;
         share.is_active
@@ -148,11 +153,11 @@ impl SocketDriver {
         _ = self.0.lock().stream.set_zero_linger();
     }
 
-    /// Makes the socket count in the samples of `egress`.
-    pub fn set_egress(&self, egress: Option<Arc<Egress>>) {
+    /// Makes the socket count in the samples of an egress, as one of a client's sockets.
+    pub fn set_egress(&self, egress: Option<(Arc<Egress>, ClientId)>) {
         let (socket, sampled_info) = (Arc::downgrade(&self.0), TcpInfo::default());
         self.0.lock().egress_share =
-            egress.map(|egress| EgressShare { egress, is_active: false, sampled_info, socket });
+            egress.map(|(egress, client)| EgressShare { egress, client, is_active: false, sampled_info, socket });
     }
 
     /// See [`read_tcp_info`].
@@ -258,7 +263,7 @@ mod tests {
         let expected: Vec<u8> = (0..1_000_000).map(|index| (index % 251) as u8).collect();
         let [(mut client, client_driver), (mut server, server_driver)] = connect_sockets().await;
         let (egress, mut message) = (Arc::<Egress>::default(), Vec::new());
-        server_driver.set_egress(Some(egress.clone()));
+        server_driver.set_egress(Some((egress.clone(), ClientId::from_name(0))));
         {
             let send = pin!(async {
                 server.write_all(&expected).await.unwrap();

@@ -14,6 +14,7 @@ use tpir_table::{Geometry, Hash};
 
 use crate::command::{Command, VersionUpdate};
 use crate::matrix::ScanMatrix;
+use crate::memory::{InsufficientMemory, check_memory};
 use crate::part::{Product, count_blocks, has_proof};
 use crate::proof::{ProofTrees, create_empty_updates};
 use crate::update::{Delta, InitialRows, MatrixUpdate, Target};
@@ -34,6 +35,12 @@ impl CommandQueue {
     /// Returns the dimensions of this shard's row matrix.
     fn create_empty_update(&self, geometry: Geometry) -> MatrixUpdate {
         MatrixUpdate::create_empty(geometry.group_count as usize, count_blocks(self.matrix.shard, geometry))
+    }
+
+    /// Returns the memory that this shard's rows take on the host.
+    fn compute_host_bytes(&self, geometry: Geometry) -> u64 {
+        let MatrixUpdate { row_count, block_count, .. } = self.create_empty_update(geometry);
+        if self.matrix.get_device_name().is_some() { 0 } else { (row_count * block_count * BLOCK_BYTES) as u64 }
     }
 
     async fn send_update(&self, update: VersionUpdate) -> Result<()> {
@@ -66,6 +73,13 @@ impl MatrixLoader {
         self.leaf_hashes.len() == self.target.geometry.row_count()
     }
 
+    /// Fails unless the rows that are not loaded yet fit in memory.
+    pub fn check_memory(&self) -> Result<(), InsufficientMemory> {
+        let (geometry, loaded_count) = (self.target.geometry, self.leaf_hashes.len());
+        let remaining_fraction = 1.0 - loaded_count as f64 / geometry.row_count() as f64;
+        check_memory((self.queue.compute_host_bytes(geometry) as f64 * remaining_fraction) as u64)
+    }
+
     /// Loads the next [`LoadChunk`], which `frame` encodes.
     pub async fn load_chunk(&mut self, frame: Bytes) -> Result<()> {
         let LoadChunk { leaf_hashes, blocks, checksums } = decode(&frame)?;
@@ -80,6 +94,8 @@ impl MatrixLoader {
         );
         // Allocating all bands in one step would stall the other matrices' queries.
         if first_row_index.is_multiple_of(BAND_ROW_COUNT) {
+            // Other loads on the host may have taken the memory since the previous band.
+            self.check_memory()?;
             let MatrixVersion { version, geometry, .. } = self.target;
             let mut rows = self.queue.create_empty_update(geometry);
             rows.row_count = rows.row_count.min(first_row_index + BAND_ROW_COUNT);
@@ -109,7 +125,7 @@ impl MatrixLoader {
             Some(error) => format!("the device failed during the load: {error}"),
             None => "the loaded matrix failed its known-answer check".into(),
         })?;
-        Ok(MatrixWriter { queue, operator, trees })
+        Ok(MatrixWriter { queue, operator, geometry: target.geometry, trees })
     }
 }
 
@@ -117,6 +133,7 @@ impl MatrixLoader {
 pub struct MatrixWriter {
     queue: CommandQueue,
     operator: OperatorId,
+    geometry: Geometry,
     pub(crate) trees: ProofTrees,
 }
 
@@ -134,6 +151,9 @@ impl MatrixWriter {
             pieces.len(),
             checksums.len()
         );
+        let [old_bytes, new_bytes] = [self.geometry, target.geometry].map(|size| self.queue.compute_host_bytes(size));
+        check_memory(new_bytes.saturating_sub(old_bytes))?;
+        self.geometry = target.geometry;
         let tiers = self.trees.update_leaves(&target, &leaves, has_proof(self.queue.matrix.shard))?;
         let mut rows = self.queue.create_empty_update(target.geometry);
         (rows.pieces, rows.checksums) = (self.convert_deltas(pieces, &rows)?, self.convert_deltas(checksums, &rows)?);

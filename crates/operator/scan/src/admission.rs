@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tpir_protocol::lookup::Refusal;
 use tpir_scan_engine::CountGuard;
 use tpir_server_runtime::{DelayMeter, GateFraction, LoadController};
+use tpir_transport::ClientId;
 
 /// Shedding by priority starts at this fraction of the memory limit, so that the limit itself is rarely reached.
 const MEMORY_SHED_FRACTION: f64 = 0.4;
@@ -66,9 +67,9 @@ impl Admission {
         *mean = mean.mul_f64(1.0 - QUERY_DURATION_WEIGHT) + duration.mul_f64(QUERY_DURATION_WEIGHT);
     }
 
-    /// Records that an answer which was ready at `ready_at` has been written to its socket.
-    pub fn record_write(&self, ready_at: Instant, now: Instant) {
-        self.write_delay.lock().record_sample(now - ready_at, now);
+    /// Records that an answer which was ready at `ready_at` has been written to the socket of `client`.
+    pub fn record_write(&self, client: ClientId, ready_at: Instant, now: Instant) {
+        self.write_delay.lock().record_sample(client, now - ready_at, now);
     }
 
     pub fn get_write_delay(&self, now: Instant) -> Duration {

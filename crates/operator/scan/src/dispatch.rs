@@ -1,5 +1,6 @@
 //! Answers a client's query: selects one replica of every shard, admits or sheds, and assembles the parts.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ use crate::local::LocalShard;
 use crate::membership::{Membership, Peer, PeerHealth};
 use crate::metrics::Metrics;
 use crate::query::Query;
+use crate::served_versions::ServedVersions;
 use crate::state_files::StateFiles;
 use crate::version::Version;
 
@@ -36,12 +38,20 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    /// Returns whether every other shard has a replica that answers queries.
-    pub fn has_every_shard(&self) -> bool {
+    /// Returns the versions of the most advanced replica of each other shard, or `None` if a shard has no replica that
+    /// answers queries. Heartbeats trail the versions, so `answered_version`, which every shard has just used, counts too.
+    pub fn list_other_shards_versions(&self, answered_version: Option<u64>) -> Option<Vec<ServedVersions>> {
         let peers = self.membership.peers.read();
-        let has_replica =
-            |shard| peers.iter().any(|peer| peer.get_health().is_some_and(|health| health.shard == shard));
-        self.list_shards().all(|shard| shard == self.shard || has_replica(shard))
+        let find_versions = |shard| {
+            let replicas = peers.iter().filter_map(|peer| peer.get_health()).filter(|health| health.shard == shard);
+            let PeerHealth { served, is_stalled, .. } =
+                replicas.max_by_key(|PeerHealth { served, is_stalled, .. }| {
+                    (!is_stalled, served.newest, !served.is_feed_stalled, Reverse(served.oldest))
+                })?;
+            let newest = served.newest.max(answered_version.unwrap_or(0));
+            Some(ServedVersions { newest, is_feed_stalled: served.is_feed_stalled || is_stalled, ..served })
+        };
+        self.list_shards().filter(|&shard| shard != self.shard).map(find_versions).collect()
     }
 
     pub fn get_advice(&self, gate_fraction: GateFraction) -> Advice {
@@ -183,5 +193,5 @@ fn draw_by_weight(replicas: &[(Arc<Peer>, PeerHealth)]) -> Option<(Arc<Peer>, Pe
 /// Heartbeats trail the versions, so a peer counts as current if it was within half a second of them.
 fn is_preferred(health: &PeerHealth, version: &Version) -> bool {
     const MAX_VERSION_LAG: u64 = 10;
-    !health.is_stalled && !health.is_draining && health.newest_version + MAX_VERSION_LAG >= version.manifest.version
+    !health.is_stalled && !health.is_draining && health.served.newest + MAX_VERSION_LAG >= version.manifest.version
 }

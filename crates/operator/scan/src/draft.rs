@@ -9,10 +9,12 @@ use futures::future::{MaybeDone, maybe_done};
 use tokio_util::task::AbortOnDropHandle;
 use tpir_table::{Hash, LayoutId};
 
-use crate::layout::{LayoutLoader, LayoutWriter};
+use crate::layout::{LayoutLoader, LayoutWriter, OversizedVersion};
 
 /// A mirror stops announcing its draft when it switches to it, and its scan servers may be some versions behind.
 const DRAFT_RETENTION: Duration = Duration::from_secs(10);
+/// Between two attempts to load a draft that does not fit in memory.
+const OVERSIZED_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 struct Draft {
     hash: Hash,
@@ -30,7 +32,13 @@ impl DraftSlot {
             (Some(draft), Some(hash)) if draft.hash == hash => draft.announced_at = Instant::now(),
             (_, Some(hash)) => {
                 let loader = loader.clone();
-                let task = tokio::spawn(async move { loader.load_layout(Some(hash), false).await });
+                let task = tokio::spawn(async move {
+                    let result = loader.load_layout(Some(hash), false).await;
+                    if result.as_ref().is_err_and(anyhow::Error::is::<OversizedVersion>) {
+                        tokio::time::sleep(OVERSIZED_RETRY_DELAY).await;
+                    }
+                    result
+                });
                 let load = maybe_done(AbortOnDropHandle::new(task));
                 self.0 = Some(Draft { hash, announced_at: Instant::now(), load });
             }

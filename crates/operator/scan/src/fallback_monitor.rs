@@ -1,10 +1,12 @@
 //! Decides when a server reports that many lookups fall back to the full query, and whom readers blame.
 
-use std::time::Instant;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 use tpir_protocol::advice::Suspension;
 use tpir_protocol::lookup::QueryKind;
+use tpir_transport::ClientId;
 
 use crate::rate::RateMeter;
 
@@ -16,12 +18,16 @@ const MIN_FALLBACK_RATE: f64 = 1.0;
 const SUSPECT_REPORT_FRACTION: f64 = 0.002;
 /// A second suspect needs this fraction of the first one's reports, since an honest answer that is late is reported too.
 const SECOND_SUSPECT_FRACTION: f64 = 1.0 / 3.0;
+/// One client's reports count only up to this fraction of the rate that names a suspect.
+const MAX_CLIENT_FRACTION: f64 = 0.25;
 
 /// Full queries that are no fallback are not counted, so the estimate holds while most clients start with one.
 pub(crate) struct FallbackMonitor {
     quorum_rate: RateMeter,
     fallback_rate: RateMeter,
     report_rates: [RateMeter; OPERATOR_COUNT],
+    /// When each recent reporter's next report counts.
+    next_report_times: HashMap<ClientId, Instant>,
     /// The operators that the owner has suspended, and until when.
     suspension: (OperatorSet, Instant),
 }
@@ -32,6 +38,7 @@ impl FallbackMonitor {
             quorum_rate: RateMeter::new(now),
             fallback_rate: RateMeter::new(now),
             report_rates: std::array::from_fn(|_| RateMeter::new(now)),
+            next_report_times: HashMap::new(),
             suspension: (OperatorSet::default(), now),
         }
     }
@@ -48,21 +55,34 @@ impl FallbackMonitor {
         }
     }
 
-    pub fn record_report(&mut self, suspects: OperatorSet, now: Instant) {
+    pub fn record_report(&mut self, client: ClientId, suspects: OperatorSet, now: Instant) {
+        let interval = Duration::from_secs_f64((MAX_CLIENT_FRACTION * self.compute_min_report_rate(now)).recip());
+        let times = &mut self.next_report_times;
+        if times.get(&client).is_some_and(|&next_time| now < next_time) {
+            return;
+        }
+        if times.len() == times.capacity() {
+            times.retain(|_, next_time| now < *next_time);
+            times.reserve(times.len());
+        }
+        times.insert(client, now + interval);
         suspects.iter().for_each(|suspect| self.report_rates[suspect.index()].record_event(now));
     }
 
     /// Returns at most two operators: those that are suspended, and then those that readers report most often.
     pub fn list_suspects(&self, now: Instant) -> OperatorSet {
         let rates = self.report_rates.each_ref().map(|meter| meter.get_rate(now));
-        let min_rate = (rates.into_iter().fold(0.0, f64::max) * SECOND_SUSPECT_FRACTION)
-            .max(SUSPECT_REPORT_FRACTION * self.quorum_rate.get_rate(now))
-            .max(MIN_FALLBACK_RATE);
+        let min_rate =
+            (rates.into_iter().fold(0.0, f64::max) * SECOND_SUSPECT_FRACTION).max(self.compute_min_report_rate(now));
         let suspended = self.suspension.0.filter(|_| now < self.suspension.1);
         let mut suspects =
             Vec::from_iter((OperatorSet::ALL - suspended).iter().filter(|operator| rates[operator.index()] > min_rate));
         suspects.sort_by(|left, right| rates[right.index()].total_cmp(&rates[left.index()]));
         suspended.iter().chain(suspects).take(MAX_FAULT_COUNT).collect()
+    }
+
+    fn compute_min_report_rate(&self, now: Instant) -> f64 {
+        MIN_FALLBACK_RATE.max(SUSPECT_REPORT_FRACTION * self.quorum_rate.get_rate(now))
     }
 
     pub fn has_many_fallbacks(&self, now: Instant) -> bool {
@@ -74,8 +94,6 @@ impl FallbackMonitor {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tpir_pir::OperatorId;
 
     use super::*;
@@ -91,7 +109,9 @@ mod tests {
                 now += Duration::from_millis(100);
                 (0..200).for_each(|_| monitor.record_query(QueryKind::Quorum { is_resend: false }, now));
                 for (operator, count) in OperatorId::all().zip(report_counts) {
-                    (0..count).for_each(|_| monitor.record_report(OperatorSet::from_iter([operator]), now));
+                    for client in (0..count).map(|index| ClientId::from_name((now, operator.get(), index))) {
+                        monitor.record_report(client, OperatorSet::from_iter([operator]), now);
+                    }
                 }
             }
             assert_eq!(Vec::from_iter(monitor.list_suspects(now).iter().map(OperatorId::get)), expected);
@@ -111,6 +131,20 @@ mod tests {
                 (0..direct_count).for_each(|_| monitor.record_query(QueryKind::Full { is_fallback: false }, now));
             }
             assert_eq!(monitor.has_many_fallbacks(now), expected, "fallback_count {fallback_count}");
+        }
+    }
+
+    #[test]
+    fn one_client_names_no_suspect_however_often_it_reports() {
+        for queries_per_ms in [0, 1, 20] {
+            let mut now = Instant::now();
+            let mut monitor = FallbackMonitor::new(now);
+            for _ in 0..20_000 {
+                now += Duration::from_millis(1);
+                (0..queries_per_ms).for_each(|_| monitor.record_query(QueryKind::Quorum { is_resend: false }, now));
+                monitor.record_report(ClientId::from_name(0), OperatorId::all().take(2).collect(), now);
+                assert_eq!(monitor.list_suspects(now), OperatorSet::default());
+            }
         }
     }
 }

@@ -11,10 +11,10 @@ use tpir_device::DeviceError;
 use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta};
 use tpir_protocol::{decode, encode};
 use tpir_scan_engine::DeviceTooSmall;
-use tpir_table::Hash;
+use tpir_table::{Hash, VerifiedManifest};
 
 use crate::draft::DraftSlot;
-use crate::layout::{LayoutLoader, LayoutWriter, MAX_MESSAGE_BYTES, MESSAGE_TIMEOUT};
+use crate::layout::{LayoutLoader, LayoutWriter, MAX_MESSAGE_BYTES, MESSAGE_TIMEOUT, OversizedVersion};
 use crate::lease::Timestamp;
 use crate::local::{LoadedTable, LocalShard};
 use crate::metrics::Metrics;
@@ -24,6 +24,9 @@ const POLL_WAIT_MS: u32 = 1000;
 /// A mirror that has not replied for this long hangs, and clients stop preferring this server's versions.
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// While the table does not fit in memory, the mirror is polled at this interval, and so often between two loads.
+const OVERSIZED_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const OVERSIZED_POLL_COUNT: usize = 3;
 
 pub(crate) struct Feed {
     pub loader: Arc<LayoutLoader>,
@@ -49,9 +52,10 @@ impl WarningLog {
 impl Feed {
     /// Returns only if `requires_device` is set and the first table does not fit there. Later ones go to the CPU.
     pub async fn run(self, requires_device: bool) -> anyhow::Error {
-        let mut warnings = WarningLog::default();
+        let (mut draft, mut warnings) = (DraftSlot::default(), WarningLog::default());
         loop {
-            let Err(error) = self.serve_table(requires_device && self.metrics.matrix_loads.get() == 0).await;
+            let requires_device = requires_device && self.metrics.matrix_loads.get() == 0;
+            let Err(error) = self.serve_table(requires_device, &mut draft).await;
             if error.is::<DeviceTooSmall>() {
                 return error;
             }
@@ -59,17 +63,32 @@ impl Feed {
                 warnings = WarningLog::default();
             }
             warnings.log_error("the matrix must be loaded from the mirror", &error);
-            sleep(RETRY_DELAY).await;
+            if let Some(OversizedVersion(manifest)) = error.downcast_ref() {
+                self.follow_draft(manifest, &mut draft).await;
+            } else {
+                draft = DraftSlot::default();
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Takes part in a relayout without holding the table of `manifest`, so that a smaller layout can replace it.
+    async fn follow_draft(&self, manifest: &VerifiedManifest, draft: &mut DraftSlot) {
+        for _ in 0..OVERSIZED_POLL_COUNT {
+            sleep(OVERSIZED_POLL_INTERVAL).await;
+            if let Ok(reply) = self.poll_mirror(manifest, draft.get_loaded_hash()).await {
+                draft.follow_announcement(&self.loader, reply.draft_hash);
+            }
         }
     }
 
     /// Loads the table and keeps it current until it must be rebuilt.
-    async fn serve_table(&self, requires_device: bool) -> Result<Infallible> {
+    async fn serve_table(&self, requires_device: bool, draft: &mut DraftSlot) -> Result<Infallible> {
         let mut writer = self.loader.load_layout(None, requires_device).await?;
         self.metrics.matrix_loads.inc();
         let window = VersionWindow::new(writer.newest.clone());
         self.local.table.send_replace(Some(LoadedTable { window, layouts: [writer.get_layout()].into() }));
-        let (mut draft, mut warnings) = (DraftSlot::default(), WarningLog::default());
+        let mut warnings = WarningLog::default();
         loop {
             tokio::select! {
                 biased;
@@ -81,7 +100,7 @@ impl Feed {
                     self.metrics.check_failures.inc();
                     bail!("a known-answer check failed")
                 }
-                result = self.follow_mirror(&mut writer, &mut draft, &mut warnings) => result?,
+                result = self.follow_mirror(&mut writer, draft, &mut warnings) => result?,
             }
         }
     }
@@ -110,7 +129,7 @@ impl Feed {
         // The mirror would wait for a forged version that this server reports.
         self.loader.verifier.check_retirement(writer.newest.manifest.signed())?;
         let sent_at = Timestamp::now();
-        let reply = match self.poll_mirror(writer, draft.get_loaded_hash()).await {
+        let reply = match self.poll_mirror(&writer.newest.manifest, draft.get_loaded_hash()).await {
             Ok(reply) => reply,
             Err(error) => {
                 warnings.log_error("cannot renew the freshness lease", &error);
@@ -146,8 +165,7 @@ impl Feed {
         Ok(())
     }
 
-    async fn poll_mirror(&self, writer: &LayoutWriter, loaded_draft_hash: Option<Hash>) -> Result<PollReply> {
-        let manifest = &writer.newest.manifest;
+    async fn poll_mirror(&self, manifest: &VerifiedManifest, loaded_draft_hash: Option<Hash>) -> Result<PollReply> {
         let request = PollRequest {
             shard: self.loader.shard,
             version: manifest.version,

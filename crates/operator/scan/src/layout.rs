@@ -1,5 +1,6 @@
 //! The matrices of one layout, and their load from the mirror.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -42,6 +43,16 @@ impl LayoutWriter {
     }
 }
 
+/// The context of a load's error if the version or draft does not fit in memory.
+#[derive(Debug)]
+pub(crate) struct OversizedVersion(pub VerifiedManifest);
+
+impl fmt::Display for OversizedVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the layout does not fit")
+    }
+}
+
 pub(crate) struct LayoutLoader {
     pub mirror: Arc<MirrorLink>,
     pub operator: OperatorId,
@@ -74,6 +85,7 @@ impl LayoutLoader {
         for matrix in MatrixId::ALL {
             let target = MatrixVersion::new(&newest.manifest, matrix);
             let mut loader = self.engine.create_matrix(self.operator, target);
+            loader.check_memory().with_context(|| OversizedVersion(newest.manifest.clone()))?;
             while !loader.is_complete() {
                 let frame = timeout(MESSAGE_TIMEOUT, frames.try_next()).await??;
                 loader.load_chunk(frame.context("the load stream ended early")?).await?;

@@ -21,6 +21,7 @@ mod mirror_link;
 mod query;
 mod rate;
 mod routes;
+mod served_versions;
 mod server;
 mod state_files;
 mod version;

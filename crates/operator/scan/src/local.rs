@@ -16,6 +16,7 @@ use crate::admission::Admission;
 use crate::balance::Balancer;
 use crate::lease::Timestamp;
 use crate::query::Query;
+use crate::served_versions::ServedVersions;
 use crate::version::Version;
 use crate::window::VersionWindow;
 
@@ -59,13 +60,24 @@ impl LocalShard {
         self.table.borrow().as_ref().map(read)
     }
 
+    /// Returns the load for this server's own clients, whose answers also wait to be written.
     pub fn get_load(&self, now: Instant) -> ReplicaLoad {
+        let (query_cost, scan_delay) = self.measure_scan();
+        self.balance.describe_load(query_cost, scan_delay + self.admission.get_write_delay(now))
+    }
+
+    /// Returns the load for other scan servers, whose parts do not wait behind the answers to this server's clients.
+    pub fn get_peer_load(&self, now: Instant) -> ReplicaLoad {
+        ReplicaLoad { delay: self.measure_scan().1, ..self.get_load(now) }
+    }
+
+    /// Returns the cost of one more query, and the time that the queries in progress need.
+    fn measure_scan(&self) -> (Duration, Duration) {
         let scan = self.read_table(|table| {
             let query_cost = table.layouts.back().map(|layout| layout.matrices.records.get_query_cost());
             (query_cost.unwrap_or_default(), table.iterate_matrices().map(|matrix| matrix.estimate_delay()).sum())
         });
-        let (query_cost, scan_delay): (Duration, Duration) = scan.unwrap_or_default();
-        self.balance.describe_load(query_cost, scan_delay + self.admission.get_write_delay(now))
+        scan.unwrap_or_default()
     }
 
     /// Reserves memory for `request`, which may wait for its version or for other shards.
@@ -81,10 +93,13 @@ impl LocalShard {
     }
 
     /// Returns `None` if no version is served.
+    pub fn get_served_versions(&self) -> Option<ServedVersions> {
+        self.read_table(|table| table.window.get_served_versions())?
+    }
+
+    /// Returns `None` if no version is served.
     pub fn get_newest_served_version(&self) -> Option<u64> {
-        self.read_table(|LoadedTable { window, .. }| {
-            window.get_oldest_served_version().map(|_| window.newest().manifest.version)
-        })?
+        self.get_served_versions().map(|served| served.newest)
     }
 
     /// Waits up to [`VERSION_TIMEOUT`] until `is_present` holds, unless no table is loaded.

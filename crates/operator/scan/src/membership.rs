@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use axum::http::Request;
 use futures::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
@@ -13,11 +14,12 @@ use tpir_protocol::lookup::{Endpoint, MAX_ENDPOINT_COUNT};
 use tpir_protocol::peer::{HEARTBEAT_PATH, Heartbeat, ReplicaLoad};
 use tpir_protocol::{decode, encode};
 use tpir_server_runtime::Node;
-use tpir_transport::HttpClient;
+use tpir_transport::{HttpClient, read_body};
 
 use crate::forward::Forwarder;
 use crate::local::LocalShard;
 use crate::mirror_link::get_own_descriptor;
+use crate::served_versions::ServedVersions;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer whose last heartbeat is older than this is stalled: it is used only if its shard has no other replica.
@@ -38,6 +40,7 @@ pub(crate) struct Peer {
 /// A peer's last heartbeat reply.
 struct Report {
     heartbeat: Heartbeat,
+    served: Option<ServedVersions>,
     received_at: Instant,
 }
 
@@ -45,7 +48,7 @@ struct Report {
 #[derive(Clone, Copy)]
 pub(crate) struct PeerHealth {
     pub shard: Shard,
-    pub newest_version: u64,
+    pub served: ServedVersions,
     pub is_stalled: bool,
     pub is_draining: bool,
     pub load: ReplicaLoad,
@@ -54,10 +57,10 @@ pub(crate) struct PeerHealth {
 impl Peer {
     pub fn get_health(&self) -> Option<PeerHealth> {
         let report = self.report.lock();
-        let Report { ref heartbeat, received_at } = *report.as_ref()?;
-        let Heartbeat { shard, newest_version, is_draining, load, .. } = *heartbeat;
+        let Report { ref heartbeat, served, received_at } = *report.as_ref()?;
+        let Heartbeat { shard, is_draining, load, .. } = *heartbeat;
         let is_stalled = received_at.elapsed() > STALL_TIMEOUT;
-        Some(PeerHealth { shard, newest_version: newest_version?, is_stalled, is_draining, load })
+        Some(PeerHealth { shard, served: served?, is_stalled, is_draining, load })
     }
 }
 
@@ -79,7 +82,7 @@ impl Membership {
         Heartbeat {
             newest_version: self.local.get_newest_served_version(),
             is_draining: self.drain_token.is_cancelled(),
-            load: self.local.get_load(Instant::now()),
+            load: self.local.get_peer_load(Instant::now()),
             known_addresses: known_addresses.collect(),
             ..self.identity.clone()
         }
@@ -143,9 +146,10 @@ impl Membership {
     async fn monitor_peer(self: Arc<Self>, peer: Arc<Peer>) {
         let mut replied_at = Instant::now();
         while replied_at.elapsed() < PEER_EVICTION_TIMEOUT {
-            let heartbeat = self.exchange_heartbeats(&peer).await.ok().inspect(|heartbeat| {
-                replied_at = Instant::now();
-                self.learn_peers(heartbeat);
+            let report = tokio::time::timeout(HEARTBEAT_TIMEOUT, self.exchange_heartbeats(&peer)).await;
+            let report = report.ok().and_then(Result::ok).inspect(|report| {
+                replied_at = report.received_at;
+                self.learn_peers(&report.heartbeat);
             });
             // A seed may be an alias of this server or of a peer that is listed under its own address. A peer that gives
             // the same name as this server is not listed under it.
@@ -154,16 +158,19 @@ impl Membership {
                     || heartbeat.peer_address != self.identity.peer_address
                         && heartbeat.peer_address.as_ref().is_some_and(|address| address != peer.client.address())
             };
-            let heartbeat = heartbeat.filter(|heartbeat| !is_alias(heartbeat));
-            *peer.report.lock() = heartbeat.map(|heartbeat| Report { heartbeat, received_at: replied_at });
+            *peer.report.lock() = report.filter(|report| !is_alias(&report.heartbeat));
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
         self.peers.write().retain(|other| !Arc::ptr_eq(other, &peer));
     }
 
-    async fn exchange_heartbeats(&self, peer: &Peer) -> Result<Heartbeat> {
+    async fn exchange_heartbeats(&self, peer: &Peer) -> Result<Report> {
         const MAX_HEARTBEAT_BYTES: usize = 1 << 20;
-        let reply = peer.client.post(HEARTBEAT_PATH, encode(&self.create_heartbeat()).into(), MAX_HEARTBEAT_BYTES);
-        Ok(decode(&tokio::time::timeout(HEARTBEAT_TIMEOUT, reply).await??)?)
+        let request = Request::post(HEARTBEAT_PATH).body(encode(&self.create_heartbeat()).into())?;
+        let (head, body) = peer.client.send(request).await?.into_parts();
+        ensure!(head.status.is_success(), "the peer replied {}", head.status);
+        let heartbeat: Heartbeat = decode(&read_body(body, MAX_HEARTBEAT_BYTES).await?)?;
+        let served = heartbeat.newest_version.map(|newest| ServedVersions::from_headers(newest, &head.headers));
+        Ok(Report { heartbeat, served, received_at: Instant::now() })
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Instant, SystemTime};
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::post;
 use axum::{Extension, Router};
 use bytes::Bytes;
@@ -19,14 +19,16 @@ use tpir_protocol::lookup::{
 };
 use tpir_protocol::peer::{FORWARD_PATH, HEARTBEAT_PATH};
 use tpir_protocol::{decode, encode};
+use tpir_scan_engine::CountGuard;
 use tpir_server_runtime::{GateFraction, PeerIdentity};
 use tpir_table::{Hash, MAX_GROUP_COUNT};
-use tpir_transport::{NetError, read_body};
+use tpir_transport::{ClientId, NetError, read_body};
 
 use crate::dispatch::Dispatcher;
 use crate::forward::MAX_BATCH_QUERY_COUNT;
 use crate::local::{LoadedTable, LocalShard};
 use crate::query::Query;
+use crate::served_versions::ServedVersions;
 
 const MAX_QUERY_BYTES: usize = MAX_GROUP_COUNT as usize / SPAN_GROUP_COUNT * SPAN_BYTES + MAX_ENVELOPE_BYTES;
 const MAX_PEER_REQUEST_BYTES: usize = MAX_BATCH_QUERY_COUNT * MAX_QUERY_BYTES;
@@ -40,6 +42,7 @@ type Outcome = Result<Bytes, Refusal>;
 /// An encoded answer. The connection drops it once it is written, which admission then records.
 struct TimedAnswer {
     bytes: Vec<u8>,
+    client: ClientId,
     ready_at: Instant,
     local: Arc<LocalShard>,
 }
@@ -52,7 +55,19 @@ impl AsRef<[u8]> for TimedAnswer {
 
 impl Drop for TimedAnswer {
     fn drop(&mut self) {
-        self.local.admission.record_write(self.ready_at, Instant::now());
+        self.local.admission.record_write(self.client, self.ready_at, Instant::now());
+    }
+}
+
+/// A share with the reservation for its query. The scan and the forwarder hold the share after a client has cancelled.
+struct ReservedShare {
+    share: Bytes,
+    _reservation: CountGuard,
+}
+
+impl AsRef<[u8]> for ReservedShare {
+    fn as_ref(&self) -> &[u8] {
+        &self.share
     }
 }
 
@@ -69,12 +84,17 @@ pub(crate) fn create_router(dispatcher: Arc<Dispatcher>) -> Router {
         .with_state(dispatcher)
 }
 
-/// Omits the newest manifest if it has `known_hash`.
-pub(crate) fn get_status(dispatcher: &Dispatcher, known_hash: Option<&Hash>) -> ServerStatus {
-    let range = dispatcher.local.read_table(|table| table.window.get_range(known_hash)).flatten();
+/// Omits the newest manifest if it has `known_hash`. `answered_version` is one at which every shard has just answered.
+pub(crate) fn get_status(
+    dispatcher: &Dispatcher,
+    known_hash: Option<&Hash>,
+    answered_version: Option<u64>,
+) -> ServerStatus {
+    let other_shards = dispatcher.list_other_shards_versions(answered_version);
+    let range = dispatcher.local.read_table(|table| table.window.get_range(&other_shards?, known_hash)).flatten();
     let is_draining = dispatcher.membership.drain_token.is_cancelled();
     let reports_fallbacks = dispatcher.fallback_monitor.lock().has_many_fallbacks(Instant::now());
-    ServerStatus { range: range.filter(|_| dispatcher.has_every_shard()), is_draining, reports_fallbacks }
+    ServerStatus { range, is_draining, reports_fallbacks }
 }
 
 fn add_advice(dispatcher: &Dispatcher, gate_fraction: GateFraction, body: Bytes) -> AdvisedReply {
@@ -93,18 +113,22 @@ async fn handle_head(
     let body = read_request(body, MAX_ENVELOPE_BYTES).await?;
     let root_serial = if body.is_empty() { u64::MAX } else { decode_request::<HeadRequest>(&body)?.root_serial };
     // The status is read first, so that the chain is new enough to verify its manifest.
-    let status = get_status(&dispatcher, None);
+    let status = get_status(&dispatcher, None, None);
     let root_chain = dispatcher.membership.node.get_root_chain_after(root_serial);
     let reply = HeadReply { status, root_chain, endpoints: dispatcher.membership.list_endpoints() };
     Ok(add_advice(&dispatcher, gate_fraction, encode(&reply).into()))
 }
 
-async fn handle_report(State(dispatcher): State<Arc<Dispatcher>>, body: Body) -> Result<Vec<u8>, Rejection> {
+async fn handle_report(
+    State(dispatcher): State<Arc<Dispatcher>>,
+    Extension(client): Extension<ClientId>,
+    body: Body,
+) -> Result<Vec<u8>, Rejection> {
     let Report { suspects } = decode_request(&read_request(body, MAX_ENVELOPE_BYTES).await?)?;
     if suspects.len() > MAX_FAULT_COUNT {
         return Err((StatusCode::BAD_REQUEST, format!("a report names at most {MAX_FAULT_COUNT} suspects")));
     }
-    dispatcher.fallback_monitor.lock().record_report(suspects.into_iter().collect(), Instant::now());
+    dispatcher.fallback_monitor.lock().record_report(client, suspects.into_iter().collect(), Instant::now());
     Ok(encode(&()))
 }
 
@@ -143,31 +167,49 @@ async fn handle_metadata(State(dispatcher): State<Arc<Dispatcher>>, body: Body) 
         Ok(window.create_metadata_update(version.ok_or(Refusal::VersionUnknown)?, &request))
     });
     let bytes = encode(&reply.unwrap_or(Err(Refusal::Unavailable)));
-    dispatcher.membership.node.egress().wait_for_turn(bytes.len()).await;
-    Ok(bytes)
+    Ok(match wait_for_link(&dispatcher, bytes.len()).await {
+        Ok(()) => bytes,
+        Err(refusal) => encode(&MetadataReply::Err(refusal)),
+    })
+}
+
+/// Waits until the link has room for a reply of `byte_count` bytes, which counts as query memory meanwhile.
+async fn wait_for_link(dispatcher: &Dispatcher, byte_count: usize) -> Result<(), Refusal> {
+    let egress = dispatcher.membership.node.egress();
+    let is_queued = !egress.get_delay(Instant::now()).is_zero();
+    let _reservation = is_queued.then(|| dispatcher.local.admission.reserve_memory(byte_count)).transpose()?;
+    egress.wait_for_turn(byte_count).await;
+    Ok(())
 }
 
 async fn handle_query(
     State(dispatcher): State<Arc<Dispatcher>>,
     Extension(gate_fraction): Extension<GateFraction>,
+    Extension(client): Extension<ClientId>,
     body: Body,
 ) -> Result<AdvisedReply, Rejection> {
     let body = read_request(body, MAX_QUERY_BYTES).await?;
     let request: QueryRequest = decode_request(&body)?;
     let received_at = Instant::now();
-    let compute_answer = async |query| dispatcher.compute_answer(&query, request.priority, gate_fraction).await;
+    let mut answered_version = None;
+    let compute_answer = async |query: Query| {
+        let answer = dispatcher.compute_answer(&query, request.priority, gate_fraction).await?;
+        // The query's reservation covers the answer while that waits.
+        dispatcher.membership.node.egress().wait_for_turn(answer.len()).await;
+        answered_version = Some(query.version.manifest.version);
+        Ok(answer)
+    };
     let outcome = serve_query(&dispatcher, &request, &body, compute_answer).await?;
     dispatcher.metrics.count_query(outcome.as_ref().err().copied());
-    let status = get_status(&dispatcher, Some(&request.manifest_hash));
+    let status = get_status(&dispatcher, Some(&request.manifest_hash), answered_version);
     let bytes = encode(&QueryReply { status, outcome: to_wire_outcome(&outcome) });
     if outcome.is_err() {
         return Ok(add_advice(&dispatcher, gate_fraction, bytes.into()));
     }
-    dispatcher.membership.node.egress().wait_for_turn(bytes.len()).await;
     let ready_at = Instant::now();
     dispatcher.metrics.query_duration.observe((ready_at - received_at).as_secs_f64());
     dispatcher.local.admission.record_answer(ready_at - received_at, ready_at);
-    let answer = TimedAnswer { bytes, ready_at, local: dispatcher.local.clone() };
+    let answer = TimedAnswer { bytes, client, ready_at, local: dispatcher.local.clone() };
     Ok(add_advice(&dispatcher, gate_fraction, Bytes::from_owner(answer)))
 }
 
@@ -175,9 +217,11 @@ async fn handle_heartbeat(
     State(dispatcher): State<Arc<Dispatcher>>,
     Extension(peer): Extension<PeerIdentity>,
     body: Body,
-) -> Result<Vec<u8>, Rejection> {
+) -> Result<(HeaderMap, Vec<u8>), Rejection> {
     dispatcher.membership.learn_peers(&decode_request(&read_peer_request(&dispatcher, peer, body).await?)?);
-    Ok(encode(&dispatcher.membership.create_heartbeat()))
+    // The oldest version is read first, so that it does not exceed the heartbeat's newest.
+    let headers = dispatcher.local.get_served_versions().map(ServedVersions::to_headers).unwrap_or_default();
+    Ok((headers, encode(&dispatcher.membership.create_heartbeat())))
 }
 
 async fn handle_forward(
@@ -208,11 +252,12 @@ async fn serve_query(
     let prepare = async {
         Ok((local.reserve_memory(request)?, local.resolve_version(&request.manifest_hash, request.version).await?))
     };
-    let (_reservation, version) = match prepare.await {
+    let (reservation, version) = match prepare.await {
         Ok(prepared) => prepared,
         Err(refusal) => return Ok(Err(refusal)),
     };
-    let query = Query { version, matrix: request.matrix, kind: request.kind, share: body.slice_ref(request.share) };
+    let share = Bytes::from_owner(ReservedShare { share: body.slice_ref(request.share), _reservation: reservation });
+    let query = Query { version, matrix: request.matrix, kind: request.kind, share };
     let (share_bytes, expected_bytes) = (query.share.len(), query.geometry().share_bytes());
     if share_bytes != expected_bytes {
         return Err((StatusCode::BAD_REQUEST, format!("share has {share_bytes} bytes, expected {expected_bytes}")));

@@ -143,7 +143,7 @@ async fn serve(
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {
         update_gauges(&dispatcher);
-        get_status(&dispatcher, None).range.is_some()
+        get_status(&dispatcher, None, None).range.is_some()
     });
     tokio::select! {
         result = node.serve(router) => result,

@@ -9,6 +9,7 @@ use tpir_table::{DirectoryDiff, Hash, MatrixId, PerMatrix};
 
 use crate::directory_log::DirectoryLog;
 use crate::lease::{Lease, Timestamp};
+use crate::served_versions::ServedVersions;
 use crate::version::Version;
 
 pub(crate) struct VersionWindow {
@@ -76,12 +77,22 @@ impl VersionWindow {
         (oldest_version <= self.newest.manifest.version).then_some(oldest_version)
     }
 
-    /// Omits the newest manifest if it has `known_hash`.
-    pub fn get_range(&self, known_hash: Option<&Hash>) -> Option<ServedRange> {
-        let manifest = &self.newest.manifest;
-        let newest = (known_hash != Some(&manifest.hash())).then(|| manifest.signed().clone());
+    pub fn get_served_versions(&self) -> Option<ServedVersions> {
         let is_feed_stalled = self.feed_deadline.is_none_or(|deadline| deadline < Instant::now());
-        Some(ServedRange { oldest_version: self.get_oldest_served_version()?, newest, is_feed_stalled })
+        Some(ServedVersions {
+            oldest: self.get_oldest_served_version()?,
+            newest: self.newest.manifest.version,
+            is_feed_stalled,
+        })
+    }
+
+    /// Returns the versions that `other_shards` serve too. Omits the newest one's manifest if it has `known_hash`.
+    pub fn get_range(&self, other_shards: &[ServedVersions], known_hash: Option<&Hash>) -> Option<ServedRange> {
+        let served = other_shards.iter().copied().fold(self.get_served_versions()?, ServedVersions::intersect);
+        let manifest = &self.iterate_versions().rfind(|version| version.manifest.version <= served.newest)?.manifest;
+        let newest = (known_hash != Some(&manifest.hash())).then(|| manifest.signed().clone());
+        let range = ServedRange { oldest_version: served.oldest, newest, is_feed_stalled: served.is_feed_stalled };
+        (served.oldest <= manifest.version).then_some(range)
     }
 
     /// Returns the held version with `manifest_hash`, whether or not it is leased.

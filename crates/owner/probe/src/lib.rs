@@ -87,7 +87,12 @@ impl Probe {
         report.is_config_outdated = self.is_config_outdated;
         for (route, excluded) in plan_readers(&report) {
             for matrix in MatrixId::ALL {
-                self.run_reader(&route, excluded, matrix, &mut report).await?;
+                let mut refusal = self.run_reader(&route, excluded, matrix, &mut report).await?;
+                // The excluded operators count as faults, which a real reader does not have.
+                if refusal.is_some() && !excluded.is_empty() && report.lookup_refusal.is_none() {
+                    refusal = self.run_reader(&route, OperatorSet::default(), matrix, &mut report).await?;
+                }
+                report.lookup_refusal = report.lookup_refusal.take().or(refusal);
             }
         }
         self.check_lag(&mut report).await;

@@ -84,14 +84,14 @@ impl Transport for RecordingTransport {
 }
 
 impl Probe {
-    /// Looks up a key or searches for a term, as `matrix` selects, and adds the findings to `report`.
+    /// Looks up a key or searches for a term, as `matrix` selects, and adds the findings to `report`. Returns the refusal.
     pub(crate) async fn run_reader(
         &self,
         route: &Route,
         excluded: OperatorSet,
         matrix: MatrixId,
         report: &mut Report,
-    ) -> Result<(), ClientError> {
+    ) -> Result<Option<String>, ClientError> {
         let transport = Arc::new(RecordingTransport {
             inner: self.create_transport(),
             route: route.clone(),
@@ -114,8 +114,7 @@ impl Probe {
         if refusal.is_some() || samples.iter().any(|sample| matches!(sample.kind, QueryKind::Full { .. })) {
             Audit::new(&*self.create_transport(), route, report).check_samples(samples).await;
         }
-        report.lookup_refusal = report.lookup_refusal.take().or(refusal.map(|refusal| refusal.to_string()));
-        Ok(())
+        Ok(refusal.map(|refusal| refusal.to_string()))
     }
 
     /// Reports the faults that one exchange shows by itself, and returns the answered queries.

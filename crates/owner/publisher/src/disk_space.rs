@@ -1,11 +1,16 @@
 //! Refusing edits before the disk is full. Every replica writes the same data, so all would fail at the same version.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tokio_util::task::AbortOnDropHandle;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
+use tpir_replication::run_blocking;
 
-use crate::config::EditSettings;
+use crate::config::{Config, EditSettings};
 use crate::session::RequestClass;
 
 /// The default of `edits.min_free_disk_bytes` is this, or the size of the file system divided by the divisor.
@@ -13,6 +18,7 @@ const MAX_DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
 const DEFAULT_RESERVE_DIVISOR: u64 = 4;
 /// Single edits need only the reserve divided by this, so that corrections continue while imports are refused.
 const INTERACTIVE_RESERVE_DIVISOR: u64 = 4;
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct DiskSpace {
@@ -49,5 +55,33 @@ impl DiskSpace {
             self.available_bytes
         );
         Err(ErrorReply::new(ErrorCode::TableFull, message))
+    }
+}
+
+/// Measures the disk in the background, so that reading a replica's status never waits for a disk that hangs.
+pub struct DiskSpaceMonitor {
+    is_full: Arc<AtomicBool>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl DiskSpaceMonitor {
+    pub fn start(config: &Config) -> Self {
+        let (config, is_full) = (config.clone(), Arc::<AtomicBool>::default());
+        let result = is_full.clone();
+        let task = tokio::spawn(async move {
+            loop {
+                let path = config.data_directory.clone();
+                if let Ok(space) = run_blocking(move || DiskSpace::measure(&path)).await {
+                    result.store(space.check_reserve(&config.edits, RequestClass::Interactive, 0).is_err(), Relaxed);
+                }
+                tokio::time::sleep(MEASUREMENT_INTERVAL).await;
+            }
+        });
+        Self { is_full, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Returns whether even a single edit would be refused.
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
     }
 }

@@ -12,6 +12,7 @@ use tpir_table::{ManifestSigner, VerifiedManifest};
 
 use crate::catch_up::Sources;
 use crate::config::Config;
+use crate::disk_space::DiskSpaceMonitor;
 use crate::history::History;
 use crate::local_table::LocalTable;
 use crate::metrics::Metrics;
@@ -37,6 +38,7 @@ pub(crate) struct Replica {
     /// The version that the table must have for the replica to be ready.
     pub catch_up_target: OnceLock<u64>,
     pub recovery_override: Arc<RecoveryOverride>,
+    disk_space: DiskSpaceMonitor,
     pub metrics: Metrics,
 }
 
@@ -81,6 +83,7 @@ impl Replica {
             async move { SourceStatus { ready_draft_hash, is_disk_intact, ..status.await } }
         });
         Ok(Self {
+            disk_space: DiskSpaceMonitor::start(&config),
             config,
             root: node.get_root_state(),
             drafts: DraftFollower::new(table.store.clone()),
@@ -141,6 +144,7 @@ impl Replica {
             replica_count: self.member.get_clients().len(),
             connected_replica_count: self.member.count_connected_replicas(),
             ack_quorum: self.config.edits.ack_quorum,
+            is_disk_full: self.disk_space.is_full(),
         }
     }
 

@@ -82,6 +82,7 @@ impl Simulation {
                         self.now,
                     );
                     self.controller.record_round_trip(
+                        ClientId::from_name((self.elapsed_ms, priority)),
                         self.round_trips[0].1,
                         (!self.uses_gate).then_some(self.base_round_trip),
                         self.now,
@@ -152,7 +153,7 @@ fn nearby_client_that_leaves_causes_no_shedding_of_distant_ones() {
     let mut simulation = Simulation::new(Bottleneck::Scan, true, 900);
     for _ in 0..20 {
         assert_eq!(simulation.run_load(0.5, 1000).shed_count, 0);
-        simulation.controller.record_round_trip(Duration::ZERO, None, simulation.now);
+        simulation.controller.record_round_trip(ClientId::from_name(0), Duration::ZERO, None, simulation.now);
     }
 }
 
@@ -163,5 +164,49 @@ fn hard_limit_sheds_the_lowest_priorities_as_the_delay_or_the_load_grows() {
         let is_admitted =
             |&priority: &u8| controller.is_within_hard_limit(priority, Duration::from_millis(delay_ms), load);
         assert_eq!((0..=u8::MAX).find(is_admitted), Some(expected));
+    }
+}
+
+#[test]
+fn state_stays_finite_after_any_input_and_shedding_ends_within_ten_seconds() {
+    for seed in 0..200 {
+        let (mut rng, mut now) = (StdRng::seed_from_u64(seed), Instant::now());
+        let mut controller = LoadController::new(Duration::from_millis([1, 400, 400][seed as usize % 3]), now);
+        // Each phase has its own mix of events, so that some rates are zero for a while.
+        for _ in 0..10 {
+            let (event_mask, max_step_us) = (rng.random::<u8>(), 10u64.pow(rng.random_range(2..7)));
+            let max_delay_us = 10u64.pow(rng.random_range(0..19));
+            for _ in 0..200 {
+                now += Duration::from_micros(rng.random_range(..max_step_us));
+                let delay = Duration::from_micros(rng.random_range(max_delay_us / 2..=max_delay_us));
+                let gate_fraction = GateFraction(rng.random::<bool>().then_some(controller.admitted_fraction));
+                let client = ClientId::from_name(rng.random::<u8>());
+                match event_mask & 1 << rng.random_range(0..7) {
+                    1 => controller.record_query(rng.random(), gate_fraction, delay, now),
+                    2 => controller.record_further_query(controller.admitted_fraction, now),
+                    4 => controller.record_egress_delay(delay, now),
+                    8 => controller.record_answer(now),
+                    16 => _ = controller.admit_connection(SystemTime::UNIX_EPOCH + delay, now),
+                    32 => _ = controller.admit_handshake(delay, now),
+                    64 => controller.record_round_trip(client, delay, gate_fraction.0.map(|_| Duration::ZERO), now),
+                    _ => {}
+                }
+                let fraction = controller.get_admitted_fraction(now);
+                let capacity = controller.capacity.as_ref().map_or(0.0, |capacity| capacity.answers_per_tick);
+                assert!((MIN_FRACTION..=1.0).contains(&fraction), "seed {seed}: fraction {fraction}");
+                assert!((capacity + controller.peak_rate + controller.unshed_rank).is_finite(), "seed {seed}");
+                assert!(controller.is_within_hard_limit(u8::MAX, delay, 0.0), "seed {seed}");
+            }
+        }
+        // Ten new readers a second then find every queue empty.
+        for index in 0..100 {
+            now += Duration::from_millis(100);
+            controller.record_egress_delay(Duration::ZERO, now);
+            if let Some(fraction) = controller.admit_connection(SystemTime::UNIX_EPOCH + index * TICK_DURATION, now) {
+                controller.record_query(rng.random(), GateFraction(Some(fraction)), Duration::ZERO, now);
+                controller.record_answer(now);
+            }
+        }
+        assert_eq!(controller.get_admitted_fraction(now), 1.0, "seed {seed}");
     }
 }

@@ -145,3 +145,27 @@ async fn another_operator_exhausts_only_its_own_buffers_and_connections() {
         assert!(start_large_download(&create_client(issuer_index)).await.is_some());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_unfinished_header_or_frame_closes_an_anonymous_connection() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let fixture = Fixture::new();
+    fixture.start_node().await;
+    let http1_start = b"POST /echo HTTP/1.1\r\nx-padding: ".to_vec();
+    // An empty SETTINGS frame, and then the header of a frame of an unknown type with 128 KiB.
+    let http2_start =
+        [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &[0, 0, 0, 4, 0, 0, 0, 0, 0], &[2, 0, 0, 99, 0, 0, 0, 0, 0]];
+    let http1_end = b"\r\n\r\n".to_vec();
+    // A PING frame, whose payload an open connection would return.
+    let http2_end = [&[0, 0, 8, 6, 0, 0, 0, 0, 0][..], b"200 OK\r\n"].concat();
+    for (start, end) in [(http1_start, http1_end), (http2_start.concat(), http2_end)] {
+        let (mut stream, mut reply) = (fixture.connect_tls().await, Vec::new());
+        // The server may close the connection at any point.
+        let _ = stream.write_all(&[start, vec![b'x'; 128 << 10], end].concat()).await;
+        let _ = stream.flush().await;
+        while stream.read_buf(&mut reply).await.is_ok_and(|byte_count| byte_count > 0) {
+            assert!(!String::from_utf8_lossy(&reply).contains("200 OK"));
+        }
+    }
+}

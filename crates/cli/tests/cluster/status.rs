@@ -1,0 +1,23 @@
+//! What `tpir status` says of edits.
+
+use tpir_deploy::Role;
+
+use crate::fixture::Fixture;
+
+#[test]
+fn edits_are_reported_as_stopped_while_the_leaders_disk_is_too_full() {
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--synthetic 10x10 --no-start"));
+    for process in fixture.list_processes().iter().filter(|process| process.role == Role::Publisher) {
+        let path = format!("{}/config.toml", process.name);
+        let mut config: toml::Table = fixture.read_file(&path).parse().unwrap();
+        let edits = config.entry("edits").or_insert(toml::Table::new().into());
+        edits.as_table_mut().unwrap().insert("min_free_disk_bytes".into(), i64::MAX.into());
+        fixture.write_file(&path, config.to_string());
+    }
+    fixture.start_cluster("");
+    let output = fixture.create_command("put key --value text --config editor.toml").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("disk is nearly full"), "{output:?}");
+    let output = fixture.assert_exit_code("status --config client.toml --editor-config editor.toml", 4);
+    assert!(String::from_utf8_lossy(&output.stdout).contains("disk is nearly full"), "{output:?}");
+}
