@@ -162,3 +162,18 @@ fn a_scan_server_that_cannot_hold_the_table_stays_up_and_serves_a_smaller_layout
     fixture.kill_operators(&[6, 7]);
     fixture.get_value("key-0", report["version"].as_u64().unwrap());
 }
+
+#[test]
+fn a_version_that_takes_forty_seconds_to_download_reaches_the_scan_server() {
+    const NAME: &str = "scan-1-r0-s0";
+    const VALUE_BYTES: usize = 400_000;
+    let fixture = create_stopped_cluster("--row-bytes 450000 --max-value-bytes 400000");
+    let rate = insert_mirror_relay(&fixture, NAME);
+    fixture.start_cluster("");
+    rate.store(VALUE_BYTES / 38, Relaxed);
+    let version = fixture.put_value("large", &tpir_table::synthetic::generate_value(1, VALUE_BYTES)) as f64;
+    wait_until("the scan server serves the version", || {
+        fetch_node_metric(&fixture, NAME, "tpir_scan_version") >= Some(version)
+            && fetch_node_metric(&fixture, NAME, "tpir_ready") == Some(1.0)
+    });
+}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures::future::select_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tpir_device::DeviceError;
 use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta};
 use tpir_protocol::{decode, encode};
@@ -14,7 +14,7 @@ use tpir_scan_engine::DeviceTooSmall;
 use tpir_table::{Hash, VerifiedManifest};
 
 use crate::draft::DraftSlot;
-use crate::layout::{LayoutLoader, LayoutWriter, MAX_MESSAGE_BYTES, MESSAGE_TIMEOUT, OversizedVersion};
+use crate::layout::{LayoutLoader, LayoutWriter, MAX_MESSAGE_BYTES, OversizedVersion};
 use crate::lease::Timestamp;
 use crate::local::{LoadedTable, LocalShard};
 use crate::metrics::Metrics;
@@ -177,7 +177,7 @@ impl Feed {
         };
         let mirror = self.loader.mirror.get_client();
         let reply = mirror.post(POLL_PATH, encode(&request).into(), MAX_MESSAGE_BYTES);
-        Ok(decode(&timeout(MESSAGE_TIMEOUT, reply).await??)?)
+        Ok(decode(&reply.await?)?)
     }
 
     async fn apply_delta(&self, writer: &mut LayoutWriter, draft: &mut DraftSlot, delta: VersionDelta) -> Result<()> {

@@ -2,11 +2,10 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
-use tokio::time::timeout;
 use tpir_pir::OperatorId;
 use tpir_protocol::feed::{LOAD_PATH, LoadHeader, LoadRequest, MatrixDelta, Shard};
 use tpir_protocol::{decode, encode};
@@ -18,7 +17,6 @@ use crate::mirror_link::MirrorLink;
 use crate::version::Version;
 
 pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
-pub(crate) const MESSAGE_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// A layout's matrices at their newest version, or at its draft.
 pub(crate) struct LayoutWriter {
@@ -69,8 +67,8 @@ impl LayoutLoader {
         let request = encode(&LoadRequest { shard: self.shard, draft_hash }).into();
         let mirror = self.mirror.get_client();
         let mut frames =
-            timeout(MESSAGE_TIMEOUT, mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES)).await??;
-        let header = timeout(MESSAGE_TIMEOUT, frames.try_next()).await??.context("the load stream is empty")?;
+            mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES).await?;
+        let header = frames.try_next().await?.context("the load stream is empty")?;
         let LoadHeader { manifest, metadata } = decode(&header)?;
         let manifest = match draft_hash {
             Some(_) => self.verifier.verify_draft(&manifest)?,
@@ -87,7 +85,7 @@ impl LayoutLoader {
             let mut loader = self.engine.create_matrix(self.operator, target);
             loader.check_memory().with_context(|| OversizedVersion(newest.manifest.clone()))?;
             while !loader.is_complete() {
-                let frame = timeout(MESSAGE_TIMEOUT, frames.try_next()).await??;
+                let frame = frames.try_next().await?;
                 loader.load_chunk(frame.context("the load stream ended early")?).await?;
             }
             writers.push(loader.finish().await?);

@@ -1,10 +1,15 @@
 //! The connection to the operator's mirror, which follows the mirror's address in the newest root document.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_server_runtime::Node;
 use tpir_transport::HttpClient;
+
+/// A request fails after this long without progress. A version of any size can therefore cross a slow link.
+const STALL_TIMEOUT: Duration = Duration::from_secs(25);
 
 pub(crate) struct MirrorLink {
     node: Node,
@@ -28,7 +33,7 @@ impl MirrorLink {
                 let descriptor = get_own_descriptor(&self.node, self.operator);
                 let address = self.configured_address.as_ref().unwrap_or(&descriptor.mirror_address);
                 let previous = previous.map(|(_, client)| client).filter(|client| client.address() == address);
-                previous.unwrap_or_else(|| self.node.create_operator_client(self.operator, address))
+                previous.unwrap_or_else(|| self.node.create_operator_client(self.operator, address).with_stall_timeout(STALL_TIMEOUT))
             }
         };
         current.insert((serial, client)).1.clone()
