@@ -11,6 +11,14 @@ pub struct Scratch {
     pub(crate) shares: ScanBuffers,
 }
 
+impl Scratch {
+    /// Returns whether a scan since the previous call has found an error in the values that it derives from the matrix.
+    /// The answers of that scan may then be wrong for some shares and right for others.
+    pub fn take_memory_error(&mut self) -> bool {
+        std::mem::take(&mut self.masks.has_memory_error) | std::mem::take(&mut self.shares.has_memory_error)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ScanBuffers {
     /// The shares, in the format that the kernel's inner loop reads.
@@ -19,6 +27,11 @@ pub(crate) struct ScanBuffers {
     pub tile: Buffer,
     /// The binary products of one block.
     pub sums: Buffer,
+    /// Whether `tile` has changed during a scan.
+    pub has_memory_error: bool,
+    /// A bit of `tile` to flip before each use.
+    #[cfg(test)]
+    pub flipped_bit_index: Option<usize>,
 }
 
 /// The arguments of one batch's scan of a band.

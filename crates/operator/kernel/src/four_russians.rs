@@ -2,6 +2,9 @@
 //!
 //! For each form of the product, a lookup table holds all sums of `BITS` consecutive rows, and each query selects one entry
 //! with `BITS` bits of its share. A strip is a whole plane, with its bits in their original order.
+//!
+//! A memory error in an entry reaches only the queries that select it, so whether it corrupts an answer depends on the
+//! share. The tables are therefore read again after their use, and compared with the sum of what was written.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -82,6 +85,9 @@ fn start_tiled_scan<'a, I: InstructionSet + 'a, P: Product, const BITS: usize, c
     let (batch_size, tile_count) = (shares.len(), band.row_count.div_ceil(BITS * TABLE_COUNT));
     let selectors = buffers.operands.reserve_slice(P::FORMS.len() * tile_count * batch_size);
     let tables = buffers.tile.reserve_slice(TABLE_COUNT << BITS);
+    let has_memory_error = &mut buffers.has_memory_error;
+    #[cfg(test)]
+    let flipped_bit_index = buffers.flipped_bit_index;
     let sums = buffers.sums.reserve_slice(P::FORMS.len() * batch_size);
     extract_selectors::<P>(shares, BITS * TABLE_COUNT, tile_count, selectors);
     // The least distance that keeps the prefetcher ahead of the first use of every plane is one plane.
@@ -99,14 +105,19 @@ fn start_tiled_scan<'a, I: InstructionSet + 'a, P: Product, const BITS: usize, c
                 isa.run_vectorized(
                     #[inline(always)]
                     || {
-                        build_tables::<I, BITS>(
+                        let checksum = build_tables::<I, BITS>(
                             isa,
                             terms,
                             tile_index * BITS * TABLE_COUNT,
                             tables,
                             &mut band_prefetcher,
                         );
+                        #[cfg(test)]
+                        if let Some(index) = flipped_bit_index {
+                            bytemuck::cast_slice_mut::<_, u8>(tables)[index / 8] ^= 1 << (index % 8);
+                        }
                         add_entries::<I, BITS, TABLE_COUNT>(isa, tables, selectors, sums);
+                        *has_memory_error |= !matches_checksum(isa, tables, checksum);
                     },
                 );
             }
@@ -141,6 +152,7 @@ fn extract_selectors<P: Product>(shares: &[&[u8]], tile_row_count: usize, tile_c
 }
 
 /// Fills `tables` from the rows of the sum of `terms`, starting at `first_row_index`. Missing rows count as zero.
+/// Returns the sum of the entries as they were written.
 #[inline(always)]
 fn build_tables<I: InstructionSet, const BITS: usize>(
     isa: I,
@@ -148,8 +160,8 @@ fn build_tables<I: InstructionSet, const BITS: usize>(
     first_row_index: usize,
     tables: &mut [Plane],
     prefetcher: &mut BandPrefetcher,
-) {
-    let zero = Plane::zeroed();
+) -> Plane {
+    let (zero, mut checksum) = (Plane::zeroed(), Plane::zeroed());
     for (table_index, table) in tables.chunks_exact_mut(1 << BITS).enumerate() {
         table[0] = zero;
         for bit in 0..BITS {
@@ -158,10 +170,23 @@ fn build_tables<I: InstructionSet, const BITS: usize>(
             let row =
                 xor_planes(isa, *terms[0].get(row_index).unwrap_or(&zero), *terms[1].get(row_index).unwrap_or(&zero));
             for index in 0..1 << bit {
-                table[(1 << bit) + index] = xor_planes(isa, table[index], row);
+                let entry = xor_planes(isa, table[index], row);
+                table[(1 << bit) + index] = entry;
+                checksum = xor_planes(isa, checksum, entry);
             }
         }
     }
+    checksum
+}
+
+#[inline(always)]
+fn matches_checksum<I: InstructionSet>(isa: I, tables: &[Plane], mut checksum: Plane) -> bool {
+    // The compiler could otherwise use the values that it has written.
+    for &[first, second, third, fourth] in std::hint::black_box(tables).as_chunks().0 {
+        let sum = xor_planes(isa, xor_planes(isa, first, second), xor_planes(isa, third, fourth));
+        checksum = xor_planes(isa, checksum, sum);
+    }
+    checksum.0 == [0; PLANE_BYTES]
 }
 
 #[inline(always)]
@@ -209,4 +234,26 @@ fn xor_planes<I: InstructionSet>(isa: I, mut left: Plane, right: Plane) -> Plane
         isa.xor_into_bytes(&mut left.0[offset..], isa.load_bytes(&right.0[offset..]));
     }
     left
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Kernel, Matrix, Scratch};
+
+    #[test]
+    fn a_flipped_bit_in_any_table_entry_is_reported_even_if_no_query_selects_it() {
+        for kernel in Kernel::supported().filter(|kernel| !kernel.name().contains("gfni")) {
+            let mut matrix = Matrix::new(kernel, 64, 1);
+            matrix.xor_rows(0, &Vec::from_iter((0..64 * 192).map(|index| (index % 251) as u8)));
+            for (query_count, entry_count) in [(1, 64), (10, 256), (128, 256), (256, 512)] {
+                let (masks, mut answers) = (vec![&[0; 24][..]; query_count], vec![0; 64 * query_count]);
+                let mut scratch = Scratch::default();
+                for bit_index in (0..entry_count).map(|index| Some(512 * index + index * 37 % 512)).chain([None]) {
+                    scratch.masks.flipped_bit_index = bit_index;
+                    matrix.accumulate_masks(&masks, &mut Vec::from_iter(answers.chunks_mut(64)), &mut scratch);
+                    assert_eq!(scratch.take_memory_error(), bit_index.is_some(), "{} {bit_index:?}", kernel.name());
+                }
+            }
+        }
+    }
 }

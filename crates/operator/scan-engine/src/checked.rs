@@ -42,6 +42,9 @@ impl CheckedMatrix {
         }
         let [masks, shares] = [&mut masks, &mut shares].map(|(shares, answers)| Batch { shares, answers });
         self.content.accumulate_mixed(masks, shares, scratch);
+        if scratch.take_memory_error() {
+            return Err(CheckFailure);
+        }
         self.known_answers.verify_answers(&check_answers)
     }
 }
