@@ -117,7 +117,7 @@ fn replaced_operator_serves_with_new_keys() {
         restart_durable_nodes(&fixture);
     });
 
-    // This reader hears of the new operator while five others can confirm it, and keeps it across restarts.
+    // This reader hears of the new operator while others can confirm it, and keeps it across restarts.
     let old_config = fixture.read_file("client.toml");
     fixture.write_file("follower.toml", old_config.replace("client.floor", "follower.floor"));
     wait_until("the reader stores the document and then the confirmed operator", || {
@@ -141,10 +141,15 @@ fn replaced_operator_serves_with_new_keys() {
 
     fixture.kill_operators(&[1, 2]);
     fixture.run_command("get key-0 --config follower.toml");
-    let output = fixture.assert_exit_code("get key-0 --config client.toml --timeout 1", 3);
-    assert!(String::from_utf8_lossy(&output.stderr).contains("configuration is outdated"), "{output:?}");
+    // The four operators that remain can confirm the new one.
+    fixture.run_command("get key-0 --config client.toml");
     fixture.write_file("client.toml", fixture.read_file("keys/owner/client.toml"));
     assert_eq!(fixture.get_value("new", fixture.put_value("new", b"value")), b"value");
+
+    fixture.kill_operators(&[3]);
+    fixture.write_file("late.toml", old_config.replace("client.floor", "late.floor"));
+    let output = fixture.assert_exit_code("get key-0 --config late.toml --timeout 1", 3);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("configuration is outdated"), "{output:?}");
 }
 
 #[test]

@@ -9,11 +9,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tpir_editor::ApiClient;
 use tpir_fixtures::{fetch_metric, wait_until};
+use tpir_protocol::edit::{EditRequest, Operation};
 use tpir_protocol::lookup::{
     HEAD_PATH, HeadReply, QUERY_PATH, QueryKind, QueryOutcome, QueryReply, QueryRequest, Refusal, ServedRange,
 };
 use tpir_protocol::{decode, encode};
+use tpir_table::synthetic::generate_value;
 use tpir_table::{GENESIS_VERSION, MatrixId};
 use tpir_transport::{HttpClient, TlsClientConfig};
 
@@ -130,8 +133,14 @@ fn a_cancelled_query_counts_as_query_memory_until_its_work_ends() {
 
     let other_shard = fixture.find_process("scan-1-r0-s1");
     other_shard.send_signal(Signal::STOP).unwrap();
-    let query = start_query();
-    wait_until("the query waits for the other shard", || fetch_query_count() == Some(1.0));
+    let mut query = start_query();
+    wait_until("the query waits for the other shard", || {
+        // The scan frees the previous query just after its answer, and the signal takes a moment too.
+        if query.is_finished() {
+            query = start_query();
+        }
+        fetch_query_count() == Some(1.0)
+    });
     query.abort();
     wait_until("the request has ended", || fetch_query_count() == Some(0.0));
     assert_eq!(fetch_refusal(), Some(Refusal::Overloaded));
@@ -164,16 +173,21 @@ fn a_scan_server_that_cannot_hold_the_table_stays_up_and_serves_a_smaller_layout
 }
 
 #[test]
-fn a_version_that_takes_forty_seconds_to_download_reaches_the_scan_server() {
+fn a_version_that_takes_over_thirty_seconds_to_download_reaches_the_scan_server() {
     const NAME: &str = "scan-1-r0-s0";
-    const VALUE_BYTES: usize = 400_000;
-    let fixture = create_stopped_cluster("--row-bytes 450000 --max-value-bytes 400000");
+    const RECORD_COUNT: usize = 500;
+    const VALUE_BYTES: usize = 4000;
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command(&format!("--synthetic {RECORD_COUNT}x{VALUE_BYTES} --no-start")));
     let rate = insert_mirror_relay(&fixture, NAME);
     fixture.start_cluster("");
-    rate.store(VALUE_BYTES / 38, Relaxed);
-    let version = fixture.put_value("large", &tpir_table::synthetic::generate_value(1, VALUE_BYTES)) as f64;
+    rate.store(RECORD_COUNT * VALUE_BYTES / 30, Relaxed);
+    let create_put = |index| Operation::put(format!("key-{index}"), None, generate_value(!(index as u64), VALUE_BYTES));
+    let request = EditRequest { operations: (0..RECORD_COUNT).map(create_put).collect() };
+    let editor = ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let version = tokio::runtime::Runtime::new().unwrap().block_on(editor.apply_edits(&request, None)).unwrap().version;
     wait_until("the scan server serves the version", || {
-        fetch_node_metric(&fixture, NAME, "tpir_scan_version") >= Some(version)
+        fetch_node_metric(&fixture, NAME, "tpir_scan_version") >= Some(version as f64)
             && fetch_node_metric(&fixture, NAME, "tpir_ready") == Some(1.0)
     });
 }

@@ -242,7 +242,7 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_in_any_table_entry_is_reported_even_if_no_query_selects_it() {
-        for kernel in Kernel::supported().filter(|kernel| !kernel.name().contains("gfni")) {
+        for kernel in Kernel::supported().into_iter().filter(|kernel| !kernel.name().contains("gfni")) {
             let mut matrix = Matrix::new(kernel, 64, 1);
             matrix.xor_rows(0, &Vec::from_iter((0..64 * 192).map(|index| (index % 251) as u8)));
             for (query_count, entry_count) in [(1, 64), (10, 256), (128, 256), (256, 512)] {

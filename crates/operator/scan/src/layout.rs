@@ -66,8 +66,7 @@ impl LayoutLoader {
         let started_at = Instant::now();
         let request = encode(&LoadRequest { shard: self.shard, draft_hash }).into();
         let mirror = self.mirror.get_client();
-        let mut frames =
-            mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES).await?;
+        let mut frames = mirror.post_streaming(LOAD_PATH, request, MAX_MESSAGE_BYTES).await?;
         let header = frames.try_next().await?.context("the load stream is empty")?;
         let LoadHeader { manifest, metadata } = decode(&header)?;
         let manifest = match draft_hash {

@@ -33,7 +33,9 @@ impl MirrorLink {
                 let descriptor = get_own_descriptor(&self.node, self.operator);
                 let address = self.configured_address.as_ref().unwrap_or(&descriptor.mirror_address);
                 let previous = previous.map(|(_, client)| client).filter(|client| client.address() == address);
-                previous.unwrap_or_else(|| self.node.create_operator_client(self.operator, address).with_stall_timeout(STALL_TIMEOUT))
+                previous.unwrap_or_else(|| {
+                    self.node.create_operator_client(self.operator, address).with_stall_timeout(STALL_TIMEOUT)
+                })
             }
         };
         current.insert((serial, client)).1.clone()

@@ -1,13 +1,13 @@
 //! Which root-signed changes of operators a client follows by itself.
 //!
 //! A root key that could swap four operators could read lookups. So a client replaces at most one of its configured
-//! operators, ever, and adds nobody until five of the others have confirmed that they hold the same document.
+//! operators, ever, and adds nobody until enough of the others have confirmed that they hold the same document.
 //! A removal cannot leak, so it applies at once.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tpir_pir::{OperatorId, OperatorSet, QUORUM_SIZE};
+use tpir_pir::{MAX_FAULT_COUNT, OperatorId, OperatorSet};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::encode;
 use tpir_table::{Hash, RootDocument};
@@ -140,7 +140,9 @@ impl OperatorList {
         proposal.is_rejected = replaced.is_none();
         proposal.confirmers |= OperatorSet::from_iter([confirmer]);
         adoption.replaced = replaced?;
-        if (proposal.confirmers - adoption.replaced.into_iter().collect()).len() < QUORUM_SIZE {
+        // Two liars may withhold theirs. At least four remain, so three colluders cannot confirm by themselves.
+        let voters = OperatorSet::ALL - adoption.replaced.into_iter().collect();
+        if (voters - proposal.confirmers).len() > MAX_FAULT_COUNT {
             return None;
         }
         self.proposal = None;

@@ -212,9 +212,9 @@ fn chain_without_an_earlier_change_of_root_key_is_not_stored() {
 }
 
 #[test]
-fn one_operator_is_replaced_once_five_others_confirm() {
+fn one_operator_is_replaced_once_four_others_confirm() {
     let owner = Owner::new().replace_operators(&[7]);
-    for (unaware_ids, expected_ids) in [(&[1, 2][..], &[][..]), (&[1], &[7])] {
+    for (unaware_ids, expected_ids) in [(&[1, 2, 3][..], &[][..]), (&[1, 2], &[7]), (&[1], &[7])] {
         // The operator that is to be replaced confirms too, which does not count.
         let mut simulation = Simulation::new(0, |request| {
             let is_unaware = unaware_ids.contains(&request.operator.get());
@@ -227,7 +227,7 @@ fn one_operator_is_replaced_once_five_others_confirm() {
             queries.any(|query| query.endpoint == owner.update.operators[6].endpoints[0]),
             !expected_ids.is_empty()
         );
-        assert!(simulation.count_requests(ROOT_PATH) <= 7 + 2 * 3);
+        assert!(simulation.count_requests(ROOT_PATH) <= 7 + unaware_ids.len().max(2) * 3);
     }
 }
 
