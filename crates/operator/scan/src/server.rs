@@ -167,9 +167,13 @@ fn create_engine_settings(scan: &ScanSettings, max_delay: Duration) -> Result<En
 
 fn update_gauges(Dispatcher { local, metrics, .. }: &Dispatcher) {
     metrics.set_device(local.read_table(LoadedTable::get_device_name));
-    local.read_table(|table| {
+    let loaded = local.read_table(|table| {
         metrics.version.set(table.window.newest().manifest.version as i64);
         metrics.matrix_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_matrix_bytes() as i64).sum());
         metrics.delta_bytes.set(table.iterate_matrices().map(|matrix| matrix.get_delta_bytes() as i64).sum());
     });
+    if loaded.is_none() {
+        metrics.matrix_bytes.set(0);
+        metrics.delta_bytes.set(0);
+    }
 }
