@@ -1,5 +1,5 @@
 //! The data directory holds one `table-<generation>` directory. A replacement is built beside it and renamed.
-//! A replaced table with edits that its replacement lacks is kept in `superseded-<generation>`, itself a data directory.
+//! A replaced table with edits that its replacement lacks is kept in `superseded-<number>`, itself a data directory.
 //! A draft waits in `draft-<generation>`, named after the table whose requests it has copied.
 
 use std::fs::{self, File, TryLockError};
@@ -111,7 +111,7 @@ impl DataDirectory {
                 fs::remove_dir_all(table_path)?;
                 continue;
             }
-            let directory = self.path.join(format!("{SUPERSEDED_PREFIX}{generation}"));
+            let directory = self.find_superseded_path(generation)?;
             fs::create_dir_all(&directory)?;
             self.handle.sync_all()?;
             fs::rename(table_path, directory.join(format!("{TABLE_PREFIX}{generation}")))?;
@@ -130,6 +130,17 @@ impl DataDirectory {
 
     pub fn count_superseded_tables(&self) -> io::Result<usize> {
         Ok(self.list_suffixes(SUPERSEDED_PREFIX)?.len())
+    }
+
+    /// Returns the first absent or empty directory from `generation` on. A restore makes generation numbers recur.
+    fn find_superseded_path(&self, mut generation: u64) -> io::Result<PathBuf> {
+        loop {
+            let path = self.path.join(format!("{SUPERSEDED_PREFIX}{generation}"));
+            if !path.try_exists()? || path.is_dir() && fs::read_dir(&path)?.next().is_none() {
+                return Ok(path);
+            }
+            generation += 1;
+        }
     }
 
     fn get_table_path(&self, generation: u64) -> PathBuf {

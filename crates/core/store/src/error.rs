@@ -39,12 +39,11 @@ pub enum StoreError {
 impl StoreError {
     /// Classifies an error from reading a file that must exist.
     pub(crate) fn from_read(error: io::Error) -> Self {
-        const EIO: i32 = 5;
         match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => {
                 Self::from_damage(error)
             }
-            _ if error.raw_os_error() == Some(EIO) => Self::from_damage(error),
+            _ if is_unreadable_sector(&error) => Self::from_damage(error),
             _ => Self::Io(error),
         }
     }
@@ -52,6 +51,11 @@ impl StoreError {
     pub(crate) fn from_damage(reason: impl ToString) -> Self {
         Self::Damaged(reason.to_string())
     }
+}
+
+/// `error` is that of a read. File systems with checksums report damage in the same way.
+pub(crate) fn is_unreadable_sector(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
 impl From<io::Error> for StoreError {
@@ -74,7 +78,9 @@ impl From<redb::Error> for StoreError {
     fn from(error: redb::Error) -> Self {
         match error {
             redb::Error::Io(error) => Self::from_read(error),
-            redb::Error::Corrupted(_)
+            // It follows a damaged page, or a failed write, which has stopped the store already.
+            redb::Error::PreviousIo
+            | redb::Error::Corrupted(_)
             | redb::Error::UpgradeRequired(_)
             | redb::Error::TableDoesNotExist(_)
             | redb::Error::TableIsMultimap(_)
@@ -85,10 +91,14 @@ impl From<redb::Error> for StoreError {
     }
 }
 
-/// A failed commit is never classified as damage, since a repair would hide a failed fsync.
+/// A failed commit is damage only if it read a damaged page, since a repair would hide a failed fsync.
 impl From<redb::CommitError> for StoreError {
     fn from(error: redb::CommitError) -> Self {
-        Self::Io(io::Error::other(error.to_string()))
+        match redb::Error::from(error) {
+            redb::Error::Io(error) if error.kind() == io::ErrorKind::InvalidData => Self::from_damage(error),
+            error @ redb::Error::PreviousIo => Self::from_damage(error),
+            error => Self::Io(io::Error::other(error.to_string())),
+        }
     }
 }
 

@@ -5,10 +5,14 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 use serde::{Deserialize, Serialize};
+
+use crate::checksum::{decode_checked, encode_checked};
 
 /// The time that one write may take until it is repeated with a later `max_change_time`.
 const WRITE_MARGIN: Duration = Duration::from_millis(100);
+const ATTRIBUTE_NAME: &str = "user.tpir";
 
 /// A copy to a new file changes the inode number or the birth time. A copy over the original keeps both, but sets the
 /// change time, which also covers file systems that reuse inode numbers and have no birth time.
@@ -18,6 +22,17 @@ pub(crate) struct FileIdentity {
     birth_time: Option<Duration>,
     /// An upper bound, since writing the identity to its file sets the change time.
     max_change_time: Duration,
+}
+
+/// The file's newest change by its owner, in an extended attribute.
+///
+/// A power loss can keep the change time of a write and lose its data. The attribute is metadata like the change time and
+/// is set first, so it survives whenever that does, with no fsync of its own.
+#[derive(Serialize, Deserialize)]
+struct OwnChange {
+    max_change_time: Duration,
+    /// Content with a lower number had been durably replaced before the change.
+    min_sequence_number: u64,
 }
 
 impl FileIdentity {
@@ -37,11 +52,26 @@ impl FileIdentity {
         }
     }
 
-    /// Returns whether `file` is the one that this identity was written to, and has not changed since.
-    pub fn describes(self, file: &File) -> io::Result<bool> {
-        let current = Self::read_from(file)?;
+    /// Lets the identities of the contents from `min_sequence_number` on describe `file` as long as this one does.
+    ///
+    /// Without extended attributes, it does nothing, and a power loss during a write makes the file count as a copy.
+    pub fn record_own_change(self, file: &File, min_sequence_number: u64) {
+        let change = OwnChange { max_change_time: self.max_change_time, min_sequence_number };
+        let _ = fsetxattr(file, ATTRIBUTE_NAME, &encode_checked(&change), XattrFlags::empty());
+    }
+
+    /// Returns whether `file` is the one that this identity was written to, with the content `sequence_number`, and has
+    /// had no change since but a write by its owner that never completed.
+    pub fn describes(self, file: &File, sequence_number: u64) -> io::Result<bool> {
+        let (current, mut buffer) = (Self::read_from(file)?, [0; 64]);
+        let length = fgetxattr(file, ATTRIBUTE_NAME, &mut buffer).ok();
+        let max_change_time = match length.and_then(|length| decode_checked::<OwnChange>(&buffer[..length]).ok()) {
+            Some(change) if sequence_number < change.min_sequence_number => return Ok(false),
+            Some(change) => self.max_change_time.max(change.max_change_time),
+            None => self.max_change_time,
+        };
         Ok((current.inode, current.birth_time) == (self.inode, self.birth_time)
-            && current.max_change_time <= self.max_change_time)
+            && current.max_change_time <= max_change_time)
     }
 
     fn read_from(file: &File) -> io::Result<Self> {

@@ -6,7 +6,7 @@
 //! The file has two slots that are written alternately, so an update needs one fsync and a torn write loses only itself.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -17,6 +17,7 @@ use tpir_files::{STATE_DIRECTORY_VARIABLE, sync_directory};
 use tpir_table::{Acknowledgment, ManifestVerifier, SignedManifest, TableError, VerifiedManifest};
 
 use crate::checksum::{decode_checked, encode_checked};
+use crate::error::is_unreadable_sector;
 use crate::file_identity::FileIdentity;
 use crate::{Result, StoreError};
 
@@ -83,7 +84,8 @@ impl HighWaterMark {
             TableError::UnknownSigningKey { .. } => error.into(),
             _ => create_error(error.to_string()),
         })?;
-        let is_complete = trailer.identity.map_or(Ok(false), |identity| identity.describes(&file))?;
+        let is_complete =
+            trailer.identity.map_or(Ok(false), |identity| identity.describes(&file, trailer.sequence_number))?;
         if trailer.identity.is_some() && !is_complete {
             tracing::warn!(path = %path.display(), "the high-water mark was copied or changed; the disk counts as lost");
         }
@@ -111,19 +113,34 @@ impl HighWaterMark {
 
     /// Exposes the result of `update` once it is durable. Writes nothing if the content stays the same.
     pub fn update_content(&self, update: impl FnOnce(&mut Content)) -> io::Result<()> {
+        self.update_content_with(update, |slot, offset| self.file.write_all_at(slot, offset))
+    }
+
+    fn update_content_with(
+        &self,
+        update: impl FnOnce(&mut Content),
+        write_slot: impl Fn(&[u8], u64) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut next_slot = self.next_slot.lock();
         let ((slot_index, sequence_number), mut content) = (*next_slot, self.get_content());
         update(&mut content);
         if content == self.get_content() {
             return Ok(());
         }
+        // The previous slot stays complete if this write is lost, but never becomes so.
+        let min_sequence_number = sequence_number.saturating_sub(self.get_content().is_complete.into());
         FileIdentity::write_to(&self.file, |identity| {
+            identity.record_own_change(&self.file, min_sequence_number);
             let identity = content.is_complete.then_some(identity);
             let trailer = Trailer { sequence_number, acknowledgment: content.acknowledgment, identity };
             let slot = encode_slot(content.manifest.as_ref().map(VerifiedManifest::signed), &trailer);
-            self.file.write_all_at(&slot, (slot_index * SLOT_BYTES) as u64)
+            write_slot(&slot, (slot_index * SLOT_BYTES) as u64)
         })?;
         self.file.sync_data()?;
+        FileIdentity::write_to(&self.file, |identity| {
+            identity.record_own_change(&self.file, sequence_number);
+            Ok(())
+        })?;
         *next_slot = ((slot_index + 1) % SLOT_COUNT, sequence_number + 1);
         *self.content.lock() = content;
         Ok(())
@@ -137,13 +154,19 @@ fn read_locked_file(path: &Path, data_directory: &Path) -> io::Result<(File, Vec
     }
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     file.try_lock().map_err(|error| io::Error::other(format!("another node may be using it: {error}")))?;
-    if file.metadata()?.len() > (SLOT_COUNT * SLOT_BYTES) as u64 {
+    let file_bytes = file.metadata()?.len();
+    if file_bytes > (SLOT_COUNT * SLOT_BYTES) as u64 {
         return Err(io::Error::other("it is too large to be a high-water mark"));
     }
     file.sync_all()?;
     sync_directory(&directory)?;
-    let mut bytes = Vec::new();
-    (&file).read_to_end(&mut bytes)?;
+    let mut bytes = vec![0; file_bytes as usize];
+    for (slot_index, slot) in bytes.chunks_mut(SLOT_BYTES).enumerate() {
+        match file.read_exact_at(slot, (slot_index * SLOT_BYTES) as u64) {
+            Err(error) if is_unreadable_sector(&error) => slot.fill(0),
+            result => result?,
+        }
+    }
     Ok((file, bytes))
 }
 
@@ -169,4 +192,47 @@ fn decode_field<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<Option<T>> {
     let length = u16::from_le_bytes(bytes.split_off(..2)?.try_into().ok()?);
     let field = bytes.split_off(..usize::from(length))?;
     if field.is_empty() { Some(None) } else { decode_checked(field).ok().map(Some) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tpir_fixtures::table::{get_verifier, sign_acknowledgment};
+
+    use super::*;
+
+    /// Returns the acknowledged version of a mark and whether it is complete, after `prepare` and then a power loss that
+    /// keeps `kept_bytes` of the next update.
+    fn lose_power_during_update(kept_bytes: usize, prepare: impl FnOnce(&Path)) -> (u64, bool) {
+        let [directory, data_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let path = directory.path().join(FILE_NAME);
+        let open_mark = || HighWaterMark::open(&path, data_directory.path(), &get_verifier()).unwrap();
+        for version in [2, 3] {
+            let acknowledgment = Some(sign_acknowledgment(version));
+            let content = Content { manifest: None, acknowledgment, is_complete: true };
+            open_mark().update_content(|current| *current = content).unwrap();
+        }
+        // Exceeds the margin of a slow write.
+        std::thread::sleep(Duration::from_millis(1000));
+        prepare(&path);
+        let mark = open_mark();
+        let write_part = |slot: &[u8], offset| {
+            mark.file.write_all_at(&slot[..kept_bytes], offset)?;
+            Err(io::Error::other("the power is lost"))
+        };
+        let update = |content: &mut Content| content.acknowledgment = Some(sign_acknowledgment(4));
+        assert!(mark.update_content_with(update, write_part).is_err());
+        drop(mark);
+        let content = open_mark().get_content();
+        (content.acknowledgment.unwrap().version, content.is_complete)
+    }
+
+    #[test]
+    fn a_lost_or_torn_update_leaves_the_mark_as_it_was() {
+        // The first byte of a slot without a manifest never changes.
+        assert_eq!([1, 50].map(|kept_bytes| lose_power_during_update(kept_bytes, |_| ())), [(3, true); 2]);
+        let overwrite_file = |path: &Path| std::fs::write(path, std::fs::read(path).unwrap()).unwrap();
+        assert_eq!(lose_power_during_update(1, overwrite_file), (3, false));
+    }
 }

@@ -5,6 +5,7 @@
 //! `docs/replication.md` describes the files. Every method may block on the disk unless it says otherwise.
 
 mod builder;
+mod checked_file;
 mod checksum;
 mod data_directory;
 mod draft;
@@ -27,6 +28,7 @@ mod store;
 mod view;
 
 pub use builder::{StagedTable, TableBuilder};
+pub use checked_file::CheckedFile;
 pub use draft::Draft;
 pub use error::StoreError;
 pub use high_water_mark::locate_high_water_mark;

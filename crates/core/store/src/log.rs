@@ -11,7 +11,7 @@ use tpir_protocol::replication::{EncodedVersion, RETAINED_REQUEST_COUNT, Request
 
 use crate::checksum::{decode_checked, encode_checked};
 use crate::entry::{Checkpoint, Entry, Extent};
-use crate::{Result, StoreError};
+use crate::{CheckedFile, Result, StoreError};
 
 /// Covers the database and the segment files.
 pub(crate) const STORE_FORMAT_VERSION: u32 = 2;
@@ -36,7 +36,7 @@ pub(crate) struct Log(Arc<Database>);
 
 impl Log {
     pub fn create(table_path: &Path) -> Result<Self> {
-        let log = Self(Arc::new(Database::builder().set_cache_size(CACHE_BYTES).create(table_path.join(FILE_NAME))?));
+        let log = Self(Arc::new(CheckedFile::open_database(&table_path.join(FILE_NAME), CACHE_BYTES, true)?.0));
         let writer = log.begin_write()?;
         writer.set_state(FORMAT_KEY, &STORE_FORMAT_VERSION)?;
         writer.0.open_table(ENTRIES)?;
@@ -47,11 +47,9 @@ impl Log {
     }
 
     pub fn open(table_path: &Path) -> Result<Self> {
-        // Without the integrity check, redb may panic on a damaged file. The check ends in an fsynced commit, so a
-        // commit that a killed process left in the page cache is durable before it is exposed.
-        let mut builder = Database::builder();
-        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        let database = builder.open(table_path.join(FILE_NAME))?;
+        // The integrity check ends in an fsynced commit, so a commit that a killed process left in the page cache is
+        // durable before it is exposed.
+        let (database, _) = CheckedFile::open_database(&table_path.join(FILE_NAME), CACHE_BYTES, false)?;
         match get_state(&database.begin_read()?.open_table(STATE)?, FORMAT_KEY)? {
             STORE_FORMAT_VERSION => Ok(Self(Arc::new(database))),
             format_version => Err(StoreError::UnsupportedFormat(format_version)),

@@ -1,4 +1,5 @@
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rand::rngs::StdRng;
@@ -6,10 +7,11 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tpir_fixtures::files::{copy_directory, flip_bit};
-use tpir_fixtures::table::{create_request, open_store};
+use tpir_fixtures::table::{TestTable, create_put, create_request, get_verifier, open_store};
 use tpir_fixtures::wait_until;
-use tpir_store::StoreError;
+use tpir_store::{Store, StoreError};
 use tpir_table::MatrixId;
+use tpir_table::synthetic::generate_record;
 
 use crate::{Fixture, import_frames};
 
@@ -75,6 +77,33 @@ fn read_of_a_damaged_row_withdraws_the_table_until_it_is_replaced() {
     let fixture = fixture.reopen_store();
     fixture.assert_current();
     assert!(!fixture.store.get_view().unwrap().is_intact());
+}
+
+#[test]
+fn damage_to_the_logs_index_under_a_running_store_withdraws_the_table() {
+    const PAGE_BYTES: usize = 4096;
+    let (table, directory) = (TestTable::new(100), TempDir::new().unwrap());
+    drop(table.create_store(directory.path()));
+    // The default options retain every version of this test.
+    let (store, start) = (Store::open(directory.path(), get_verifier()).unwrap(), table.get_position());
+    let mut fixture = Fixture { table, store, directory };
+    // The log outgrows redb's cache, and stays below the size at which it is compacted.
+    for round in 0..20u64 {
+        let create_edit = |index| create_put(&generate_record(1000 * round + index, 1000));
+        fixture.store.append(&fixture.table.apply_edits((0..1000).map(create_edit))).unwrap();
+    }
+    let path = fixture.directory.path().join(LOG_FILE);
+    let file = File::options().write(true).open(&path).unwrap();
+    for (page_index, page) in fs::read(&path).unwrap().chunks(PAGE_BYTES).enumerate() {
+        // A leaf with one entry, whose header is followed by the entry's length.
+        if page.starts_with(&[1, 0, 1, 0]) {
+            file.write_all_at(&[0xFF; 4], (page_index * PAGE_BYTES + 4) as u64).unwrap();
+        }
+    }
+    let view = fixture.store.get_view().unwrap();
+    assert!(matches!(view.read_versions_after(start, u64::MAX), Err(StoreError::Damaged(_))));
+    assert_eq!((fixture.store.get_position(), fixture.store.get_damage_count()), (None, 1));
+    assert!(matches!(view.find_log_start(), Ok(_) | Err(StoreError::Damaged(_))));
 }
 
 #[test]

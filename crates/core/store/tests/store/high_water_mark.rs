@@ -104,6 +104,27 @@ fn unsuitable_file_is_refused_and_left_unchanged() {
 }
 
 #[test]
+fn table_that_is_restored_and_superseded_again_is_kept_beside_the_first() {
+    let (mut source, mut fork) = (Fixture::new(20), Fixture::new(20));
+    fork.append_versions(1, 1);
+    source.table.start_epoch();
+    source.append_versions(1, 1);
+    let (Fixture { store, directory, table }, backup) = (fork, TempDir::new().unwrap());
+    drop(store);
+    copy_directory(directory.path(), backup.path());
+    for expected_count in [1, 2] {
+        let store = open_store(directory.path()).unwrap();
+        assert!(store.install(import_frames(&store, &source.export_frames()).unwrap()).unwrap());
+        assert_eq!(store.count_superseded_tables().unwrap(), expected_count);
+        drop(store);
+        let kept_store = open_store(&directory.path().join(format!("superseded-{expected_count}"))).unwrap();
+        table.assert_equals_view(&kept_store.get_view().unwrap());
+        fs::remove_dir_all(directory.path().join("table-2")).unwrap();
+        copy_directory(backup.path(), directory.path());
+    }
+}
+
+#[test]
 fn replaced_table_is_kept_only_if_its_replacement_lacks_its_edits() {
     let (mut source, mut ancestor, mut fork) = (Fixture::new(20), Fixture::new(20), Fixture::new(20));
     [&mut source, &mut ancestor, &mut fork].into_iter().for_each(|fixture| fixture.append_versions(2, 1));

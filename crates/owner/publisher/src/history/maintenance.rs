@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::StreamExt;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -18,11 +18,14 @@ use crate::catch_up::RETRY_DELAY;
 use crate::replica::Replica;
 
 const AGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// For each [`RETRY_DELAY`]. That verifies 200 GB a day.
+const SCRUB_BLOCK_COUNT: usize = 64;
 
-/// Returns only if the history cannot be read or written, or belongs to another table.
+/// Returns only if the history is damaged, cannot be written, or belongs to another table.
 pub async fn maintain_history(replica: &Replica) -> Result<Infallible> {
     tokio::select! {
         result = follow_table(replica) => result,
+        result = scrub_file(&replica.table.history) => result,
         result = fill_gaps(replica) => result,
         result = agree_on_aged_requests(replica) => result,
     }
@@ -62,6 +65,20 @@ async fn follow_table(replica: &Replica) -> Result<Infallible> {
         }
         let is_complete = is_caught_up && inspection.is_some_and(|(_, is_complete, ..)| is_complete);
         history.is_complete.store(is_complete, Ordering::SeqCst);
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Stops the replica once any read has found the file damaged, so that another one leads and the next start replaces it.
+async fn scrub_file(history: &History) -> Result<Infallible> {
+    let mut block_index = 0;
+    loop {
+        let file = history.file.clone();
+        block_index = spawn_blocking(move || file.scrub_blocks(block_index, SCRUB_BLOCK_COUNT)).await?;
+        ensure!(
+            !history.file.is_damaged(),
+            "history.redb is damaged; start the replica again, which copies the history from the other replicas"
+        );
         sleep(RETRY_DELAY).await;
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use redb::{CompactionMode, Database, Durability, Key, ReadableDatabase, ReadableTable, Table};
-use tpir_store::{StoreError, View};
+use tpir_store::{CheckedFile, StoreError, View};
 use tpir_table::{Manifest, TableId};
 
 use super::batch::{BatchHeader, Chunk, HistoryBatch};
@@ -35,6 +35,7 @@ const BINDING_BYTES: u64 = 160;
 #[derive(Clone)]
 pub struct History {
     database: Arc<Database>,
+    pub(super) file: CheckedFile,
     path: Arc<Path>,
     pub settings: HistorySettings,
     /// True while the table has caught up, and no other replica has a batch that this one lacks.
@@ -55,12 +56,11 @@ impl History {
     pub fn open(directory: &Path, settings: HistorySettings) -> Result<Self> {
         let path = directory.join(FILE_NAME);
         let open_file = || {
-            let database =
-                Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&path);
-            let database = Arc::new(database.map_err(redb::Error::from)?);
+            let (database, file) = CheckedFile::open_database(&path, CACHE_BYTES, true).map_err(redb::Error::from)?;
+            let database = Arc::new(database);
             let (path, (is_complete, requested_ranges, aged_request_count)) =
                 (path.as_path().into(), Default::default());
-            let history = Self { database, path, settings, is_complete, requested_ranges, aged_request_count };
+            let history = Self { database, file, path, settings, is_complete, requested_ranges, aged_request_count };
             history.write(Durability::Immediate, |writer| {
                 writer.initialize_editor_bytes()?;
                 writer.initialize_archive_bytes()

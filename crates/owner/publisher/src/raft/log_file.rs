@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use redb::{Database, ReadableTable, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
+use tpir_store::CheckedFile;
 
 use super::types::{Checkpoint, Entry, LogId, Vote};
 use crate::checked_value::{Corruption, decode_value, encode_value, is_corruption};
@@ -67,9 +68,7 @@ impl LogFile {
     }
 
     fn load(path: &Path) -> Result<(Self, LogContent)> {
-        // Without the integrity check, redb may panic on a damaged file.
-        let database = Database::builder().set_cache_size(0).set_check_integrity_on_open(true).create(path);
-        let file = Self(database.map_err(redb::Error::from)?);
+        let file = Self(CheckedFile::open_database(path, 0, true).map_err(redb::Error::from)?.0);
         let (header, entries) = file.read_values()?;
         let header: Header = header.as_deref().map(decode_value).transpose()?.unwrap_or_default();
         let entries =

@@ -1,6 +1,7 @@
 //! The history after crashes, restores and replaced files.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use redb::{Database, TableDefinition};
@@ -106,6 +107,26 @@ fn a_gap_that_every_replica_has_delays_no_later_start() {
     fixture.start_publisher(0);
     fixture.wait_until_ready(0);
     assert_eq!(read_history(&fixture, "a").gaps.len(), 1);
+}
+
+#[test]
+fn a_leader_with_a_damaged_history_stops_and_copies_it_at_its_next_start() {
+    let mut fixture = Fixture::start();
+    let expected = edit_key(&fixture, "a", 5);
+    let leader_index = fixture.wait_for_leader();
+    let path = fixture.get_data_directory(leader_index).join("history.redb");
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    // The editor's name is in every chunk.
+    for (offset, _) in fs::read(&path).unwrap().windows(5).enumerate().filter(|(_, window)| window == b"first") {
+        file.write_all_at(b"F", offset as u64).unwrap();
+    }
+    wait_until("the replica stops", || fixture.get_status(leader_index).is_none());
+    assert_history(&fixture, "a", &expected);
+
+    fixture.kill_publisher(leader_index);
+    fixture.start_publisher(leader_index);
+    fixture.wait_until_ready(leader_index);
+    assert!(fs::read(&path).unwrap().windows(5).all(|window| window != b"First"));
 }
 
 #[test]
