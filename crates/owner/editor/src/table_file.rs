@@ -13,6 +13,7 @@ mod json_wrapper;
 mod key_index;
 mod line_reader;
 mod mapping;
+mod merged_rows;
 mod source;
 mod writer;
 

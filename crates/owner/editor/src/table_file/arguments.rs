@@ -36,7 +36,8 @@ pub struct TableFileArgs {
     /// Table file format [default: from the file extension]
     #[arg(long)]
     pub format: Option<FileFormat>,
-    /// CSV delimiter [default: the most frequent of comma, semicolon, tab and | in the header]
+    /// CSV delimiter [default: the most frequent of comma, semicolon, tab and | in the header; with --field-names, the
+    /// only one that fits]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     pub delimiter: Option<u8>,
     /// Text encoding, such as windows-1252 or utf-16 [default: utf-8]

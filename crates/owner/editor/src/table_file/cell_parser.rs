@@ -6,9 +6,8 @@ use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 use super::line_reader::LineReader;
 use super::{Quoting, decode_text};
 
-const QUOTING_HINT: &str = "pass --quoting none if quotes are ordinary characters, or else --quoting standard";
-/// A line with more text before its first delimiter is prose, and not a row.
-const MAX_LIKELY_KEY_BYTES: usize = 80;
+pub(super) const QUOTING_HINT: &str =
+    "pass --quoting none if quotes are ordinary characters, or else --quoting standard";
 
 #[derive(Clone, Copy)]
 pub(super) struct Dialect {
@@ -17,7 +16,7 @@ pub(super) struct Dialect {
     pub has_padding: bool,
     /// `None` if unknown: spreadsheets quote the cells of a TSV file, but database dumps do not.
     pub quoting: Option<Quoting>,
-    /// Whether `quoting` follows from an option or the header, and not merely from the delimiter.
+    /// Whether `quoting` follows from an option or the header of an export, and not merely from the delimiter.
     pub is_quoting_stated: bool,
 }
 
@@ -45,6 +44,14 @@ impl Cell {
     /// Creates a cell whose label is exactly `text`, even if that is empty.
     pub fn from_escaped_text(text: &str) -> Self {
         Self { text: text.to_owned(), style: CellStyle::Escaped }
+    }
+
+    pub fn is_quoted(&self) -> bool {
+        self.style == CellStyle::Quoted
+    }
+
+    pub fn has_leading_space(&self) -> bool {
+        self.style == CellStyle::Plain && self.text.starts_with(' ')
     }
 
     /// Returns the text without surrounding whitespace, unless quotes protect it. An empty cell has no label.
@@ -99,26 +106,6 @@ impl CellParser {
             }
             input = &input[input_length..];
         }
-    }
-
-    /// Fails if each line of a multi-line `row` could be a row of `field_count` cells, joined by stray quotes.
-    pub fn reject_merged_rows(&self, row: &str, field_count: usize) -> Result<()> {
-        if self.dialect.is_quoting_stated || !row.contains('"') {
-            return Ok(());
-        }
-        let delimiter = char::from(self.dialect.delimiter);
-        let is_row = |line: &str| {
-            // In prose, a space follows a comma or a semicolon.
-            let is_boundary = |&offset: &usize| self.dialect.has_padding || !line[offset + 1..].starts_with(' ');
-            let mut offsets = line.match_indices(delimiter).map(|(offset, _)| offset).filter(is_boundary).peekable();
-            offsets.peek().is_none_or(|&offset| offset <= MAX_LIKELY_KEY_BYTES) && 1 + offsets.count() >= field_count
-        };
-        let mut lines = row.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
-        ensure!(
-            lines.clone().nth(1).is_none() || !lines.all(is_row),
-            "quotes enclose lines that could be separate rows; {QUOTING_HINT}"
-        );
-        Ok(())
     }
 
     /// `source` starts with a quote, and `text` is its content under standard quoting.

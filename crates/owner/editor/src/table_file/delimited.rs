@@ -11,6 +11,7 @@ use super::fields::{Fields, find_field_index, is_same_name};
 use super::header::Header;
 use super::line_reader::LineReader;
 use super::mapping::FieldMapping;
+use super::merged_rows::reject_merged_rows;
 use super::writer::{ESCAPE_CHARACTER, ESCAPED_FIELDS_FIELD};
 use super::{DecodedRow, FileFormat, RowDecoder, StatedHints, TableFileArgs};
 
@@ -20,6 +21,7 @@ pub(super) struct DelimitedDecoder {
     header_source: String,
     parser: Mutex<CellParser>,
     mapping: FieldMapping,
+    key_index: usize,
 }
 
 struct Row<'a> {
@@ -37,7 +39,8 @@ impl DelimitedDecoder {
             "--field-names".into()
         };
         let mapping = FieldMapping::resolve(&header.list_nonempty_names(), arguments).context(header_source.clone())?;
-        Ok(Self { parser: Mutex::new(CellParser::new(header.dialect)), header, header_source, mapping })
+        let key_index = header.names.iter().position(|name| *name == mapping.key_field).unwrap_or(0);
+        Ok(Self { parser: Mutex::new(CellParser::new(header.dialect)), header, header_source, mapping, key_index })
     }
 }
 
@@ -53,14 +56,19 @@ impl RowDecoder for DelimitedDecoder {
             return Ok(DecodedRow::Blank);
         };
         let names = &self.header.names;
-        self.parser.lock().reject_merged_rows(row, names.len())?;
+        reject_merged_rows(row, &cells, &self.header, self.key_index)?;
+        let (source, cell_count) = (&self.header_source, self.header.cell_count);
+        let advice = if cells.len() > cell_count {
+            "; quote a cell that contains the delimiter, or end the header with one if every row ends with one"
+        } else {
+            ""
+        };
         ensure!(
-            cells.len() >= names.len() && last_used_index < names.len(),
-            "the row has {} fields, but the header ({}) has {}",
-            cells.len(),
-            self.header_source,
-            names.len()
+            cells.len() == cell_count,
+            "the row has {} fields, but the header ({source}) has {cell_count}{advice}",
+            cells.len()
         );
+        ensure!(last_used_index < names.len(), "field {} has text but no name in the header", last_used_index + 1);
         let mut row = Row { names, cells };
         if row.is_header()? {
             return Ok(DecodedRow::RepeatedHeader);

@@ -2,10 +2,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::cell_parser::{CellParser, Dialect};
+use super::cell_parser::{Cell, CellParser, Dialect};
 use super::fields::{is_same_name, list_names};
 use super::line_reader::LineReader;
 use super::mapping::{KeyMatch, is_default_field, match_key_field, names_value_field};
+use super::merged_rows::classify_character;
 use super::writer::ESCAPED_FIELDS_FIELD;
 use super::{ENCODING_HINT, FileFormat, Quoting, TableFileArgs, decode_text};
 
@@ -21,6 +22,10 @@ pub(super) struct Header {
     pub dialect: Dialect,
     /// Has no empty name at its end.
     pub names: Vec<String>,
+    /// The number of cells in every row, with the unnamed ones at its end.
+    pub cell_count: usize,
+    /// Whether an unquoted cell starts with a space: in this row, or for a header in half of the rows below it.
+    pub has_leading_space: bool,
     follows_blank_row: bool,
 }
 
@@ -30,6 +35,8 @@ struct HeaderReader<'a, 'file> {
     arguments: &'a TableFileArgs,
     /// `None` selects the delimiter of each row separately.
     delimiter: Option<u8>,
+    /// That of the header, once it is known.
+    dialect: Option<Dialect>,
 }
 
 impl Header {
@@ -37,19 +44,26 @@ impl Header {
     pub fn find(lines: &mut LineReader, format: FileFormat, arguments: &TableFileArgs) -> Result<Self> {
         let delimiter = arguments.delimiter.or(read_delimiter_line(lines).context("line 1")?);
         let delimiter = delimiter.or((format == FileFormat::Tsv).then_some(b'\t'));
-        let mut reader = HeaderReader { lines, arguments, delimiter };
-        if !arguments.field_names.is_empty() {
-            return reader.apply_field_names();
+        let mut reader = HeaderReader { lines, arguments, delimiter, dialect: None };
+        let mut header = match arguments.header_line {
+            _ if !arguments.field_names.is_empty() => reader.apply_field_names()?,
+            Some(line_number) => reader.read_at_line(line_number)?,
+            None => {
+                let header = reader.find_first_candidate()?;
+                let data_start = reader.lines.position();
+                reader.reject_second_candidate(&header)?;
+                reader.lines.seek(data_start);
+                reader.reject_data_row(&header)?;
+                header
+            }
+        };
+        reader.dialect = Some(header.dialect);
+        let rows = reader.sample_rows();
+        header.has_leading_space = 2 * rows.iter().filter(|row| row.has_leading_space).count() >= rows.len().max(1);
+        // Only the header may end with delimiters. A wider row could hide one in its text.
+        if rows.first().is_some_and(|row| row.cell_count == header.names.len()) {
+            header.cell_count = header.names.len();
         }
-        if let Some(line_number) = arguments.header_line {
-            return reader.read_at_line(line_number);
-        }
-        let header = reader.find_first_candidate()?;
-        let data_start = reader.lines.position();
-        reader.reject_second_candidate(&header)?;
-        reader.lines.seek(data_start);
-        reader.reject_data_row(&header)?;
-        reader.lines.seek(data_start);
         Ok(header)
     }
 
@@ -83,6 +97,20 @@ impl Header {
             && self.names.iter().zip(&other.names).all(|(left, right)| is_same_name(left, right))
     }
 
+    /// Returns whether a cell has the form of all those below it: a key such as `ID` above `NV`, a number or a sentence.
+    fn resembles_rows(&self, rows: &[Vec<String>], arguments: &TableFileArgs) -> bool {
+        let is_sentence = |text: &str| text.contains(' ') && text.ends_with(['.', '!']);
+        self.names.iter().enumerate().any(|(index, name)| {
+            let is_key = match_key_field(&[name], arguments).is_some();
+            let has_same_form = |cell: &String| {
+                (is_key && cell.chars().map(classify_character).eq(name.chars().map(classify_character)))
+                    || [cell, name].iter().all(|text| text.starts_with(char::is_numeric))
+                    || (is_sentence(cell) && is_sentence(name))
+            };
+            !rows.is_empty() && rows.iter().all(|row| row.get(index).is_some_and(has_same_form))
+        })
+    }
+
     /// Returns the error for a row that names no key field.
     fn describe_missing_key_field(&self, arguments: &TableFileArgs) -> String {
         let (line_number, names) = (self.line_number, list_names(&self.list_nonempty_names()));
@@ -107,11 +135,41 @@ impl Header {
 
 impl HeaderReader<'_, '_> {
     fn apply_field_names(&mut self) -> Result<Header> {
+        let mut names = Vec::from_iter(self.arguments.field_names.iter().map(|name| name.trim().to_owned()));
+        let cell_count = names.len();
+        while names.pop_if(|name| name.is_empty()).is_some() {}
+        if self.delimiter.is_none() && names.len() > 1 {
+            self.delimiter = self.select_data_delimiter(names.len())?;
+        }
         let data_start = self.lines.position();
         let first_row = self.read_nonblank_row()?.context("the file has no rows")?;
         self.lines.seek(data_start);
-        let names = self.arguments.field_names.iter().map(|name| name.trim().to_owned()).collect();
-        Ok(Header { names, ..first_row })
+        Ok(Header { names, cell_count, ..first_row })
+    }
+
+    /// Returns the delimiter that gives most of the first rows `field_count` cells or more. Fails if several do.
+    fn select_data_delimiter(&mut self, field_count: usize) -> Result<Option<u8>> {
+        let delimiters = Vec::from_iter(DELIMITERS.into_iter().rev().filter(|&delimiter| {
+            self.delimiter = Some(delimiter);
+            let rows = self.sample_rows();
+            2 * rows.iter().filter(|row| row.cell_count >= field_count).count() > rows.len()
+        }));
+        let options = Vec::from_iter(delimiters.iter().map(|&byte| format!("--delimiter {:?}", char::from(byte))));
+        ensure!(
+            delimiters.len() <= 1,
+            "line {}: several delimiters could separate the {field_count} fields of --field-names; pass {}",
+            self.lines.position().line_number,
+            options.join(" or ")
+        );
+        Ok(delimiters.first().copied())
+    }
+
+    /// Returns the next rows, up to the first malformed one, which the scan reports. Does not advance.
+    fn sample_rows(&mut self) -> Vec<Header> {
+        let start = self.lines.position();
+        let rows = std::iter::from_fn(|| self.read_nonblank_row().ok()?).take(SAMPLED_ROW_COUNT).collect();
+        self.lines.seek(start);
+        rows
     }
 
     fn read_at_line(&mut self, line_number: u64) -> Result<Header> {
@@ -177,17 +235,8 @@ impl HeaderReader<'_, '_> {
     /// Fails if `header` could be the first record of a file without a header, such as `m1,Medical ID,Wear one.`.
     fn reject_data_row(&mut self, header: &Header) -> Result<()> {
         let names = header.list_nonempty_names();
-        if self.arguments.key_field.is_some()
-            || match_key_field(&names[..1], self.arguments) == Some(KeyMatch::WholeName)
-        {
-            return Ok(());
-        }
-        let mut rows = Vec::new();
-        while rows.len() < SAMPLED_ROW_COUNT
-            && let Ok(Some(row)) = self.read_nonblank_row()
-        {
-            rows.extend((!row.has_same_names(header)).then_some(row.names));
-        }
+        let rows = self.sample_rows().into_iter().filter(|row| !row.has_same_names(header));
+        let rows = Vec::from_iter(rows.map(|row| row.names));
         let has_digit = |text: &str| text.contains(char::is_numeric);
         let has_digits_below = |index: usize| {
             let mut cells = rows.iter().filter_map(|row| row.get(index)).filter(|cell| !cell.is_empty()).peekable();
@@ -196,11 +245,18 @@ impl HeaderReader<'_, '_> {
         let names_other_field = names_value_field(&names, self.arguments)
             || self.arguments.title_field.is_some()
             || names.iter().any(|name| is_default_field(name));
-        let differs_from_rows =
-            header.names.iter().enumerate().any(|(index, name)| !has_digit(name) && has_digits_below(index));
-        let starts_with_row_id = has_digit(&header.names[0]) && has_digits_below(0);
+        let is_header = if self.arguments.key_field.is_some()
+            || match_key_field(&names[..1], self.arguments) == Some(KeyMatch::WholeName)
+        {
+            names_other_field || !header.resembles_rows(&rows, self.arguments)
+        } else {
+            let differs_from_rows =
+                header.names.iter().enumerate().any(|(index, name)| !has_digit(name) && has_digits_below(index));
+            let starts_with_row_id = has_digit(&header.names[0]) && has_digits_below(0);
+            (names_other_field || differs_from_rows) && !starts_with_row_id
+        };
         ensure!(
-            (names_other_field || differs_from_rows) && !starts_with_row_id,
+            is_header,
             "line {0}, {1}, could be the header or the first record; pass --header-line {0} if it is the header, or \
              else --field-names NAME,NAME",
             header.line_number,
@@ -216,19 +272,20 @@ impl HeaderReader<'_, '_> {
             let line_number = self.lines.position().line_number;
             match self.read_row().with_context(|| format!("line {line_number}"))? {
                 None => return Ok(None),
-                Some((_, names)) if names.is_empty() => follows_blank_row = true,
-                Some((dialect, names)) => return Ok(Some(Header { line_number, dialect, names, follows_blank_row })),
+                Some(row) if row.names.is_empty() => follows_blank_row = true,
+                Some(row) => return Ok(Some(Header { follows_blank_row, ..row })),
             }
         }
     }
 
-    fn read_row(&mut self) -> Result<Option<(Dialect, Vec<String>)>> {
+    fn read_row(&mut self) -> Result<Option<Header>> {
+        let line_number = self.lines.position().line_number;
         let mut row = Vec::new();
         if !self.lines.append_line(&mut row)? {
             return Ok(None);
         }
         ensure!(!row.contains(&0), "the text has NUL bytes; {ENCODING_HINT}");
-        let mut dialect = self.select_dialect(&row);
+        let mut dialect = self.dialect.unwrap_or_else(|| self.select_dialect(&row));
         let mut parser = CellParser::new(dialect);
         parser.complete_row(self.lines, &mut row)?;
         let cells = parser.parse_cells(decode_text(&row)?)?;
@@ -239,7 +296,8 @@ impl HeaderReader<'_, '_> {
             dialect.quoting.get_or_insert(Quoting::Standard);
             dialect.is_quoting_stated = true;
         }
-        Ok(Some((dialect, names)))
+        let (cell_count, has_leading_space) = (cells.len(), cells.iter().skip(1).any(Cell::has_leading_space));
+        Ok(Some(Header { line_number, dialect, names, cell_count, has_leading_space, follows_blank_row: false }))
     }
 
     fn select_dialect(&self, line: &[u8]) -> Dialect {
@@ -251,7 +309,7 @@ impl HeaderReader<'_, '_> {
             delimiter,
             has_padding: 2 * count_matches(&[delimiter, b' ']) > count_matches(&[delimiter]),
             quoting: self.arguments.quoting.or(is_quoting_certain.then_some(Quoting::Standard)),
-            is_quoting_stated: self.arguments.quoting.is_some() || line.starts_with(b"\""),
+            is_quoting_stated: self.arguments.quoting.is_some(),
         }
     }
 }

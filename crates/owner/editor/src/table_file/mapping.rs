@@ -33,7 +33,7 @@ pub(super) enum KeyMatch {
 }
 
 pub(super) struct FieldMapping {
-    key_field: String,
+    pub key_field: String,
     title_field: Option<String>,
     value_source: ValueSource,
     pub hints: HintMapping,

@@ -82,3 +82,45 @@ fn the_first_record_of_a_headerless_file_is_not_the_header() {
         assert_eq!(read_content(".csv", content, &[]).unwrap().len(), 1, "{content}");
     }
 }
+
+#[test]
+fn every_row_has_the_width_of_the_header() {
+    let content = "key,title,value,keywords\nflu,Flu,Rest,\npain,Pain,Take at most 4,000 mg,\n";
+    for content in [content.to_owned(), content.replace('\n', ",\n"), content.replace("keywords", "keywords,")] {
+        assert_error(".csv", content, &["line 3: the row has"]);
+    }
+    assert_error(".csv", "key,value\na,1,\nb,2,\n", &["line 2: the row has 3 fields", "end the header with one"]);
+    assert_error(".csv", "key,value,\na,4,000\n", &["line 2: field 3 has text but no name"]);
+    for (content, options) in [("key,value,\na,1\n", &[][..]), ("a,1,\n", &["--field-names=key,value,"])] {
+        assert_eq!(read_content(".csv", content, options).unwrap(), [create_record("a", None, "1")]);
+    }
+}
+
+#[test]
+fn field_names_accept_only_a_delimiter_that_no_other_could_replace() {
+    for (delimiter, option) in [(";", "--delimiter ';'"), ("\t", "--delimiter '\\t'")] {
+        let content = "aspirin;0,5 g\nibuprofen;0,4 g\n".replace(';', delimiter);
+        let message = format!("{:#}", read_content(".txt", &content, &["--field-names=key,value"]).unwrap_err());
+        assert!(message.contains("line 1") && message.contains(option), "{message}");
+        let options = ["--field-names=key,value", "--delimiter", delimiter];
+        assert_eq!(read_content(".txt", &content, &options).unwrap()[0], create_record("aspirin", None, "0,5 g"));
+    }
+    let records = read_content(".csv", "a;1,5 or 2,5\nb;2\nc;3\n", &["--field-names=key,value"]).unwrap();
+    assert_eq!(records[0], create_record("a", None, "1,5 or 2,5"));
+}
+
+#[test]
+fn a_first_record_that_names_the_key_field_is_refused_if_it_resembles_the_others() {
+    for (content, options) in [
+        ("ID,Idaho\nNV,Nevada\nOR,Oregon\n", &[][..]),
+        ("id,5 mg\naspirin,300 mg\n", &[]),
+        ("ID,Carry a card.\nGout,Drink water.\n", &[]),
+        ("a,first\nb,second\n", &["--key-field=a"]),
+    ] {
+        let message = format!("{:#}", read_content(".csv", content, options).unwrap_err());
+        assert!(message.contains("--header-line 1") && message.contains("--field-names"), "{message}");
+    }
+    for content in ["ID,Name\nNV,Nevada\n", "id,dose\naspirin,300 mg\n", "id,Address 1\n7,12 High Street\n"] {
+        assert_eq!(read_content(".csv", content, &[]).unwrap().len(), 1, "{content}");
+    }
+}

@@ -57,3 +57,20 @@ fn a_csv_cell_may_hold_lines_of_prose() {
         assert_eq!(read_content(".csv", content, &[]).unwrap(), [create_record("a", None, value)]);
     }
 }
+
+#[test]
+fn stray_quotes_are_found_below_a_quoted_header_and_beside_long_or_padded_cells() {
+    let [long_key, long_title] = ["long-".repeat(20), "Long title ".repeat(9)];
+    for content in [
+        "\"key\",\"value\"\na,\"tape\nb,bandage 2\"\n".to_owned(),
+        format!("key,value\na,\"tape\n{long_key},bandage 2\"\n"),
+        format!("title,key,value\n{long_title},a,\"tape\n{long_title},b,bandage 2\"\n"),
+        "key,value\nc, gel\na,\"tape, wide\nb, bandage 2\"\n".to_owned(),
+        "key,value\nitem-9,\"tape\nitem-10, bandage 2\"\n".to_owned(),
+    ] {
+        assert_error(".csv", &content, &["could be separate rows"]);
+    }
+    for content in ["\"key\",\"value\"\n\"a\",\"tape\nb,2\"\n", "key,value\nflu,\"Signs:\nfever, cough\"\n"] {
+        assert_eq!(read_content(".csv", content, &[]).unwrap().len(), 1, "{content}");
+    }
+}

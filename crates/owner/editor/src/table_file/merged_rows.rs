@@ -1,0 +1,58 @@
+//! Detects rows that two stray quotes have joined into one valid row.
+
+use anyhow::{Result, ensure};
+
+use super::cell_parser::{Cell, QUOTING_HINT};
+use super::header::Header;
+
+/// Words of more text before a line's first delimiter are prose, unless the row's own first cell is as long.
+const MAX_LIKELY_CELL_BYTES: usize = 80;
+
+/// Fails if each line of a multi-line `row`, which has `cells`, could be a row.
+pub(super) fn reject_merged_rows(row: &str, cells: &[Cell], header: &Header, key_index: usize) -> Result<()> {
+    // Stray quotes do not enclose every cell.
+    if header.dialect.is_quoting_stated || !row.contains('"') || cells.iter().all(Cell::is_quoted) {
+        return Ok(());
+    }
+    let (delimiter, field_count) = (char::from(header.dialect.delimiter), header.names.len());
+    let mut lines = row.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
+    let first_cells = Vec::from_iter(lines.next().unwrap_or_default().split(delimiter));
+    let mut lines = lines.peekable();
+    if lines.peek().is_none() || first_cells.len() < field_count {
+        return Ok(());
+    }
+    let is_row = |line: &str| {
+        // In prose, a space follows a comma or a semicolon.
+        let is_padded = header.dialect.has_padding || header.has_leading_space;
+        let is_boundary = |&offset: &usize| is_padded || !line[offset + 1..].starts_with(' ');
+        let offsets = Vec::from_iter(line.match_indices(delimiter).map(|(offset, _)| offset).filter(is_boundary));
+        let first_cell = &line[..offsets.first().copied().unwrap_or(0)];
+        let is_likely_cell = first_cell.len() <= MAX_LIKELY_CELL_BYTES.max(2 * first_cells[0].len())
+            || (first_cell.is_ascii() && !first_cell.contains(' '));
+        let line_cells = Vec::from_iter(line.split(delimiter));
+        (is_likely_cell && offsets.len() + 1 >= field_count)
+            || (line_cells.len() >= field_count && is_similar_identifier(line_cells[key_index], first_cells[key_index]))
+    };
+    ensure!(!lines.all(is_row), "quotes enclose lines that could be separate rows; {QUOTING_HINT}");
+    Ok(())
+}
+
+/// Maps every digit to `0`, every capital letter to `A`, and every other letter to `a`.
+pub(super) fn classify_character(character: char) -> char {
+    match character {
+        _ if character.is_numeric() => '0',
+        _ if character.is_uppercase() => 'A',
+        _ if character.is_alphabetic() => 'a',
+        _ => character,
+    }
+}
+
+/// Returns whether both have one form that is no mere word, as `guide-7` and `page-12` do.
+fn is_similar_identifier(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|text| {
+        let mut classes = Vec::from_iter(text.trim().trim_matches('"').chars().map(classify_character));
+        classes.dedup();
+        classes
+    });
+    left == right && !left.contains(&' ') && left.iter().any(|class| !class.is_alphabetic())
+}
