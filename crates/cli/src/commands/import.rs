@@ -12,6 +12,7 @@ use serde_json::json;
 use tpir_editor::{
     ApiClient, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
 };
+use tpir_protocol::history::create_import_id;
 
 use self::corrections::CorrectionArguments;
 use self::indexing::index_deferred_titles;
@@ -89,9 +90,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let file = TableFile::open(path, &arguments.table_file)?;
     eprintln!("{}: {}", path.display(), file.describe_mapping());
     run_editor_task(async {
-        let import_id = arguments.import_id.clone().unwrap_or_else(|| format!("{:012x}", rand::random::<u64>() >> 16));
-        let client =
-            arguments.editor.create_client()?.with_import_id(&import_id)?.with_note(arguments.note.to_note())?;
+        let client = arguments.editor.create_client()?.with_note(arguments.note.to_note())?;
+        let import_id = match &arguments.import_id {
+            Some(import_id) => import_id.clone(),
+            None => create_import_id(client.get_table_info().await?.version, rand::random()),
+        };
+        let client = client.with_import_id(&import_id)?;
         let client = client.with_listing_scope(arguments.scope.to_scope()?);
         let client = if arguments.allow_history_expiry { client.with_history_expiry_allowed() } else { client };
         let mut plan = plan_import(&client, &file, &arguments).await?;
@@ -110,7 +114,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         let (mut counts, mut version) = (plan.counts, plan.base_version);
         if !arguments.dry_run {
-            if counts.count_edits() > 0 {
+            if plan.has_writes() {
                 eprintln!("import id {import_id}");
                 details.report.insert("import_id".into(), import_id.as_str().into());
             }

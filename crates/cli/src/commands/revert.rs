@@ -81,6 +81,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             progress.set_length(page.total_edit_count);
             progress.inc(page.page_edit_count);
             total.version = total.version.max(page.version);
+            total.revert_id = page.revert_id;
             total.reverted += page.reverted;
             total.unchanged += page.unchanged;
             total.out_of_scope += page.out_of_scope;
@@ -102,7 +103,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 }
 
 fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) -> Result<()> {
-    let RevertReply { version, reverted, unchanged, out_of_scope, mut later_edits, .. } = total;
+    let RevertReply { version, reverted, unchanged, out_of_scope, mut later_edits, revert_id, .. } = total;
+    let revert_id = Some(revert_id).filter(|id| reverted > 0 && !dry_run && !id.is_empty());
+    if let Some(revert_id) = &revert_id {
+        eprintln!("revert id {revert_id}");
+    }
     later_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
     let prefix = if dry_run { "dry run against version" } else { "version" };
     let mut text = format!(
@@ -113,7 +118,7 @@ fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) ->
     text.extend((out_of_scope > 0).then(|| format!(", {out_of_scope} outside the credential's key prefixes")));
     let report = json!({
         "version": version, "dry_run": dry_run, "reverted": reverted, "unchanged": unchanged,
-        "out_of_scope": out_of_scope, "later_edits": later_edits,
+        "out_of_scope": out_of_scope, "later_edits": later_edits, "revert_id": revert_id,
     });
     editor.print_result(report, text)
 }

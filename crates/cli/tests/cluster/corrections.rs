@@ -9,10 +9,10 @@ use tpir_fixtures::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture};
 
-const TABLE: &str = "id,name,text\na,Asthma,one\nb,Burns,two\nc,Cough,three\ndose,Dosage,500 mg\n";
+pub const TABLE: &str = "id,name,text\na,Asthma,one\nb,Burns,two\nc,Cough,three\ndose,Dosage,500 mg\n";
 
 /// `editor.toml` is the feed's credential, and `pharmacy.toml` that of another editor.
-fn start_fixture() -> Fixture {
+pub fn start_fixture() -> Fixture {
     let fixture = Fixture::new();
     fixture.write_file("table.csv", TABLE);
     fixture.start_cluster("--import table.csv");
@@ -22,22 +22,22 @@ fn start_fixture() -> Fixture {
 }
 
 #[track_caller]
-fn run_editor(fixture: &Fixture, arguments: &str) -> Value {
+pub fn run_editor(fixture: &Fixture, arguments: &str) -> Value {
     fixture.run_json_command(&format!("{arguments} --config editor.toml"))
 }
 
 #[track_caller]
-fn run_pharmacy(fixture: &Fixture, arguments: &str) -> Value {
+pub fn run_pharmacy(fixture: &Fixture, arguments: &str) -> Value {
     fixture.run_json_command(&format!("{arguments} --config pharmacy.toml"))
 }
 
-fn export_records(fixture: &Fixture) -> BTreeMap<String, Value> {
+pub fn export_records(fixture: &Fixture) -> BTreeMap<String, Value> {
     let lines = String::from_utf8(fixture.run_command("export --config editor.toml")).unwrap();
     let records = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     records.map(|record| (record["key"].as_str().unwrap().to_owned(), record)).collect()
 }
 
-fn list_keys(edits: &Value) -> Vec<&str> {
+pub fn list_keys(edits: &Value) -> Vec<&str> {
     edits.as_array().unwrap().iter().map(|edit| edit["key"].as_str().unwrap()).collect()
 }
 
@@ -155,11 +155,32 @@ fn an_import_keeps_a_correction_that_follows_its_comparison() {
     fixture.write_file("earlier.csv", "id,text\na,outdated\n");
     run_editor(&fixture, "import earlier.csv");
     let outcome = runtime.block_on(apply_import(&client, &file, &mut plan, None, drop)).unwrap();
-    assert_eq!((list_keys(&json!(outcome.concurrent_edits)), plan.counts.changed), (vec!["dose"], 2));
-    assert_eq!(["a", "b", "dose"].map(|key| fixture.get_value(key, outcome.version)), [&b"uno"[..], b"dos", b"650mg"]);
+    assert_eq!((list_keys(&json!(outcome.concurrent_edits)), plan.counts.changed), (vec!["a", "dose"], 1));
+    let values = ["a", "b", "dose"].map(|key| fixture.get_value(key, outcome.version));
+    assert_eq!(values, [&b"outdated"[..], b"dos", b"650mg"]);
+
+    fixture.write_file("later.csv", "id,text\nb,later\n");
+    run_editor(&fixture, "import later.csv");
+    runtime.block_on(tpir_editor::index_written_records(&client, &file, &mut plan, drop)).unwrap();
+    assert_eq!(export_records(&fixture)["b"]["value"], "later");
 }
 
-fn set_history_limit(fixture: &Fixture, max_bytes: u64) {
+#[test]
+fn a_feed_that_has_caught_up_with_a_correction_may_change_it() {
+    let fixture = start_fixture();
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    fixture.write_file("feed.csv", TABLE.replace("500 mg", "650mg"));
+    let report = run_editor(&fixture, "import feed.csv");
+    assert_eq!((list_keys(&report["confirmed_edits"]), &report["changed"]), (vec!["dose"], &json!(0)));
+    assert_eq!(run_editor(&fixture, "import feed.csv")["version"], report["version"]);
+    assert_eq!(list_keys(&run_editor(&fixture, "import table.csv")["later_edits"]), ["dose"]);
+
+    fixture.write_file("feed.csv", TABLE.replace("500", "700"));
+    assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv")["overwritten_edits"]), ["dose"]);
+    assert_eq!(export_records(&fixture)["dose"]["value"], "700 mg");
+}
+
+pub fn set_history_limit(fixture: &Fixture, max_bytes: u64) {
     fixture.run_command("cluster down --dir .");
     for path in [0, 1, 2].map(|index| format!("publisher-{index}/config.toml")) {
         let mut config: tpir_publisher::Config = toml::from_str(&fixture.read_file(&path)).unwrap();
@@ -184,7 +205,7 @@ fn start_with_expired_corrections() -> Fixture {
     fixture
 }
 
-fn delete_history_files(fixture: &Fixture, name_prefix: &str) {
+pub fn delete_history_files(fixture: &Fixture, name_prefix: &str) {
     fixture.stop_processes(Signal::TERM, |process| process.name.starts_with(name_prefix));
     for process in fixture.list_processes().iter().filter(|process| process.name.starts_with(name_prefix)) {
         std::fs::remove_file(process.directory.join("data/history.redb")).unwrap();

@@ -24,6 +24,11 @@ pub const ALLOW_HISTORY_EXPIRY_HEADER: &str = "allow-history-expiry";
 /// Selects the owner where a request names an editor. No credential can have this name.
 pub const OWNER_NAME: &str = "(owner)";
 
+/// The edits of a revert form an import whose id starts with this.
+pub const REVERT_PREFIX: &str = "revert:";
+/// The revert of an editor's edits has the import id `revert:@<editor>:<after_version>`.
+pub const EDITOR_REVERT_PREFIX: &str = "revert:@";
+
 pub const MAX_AUTHOR_BYTES: usize = 128;
 pub const MAX_REASON_BYTES: usize = 512;
 
@@ -36,9 +41,53 @@ pub fn validate_import_id(id: &str) -> Result<(), String> {
     Err(format!("an import id must be 1 to {MAX_IMPORT_ID_BYTES} ASCII letters, digits, hyphens, underscores and dots"))
 }
 
-/// Returns the ids that the revert of `editor`'s import may have. The second is used if editors share `import_id`.
+/// Returns an id for an import that starts at `version` or later. Its revert can disregard the gaps before that.
+pub fn create_import_id(version: u64, random_bits: u64) -> String {
+    format!("v{version}-{:012x}", random_bits >> 16)
+}
+
+/// Returns the `version` of a result of [`create_import_id`], also if `import_id` is that of its revert.
+pub fn parse_import_start_version(import_id: &str) -> Option<u64> {
+    let (version, suffix) = import_id.rsplit(':').next()?.strip_prefix('v')?.split_once('-')?;
+    version.parse().ok().filter(|_| suffix.len() == 12 && suffix.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+/// Returns the ids that the revert of `editor`'s import may have. The second is used if another editor had `import_id`
+/// first.
 pub fn create_revert_ids(import_id: &str, editor: Option<&str>) -> [String; 2] {
-    [format!("revert:{import_id}"), format!("revert:{import_id}@{}", editor.unwrap_or(OWNER_NAME))]
+    [format!("{REVERT_PREFIX}{import_id}"), format!("{REVERT_PREFIX}{import_id}@{}", editor.unwrap_or(OWNER_NAME))]
+}
+
+/// Returns `revert_id` with a run number. A revert is a new run if its target was edited since the previous run began.
+pub fn insert_run_number(revert_id: &str, run_number: u32) -> String {
+    revert_id.replacen(REVERT_PREFIX, &format!("{REVERT_PREFIX}{run_number}:"), 1)
+}
+
+/// The inverse of [`insert_run_number`]. The stored id of a first run has no number.
+pub fn split_run_number(import_id: &str) -> (String, Option<u32>) {
+    let parts = import_id.strip_prefix(REVERT_PREFIX).and_then(|rest| rest.split_once(':'));
+    let parts = parts.and_then(|(number, rest)| Some((format!("{REVERT_PREFIX}{rest}"), Some(number.parse().ok()?))));
+    parts.unwrap_or_else(|| (import_id.into(), None))
+}
+
+/// Returns the editor and `after_version` of an id without a run number.
+pub fn parse_editor_revert_id(revert_id: &str) -> Option<(&str, u64)> {
+    let (editor, after_version) = revert_id.strip_prefix(EDITOR_REVERT_PREFIX)?.split_once(':')?;
+    Some((editor, after_version.parse().ok()?))
+}
+
+/// Returns whether the edits with the import id `revert_id` revert a selection that contains `origin`.
+pub(crate) fn is_reverted_by(origin: &EditOrigin, revert_id: &str) -> bool {
+    let (editor, import_id) = (origin.editor.as_deref(), origin.import_id.as_deref());
+    let revert_id = &*split_run_number(revert_id).0;
+    match parse_editor_revert_id(revert_id) {
+        Some((name, after_version)) => {
+            editor.unwrap_or(OWNER_NAME) == name
+                && origin.version > after_version
+                && import_id.is_none_or(|id| split_run_number(id).0 != revert_id)
+        }
+        None => import_id.into_iter().flat_map(|id| create_revert_ids(id, editor)).any(|id| id == revert_id),
+    }
 }
 
 /// What an editor says about its edits. The publisher records it and verifies none of it.
@@ -77,8 +126,18 @@ pub struct EditOrigin {
 }
 
 impl EditOrigin {
+    pub fn is_revert(&self) -> bool {
+        self.import_id.as_ref().is_some_and(|id| id.starts_with(REVERT_PREFIX))
+    }
+
+    /// A revert does not count.
     pub fn is_import_of(&self, editor: Option<&str>) -> bool {
-        self.import_id.is_some() && self.editor.as_deref() == editor
+        self.import_id.is_some() && !self.is_revert() && self.editor.as_deref() == editor
+    }
+
+    /// Returns whether a restore preserves the edit, if it stands.
+    pub fn is_outside_imports(&self) -> bool {
+        self.import_id.is_none() || self.is_revert()
     }
 }
 
@@ -248,9 +307,12 @@ pub struct RevertReply {
     pub unchanged: u64,
     /// Records that the credential does not cover, and which stay as they are.
     pub out_of_scope: u64,
-    /// Records that were edited after the import, and which stay as they are.
+    /// Records in which a later edit keeps an edit of the target from being undone.
     pub later_edits: Vec<LaterEdit>,
     pub next_cursor: Option<String>,
+    /// The `import_id` with which a revert undoes this one.
+    #[serde(default)]
+    pub revert_id: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -260,7 +322,8 @@ pub struct LaterEdit {
     pub origin: Option<EditOrigin>,
 }
 
-/// Asks which of `keys` were edited after `after_version`, other than by an import.
+/// Asks which of `keys` have a standing edit after `after_version`, other than by an import. The revert of an earlier
+/// edit is one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LaterEditsRequest {

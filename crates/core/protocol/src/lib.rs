@@ -16,6 +16,7 @@ pub mod replication;
 pub mod root;
 pub mod scope;
 pub mod search_rules;
+pub mod standing;
 pub mod strict_json;
 
 pub use codec::{DecodeError, StorageFormat, WIRE_FORMAT_VERSION, decode, encode};

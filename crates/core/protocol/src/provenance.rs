@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tpir_table::Record;
 
 use crate::history::{EditOrigin, HistoryGap};
+use crate::standing::EditStatus;
 
 /// `POST` [`ProvenanceRequest`]: [`ProvenanceReply`].
 pub const PROVENANCE_PATH: &str = "/v1/provenance";
@@ -15,7 +16,7 @@ pub const PROVENANCE_PATH: &str = "/v1/provenance";
 /// The value, the title, the keywords and the rank.
 pub const FIELD_COUNT: usize = 4;
 /// The changes by single edits that are retained for each field and editor.
-pub const RETAINED_SINGLE_EDIT_COUNT: usize = 8;
+const RETAINED_SINGLE_EDIT_COUNT: usize = 8;
 /// The same for imports: one, its revert, and the one before.
 const RETAINED_IMPORT_COUNT: usize = 3;
 
@@ -34,10 +35,24 @@ pub struct EditDigest {
     pub sequence_number: u32,
     pub before: FieldHashes,
     pub after: FieldHashes,
+    #[serde(default)]
+    pub status: EditStatus,
 }
 
-/// Asks which of `keys` may have been edited after `after_version`, other than by the caller's imports.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The edits that make a [`ProvenanceReply`] include their key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EditFilter {
+    /// All but the caller's imports.
+    #[default]
+    Corrections,
+    All,
+    /// Those of other editors outside imports. A gap selects no key.
+    SingleEditsOfOthers,
+}
+
+/// Asks for the edits after `after_version` of each of `keys` that may have one which passes `filter`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ProvenanceRequest {
     pub keys: Vec<String>,
@@ -46,6 +61,8 @@ pub struct ProvenanceRequest {
     /// Gaps whose `before_version` is at most this are taken to have no edits.
     #[serde(default)]
     pub accept_gaps_before: u64,
+    #[serde(default, skip_serializing_if = "EditFilter::is_default")]
+    pub filter: EditFilter,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +97,21 @@ impl FieldHashes {
     }
 }
 
+impl EditFilter {
+    /// `editor` is the caller.
+    pub fn matches_edit(self, origin: &EditOrigin, editor: Option<&str>) -> bool {
+        match self {
+            Self::Corrections => !origin.is_import_of(editor),
+            Self::All => true,
+            Self::SingleEditsOfOthers => origin.import_id.is_none() && origin.editor.as_deref() != editor,
+        }
+    }
+
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 impl EditDigest {
     /// Identifies an edit of a key, and sorts the newest first.
     pub fn get_position(&self) -> Reverse<(u64, u32)> {
@@ -87,22 +119,38 @@ impl EditDigest {
     }
 }
 
-/// Sorts the edits of one key, newest first. Of each editor's imports, and of its single edits, it retains the newest,
-/// and the newest few that changed each field. Applying it to a part of `edits` first does not change the result.
+/// Sorts the edits of one key, newest first. Of each editor's imports, and of its single edits, it retains for each
+/// status the newest, and the newest few that changed each field. Applying it to a part of `edits` first does not change
+/// the result.
 pub fn retain_needed_digests<T: Borrow<EditDigest>>(edits: &mut Vec<T>) {
     edits.sort_by_key(|edit| edit.borrow().get_position());
     edits.dedup_by_key(|edit| T::borrow(edit).get_position());
     let mut change_counts = HashMap::<_, [usize; FIELD_COUNT]>::new();
     edits.retain(|edit| {
-        let EditDigest { origin, before, after, .. } = edit.borrow();
-        let writer = (origin.editor.clone(), origin.import_id.is_some());
-        let max_count = if origin.import_id.is_some() { RETAINED_IMPORT_COUNT } else { RETAINED_SINGLE_EDIT_COUNT };
+        let EditDigest { origin, before, after, status, .. } = edit.borrow();
+        let writer = (origin.editor.clone(), origin.import_id.is_some(), *status);
         let mut is_needed = !change_counts.contains_key(&writer);
         let counts = change_counts.entry(writer).or_default();
         for index in before.list_different_fields(*after) {
             counts[index] += 1;
-            is_needed |= counts[index] <= max_count;
+            is_needed |= counts[index] <= get_retained_count(origin);
         }
         is_needed
     });
+}
+
+/// Returns whether [`retain_needed_digests`] may have removed from `edits` one of the same editor and kind as `origin`.
+pub fn may_omit_edits<T: Borrow<EditDigest>>(edits: &[T], origin: &EditOrigin) -> bool {
+    let mut counts = [0; FIELD_COUNT];
+    for EditDigest { origin: other, before, after, .. } in edits.iter().map(T::borrow) {
+        if other.editor == origin.editor && other.import_id.is_some() == origin.import_id.is_some() {
+            before.list_different_fields(*after).for_each(|index| counts[index] += 1);
+        }
+    }
+    counts.iter().any(|&count| count >= get_retained_count(origin))
+}
+
+/// Returns how many changes of one field are retained for the editor and kind of `origin`.
+pub fn get_retained_count(origin: &EditOrigin) -> usize {
+    if origin.import_id.is_some() { RETAINED_IMPORT_COUNT } else { RETAINED_SINGLE_EDIT_COUNT }
 }

@@ -10,9 +10,13 @@ mod restore;
 mod sender;
 mod verdict;
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use tpir_protocol::edit::{ReserveRequest, compute_min_deferred_title_count};
+use tpir_protocol::edit::{
+    Action, ErrorCode, ReserveRequest, compute_content_hash, compute_min_deferred_title_count, compute_value_hash,
+};
 use tpir_protocol::history::LaterEdit;
 use tpir_table::{Dictionary, Directory};
 
@@ -22,7 +26,7 @@ pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, Scann
 use self::plan::{EditSource, PendingEdit};
 pub use self::restore::PreservedEdits;
 use self::sender::BatchSender;
-use crate::{ApiClient, TableFile};
+use crate::{ApiClient, ApiError, TableFile};
 
 /// Enough for three versions: one being compressed, one being committed, and one that awaits its receipts.
 const CONCURRENT_REQUEST_COUNT: usize = 40;
@@ -68,24 +72,48 @@ pub async fn apply_import(
     for edits in [&mut plan.puts, &mut plan.deletions] {
         write_edits(&sender, edits, table.record_count + plan.counts.added, &mut outcome, &report_progress).await?;
     }
+    let (sender, mut confirmation) = (BatchSender { defer_index: false, ..sender }, ImportOutcome::default());
+    match write_edits(&sender, &mut plan.confirmations, table.record_count, &mut confirmation, drop).await {
+        // The credential's share of the history is full. A later import confirms these corrections.
+        Err(error) if matches!(error.downcast_ref(), Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::Forbidden) =>
+            {}
+        result => result?,
+    }
+    outcome.version = outcome.version.max(confirmation.version);
     outcome.concurrent_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
     plan.remove_edits(&outcome.concurrent_edits);
     Ok(outcome)
 }
 
-/// Indexes the records that [`apply_import`] has written without a relayout, by writing them again. Returns a version
-/// in which searches find them.
+/// Indexes the records that [`apply_import`] has written without a relayout, by writing those again that still equal their rows.
+/// Returns a version in which searches find them.
 pub async fn index_written_records(
     client: &ApiClient,
     file: &TableFile,
     plan: &mut ImportPlan,
     report_progress: impl Fn(u64),
 ) -> Result<u64> {
+    let mut puts = HashMap::<_, _>::from_iter(plan.puts.iter().map(|put| (&*put.key, put)));
+    let (mut entries, mut rewrites) = (client.list_keys().await?, Vec::new());
+    while let Some(entry) = entries.next().await? {
+        let Some(put) = puts.remove(&*entry.key) else { continue };
+        // Writing a record that a restore has repeated, or one with an inherited field, would confirm its corrections.
+        if let EditSource::Row(_) = put.source
+            && let Action::Put { title, hints, value, .. } = put.build_operation(file, plan.options)?.action
+            && entry.content_hash
+                == compute_content_hash(
+                    title.as_deref(),
+                    &hints.apply_to(&Default::default()),
+                    compute_value_hash(&value),
+                )
+        {
+            rewrites.push(PendingEdit { title_change_count: 1, ..put.clone() });
+        }
+    }
     let (table, mut outcome) = (client.get_table_info().await?, ImportOutcome::default());
     let options = ImportOptions { overwrite_corrections: false, ..plan.options };
-    let sender = BatchSender { client, file, options, defer_index: false, base_version: plan.base_version };
-    plan.puts.iter_mut().for_each(|put| put.title_change_count = 1);
-    write_edits(&sender, &mut plan.puts, table.record_count, &mut outcome, report_progress).await?;
+    let sender = BatchSender { client, file, options, defer_index: false, base_version: entries.version };
+    write_edits(&sender, &mut rewrites, table.record_count, &mut outcome, report_progress).await?;
     Ok(outcome.version.max(table.version))
 }
 

@@ -46,7 +46,7 @@ impl CorrectionArguments {
             imports.retain(|import| import.last_version > after_version);
             details.text.extend(imports.iter().map(|import| format!("overrides {}\n", format_import(import))));
             details.report.insert("later_imports".into(), json!(imports));
-        } else if !self.overwrite_corrections && plan.counts.count_edits() > 0 {
+        } else if !self.overwrite_corrections {
             let corrections = plan.find_corrections(client, file, self.accept_gaps_before.unwrap_or(0)).await?;
             if !self.keep_corrections {
                 check_conflicts(&corrections)?;
@@ -59,6 +59,7 @@ impl CorrectionArguments {
             plan.remove_edits(&kept);
             details.add_edits("later_edits", "keep", &kept);
             details.add_edits("overwritten_edits", "overwrite", &superseded);
+            details.add_edits("confirmed_edits", "confirm", &plan.confirm_corrections(client, file).await?);
             if !kept.is_empty() {
                 eprintln!(
                     "warning: {} corrected records differ from the file; --overwrite-corrections writes them",

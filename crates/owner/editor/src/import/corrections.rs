@@ -6,11 +6,11 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::MAX_OPERATION_COUNT;
 use tpir_protocol::history::{HistoryGap, LaterEdit};
-use tpir_protocol::provenance::ProvenanceReply;
+use tpir_protocol::provenance::{EditFilter, ProvenanceReply, ProvenanceRequest};
 
 use super::key_history::{CONCURRENT_PAGE_COUNT, read_provenance};
 use super::plan::ImportPlan;
-use super::verdict::{Row, Verdict, judge_row};
+use super::verdict::{Row, Verdict, find_confirmed_edit, judge_row};
 use crate::{ApiClient, TableFile};
 
 /// The corrections that a plan would change, each list sorted by key.
@@ -20,7 +20,7 @@ pub struct Corrections {
     pub outdated_rows: Vec<LaterEdit>,
     /// The row and the record have both changed, or either could be the correction.
     pub conflicts: Vec<LaterEdit>,
-    /// The row has a new value for a record that the importing editor corrected.
+    /// The row has a new value for a record whose corrections the importing editor made or confirmed.
     pub superseded: Vec<LaterEdit>,
     /// The record may have been corrected in `gap` or before it.
     pub unknown: Vec<LaterEdit>,
@@ -31,7 +31,7 @@ pub struct Corrections {
 impl ImportPlan {
     /// Compares each planned edit with the provenance of its key. Changes nothing.
     ///
-    /// See [`tpir_protocol::provenance::ProvenanceRequest::accept_gaps_before`].
+    /// See [`ProvenanceRequest::accept_gaps_before`].
     pub async fn find_corrections(
         &self,
         client: &ApiClient,
@@ -40,8 +40,9 @@ impl ImportPlan {
     ) -> Result<Corrections> {
         let edits = HashMap::<_, _>::from_iter(self.list_edits().map(|edit| (&*edit.key, edit)));
         let keys = Vec::from_iter(self.list_edits().map(|edit| &*edit.key));
+        let request = ProvenanceRequest { accept_gaps_before, ..Default::default() };
         let mut replies = stream::iter(keys.chunks(MAX_OPERATION_COUNT))
-            .flat_map_unordered(CONCURRENT_PAGE_COUNT, |keys| read_provenance(client, keys, 0, accept_gaps_before));
+            .flat_map_unordered(CONCURRENT_PAGE_COUNT, |keys| read_provenance(client, keys, request.clone()));
         let mut corrections = Corrections::default();
         while let Some(ProvenanceReply { records, gap, .. }) = replies.try_next().await? {
             corrections.gap = corrections.gap.into_iter().chain(gap).max_by_key(|gap| gap.before_version);
@@ -66,5 +67,28 @@ impl ImportPlan {
             edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
         }
         Ok(corrections)
+    }
+
+    /// Plans to write the unchanged rows that have another editor's single edit, so that the history shows that this
+    /// editor has seen it. Returns those edits, sorted by key.
+    pub async fn confirm_corrections(&mut self, client: &ApiClient, file: &TableFile) -> Result<Vec<LaterEdit>> {
+        let rows = HashMap::<_, _>::from_iter(self.unchanged_rows.iter().map(|edit| (&*edit.key, edit)));
+        let keys = Vec::from_iter(self.unchanged_rows.iter().map(|edit| &*edit.key));
+        let request = ProvenanceRequest { filter: EditFilter::SingleEditsOfOthers, ..Default::default() };
+        let mut replies = stream::iter(keys.chunks(MAX_OPERATION_COUNT))
+            .flat_map_unordered(CONCURRENT_PAGE_COUNT, |keys| read_provenance(client, keys, request.clone()));
+        let mut confirmed_edits = Vec::new();
+        while let Some(reply) = replies.try_next().await? {
+            for record in reply.records {
+                let &edit = rows.get(&*record.key).context("the publisher returned a key that was not requested")?;
+                let row = Row::new(edit.build_operation(file, self.options)?);
+                if let Some(origin) = find_confirmed_edit(&row, &record, client.get_editor_name()).cloned() {
+                    self.confirmations.push(edit.clone());
+                    confirmed_edits.push(LaterEdit { key: record.key, origin: Some(origin) });
+                }
+            }
+        }
+        confirmed_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+        Ok(confirmed_edits)
     }
 }

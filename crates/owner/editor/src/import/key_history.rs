@@ -39,8 +39,7 @@ pub(super) async fn find_later_edits(
 pub(super) fn read_provenance<'a>(
     client: &'a ApiClient,
     keys: &'a [&str],
-    after_version: u64,
-    accept_gaps_before: u64,
+    request: ProvenanceRequest,
 ) -> impl Stream<Item = Result<ProvenanceReply, ApiError>> + Unpin + use<'a> {
     let keys = keys.iter().map(|&key| key.to_owned()).collect();
     let read_page = move |mut request: ProvenanceRequest| async move {
@@ -51,7 +50,7 @@ pub(super) fn read_provenance<'a>(
         request.keys.drain(..reply.key_count.min(request.keys.len()));
         Ok(Some((reply, request)))
     };
-    Box::pin(stream::try_unfold(ProvenanceRequest { keys, after_version, accept_gaps_before }, read_page))
+    Box::pin(stream::try_unfold(ProvenanceRequest { keys, ..request }, read_page))
 }
 
 /// Returns the edits of `key`, newest first, up to the end of the first page with an edit that passes `is_last`.

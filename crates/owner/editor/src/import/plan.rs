@@ -54,7 +54,9 @@ pub struct ImportPlan {
     pub(super) options: ImportOptions,
     pub(super) puts: Vec<PendingEdit>,
     pub(super) deletions: Vec<PendingEdit>,
-    pub(super) unchanged_keys: Vec<Box<str>>,
+    pub(super) unchanged_rows: Vec<PendingEdit>,
+    /// Unchanged rows that are written to show that the file has a correction.
+    pub(super) confirmations: Vec<PendingEdit>,
     /// The net growth of the table that `puts` cause, before compression.
     pub(super) added_bytes: u64,
 }
@@ -82,6 +84,7 @@ pub struct ChangedKeys<'a> {
     pub deleted: Vec<&'a str>,
 }
 
+#[derive(Clone)]
 pub(super) struct PendingEdit {
     pub key: Box<str>,
     pub source: EditSource,
@@ -92,6 +95,7 @@ pub(super) struct PendingEdit {
     pub title_change_count: u8,
 }
 
+#[derive(Clone)]
 pub(super) enum EditSource {
     Row(RecordLocation),
     /// A record from the history.
@@ -138,7 +142,7 @@ impl ImportPlan {
         let mut records = file.records;
         let (mut counts, mut puts, mut deletions) = (ImportCounts::default(), Vec::new(), Vec::new());
         let (mut written_bytes, mut replaced_bytes, mut deleted_bytes) = (0, 0, 0);
-        let mut unchanged_keys = Vec::new();
+        let mut unchanged_rows = Vec::new();
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
             match records.remove_entry(entry.key.as_str()) {
@@ -152,7 +156,7 @@ impl ImportPlan {
                     };
                     if record.value_hash == entry.value_hash && title_change_count == 0 {
                         counts.unchanged += 1;
-                        unchanged_keys.push(key);
+                        unchanged_rows.push(record.to_edit(key, 0));
                         continue;
                     }
                     counts.changed += 1;
@@ -188,9 +192,14 @@ impl ImportPlan {
             options,
             puts,
             deletions,
-            unchanged_keys,
+            unchanged_rows,
+            confirmations: Vec::new(),
             added_bytes: written_bytes.saturating_sub(replaced_bytes),
         })
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.counts.count_edits() > 0 || !self.confirmations.is_empty()
     }
 
     pub fn list_changed_keys(&self) -> ChangedKeys<'_> {

@@ -1,12 +1,13 @@
-//! Restoring an export: each record becomes what the export and the single edits since then make it.
+//! Restoring an export: each record becomes what the export and the standing single edits since then make it.
 
 use std::collections::HashSet;
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::UserRecord;
-use tpir_protocol::history::{LaterEdit, LaterEditsRequest, PastEdit};
+use tpir_protocol::history::{EditOrigin, LaterEdit, LaterEditsRequest, PastEdit};
 use tpir_protocol::scope::KeyScope;
+use tpir_protocol::standing::{EditStatus, KeyEdit, RevertTracker};
 
 use super::key_history::{CONCURRENT_KEY_COUNT, compare_fields, find_later_edits, list_results, read_edits_until};
 use super::plan::{EditSource, ImportPlan, PendingEdit};
@@ -30,8 +31,7 @@ impl ImportPlan {
         scope: &KeyScope,
         after_version: u64,
     ) -> Result<PreservedEdits> {
-        let keys =
-            Vec::from_iter(self.list_edits().map(|edit| &edit.key).chain(&self.unchanged_keys).map(|key| &**key));
+        let keys = Vec::from_iter(self.list_edits().chain(&self.unchanged_rows).map(|edit| &*edit.key));
         let request = LaterEditsRequest { after_version, include_deleted_keys: true, ..Default::default() };
         let mut reply = find_later_edits(client, &keys, request).await?;
         if let Some(gap) = reply.gaps.last() {
@@ -58,17 +58,38 @@ impl ImportPlan {
             }
         }
         let repeated_keys = HashSet::<&str>::from_iter(preserved.repeated.iter().map(|edit| &*edit.key));
-        self.unchanged_keys.retain(|key| !repeated_keys.contains(&**key));
-        self.counts.unchanged = self.unchanged_keys.len() as u64;
+        self.unchanged_rows.retain(|edit| !repeated_keys.contains(&*edit.key));
+        self.counts.unchanged = self.unchanged_rows.len() as u64;
         Ok(preserved)
     }
 }
 
-/// Returns the record as it would be without the imports among `edits`, which are newest first.
+/// An edit and the record that it wrote.
+struct AppliedEdit<'a>(&'a PastEdit, Option<&'a UserRecord>);
+
+impl<'a> KeyEdit for AppliedEdit<'a> {
+    type ContentHash = Option<&'a UserRecord>;
+
+    fn get_origin(&self) -> &EditOrigin {
+        &self.0.origin
+    }
+
+    fn get_content_hashes(&self) -> [Self::ContentHash; 2] {
+        [self.0.previous.as_ref(), self.1]
+    }
+}
+
+/// Returns the record as it would be with only the standing edits outside imports. `edits` are newest first.
 fn replay_single_edits(edits: &[PastEdit], current: Option<&UserRecord>) -> Option<UserRecord> {
+    let (mut tracker, mut standing_edits) = (RevertTracker::default(), Vec::new());
+    let mut report = |edit, status| standing_edits.extend((status == EditStatus::Standing).then_some(edit));
+    list_results(edits, current).for_each(|(edit, result)| tracker.add_edit(AppliedEdit(edit, result), &mut report));
+    tracker.finish(report);
     let mut record = edits.last()?.previous.clone();
-    for (edit, result) in list_results(edits, current).rev().filter(|(edit, _)| edit.origin.import_id.is_none()) {
-        let changes = compare_fields(edit.previous.as_ref(), result);
+    for AppliedEdit(edit, result) in standing_edits.into_iter().rev().filter(|edit| edit.0.origin.is_outside_imports())
+    {
+        // A revert that stands has undone an edit that the export has.
+        let changes = if edit.origin.is_revert() { [true; 4] } else { compare_fields(edit.previous.as_ref(), result) };
         record = match (record, result) {
             // A put carries over the fields that it does not change, and an import may have written those.
             (Some(old), Some(new)) if changes.contains(&true) => {
@@ -94,7 +115,7 @@ async fn plan_repetition(client: &ApiClient, key: &str, after_version: u64) -> R
     let mut edits = read_edits_until(client, key, |edit| edit.origin.version <= after_version).await?;
     edits.retain(|edit| (after_version + 1..=current.version).contains(&edit.origin.version));
     ensure!(
-        edits.iter().any(|edit| edit.origin.import_id.is_none()),
+        edits.iter().any(|edit| edit.origin.is_outside_imports()),
         "the history of {key:?} expired during the comparison"
     );
     let record = replay_single_edits(&edits, current.record.as_ref());

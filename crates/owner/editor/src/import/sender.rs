@@ -1,4 +1,4 @@
-//! Sends the batches of an import, without overwriting corrections that arrive meanwhile.
+//! Sends the batches of an import, without overwriting edits that arrive meanwhile.
 
 use std::collections::HashSet;
 
@@ -6,6 +6,8 @@ use anyhow::Result;
 use futures::TryStreamExt;
 use tpir_protocol::edit::{EditRequest, ErrorCode, ErrorReply, Operation};
 use tpir_protocol::history::LaterEdit;
+use tpir_protocol::provenance::{EditFilter, ProvenanceRequest};
+use tpir_protocol::standing::EditStatus;
 
 use super::key_history::read_provenance;
 use super::plan::{ImportOptions, PendingEdit};
@@ -70,21 +72,21 @@ impl BatchSender<'_> {
         Ok((version, corrections))
     }
 
-    /// Advances `part` to the newest version. The editor's own imports are no corrections, so it overwrites them.
+    /// Advances `part` to the newest version. The comparison has not seen a later edit, whoever made it.
     async fn remove_corrected_edits(&self, part: &mut Part<'_>) -> Result<Vec<LaterEdit>> {
         let newest_version = self.client.read_record(&part.edits[0].key).await?.version;
         let after_version = std::mem::replace(&mut part.checked_version, newest_version);
         let keys = Vec::from_iter(part.edits.iter().map(|edit| &*edit.key));
-        let (mut replies, mut corrections) = (read_provenance(self.client, &keys, after_version, 0), Vec::new());
+        let request = ProvenanceRequest { after_version, filter: EditFilter::All, ..Default::default() };
+        let (mut replies, mut corrections) = (read_provenance(self.client, &keys, request), Vec::new());
         while let Some(reply) = replies.try_next().await? {
             if let Some(gap) = reply.gap {
                 let message = format!("the history before version {} was lost during the import", gap.before_version);
                 return Err(ApiError::Rejected(ErrorReply::new(ErrorCode::HistoryIncomplete, message)).into());
             }
             for record in reply.records {
-                let mut origins = record.edits.into_iter().map(|edit| edit.origin);
-                let origin = origins.find(|origin| !origin.is_import_of(self.client.get_editor_name()));
-                corrections.push(LaterEdit { key: record.key, origin });
+                let edit = record.edits.into_iter().find(|edit| edit.status == EditStatus::Standing);
+                corrections.extend(edit.map(|edit| LaterEdit { key: record.key, origin: Some(edit.origin) }));
             }
         }
         let corrected_keys = HashSet::<&str>::from_iter(corrections.iter().map(|edit| &*edit.key));

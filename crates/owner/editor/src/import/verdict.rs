@@ -2,7 +2,8 @@
 
 use tpir_protocol::edit::{Action, Operation};
 use tpir_protocol::history::{EditOrigin, HistoryGap};
-use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHashes, KeyProvenance, RETAINED_SINGLE_EDIT_COUNT};
+use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHashes, KeyProvenance, get_retained_count};
+use tpir_protocol::standing::EditStatus::{Reverted, Standing};
 use tpir_table::{Record, SearchHints};
 
 /// See [`super::Corrections`]. The first that holds for a field holds for the row.
@@ -25,9 +26,12 @@ pub(super) struct Row {
 /// The changes of one field since the importing editor's imports last changed it, newest first.
 #[derive(Default)]
 struct FieldChanges<'a> {
+    /// Those that stand.
     corrections: Vec<&'a EditDigest>,
-    /// The imports with which other editors undid imports.
-    reverts: Vec<&'a EditDigest>,
+    /// A row may be what an omitted correction replaced.
+    may_omit_corrections: bool,
+    /// Each reverted change, and its revert.
+    reverted_edits: Vec<(&'a EditDigest, &'a EditOrigin)>,
     /// A lower bound. 0 if no such import is known.
     own_import_version: u64,
 }
@@ -51,39 +55,59 @@ impl Row {
 }
 
 impl<'a> FieldChanges<'a> {
-    /// Imports that together changed nothing, such as one and its revert, do not count.
     fn new(edits: &'a [EditDigest], field_index: usize, editor: Option<&str>) -> Self {
         let get_field = |record: FieldHashes| record.0[field_index];
-        let edits = Vec::from_iter(edits.iter().filter(|edit| get_field(edit.before) != get_field(edit.after)));
-        let (mut changes, mut edits) = (Self::default(), &edits[..]);
-        // The record that followed `edits`.
-        let mut result = edits.first().map(|edit| edit.after).unwrap_or_default();
-        while let Some(&edit) = edits.first() {
-            let imports = &edits[..edits.iter().take_while(|edit| edit.origin.import_id.is_some()).count()];
-            let is_restored = |record: FieldHashes| get_field(record) == get_field(result);
-            // The provenance omits imports, so what one edit wrote need not be what the next replaced.
-            let get_earlier_record =
-                |index: usize| edits.get(index + 1).map_or(edits[index].before, |older| older.after);
-            let undone_index = (0..imports.len()).find(|&index| is_restored(get_earlier_record(index)));
-            match (undone_index, edit.origin.is_import_of(editor)) {
-                (Some(_), true) => {}
-                (Some(_), false) => changes.reverts.push(edit),
-                (None, true) => {
-                    // The import may restore what an omitted one wrote, which followed the next older edit.
-                    let index =
-                        imports.iter().rposition(|older| is_restored(older.before)).map_or(0, |index| index + 1);
-                    return Self {
-                        own_import_version: edits.get(index).map_or(0, |edit| edit.origin.version),
-                        ..changes
-                    };
-                }
-                (None, false) => changes.corrections.push(edit),
+        let is_change = |edit: &&EditDigest| get_field(edit.before) != get_field(edit.after);
+        let standing = Vec::from_iter(edits.iter().filter(is_change).filter(|edit| edit.status == Standing));
+        // The newer changes of the same editor and kind, subtracted from the retained count. At 1, older ones are omitted.
+        let count_free_slots = |index: usize| {
+            let get_writer = |edit: &'a EditDigest| (&edit.origin.editor, edit.origin.import_id.is_some());
+            let newer_edits =
+                standing[..index].iter().filter(|&&newer| get_writer(newer) == get_writer(standing[index]));
+            get_retained_count(&standing[index].origin).saturating_sub(newer_edits.count())
+        };
+        let is_correction = |&index: &usize| !standing[index].origin.is_import_of(editor);
+        let (mut changes, mut index) = (Self::default(), 0);
+        while let Some(&edit) = standing.get(index) {
+            let is_written_value = |record| get_field(record) == get_field(edit.after);
+            let is_source = |&older: &usize| is_written_value(standing[older].after) && count_free_slots(older) > 0;
+            let older_indices = index + 1..standing.len();
+            if is_correction(&index) {
+                changes.corrections.push(edit);
+                changes.may_omit_corrections |= count_free_slots(index) <= 1;
+                index += 1;
+            } else if let Some(source_index) = older_indices.clone().filter(is_correction).find(is_source) {
+                // The import, such as a restore, brought back what a correction wrote.
+                index = source_index;
+            } else if older_indices.take_while(is_correction).any(|older| count_free_slots(older) == 1) {
+                // That correction may be omitted.
+                index += 1;
+            } else {
+                // It may have brought back what an unknown edit wrote.
+                let source_index = standing.iter().rposition(|older| is_written_value(older.before));
+                let source_index = source_index.map_or(index, |older_index| index.max(older_index + 1));
+                changes.own_import_version = standing.get(source_index).map_or(0, |edit| edit.origin.version);
+                break;
             }
-            result = undone_index.map_or(edit.before, |_| result);
-            edits = &edits[undone_index.unwrap_or(0) + 1..];
+        }
+        let (own_import_position, mut revert) = (standing.get(index).map(|edit| edit.get_position()), None);
+        for edit in edits.iter().take_while(|edit| Some(edit.get_position()) != own_import_position) {
+            if edit.origin.is_revert() {
+                revert = if edit.status == Reverted { revert } else { Some(&edit.origin) };
+            } else if edit.status == Reverted && is_change(&edit) {
+                changes.reverted_edits.push((edit, revert.unwrap_or(&edit.origin)));
+            }
         }
         changes
     }
+}
+
+/// Returns whether `editor` made `correction`, or has since imported the record as it was.
+fn is_seen_by(editor: Option<&str>, correction: &EditDigest, edits: &[EditDigest]) -> bool {
+    let mut later_edits = edits.iter().take_while(|edit| edit.get_position() < correction.get_position());
+    (correction.origin.import_id.is_none() && correction.origin.editor.as_deref() == editor)
+        || later_edits
+            .any(|edit| edit.origin.is_import_of(editor) && edit.status == Standing && edit.before == edit.after)
 }
 
 /// Returns `None` if `row` changes nothing that was corrected. The origin is that of the correction, if it is known.
@@ -95,29 +119,49 @@ pub(super) fn judge_row<'a>(
 ) -> Option<(Verdict, Option<&'a EditOrigin>)> {
     let (new_record, mut verdicts) = (row.apply_to(*current), Vec::new());
     for index in current.list_different_fields(new_record) {
-        let FieldChanges { corrections, reverts, own_import_version } = FieldChanges::new(edits, index, editor);
-        // The row may be what an omitted correction replaced.
-        let may_omit_corrections = corrections.len() >= RETAINED_SINGLE_EDIT_COUNT;
-        let judge_restoration = |edit: &EditDigest| {
+        let FieldChanges { corrections, may_omit_corrections, reverted_edits, own_import_version } =
+            FieldChanges::new(edits, index, editor);
+        let judge_restoration = |replaced: FieldHashes, replacement: FieldHashes| {
             // A deletion corrects the value, not the other fields that it removes.
             let restores_field =
-                edit.before.0[index] == new_record.0[index] && (index == 0 || edit.after != FieldHashes::default());
-            (row.apply_to(edit.before) == edit.before)
+                replaced.0[index] == new_record.0[index] && (index == 0 || replacement != FieldHashes::default());
+            (row.apply_to(replaced) == replaced)
                 .then_some(Verdict::OutdatedRow)
                 .or(restores_field.then_some(Verdict::Conflict))
         };
-        let judge_correction = |edit: &EditDigest| {
-            let is_own = edit.origin.editor.as_deref() == editor;
-            let verdict = if is_own && !may_omit_corrections { Verdict::Superseded } else { Verdict::Conflict };
-            let verdict = judge_restoration(edit).or((edit.before.0[index] != current.0[index]).then_some(verdict));
-            // An editor's own addition corrects nothing.
-            verdict.filter(|_| !is_own || edit.before != FieldHashes::default())
-        };
-        verdicts.extend(corrections.iter().filter_map(|&edit| Some((judge_correction(edit)?, Some(&edit.origin)))));
-        verdicts.extend(reverts.iter().filter_map(|&edit| Some((judge_restoration(edit)?, Some(&edit.origin)))));
+        for edit in corrections {
+            let is_replaceable = !may_omit_corrections && is_seen_by(editor, edit, edits);
+            let verdict = if is_replaceable { Verdict::Superseded } else { Verdict::Conflict };
+            let verdict = judge_restoration(edit.before, edit.after).unwrap_or(verdict);
+            verdicts.push((verdict, Some(&edit.origin)));
+        }
+        for (edit, revert) in reverted_edits {
+            let is_own = edit.origin.is_import_of(editor) && revert.editor.as_deref() == editor;
+            let verdict = judge_restoration(edit.after, edit.before);
+            verdicts.extend(verdict.map(|verdict| (if is_own { Verdict::Superseded } else { verdict }, Some(revert))));
+        }
         verdicts.extend(gap.filter(|gap| own_import_version < gap.before_version).map(|_| (Verdict::Unknown, None)));
     }
     verdicts.into_iter().min_by_key(|&(verdict, _)| verdict)
+}
+
+/// For a `row` that changes nothing, returns a single edit that `editor` has not seen, if the row has all that the
+/// record's corrections wrote.
+pub(super) fn find_confirmed_edit<'a>(
+    row: &Row,
+    KeyProvenance { current, edits, .. }: &'a KeyProvenance,
+    editor: Option<&str>,
+) -> Option<&'a EditOrigin> {
+    let mut confirmed_edit = None;
+    for index in 0..FIELD_COUNT {
+        let mut corrections = FieldChanges::new(edits, index, editor).corrections;
+        corrections.retain(|edit| !is_seen_by(editor, edit, edits));
+        if !corrections.is_empty() && row.fields.0[index] != current.0[index] {
+            return None;
+        }
+        confirmed_edit = confirmed_edit.or(corrections.into_iter().find(|edit| edit.origin.import_id.is_none()));
+    }
+    confirmed_edit.map(|edit| &edit.origin)
 }
 
 #[cfg(test)]
@@ -140,10 +184,17 @@ mod tests {
         let (mut current, mut edits) = (parse_record(steps.next().unwrap()), Vec::new());
         for (version, step) in (1..).zip(steps) {
             let [editor, command, record] = Vec::from_iter(step.split(['.', '=']))[..] else { panic!("{step}") };
-            let import_id = (command == "import").then(|| "id".into());
+            let (import_id, status) = match command {
+                "put" => (None, Standing),
+                "import" => (Some("id".into()), Standing),
+                "reverted-put" => (None, Reverted),
+                "reverted-import" => (Some("id".into()), Reverted),
+                "revert" => (Some("revert:id".into()), tpir_protocol::standing::EditStatus::Revert),
+                _ => panic!("{step}"),
+            };
             let origin = EditOrigin { version, editor: Some(editor.into()), import_id, ..EditOrigin::default() };
             let before = std::mem::replace(&mut current, parse_record(record));
-            edits.insert(0, EditDigest { origin, sequence_number: 0, before, after: current });
+            edits.insert(0, EditDigest { origin, sequence_number: 0, before, after: current, status });
         }
         let row =
             Row::new(if row == "-" { Operation::delete("dose") } else { Operation::put_value("dose", row.into()) });
@@ -173,11 +224,22 @@ mod tests {
             ("500 cms.put=-", "550", Some(Superseded)),
             ("500 cms.import=5000 kim.import=500#3", "5000", Some(OutdatedRow)),
             ("1 kim.put=2 cms.import=3 cms.import=4 cms.import=3 cms.import=4 cms.import=3", "4", None),
-            ("- cms.put=650", "-", None),
+            ("- cms.put=650", "-", Some(OutdatedRow)),
+            ("- cms.put=650", "550", Some(Superseded)),
             ("500 kim.put=650 cms.import=700", "500", None),
             ("500 kim.put=650 cms.import=5000 cms.import=650", "500", Some(OutdatedRow)),
             ("500 cms.import=5000 kim.import=500", "5000", Some(OutdatedRow)),
-            ("500 cms.import=5000 kim.import=500", "550", None),
+            ("500 cms.import=5000 kim.import=500", "550", Some(Conflict)),
+            ("500 cms.reverted-import=5000 kim.revert=500", "550", None),
+            ("500 cms.reverted-import=5000 kim.revert=500", "5000", Some(OutdatedRow)),
+            ("500 cms.reverted-import=5000 cms.revert=500", "5000", Some(Superseded)),
+            ("500 lee.reverted-put=1 lee.reverted-put=2 cms.revert=500", "1", Some(OutdatedRow)),
+            ("500 kim.put=650 lee.reverted-put=1 cms.revert=650", "500", Some(OutdatedRow)),
+            ("500 kim.put=650 lee.put=1 cms.import=650", "500", Some(OutdatedRow)),
+            ("1 kim.import=2 kim.import=3 kim.import=4 kim.import=5 cms.import=2", "9", Some(Conflict)),
+            ("500 kim.put=650 cms.import=650", "700", Some(Superseded)),
+            ("500 kim.put=650 cms.import=650", "500", Some(OutdatedRow)),
+            ("500 kim.put=650 cms.import=650 kim.put=660", "700", Some(Conflict)),
             ("500 kim.put=650 cms.import=650#3", "500", Some(OutdatedRow)),
             ("500 kim.put=650 cms.import=5000 cms.import=650 cms.import=650#3", "550", Some(Conflict)),
             ("500 kim.put=500#3 cms.import=550#3", "500", None),

@@ -20,7 +20,7 @@ use super::state::{ApiState, run_blocking};
 use super::validation::discard_small_body;
 use crate::credentials::Credential;
 use crate::rejection::{create_unauthorized_error, create_unavailable_error};
-use crate::session::Session;
+use crate::session::{self, Change, Session};
 
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -81,6 +81,14 @@ impl Caller {
             .await
             .map_err(|_| create_unavailable_error(format!("the mirrors have not acknowledged version {version}")))?;
         Ok((view, scope))
+    }
+
+    /// Completes once the requests that the sequencer has taken are committed. Those of a client that has disconnected
+    /// then change nothing more, since the queue drops the others.
+    pub async fn wait_for_planned_requests(&self) -> Result<(), ErrorReply> {
+        let outcome = self.session.queue.push_back(session::Request::new(Change::Barrier));
+        let result = self.wait_for_acknowledgment(outcome.map(Result::ok)).await;
+        result.map(drop).map_err(|_| create_unavailable_error("earlier edits are still being committed"))
     }
 
     /// Completes when `version` is acknowledged.

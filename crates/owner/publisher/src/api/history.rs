@@ -2,18 +2,20 @@
 
 use anyhow::Result;
 use axum::body::Body;
+use axum::response::Response;
 use axum::{Extension, Json};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT};
 use tpir_protocol::history::{
-    ActivityReply, ActivityRequest, HistoryReply, HistoryRequest, ImportList, LaterEditsReply, LaterEditsRequest,
+    ActivityReply, ActivityRequest, HistoryReply, HistoryRequest, ImportList, LaterEditsRequest,
 };
-use tpir_protocol::provenance::{ProvenanceReply, ProvenanceRequest};
+use tpir_protocol::provenance::ProvenanceRequest;
 use tpir_protocol::scope::KeyScope;
 use tpir_store::View;
 use tpir_table::{MatrixId, validate_key};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
+use super::long_reply::reply_with_progress;
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::check_key_scope;
@@ -30,31 +32,32 @@ pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) 
     Ok(Json(run_blocking(move || history.read_key_history(&key, before_version)).await?))
 }
 
-pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<LaterEditsReply>> {
+pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
     let (body, _permit) = caller.state.read_body(body).await?;
     let LaterEditsRequest { mut keys, after_version, include_other_imports, include_deleted_keys } = parse_json(&body)?;
     let (history, _, scope) = open_history_of_keys(&caller, &keys, after_version).await?;
-    let editor = caller.credential.map(|credential| credential.name);
+    let (editor, progress) = (caller.credential.map(|credential| credential.name), history.progress.clone());
     let find_edits = move || {
         if include_deleted_keys {
             let deleted_keys = history.list_deleted_keys(after_version)?;
             keys.extend(deleted_keys.into_iter().filter(|key| scope.contains_key(key.as_bytes())));
         }
         history.find_later_edits(&Vec::from_iter(keys.iter().map(String::as_str)), after_version, |origin| {
-            origin.import_id.is_none() || (include_other_imports && origin.editor != editor)
+            origin.is_outside_imports() || (include_other_imports && origin.editor != editor)
         })
     };
-    Ok(Json(run_blocking(find_edits).await?))
+    reply_with_progress(progress, run_blocking(find_edits)).await
 }
 
-pub async fn read_provenance(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ProvenanceReply>> {
+pub async fn read_provenance(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
     let (body, _permit) = caller.state.read_body(body).await?;
     let request: ProvenanceRequest = parse_json(&body)?;
     request.keys.iter().try_for_each(|key| validate_key(key.as_bytes())).map_err(convert_table_error)?;
     let (history, view, _) = open_history_of_keys(&caller, &request.keys, request.after_version).await?;
-    let editor = caller.credential.map(|credential| credential.name);
+    let (editor, progress) = (caller.credential.map(|credential| credential.name), history.progress.clone());
     let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
-    Ok(Json(run_blocking(move || history.read_provenance(&request, editor.as_deref(), read_record)).await?))
+    let read_reply = move || history.read_provenance(&request, editor.as_deref(), read_record);
+    reply_with_progress(progress, run_blocking(read_reply)).await
 }
 
 /// Like [`open_history`], for a request about the edits of `keys` after `after_version`.

@@ -4,6 +4,7 @@ mod authentication;
 mod edits;
 mod error;
 mod history;
+mod long_reply;
 mod reads;
 mod relayout;
 mod revert;

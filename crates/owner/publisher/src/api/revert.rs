@@ -12,7 +12,7 @@ use super::error::ApiResult;
 use super::history::open_history;
 use super::state::run_blocking;
 use super::validation::parse_json;
-use crate::history::{RevertPage, plan_revert_page};
+use crate::history::{RevertPage, find_added_page, plan_revert_page};
 use crate::rejection::create_invalid_error;
 use crate::session::Request;
 
@@ -22,20 +22,36 @@ pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> Ap
     let note = EditNote { author: request.author.clone(), reason: request.reason.clone() };
     note.validate().map_err(create_invalid_error)?;
     let _scan_permit = caller.state.admit_scan()?;
-    let ((history, view, scope), dry_run) = (open_history(&caller).await?, request.dry_run);
+    if request.cursor.is_none() {
+        caller.wait_for_planned_requests().await?;
+    }
+    let (history, view, scope) = open_history(&caller).await?;
     request.defer_index &= caller.state.replica.can_relayout();
-    let record_count = view.get_manifest().matrices.records.record_count;
+    let (record_count, page_request) = (view.get_manifest().matrices.records.record_count, request.clone());
     let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
-    let page = run_blocking(move || plan_revert_page(&history, &request, &scope, record_count, read_record)).await??;
-    Ok(Json(if dry_run { page.reply } else { apply_page(&caller, page, &note).await? }))
+    let page =
+        run_blocking(move || plan_revert_page(&history, &page_request, &scope, record_count, read_record)).await??;
+    if request.dry_run {
+        return Ok(Json(page.reply));
+    }
+    let end = page.end;
+    let mut reply = apply_page(&caller, page, &note).await?;
+    if reply.next_cursor.is_none() && !request.import_id.is_empty() {
+        // A request of a stopped import may have arrived since the page was planned.
+        caller.wait_for_planned_requests().await?;
+        let (history, ..) = open_history(&caller).await?;
+        reply.next_cursor = run_blocking(move || find_added_page(&history, &request, end)).await??;
+    }
+    Ok(Json(reply))
 }
 
 async fn apply_page(caller: &Caller, page: RevertPage, note: &EditNote) -> Result<RevertReply, ErrorReply> {
-    let RevertPage { operations, revert_id, mut reply, .. } = page;
+    let RevertPage { operations, revert_id, target_editor, mut reply, .. } = page;
+    let is_own_revert = target_editor.as_ref() == caller.credential.as_ref().map(|credential| &credential.name);
     let (planned_version, mut skipped_keys) = (reply.version, Vec::new());
     let mut parts = Vec::from_iter(operations.chunks(MAX_OPERATION_COUNT));
     while let Some(part) = parts.pop() {
-        match apply_operations(caller, part.to_vec(), &revert_id, note.clone()).await {
+        match apply_operations(caller, part.to_vec(), &revert_id, is_own_revert, note.clone()).await {
             Ok((version, skipped_indices)) => {
                 reply.version = version;
                 skipped_keys.extend(skipped_indices.into_iter().map(|index| part[index].key.clone()));
@@ -58,6 +74,9 @@ async fn apply_page(caller: &Caller, page: RevertPage, note: &EditNote) -> Resul
         let mut origins = history.find_newest_edits(&keys, planned_version)?;
         reply.reverted -= keys.len() as u64;
         for key in skipped_keys {
+            if reply.later_edits.iter().any(|edit| edit.key == key) {
+                continue;
+            }
             match origins.remove(&key) {
                 // Another attempt at this revert came first.
                 Some(origin) if origin.import_id.as_ref() == Some(&revert_id) => reply.unchanged += 1,
@@ -73,6 +92,7 @@ async fn apply_operations(
     caller: &Caller,
     operations: Vec<Operation>,
     revert_id: &str,
+    is_own_revert: bool,
     EditNote { author, reason }: EditNote,
 ) -> Result<(u64, Vec<usize>), ErrorReply> {
     let mut request = convert_edits(AnnotatedEditRequest { operations, author, reason })?;
@@ -80,5 +100,5 @@ async fn apply_operations(
     let request =
         run_blocking(move || compress_records(&mut request.change, &store.get_view()?).map(|()| request)).await?;
     let (credential, import_id) = (caller.credential.clone(), Some(revert_id.into()));
-    submit_request(caller, Request { credential, import_id, is_revert: true, ..request }).await
+    submit_request(caller, Request { credential, import_id, is_revert: true, is_own_revert, ..request }).await
 }

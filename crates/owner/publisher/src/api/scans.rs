@@ -1,8 +1,9 @@
 //! The routes that read every row of one version.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use axum::body::Body;
@@ -19,22 +20,29 @@ use tpir_protocol::edit::{
 };
 use tpir_protocol::scope::{KeyScope, ListingRequest};
 use tpir_store::View;
-use tpir_table::{MatrixId, Record, SearchHints, decode_row};
+use tpir_table::{MatrixId, Record, SearchHints, StoredRecord, decode_row};
 
 use super::authentication::Caller;
 use super::error::ApiResult;
+use super::long_reply::PROGRESS_INTERVAL;
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::{Grant, check_key_scope, parse_credential_key, parse_grant};
 use crate::quota::{Quota, create_quota_key};
 
 /// The size of the rows that one blocking task reads.
-const CHUNK_BYTES: usize = 1 << 20;
+const CHUNK_BYTES: usize = 512 << 10;
+/// A task stops decoding records at this size of lines, since a value may decompress to thousands of times its size.
+const MAX_LINES_BYTES: usize = 4 << 20;
+/// Shorter text waits for more until [`PROGRESS_INTERVAL`] has passed. HTTP/2 peers refuse many tiny frames.
+const MIN_SENT_BYTES: usize = 16 << 10;
 const PARALLEL_CHUNK_COUNT: usize = 4;
 /// A stream that its client does not read for this long is closed, because its view keeps old data on the disk.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub async fn list_keys(Extension(caller): Extension<Caller>, request: Request) -> ApiResult<Response> {
+    // An import that follows an interrupted one must see all of that one's edits.
+    caller.wait_for_planned_requests().await?;
     stream_user_records(caller.read_scoped_view().await?, caller, request, |key, record| {
         let value_hash = compute_value_hash(&record.value);
         let content_hash = compute_content_hash(record.title.as_deref(), &record.hints, value_hash);
@@ -54,8 +62,12 @@ pub async fn list_editors(Extension(caller): Extension<Caller>) -> ApiResult<Jso
     let _permit = caller.state.admit_scan()?;
     let (view, _) = caller.read_scoped_view().await?;
     let is_credential = |key: &[u8]| parse_credential_key(key).is_some();
-    let chunks = scan_records(view.clone(), is_credential, |editors: &mut Vec<(String, Grant)>, record| {
-        editors.extend(parse_credential_key(&record.key).map(String::from).zip(parse_grant(&record)));
+    let chunks = scan_records(view.clone(), is_credential, |view, records| {
+        let dictionary = &view.get_metadata().records.dictionary;
+        let records = records.iter().map(|stored| dictionary.decode_record(stored.to_ref()));
+        let parse_editor =
+            |record: &Record| parse_credential_key(&record.key).map(String::from).zip(parse_grant(record));
+        Ok(Vec::from_iter(records.collect::<Result<Vec<_>, _>>()?.iter().filter_map(parse_editor)))
     });
     let mut list = EditorList::default();
     for (name, Grant { scope, expiry_unix_time_ms }) in BTreeMap::from_iter(chunks.try_concat().await?) {
@@ -87,22 +99,12 @@ async fn stream_user_records<T: Serialize + 'static>(
         key_prefixes.get_prefixes().iter().try_for_each(|prefix| check_key_scope(&scope, prefix.as_bytes()))?;
         scope = key_prefixes;
     }
-    let version = view.get_position().version;
-    let chunks = scan_records(
-        view,
-        move |key| scope.contains_key(key),
-        move |(lines, line_count): &mut (Vec<u8>, u64), record| {
-            // Only user keys are UTF-8.
-            if let Ok(key) = String::from_utf8(record.key.clone()) {
-                append_line(lines, &StreamLine::Record(convert(key, record)));
-                *line_count += 1;
-            }
-        },
-    );
+    let is_selected = move |key: &[u8]| scope.contains_key(key);
+    let chunks = scan_records(view.clone(), is_selected, move |view, records| Lines::encode(view, records, convert));
     let (sender, mut receiver) = mpsc::channel(1);
     tokio::spawn(async move {
         let _permit = permit;
-        if let Err(error) = send_lines(version, chunks, sender).await {
+        if let Err(error) = send_lines(view, chunks, convert, sender).await {
             tracing::debug!(%error, "a listing or export ended early");
         }
     });
@@ -110,23 +112,59 @@ async fn stream_user_records<T: Serialize + 'static>(
     Ok(([(CONTENT_TYPE, "application/jsonl")], Body::from_stream(body)).into_response())
 }
 
-async fn send_lines(
-    version: u64,
-    chunks: impl Stream<Item = Result<(Vec<u8>, u64), ErrorReply>>,
+/// While the scan advances without a record, it sends spaces, which precede the JSON text of the next line.
+async fn send_lines<T: Serialize + 'static>(
+    view: View,
+    chunks: impl Stream<Item = Result<Lines, ErrorReply>>,
+    convert: fn(String, Record) -> T,
     sender: mpsc::Sender<Vec<u8>>,
 ) -> Result<()> {
-    let send_marker = |line: StreamLine<()>| {
-        let mut bytes = Vec::new();
-        append_line(&mut bytes, &line);
-        sender.send_timeout(bytes, STALL_TIMEOUT)
-    };
-    send_marker(StreamLine::Start { version }).await?;
-    let (mut chunks, mut record_count) = (std::pin::pin!(chunks), 0);
-    while let Some((lines, line_count)) = chunks.try_next().await? {
-        record_count += line_count;
-        sender.send_timeout(lines, STALL_TIMEOUT).await?;
+    let mut text = Vec::new();
+    append_line(&mut text, &StreamLine::<()>::Start { version: view.get_position().version });
+    sender.send_timeout(take(&mut text), STALL_TIMEOUT).await?;
+    let (mut chunks, mut record_count, mut sent_at) = (std::pin::pin!(chunks), 0, Instant::now());
+    let mut remaining_records = Vec::new();
+    loop {
+        let lines = if remaining_records.is_empty() {
+            let Some(lines) = chunks.try_next().await? else { break };
+            lines
+        } else {
+            let view = view.clone();
+            run_blocking(move || Lines::encode(&view, remaining_records, convert)).await?
+        };
+        (record_count, remaining_records) = (record_count + lines.count, lines.remaining_records);
+        text.extend(lines.text);
+        if text.len() >= MIN_SENT_BYTES || sent_at.elapsed() >= PROGRESS_INTERVAL {
+            text.extend(text.is_empty().then_some(b' '));
+            sender.send_timeout(take(&mut text), STALL_TIMEOUT).await?;
+            sent_at = Instant::now();
+        }
     }
-    Ok(send_marker(StreamLine::End { record_count }).await?)
+    append_line(&mut text, &StreamLine::<()>::End { record_count });
+    Ok(sender.send_timeout(text, STALL_TIMEOUT).await?)
+}
+
+/// The lines of the first records of a chunk.
+struct Lines {
+    text: Vec<u8>,
+    count: u64,
+    remaining_records: Vec<StoredRecord>,
+}
+
+impl Lines {
+    fn encode<T: Serialize>(view: &View, records: Vec<StoredRecord>, convert: fn(String, Record) -> T) -> Result<Self> {
+        let (mut records, mut text, mut count) = (records.into_iter(), Vec::new(), 0);
+        while text.len() < MAX_LINES_BYTES
+            && let Some(stored) = records.next()
+        {
+            // Only user keys are UTF-8.
+            let Ok(key) = String::from_utf8(stored.key.clone()) else { continue };
+            let record = view.get_metadata().records.dictionary.decode_record(stored.to_ref())?;
+            append_line(&mut text, &StreamLine::Record(convert(key, record)));
+            count += 1;
+        }
+        Ok(Self { text, count, remaining_records: records.collect() })
+    }
 }
 
 fn append_line(buffer: &mut Vec<u8>, line: &impl Serialize) {
@@ -134,25 +172,22 @@ fn append_line(buffer: &mut Vec<u8>, line: &impl Serialize) {
     buffer.push(b'\n');
 }
 
-/// Folds the records whose keys pass `is_selected` into a `T` for each chunk of rows, in row order.
-fn scan_records<T: Default + Send + 'static>(
+/// Converts the records whose keys pass `is_selected` into a `T` for each chunk of rows, in row order.
+fn scan_records<T: Send + 'static>(
     view: View,
     is_selected: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
-    add_record: impl Fn(&mut T, Record) + Copy + Send + 'static,
+    convert: impl Fn(&View, Vec<StoredRecord>) -> Result<T> + Copy + Send + 'static,
 ) -> impl Stream<Item = Result<T, ErrorReply>> {
     let row_count = view.get_metadata().records.directory.row_count();
     let chunk_row_count = CHUNK_BYTES.div_ceil(view.get_manifest().matrices.records.geometry.row_bytes());
     let fold_rows = move |view: View, row_indices: Range<u32>| {
-        let mut chunk = T::default();
+        let mut records = Vec::new();
         for row_index in row_indices {
-            for stored in decode_row(&view.read_row(MatrixId::Records, row_index)?)?
-                .into_iter()
-                .filter(|stored| is_selected(stored.key))
-            {
-                add_record(&mut chunk, view.get_metadata().records.dictionary.decode_record(stored)?);
-            }
+            let row = view.read_row(MatrixId::Records, row_index)?;
+            let selected = decode_row(&row)?.into_iter().filter(|stored| is_selected(stored.key));
+            records.extend(selected.map(|stored| stored.to_record()));
         }
-        Ok(chunk)
+        convert(&view, records)
     };
     let tasks = (0..row_count).step_by(chunk_row_count).map(move |first_row_index| {
         let (view, end_row_index) = (view.clone(), row_count.min(first_row_index + chunk_row_count as u32));

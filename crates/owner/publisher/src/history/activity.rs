@@ -78,7 +78,7 @@ impl HistoryReader {
                 chunks.push((chunk_id, origin, entries));
             }
         }
-        let next_cursor = chunk_ids.next().transpose()?.map(|(batch, chunk_index)| format!("{batch}-{chunk_index}"));
+        let next_cursor = chunk_ids.next().transpose()?.map(format_cursor);
         Ok(EntryPage { chunks, next_cursor })
     }
 
@@ -105,6 +105,10 @@ impl HistoryReader {
         }
         Ok(low)
     }
+}
+
+pub(super) fn format_cursor((batch, chunk_index): ChunkId) -> String {
+    format!("{batch}-{chunk_index}")
 }
 
 pub(super) fn parse_cursor(cursor: &Option<String>) -> Result<Option<ChunkId>, ErrorReply> {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
 use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHash, FieldHashes, retain_needed_digests};
+use tpir_protocol::standing::{EditStatus, KeyEdit};
 use tpir_table::Record;
 
 use super::batch::Entry;
@@ -19,6 +20,8 @@ const UNKNOWN_FIELDS: FieldHashes = FieldHashes([FieldHash([0xFF; 8]); FIELD_COU
 
 /// The first bytes of a hash. Zero for an absent record.
 type ShortHash = [u8; 8];
+
+pub(super) type RecordHashes = (ShortHash, FieldHashes);
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "StoredDigest", into = "StoredDigest")]
@@ -42,19 +45,19 @@ struct StoredDigest {
 
 impl Digest {
     pub fn new(origin: EditOrigin, chunk_index: u32, Entry { previous, content_hash, .. }: &Entry) -> Self {
-        let before = FieldHashes::new(previous.as_ref());
+        let (before, status) = (FieldHashes::new(previous.as_ref()), EditStatus::Standing);
         Self {
-            edit: EditDigest { origin, sequence_number: chunk_index, before, after: UNKNOWN_FIELDS },
+            edit: EditDigest { origin, sequence_number: chunk_index, before, after: UNKNOWN_FIELDS, status },
             content_hashes: [previous.as_ref().map(compute_record_hash), *content_hash].map(shorten_hash),
         }
     }
 
-    /// Resolves the digest if `successor` replaced the record that it wrote.
-    pub fn with_successor(mut self, successor: Option<&Self>) -> Self {
-        if let Some(successor) = successor.filter(|other| other.content_hashes[0] == self.content_hashes[1]) {
-            self.edit.after = successor.edit.before;
+    /// Resolves the digest if it wrote `record`, and replaces that with the record before the edit.
+    pub fn resolve_against(&mut self, record: &mut RecordHashes) {
+        if record.0 == self.content_hashes[1] {
+            self.edit.after = record.1;
         }
-        self
+        *record = (self.content_hashes[0], self.edit.before);
     }
 
     pub fn is_resolved(&self) -> bool {
@@ -64,8 +67,7 @@ impl Digest {
 
 /// Resolves the digests of one key against one another and `current`, and removes those that no import needs.
 pub(super) fn compact_digests(digests: &mut Vec<Digest>, current: Option<&Record>) {
-    let records =
-        [None, current].map(|record| (shorten_hash(record.map(compute_record_hash)), FieldHashes::new(record)));
+    let records = [None, current].map(hash_record);
     let replaced_records = digests.iter().map(|digest| (digest.content_hashes[0], digest.edit.before));
     let fields_by_content = HashMap::<_, _>::from_iter(replaced_records.chain(records));
     for Digest { edit, content_hashes } in digests.iter_mut() {
@@ -79,8 +81,24 @@ pub(super) fn compact_digests(digests: &mut Vec<Digest>, current: Option<&Record
     digests.sort_by_key(|digest| digest.edit.get_position());
 }
 
+pub(super) fn hash_record(record: Option<&Record>) -> RecordHashes {
+    (shorten_hash(record.map(compute_record_hash)), FieldHashes::new(record))
+}
+
 fn shorten_hash(hash: Option<HexHash>) -> ShortHash {
     hash.map_or_else(ShortHash::default, |hash| std::array::from_fn(|index| hash.0[index]))
+}
+
+impl KeyEdit for Digest {
+    type ContentHash = ShortHash;
+
+    fn get_origin(&self) -> &EditOrigin {
+        &self.edit.origin
+    }
+
+    fn get_content_hashes(&self) -> [ShortHash; 2] {
+        self.content_hashes
+    }
 }
 
 impl Borrow<EditDigest> for Digest {
@@ -90,7 +108,8 @@ impl Borrow<EditDigest> for Digest {
 }
 
 impl From<Digest> for StoredDigest {
-    fn from(Digest { edit: EditDigest { origin, sequence_number, before, after }, content_hashes }: Digest) -> Self {
+    fn from(Digest { edit, content_hashes }: Digest) -> Self {
+        let EditDigest { origin, sequence_number, before, after, .. } = edit;
         let EditOrigin { version, unix_time_ms, editor, import_id, .. } = origin;
         let field_hashes = [before, after].map(|fields| fields.0.map(|hash| hash.0));
         Self { version, sequence_number, unix_time_ms, editor, import_id, field_hashes, content_hashes }
@@ -102,6 +121,9 @@ impl From<StoredDigest> for Digest {
         let StoredDigest { version, sequence_number, unix_time_ms, editor, import_id, content_hashes, .. } = stored;
         let origin = EditOrigin { version, unix_time_ms, editor, import_id, note: Default::default() };
         let [before, after] = stored.field_hashes.map(|fields| FieldHashes(fields.map(FieldHash)));
-        Self { edit: EditDigest { origin, sequence_number, before, after }, content_hashes }
+        Self {
+            edit: EditDigest { origin, sequence_number, before, after, status: EditStatus::Standing },
+            content_hashes,
+        }
     }
 }

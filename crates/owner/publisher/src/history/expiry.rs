@@ -1,12 +1,13 @@
 //! When the oldest batch expires, and the limit that keeps one import from expiring all others.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use redb::ReadableTable;
 use tpir_protocol::edit::{ErrorCode, ErrorReply};
-use tpir_protocol::history::create_revert_ids;
+use tpir_protocol::history::{REVERT_PREFIX, create_revert_ids, parse_editor_revert_id, split_run_number};
 
 use super::batch::{BatchHeader, get_unix_time_ms};
-use super::selection::{EDITOR_REVERT_PREFIX, parse_editor_revert_id};
 use super::tables::{Access, StoredHeader, Tables, read_headers};
 use crate::config::HistorySettings;
 
@@ -68,8 +69,14 @@ impl<A: Access> Tables<A> {
 
     fn is_being_reverted(&self, header: &BatchHeader, unix_time_ms: u64) -> Result<bool> {
         let parts = header.import_parts.iter();
-        let import_revert_ids = parts.flat_map(|part| create_revert_ids(&part.import_id, part.editor.as_deref()));
-        for revert_id in import_revert_ids.chain(self.list_editor_revert_ids(header.version)?) {
+        let import_revert_ids =
+            Vec::from_iter(parts.flat_map(|part| create_revert_ids(&part.import_id, part.editor.as_deref())));
+        let may_cover_batch = |revert_id: &String| {
+            let (revert_id, _) = split_run_number(revert_id);
+            parse_editor_revert_id(&revert_id).is_some_and(|(_, after_version)| after_version < header.version)
+                || import_revert_ids.contains(&revert_id)
+        };
+        for revert_id in self.list_revert_ids()?.into_iter().filter(may_cover_batch) {
             let mut revert_parts = self.import_parts.range((&*revert_id, 0, 0)..(&*revert_id, u64::MAX, 0))?;
             if let Some(batch) = revert_parts.next_back().transpose()?.map(|(key, _)| key.value().1)
                 && let Some(newest) = read_headers(&self.headers, batch..batch + 1)?.next().transpose()?
@@ -81,14 +88,16 @@ impl<A: Access> Tables<A> {
         Ok(false)
     }
 
-    /// Returns the ids of the reverts of an editor that may cover `version`.
-    fn list_editor_revert_ids(&self, version: u64) -> Result<Vec<String>> {
-        let mut revert_ids = Vec::new();
-        for item in self.import_bytes.range((EDITOR_REVERT_PREFIX, None)..)? {
+    /// Returns the import ids of the stored reverts.
+    pub(super) fn list_revert_ids(&self) -> Result<BTreeSet<String>> {
+        let mut revert_ids = BTreeSet::new();
+        for item in self.import_bytes.range((REVERT_PREFIX, None)..)? {
             let key = item?.0;
-            let (revert_id, _) = key.value();
-            let Some((_, after_version)) = parse_editor_revert_id(revert_id) else { break };
-            revert_ids.extend((after_version < version).then(|| revert_id.to_owned()));
+            let (import_id, _) = key.value();
+            if !import_id.starts_with(REVERT_PREFIX) {
+                break;
+            }
+            revert_ids.insert(import_id.to_owned());
         }
         Ok(revert_ids)
     }

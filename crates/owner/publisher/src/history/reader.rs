@@ -1,18 +1,17 @@
 //! Consistent reads of the history up to one version. All calls block.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rayon::prelude::*;
 use redb::{ReadTransaction, ReadableTable};
 use tpir_protocol::edit::UserRecord;
-use tpir_protocol::history::{
-    EditNote, EditOrigin, HistoryGap, HistoryReply, ImportList, ImportSummary, LaterEdit, LaterEditsReply, PastEdit,
-};
+use tpir_protocol::history::{EditNote, HistoryGap, HistoryReply, ImportList, ImportSummary, PastEdit};
 
-use super::batch::{BatchHeader, Chunk, Entry, HistoryBatch, ImportPart, compute_fingerprint};
+use super::batch::{BatchHeader, Chunk, HistoryBatch, ImportPart};
+use super::progress::ReadProgress;
 use super::tables::{ChunkId, Tables, read_headers};
 use crate::checked_value::decode_value;
 
@@ -26,6 +25,7 @@ pub struct HistoryReader {
     /// That of the manifest of `version`.
     pub(super) request_count: u64,
     pub(super) tables: Tables<ReadTransaction>,
+    pub progress: Arc<ReadProgress>,
 }
 
 /// A request of an import, with the fields of its batch.
@@ -37,14 +37,14 @@ pub(super) struct LocatedPart {
 }
 
 impl LocatedPart {
-    fn get_first_chunk_id(&self) -> ChunkId {
+    pub fn get_first_chunk_id(&self) -> ChunkId {
         (self.batch, self.part.chunk_indices.start)
     }
 }
 
 impl HistoryReader {
     pub(super) fn open(transaction: &ReadTransaction, version: u64, request_count: u64) -> Result<Self> {
-        Ok(Self { version, request_count, tables: Tables::open(transaction)? })
+        Ok(Self { version, request_count, tables: Tables::open(transaction)?, progress: Arc::default() })
     }
 
     /// Returns one page of the edits of `key`.
@@ -64,32 +64,12 @@ impl HistoryReader {
         Ok(HistoryReply { version: self.version, edits, next_before_version, gaps: self.list_gaps_after(0)? })
     }
 
-    /// Returns the newest edit of each of `keys` that follows `after_version` and passes `is_selected`.
-    pub fn find_later_edits(
-        &self,
-        keys: &[&str],
-        after_version: u64,
-        is_selected: impl Fn(&EditOrigin) -> bool,
-    ) -> Result<LaterEditsReply> {
-        let mut origins = BTreeMap::new();
-        self.visit_selected_entries(
-            keys,
-            after_version.saturating_add(1)..u64::MAX,
-            is_selected,
-            |_, origin, entry| {
-                origins.entry(entry.key).or_insert_with(|| origin.clone());
-                ControlFlow::Continue(())
-            },
-        )?;
-        let later_edits = origins.into_iter().map(|(key, origin)| LaterEdit { key, origin: Some(origin) }).collect();
-        Ok(LaterEditsReply { later_edits, gaps: self.list_gaps_after(after_version)? })
-    }
-
     /// Returns the keys that imports deleted after `after_version`.
     pub fn list_deleted_keys(&self, after_version: u64) -> Result<BTreeSet<String>> {
         let mut keys = BTreeSet::new();
         for header in self.list_headers(0..u64::MAX)?.rev() {
             let header = header?;
+            self.progress.record_step()?;
             if header.version <= after_version {
                 break;
             }
@@ -193,66 +173,6 @@ impl HistoryReader {
 
     pub(super) fn find_chunk(&self, chunk_id: ChunkId) -> Result<Option<Chunk>> {
         self.tables.chunks.get(chunk_id)?.map(|value| decode_value(value.value())).transpose()
-    }
-
-    /// Calls `visit` for each entry of `keys` in `versions`, newest first.
-    pub(super) fn visit_entries(
-        &self,
-        keys: &[&str],
-        versions: Range<u64>,
-        visit: impl FnMut(ChunkId, &EditOrigin, Entry) -> ControlFlow<()>,
-    ) -> Result<()> {
-        self.visit_selected_entries(keys, versions, |_| true, visit)
-    }
-
-    /// Like [`Self::visit_entries`], but decompresses only the chunks that pass `is_selected`.
-    fn visit_selected_entries(
-        &self,
-        keys: &[&str],
-        versions: Range<u64>,
-        is_selected: impl Fn(&EditOrigin) -> bool,
-        mut visit: impl FnMut(ChunkId, &EditOrigin, Entry) -> ControlFlow<()>,
-    ) -> Result<()> {
-        let (chunk_ids, keys) = (self.find_chunk_ids(keys, versions.start)?, HashSet::<&&str>::from_iter(keys));
-        for chunk_id in chunk_ids.into_iter().rev() {
-            let header = self.find_header(chunk_id.0)?.filter(|header| versions.contains(&header.version));
-            let Some(header) = header else { continue };
-            let Some(chunk) = self.find_chunk(chunk_id)? else { continue };
-            let origin = chunk.decode_origin(&header)?;
-            if !is_selected(&origin) {
-                continue;
-            }
-            for entry in chunk.decode_entries()? {
-                if keys.contains(&&*entry.key) && visit(chunk_id, &origin, entry).is_break() {
-                    return Ok(());
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns a superset of the chunks that hold one of `keys` from `min_version` on.
-    fn find_chunk_ids(&self, keys: &[&str], min_version: u64) -> Result<BTreeSet<ChunkId>> {
-        let mut fingerprints = Vec::from_iter(keys.iter().map(|key| compute_fingerprint(key)));
-        fingerprints.sort_unstable();
-        let mut partitions = Vec::new();
-        for item in self.tables.partitions.iter()? {
-            let (partition, max_version) = item?;
-            partitions.extend((max_version.value() >= min_version).then(|| partition.value()));
-        }
-        let search_partition = |partition: u32| {
-            let mut chunk_ids = Vec::new();
-            for &fingerprint in &fingerprints {
-                let range = (partition, fingerprint, 0, 0)..=(partition, fingerprint, u64::MAX, u32::MAX);
-                for item in self.tables.key_index.range(range)? {
-                    let (_, _, batch, chunk_index) = item?.0.value();
-                    chunk_ids.push((batch, chunk_index));
-                }
-            }
-            Ok(chunk_ids)
-        };
-        let chunk_ids: Vec<_> = partitions.into_par_iter().map(search_partition).collect::<Result<_>>()?;
-        Ok(chunk_ids.into_iter().flatten().collect())
     }
 
     fn list_import_parts(&self, import_id: &str) -> Result<impl DoubleEndedIterator<Item = Result<LocatedPart>>> {

@@ -6,16 +6,17 @@ use std::ops::ControlFlow;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tpir_protocol::edit::{
-    ErrorCode, ErrorReply, HintChanges, Operation, compute_min_deferred_title_count, compute_record_hash,
+    ErrorCode, ErrorReply, HexHash, HintChanges, Operation, compute_min_deferred_title_count, compute_record_hash,
 };
 use tpir_protocol::history::{EditOrigin, LaterEdit, RevertReply, RevertRequest};
 use tpir_protocol::scope::KeyScope;
+use tpir_protocol::standing::{EditStatus, KeyEdit, RevertTracker};
 use tpir_table::{Record, SearchHints};
 
-use super::activity::{EntryPage, parse_cursor};
+use super::activity::{EntryPage, format_cursor, parse_cursor};
 use super::batch::Entry;
 use super::reader::HistoryReader;
-use super::selection::{RevertTarget, is_reverted_by};
+use super::selection::RevertTarget;
 use super::tables::ChunkId;
 
 /// The total of an editor's deletions is unknown, so a page defers the index if it has this many.
@@ -28,22 +29,45 @@ pub struct RevertPage {
     pub revert_id: String,
     /// As if `operations` were applied.
     pub reply: RevertReply,
+    /// `None` for the owner.
+    pub target_editor: Option<String>,
+    pub end: PageEnd,
+}
+
+#[derive(Clone, Copy)]
+pub struct PageEnd {
+    /// That of the manifest of the version that the page was planned on.
+    request_count: u64,
+    run_number: u32,
 }
 
 /// An edit of one key, in or after the target.
-struct KeyEdit {
-    chunk_id: ChunkId,
+struct StoredEdit {
     origin: EditOrigin,
-    /// Read only for the target's own edits.
-    previous: Option<Record>,
+    /// Of the record before and after the edit.
+    content_hashes: [Option<HexHash>; 2],
 }
 
-enum Verdict {
-    Revert(Operation),
-    Unchanged,
-    LaterEdit(LaterEdit),
-    /// The target edited the key again, and that entry decides.
-    Superseded,
+/// The revert of one key. It takes the key's edits, newest first.
+#[derive(Default)]
+struct KeyRevert {
+    tracker: RevertTracker<StoredEdit>,
+    /// That of the target's newest edit, whose page reverts the key.
+    chunk_id: Option<ChunkId>,
+    /// Of the record with the target's edits so far undone.
+    content_hash: Option<HexHash>,
+    /// That record, unless no edit is undone.
+    restored: Option<Option<Record>>,
+    remainder: Remainder,
+}
+
+/// The edits that stand after a revert.
+#[derive(Default)]
+struct Remainder {
+    /// The newest, or `Some(None)` for an edit that the history lacks. No older edit is undone.
+    later_edit: Option<Option<EditOrigin>>,
+    /// The origin of the oldest that belongs to the target, and the hash of the record before it.
+    target_edit: Option<(EditOrigin, Option<HexHash>)>,
 }
 
 /// `record_count` and `read_record` are those of the version of `history`.
@@ -54,11 +78,13 @@ pub fn plan_revert_page(
     record_count: u64,
     read_record: impl Fn(&str) -> Result<Option<Record>> + Sync,
 ) -> Result<Result<RevertPage, ErrorReply>> {
-    let (target, cursor) =
-        match RevertTarget::select(history, request)?.and_then(|target| Ok((target, parse_cursor(&request.cursor)?))) {
+    let (cursor, run_number) = split_cursor(request.cursor.as_deref());
+    let (mut target, cursor) =
+        match RevertTarget::select(history, request)?.and_then(|target| Ok((target, parse_cursor(&cursor)?))) {
             Ok(parsed) => parsed,
             Err(error) => return Ok(Err(error)),
         };
+    let run_number = target.start_run(history, run_number)?;
     // `allow_incomplete` confirms only what was missing when the revert began.
     if cursor.is_some_and(|(batch, _)| batch < history.tables.state.expired_request_count) {
         let message = "some of the edits expired from the history during the revert, and are not reverted";
@@ -79,7 +105,8 @@ pub fn plan_revert_page(
         version: history.version,
         page_edit_count: entries.len() as u64,
         total_edit_count: target.edit_count,
-        next_cursor,
+        next_cursor: next_cursor.map(|cursor| format!("{cursor}/{run_number}")),
+        revert_id: target.revert_name.clone(),
         ..RevertReply::default()
     };
     let has_many_deletions = match target.deleted_count {
@@ -90,26 +117,52 @@ pub fn plan_revert_page(
     entries.retain(|(_, entry)| scope.contains_key(entry.key.as_bytes()));
     reply.out_of_scope = reply.page_edit_count - entries.len() as u64;
 
-    let keys = Vec::from_iter(entries.iter().map(|(_, entry)| &*entry.key));
-    let edits_by_key = read_key_edits(history, &keys, &target)?;
-    let judge_entry = |(chunk_id, entry): &(ChunkId, Entry)| {
-        let edits = edits_by_key.get(&entry.key).map_or(&[][..], Vec::as_slice);
-        judge_entry(&target, *chunk_id, entry, edits, read_record(&entry.key)?)
-    };
-    let mut operations = Vec::new();
-    for verdict in entries.par_iter().map(judge_entry).collect::<Result<Vec<_>>>()? {
-        match verdict {
-            Verdict::Revert(operation) => {
-                let (allow_wider_rows, if_unedited_since) = (request.allow_wider_rows, Some(history.version));
-                operations.push(Operation { allow_wider_rows, if_unedited_since, defer_index, ..operation });
-            }
-            Verdict::Unchanged => reply.unchanged += 1,
-            Verdict::LaterEdit(edit) => reply.later_edits.push(edit),
-            Verdict::Superseded => {}
+    let current_hashes = entries.par_iter().map(|(_, entry)| {
+        let content_hash = read_record(&entry.key)?.as_ref().map(compute_record_hash);
+        Ok((&*entry.key, content_hash))
+    });
+    let current_hashes: HashMap<_, _> = current_hashes.collect::<Result<_>>()?;
+    let (mut reverts, mut operations) = (read_key_reverts(history, &current_hashes, &target)?, Vec::new());
+    for (chunk_id, Entry { key, .. }) in &entries {
+        let revert = reverts.get_mut(&**key).filter(|revert| revert.chunk_id.is_some());
+        let revert = revert.context("the key index lacks an entry")?;
+        if revert.chunk_id != Some(*chunk_id) {
+            continue;
         }
+        let (restored, later_edit) = std::mem::take(revert).finish(&target, current_hashes[&**key]);
+        revert.chunk_id = Some(*chunk_id);
+        reply.unchanged += u64::from(restored.is_none() && later_edit.is_none());
+        reply.later_edits.extend(later_edit.map(|origin| LaterEdit { key: key.clone(), origin }));
+        operations.extend(restored.map(|record| Operation {
+            allow_wider_rows: request.allow_wider_rows,
+            if_unedited_since: Some(history.version),
+            defer_index,
+            ..create_operation(key, record)
+        }));
     }
     reply.reverted = operations.len() as u64;
-    Ok(Ok(RevertPage { operations, revert_id: target.revert_id, reply }))
+    let RevertTarget { revert_id, selection, .. } = target;
+    let end = PageEnd { request_count: history.request_count, run_number };
+    Ok(Ok(RevertPage { operations, revert_id, target_editor: selection.editor, reply, end }))
+}
+
+/// Returns the cursor of the edits that the import of `request` has gained since its last page was planned.
+pub fn find_added_page(
+    history: &HistoryReader,
+    request: &RevertRequest,
+    PageEnd { request_count, run_number }: PageEnd,
+) -> Result<Result<Option<String>, ErrorReply>> {
+    Ok(RevertTarget::select(history, request)?.map(|target| {
+        let chunk_id = target.chunk_ids.into_iter().flatten().find(|&(batch, _)| batch >= request_count)?;
+        Some(format!("{}/{run_number}", format_cursor(chunk_id)))
+    }))
+}
+
+/// Returns the cursor without its run number, and that number.
+fn split_cursor(cursor: Option<&str>) -> (Option<String>, Option<u32>) {
+    let parts = cursor.and_then(|cursor| cursor.split_once('/'));
+    let parts = parts.and_then(|(position, run_number)| Some((Some(position.into()), Some(run_number.parse().ok()?))));
+    parts.unwrap_or_else(|| (cursor.map(Into::into), None))
 }
 
 fn read_target_page(history: &HistoryReader, target: &RevertTarget, cursor: ChunkId) -> Result<EntryPage> {
@@ -122,62 +175,82 @@ fn read_target_page(history: &HistoryReader, target: &RevertTarget, cursor: Chun
     history.read_entry_page(history.list_chunk_ids(range.start.max(cursor)..range.end)?, is_selected)
 }
 
-/// Returns the edits of each of `keys` since the start of `target`, oldest first.
-fn read_key_edits(
+/// Reads the edits since the start of `target`. `current_hashes` has the content hash of each key.
+fn read_key_reverts<'a>(
     history: &HistoryReader,
-    keys: &[&str],
+    current_hashes: &HashMap<&'a str, Option<HexHash>>,
     target: &RevertTarget,
-) -> Result<HashMap<String, Vec<KeyEdit>>> {
-    let mut edits_by_key = HashMap::<String, Vec<KeyEdit>>::new();
-    history.visit_entries(keys, target.selection.versions.start..u64::MAX, |chunk_id, origin, entry| {
-        let previous = entry.previous.filter(|_| target.contains(origin));
-        edits_by_key.entry(entry.key).or_default().push(KeyEdit { chunk_id, origin: origin.clone(), previous });
+) -> Result<HashMap<&'a str, KeyRevert>> {
+    let create_revert = |(&key, &content_hash)| (key, KeyRevert { content_hash, ..KeyRevert::default() });
+    let mut reverts = HashMap::<_, _>::from_iter(current_hashes.iter().map(create_revert));
+    let keys = Vec::from_iter(current_hashes.keys().copied());
+    history.visit_entries(&keys, target.selection.versions.start..u64::MAX, |chunk_id, origin, entry| {
+        reverts.get_mut(&*entry.key).expect("only `keys` are visited").add_entry(target, chunk_id, origin, entry);
         ControlFlow::Continue(())
     })?;
-    edits_by_key.values_mut().for_each(|edits| edits.reverse());
-    Ok(edits_by_key)
+    Ok(reverts)
 }
 
-/// `entry` is in the chunk `chunk_id`, and `edits` are those of its key.
-fn judge_entry(
-    target: &RevertTarget,
-    chunk_id: ChunkId,
-    entry: &Entry,
-    edits: &[KeyEdit],
-    current: Option<Record>,
-) -> Result<Verdict> {
-    let is_own = |edit: &&KeyEdit| target.contains(&edit.origin);
-    let (earlier_edits, later_edits) = edits.split_at(edits.partition_point(|edit| edit.chunk_id <= chunk_id));
-    if later_edits.iter().any(|edit| is_own(&edit)) {
-        return Ok(Verdict::Superseded);
-    }
-    let first_edit = earlier_edits.iter().rev().take_while(is_own).last().context("the key index lacks an entry")?;
-    if current == first_edit.previous {
-        return Ok(Verdict::Unchanged);
-    }
-    let origin = find_standing_edit(later_edits).cloned();
-    if origin.is_some() || current.as_ref().map(compute_record_hash) != entry.content_hash {
-        return Ok(Verdict::LaterEdit(LaterEdit { key: entry.key.clone(), origin }));
-    }
-    let operation = match first_edit.previous.clone() {
-        Some(Record { title, value, hints: SearchHints { keywords, rank }, .. }) => {
-            Operation::put(&entry.key, title, value)
-                .with_hints(HintChanges { keywords: Some(keywords), rank: Some(rank) })
-        }
-        None => Operation::delete(&entry.key),
+fn create_operation(key: &str, record: Option<Record>) -> Operation {
+    let Some(Record { title, value, hints: SearchHints { keywords, rank }, .. }) = record else {
+        return Operation::delete(key);
     };
-    Ok(Verdict::Revert(operation))
+    Operation::put(key, title, value).with_hints(HintChanges { keywords: Some(keywords), rank: Some(rank) })
 }
 
-/// Returns the newest of `edits`, ignoring those that were reverted, together with their revert.
-fn find_standing_edit(edits: &[KeyEdit]) -> Option<&EditOrigin> {
-    let mut stack: Vec<&EditOrigin> = Vec::new();
-    for KeyEdit { origin, .. } in edits {
-        let is_reverted = |other: &&&EditOrigin| origin.import_id.as_ref().is_some_and(|id| is_reverted_by(other, id));
-        match stack.iter().rev().take_while(is_reverted).count() {
-            0 => stack.push(origin),
-            reverted_count => stack.truncate(stack.len() - reverted_count),
+impl KeyRevert {
+    fn add_entry(&mut self, target: &RevertTarget, chunk_id: ChunkId, origin: &EditOrigin, entry: Entry) {
+        let previous_hash = entry.previous.as_ref().map(compute_record_hash);
+        let edit = StoredEdit { origin: origin.clone(), content_hashes: [previous_hash, entry.content_hash] };
+        self.tracker.close_reverts(&edit, |edit, status| self.remainder.add_edit(target, edit, status));
+        if target.contains(origin) {
+            self.chunk_id.get_or_insert(chunk_id);
+            if self.remainder.later_edit.is_none() && !self.tracker.has_open_revert() {
+                if entry.content_hash == self.content_hash {
+                    (self.content_hash, self.restored) = (previous_hash, Some(entry.previous));
+                    return;
+                }
+                self.remainder.later_edit = Some(None);
+            }
+        }
+        self.tracker.add_edit(edit, |edit, status| self.remainder.add_edit(target, edit, status));
+    }
+
+    /// Returns the record to write, if any, and the later edit to list if an edit of `target` remains.
+    fn finish(
+        mut self,
+        target: &RevertTarget,
+        current_hash: Option<HexHash>,
+    ) -> (Option<Option<Record>>, Option<Option<EditOrigin>>) {
+        self.tracker.finish(|edit, status| self.remainder.add_edit(target, edit, status));
+        let Remainder { later_edit, target_edit } = self.remainder;
+        // Another edit may have put back what preceded the target.
+        let target_edit = target_edit.filter(|(_, previous_hash)| *previous_hash != self.content_hash);
+        let restored = self.restored.filter(|_| self.content_hash != current_hash);
+        (restored, target_edit.map(|(origin, _)| later_edit.unwrap_or(Some(origin))))
+    }
+}
+
+impl Remainder {
+    fn add_edit(&mut self, target: &RevertTarget, edit: StoredEdit, status: EditStatus) {
+        let StoredEdit { origin, content_hashes: [previous_hash, _] } = edit;
+        if status == EditStatus::Standing && self.later_edit.is_none() {
+            self.later_edit = Some(Some(origin.clone()));
+        }
+        if status != EditStatus::Reverted && target.contains(&origin) {
+            self.target_edit = Some((origin, previous_hash));
         }
     }
-    stack.pop()
+}
+
+impl KeyEdit for StoredEdit {
+    type ContentHash = Option<HexHash>;
+
+    fn get_origin(&self) -> &EditOrigin {
+        &self.origin
+    }
+
+    fn get_content_hashes(&self) -> [Option<HexHash>; 2] {
+        self.content_hashes
+    }
 }

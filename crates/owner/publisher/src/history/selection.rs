@@ -1,22 +1,23 @@
 //! Which edits a revert undoes: one import, or all that one editor did between two versions. Blocks.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
 use tpir_protocol::edit::ErrorReply;
-use tpir_protocol::history::{EditOrigin, HistoryGap, OWNER_NAME, RevertRequest, create_revert_ids};
+use tpir_protocol::history::{
+    EDITOR_REVERT_PREFIX, EditOrigin, HistoryGap, ImportSummary, OWNER_NAME, REVERT_PREFIX, RevertRequest,
+    create_revert_ids, insert_run_number, parse_import_start_version, split_run_number,
+};
 
-use super::reader::{HistoryReader, summarize_import};
+use super::reader::{HistoryReader, LocatedPart, summarize_import};
 use super::tables::ChunkId;
 use crate::credentials::validate_name;
 use crate::rejection::create_invalid_error;
 
-/// The revert of an editor's edits has the import id `revert:@<editor>:<after_version>`.
-pub(super) const EDITOR_REVERT_PREFIX: &str = "revert:@";
-
 pub(super) struct Selection {
     /// `None` for the owner.
-    editor: Option<String>,
+    pub editor: Option<String>,
     /// `None` selects every edit.
     import_id: Option<String>,
     pub versions: Range<u64>,
@@ -26,6 +27,8 @@ pub(super) struct RevertTarget {
     pub selection: Selection,
     /// The import id of the revert's edits.
     pub revert_id: String,
+    /// Selects the revert's edits, and no other revert's.
+    pub revert_name: String,
     /// Those of the import. `None` if the chunks of every version must be read.
     pub chunk_ids: Option<Vec<ChunkId>>,
     /// 0 without an import.
@@ -64,8 +67,10 @@ impl RevertTarget {
             (false, editor, None, None) => Self::select_import(history, &request.import_id, editor.as_deref()),
             (true, Some(editor), Some(after_version), before_version) if after_version <= history.version => {
                 let gaps = history.list_gaps_after(after_version)?;
+                let revert_id = format!("{EDITOR_REVERT_PREFIX}{editor}:{after_version}");
                 Ok(Selection::for_editor(editor, after_version, before_version).map(|selection| Self {
-                    revert_id: format!("{EDITOR_REVERT_PREFIX}{editor}:{after_version}"),
+                    revert_name: revert_id.clone(),
+                    revert_id,
                     chunk_ids: None,
                     edit_count: 0,
                     missing_history: gaps
@@ -83,9 +88,46 @@ impl RevertTarget {
         }
     }
 
+    /// Gives the revert's id and name their run number, and returns that. A later page passes that of the first.
+    pub fn start_run(&mut self, history: &HistoryReader, run_number: Option<u32>) -> Result<u32> {
+        let run_number = run_number.map_or_else(|| self.choose_run_number(history), Ok)?;
+        if run_number > 1 {
+            self.revert_id = insert_run_number(&self.revert_id, run_number);
+            self.revert_name = insert_run_number(&self.revert_name, run_number);
+        }
+        Ok(run_number)
+    }
+
+    /// Continues the newest run, unless the target has an edit since that began.
+    fn choose_run_number(&self, history: &HistoryReader) -> Result<u32> {
+        let runs = history.tables.list_revert_ids()?.into_iter().filter_map(|id| {
+            let (base_id, run_number) = split_run_number(&id);
+            (base_id == self.revert_id).then_some((run_number.unwrap_or(1), id))
+        });
+        let Some((run_number, id)) = runs.max() else { return Ok(1) };
+        let first_chunk_id = history.read_imports(&id)?.values().flatten().map(LocatedPart::get_first_chunk_id).min();
+        let Some(first_chunk_id) = first_chunk_id else { return Ok(run_number) };
+        if let Some(chunk_ids) = &self.chunk_ids {
+            return Ok(run_number + u32::from(chunk_ids.last() > Some(&first_chunk_id)));
+        }
+        for chunk_id in
+            history.list_chunk_ids(first_chunk_id..history.find_chunk_range(&self.selection.versions)?.end)?
+        {
+            let chunk_id = chunk_id?;
+            if let Some((header, chunk)) = history.find_header(chunk_id.0)?.zip(history.find_chunk(chunk_id)?)
+                && self.contains(&chunk.decode_origin(&header)?)
+            {
+                return Ok(run_number + 1);
+            }
+        }
+        Ok(run_number)
+    }
+
     /// An editor may revert its own edits, which that revert's edits then are not.
     pub fn contains(&self, origin: &EditOrigin) -> bool {
-        self.selection.contains(origin) && origin.import_id.as_ref() != Some(&self.revert_id)
+        let is_own_id =
+            |id: &String| origin.is_revert() && split_run_number(id).0 == split_run_number(&self.revert_id).0;
+        self.selection.contains(origin) && !origin.import_id.as_ref().is_some_and(is_own_id)
     }
 
     fn select_import(
@@ -93,11 +135,15 @@ impl RevertTarget {
         import_id: &str,
         editor: Option<&str>,
     ) -> Result<Result<Self, ErrorReply>> {
+        let import_id = &match resolve_import_id(history, import_id)? {
+            Ok(import_id) => import_id,
+            Err(error) => return Ok(Err(error)),
+        };
         let mut imports = history.read_imports(import_id)?;
-        let is_id_shared = imports.len() > 1;
-        imports.retain(|name, _| editor.is_none_or(|editor| name.as_deref().unwrap_or(OWNER_NAME) == editor));
+        let (is_id_shared, first_editor) = (imports.len() > 1, find_first_editor(&imports).cloned());
+        imports.retain(|name, _| editor.is_none_or(|editor| format_editor(name) == editor));
         if imports.len() > 1 {
-            let names = Vec::from_iter(imports.keys().map(|name| name.as_deref().unwrap_or(OWNER_NAME))).join(", ");
+            let names = Vec::from_iter(imports.keys().map(format_editor)).join(", ");
             let message =
                 format!("several editors have an import with the id {import_id}: {names}; name one as the editor");
             return Ok(Err(create_invalid_error(message)));
@@ -109,6 +155,8 @@ impl RevertTarget {
         };
         let summary = summarize_import(&parts).context("an import has no part")?;
         let [short_id, qualified_id] = create_revert_ids(import_id, editor.as_deref());
+        // A resumed revert keeps its id, whoever has used `import_id` since.
+        let is_qualified = first_editor.as_ref() != Some(&editor) || !history.read_imports(&qualified_id)?.is_empty();
         let chunk_ids =
             parts.iter().flat_map(|located| located.part.chunk_indices.clone().map(|index| (located.batch, index)));
         Ok(Ok(Self {
@@ -117,36 +165,65 @@ impl RevertTarget {
                 import_id: Some(import_id.into()),
                 versions: summary.first_version..u64::MAX,
             },
-            revert_id: if is_id_shared { qualified_id } else { short_id },
+            revert_id: if is_qualified { &qualified_id } else { &short_id }.clone(),
+            revert_name: if is_qualified || is_id_shared { qualified_id } else { short_id },
             chunk_ids: Some(chunk_ids.collect()),
             edit_count: summary.added + summary.changed + summary.deleted,
-            missing_history: match summary.missing {
-                0 => history.list_gaps_after(summary.last_version)?.first().map(describe_gap),
-                missing => Some(format!("the history lacks {missing} edits of the import")),
-            },
+            missing_history: describe_missing_history(history, &summary)?,
             deleted_count: Some(summary.deleted),
         }))
     }
 }
 
-/// Returns whether the edits with the import id `revert_id` revert a selection that contains `origin`.
-pub(super) fn is_reverted_by(origin: &EditOrigin, revert_id: &str) -> bool {
-    match parse_editor_revert_id(revert_id) {
-        Some((editor, after_version)) => {
-            origin.editor.as_deref().unwrap_or(OWNER_NAME) == editor && origin.version > after_version
+/// Returns the import id that `name` stands for. That of a revert may omit the run number and `@EDITOR`, if only one
+/// revert matches then.
+fn resolve_import_id(history: &HistoryReader, name: &str) -> Result<Result<String, ErrorReply>> {
+    let ((base_name, run_number), mut matches) = (split_run_number(name), Vec::new());
+    for id in history.tables.list_revert_ids()? {
+        let (base_id, stored_number) = split_run_number(&id);
+        let stored_number = stored_number.unwrap_or(1);
+        if run_number.is_some_and(|number| number != stored_number)
+            || !(base_id.starts_with(&base_name) || base_name.starts_with(&base_id))
+        {
+            continue;
         }
-        None => origin
-            .import_id
-            .iter()
-            .flat_map(|id| create_revert_ids(id, origin.editor.as_deref()))
-            .any(|id| id == revert_id),
+        // The revert of the first editor's import with some id is stored without `@EDITOR`.
+        let imports = history.read_imports(&base_id[REVERT_PREFIX.len()..])?;
+        let full_id = find_first_editor(&imports)
+            .map_or(base_id.clone(), |editor| format!("{base_id}@{}", format_editor(editor)));
+        let short_id = full_id.rsplit_once('@').map(|(short_id, _)| short_id).filter(|id| !id.ends_with(':'));
+        if full_id == base_name || short_id == Some(&base_name) {
+            matches.push((id, insert_run_number(&full_id, stored_number)));
+        }
     }
+    if matches.len() <= 1 {
+        return Ok(Ok(matches.pop().map_or_else(|| name.into(), |(id, _)| id)));
+    }
+    let names = Vec::from_iter(matches.into_iter().map(|(_, full_name)| full_name));
+    Ok(Err(create_invalid_error(format!("several reverts match {name}; name one of {}", names.join(", ")))))
 }
 
-/// Returns the editor and `after_version`.
-pub(super) fn parse_editor_revert_id(revert_id: &str) -> Option<(&str, u64)> {
-    let (editor, after_version) = revert_id.strip_prefix(EDITOR_REVERT_PREFIX)?.split_once(':')?;
-    Some((editor, after_version.parse().ok()?))
+/// Returns the editor of the oldest of `imports`.
+fn find_first_editor(imports: &BTreeMap<Option<String>, Vec<LocatedPart>>) -> Option<&Option<String>> {
+    imports.iter().min_by_key(|(_, parts)| parts.first().map(LocatedPart::get_first_chunk_id)).map(|(editor, _)| editor)
+}
+
+fn format_editor(editor: &Option<String>) -> &str {
+    editor.as_deref().unwrap_or(OWNER_NAME)
+}
+
+/// Describes what the history may lack of `import`.
+fn describe_missing_history(history: &HistoryReader, import: &ImportSummary) -> Result<Option<String>> {
+    if import.missing > 0 {
+        return Ok(Some(format!("the history lacks {} edits of the import", import.missing)));
+    }
+    // An import that is resumed after a loss counts no missing edits. The loss expires like the requests in it.
+    let start_version = parse_import_start_version(&import.import_id).unwrap_or(0);
+    let earlier_gap = history.list_unarchived_gaps()?.into_iter().find(|(requests, gap)| {
+        requests.end > history.tables.state.expired_request_count && gap.before_version - 1 > start_version
+    });
+    let later_gap = history.list_gaps_after(import.first_version)?.into_iter().next();
+    Ok(later_gap.or(earlier_gap.map(|(_, gap)| gap)).as_ref().map(describe_gap))
 }
 
 fn describe_gap(HistoryGap { request_count, after_version, .. }: &HistoryGap) -> String {

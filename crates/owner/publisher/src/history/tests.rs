@@ -165,7 +165,7 @@ fn provenance_is_the_same_from_batches_from_the_archive_and_from_a_copy_onto_a_s
         }
     }
     let read_provenance = |history: &History| {
-        let request = ProvenanceRequest { keys: vec!["key".into()], after_version: 0, accept_gaps_before: 0 };
+        let request = ProvenanceRequest { keys: vec!["key".into()], ..Default::default() };
         history
             .begin_read_at(201, 200)
             .unwrap()

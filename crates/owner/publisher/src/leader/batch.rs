@@ -233,6 +233,7 @@ impl BatchBuilder<'_> {
             Change::SetQuota { editor, max_record_count, max_bytes } => {
                 self.set_quota(editor, *max_record_count, *max_bytes)?
             }
+            Change::Barrier => Decision::Duplicate { version: self.view.get_position().version },
         };
         if let Decision::Applied { .. } = decision {
             // Every version with an edit extends the request chain, by which a store tells that a table is superseded.
@@ -289,7 +290,7 @@ impl BatchBuilder<'_> {
             request.import_id.as_ref().filter(|_| !request.is_revert && !request.allow_history_expiry);
         let import_bytes = limited_import_id.map(|id| self.earlier_history.count_import_bytes(id, editor.as_deref()));
         let import_bytes = import_bytes.transpose().map_err(RequestError::Internal)?;
-        let mut result = self.plan_edits(edits, class, scope, editor.as_deref(), import_bytes);
+        let mut result = self.plan_edits(edits, class, scope, editor.as_deref(), import_bytes, request.is_own_revert);
         if let Err(RequestError::Rejected(ErrorReply { operation_index: Some(index), .. })) = &mut result {
             // The reply counts the skipped operations too.
             skipped_indices.iter().for_each(|&skipped_index| *index += usize::from(skipped_index <= *index));
@@ -310,14 +311,16 @@ impl BatchBuilder<'_> {
         scope: &KeyScope,
         editor: Option<&str>,
         import_bytes: Option<u64>,
+        is_own_revert: bool,
     ) -> Result<Vec<Entry>, RequestError> {
         self.check_row_bytes(&conditional_edits)?;
         let is_confirmed = |edit: &ConditionalEdit| edit.allow_wider_rows && scope.is_unrestricted();
         let confirmations = Vec::from_iter(conditional_edits.iter().map(is_confirmed));
         let edits = conditional_edits.into_par_iter().with_min_len(16).enumerate();
         let replaced_bytes = ReplacedBytes::default();
+        let rank_scope = if is_own_revert { &KeyScope::default() } else { scope };
         let edits: Vec<_> = edits
-            .map(|(operation_index, edit)| self.resolve_edit(edit, operation_index, scope, &replaced_bytes))
+            .map(|(operation_index, edit)| self.resolve_edit(edit, operation_index, rank_scope, &replaced_bytes))
             .collect();
         // Collected in order, so that the error is that of the first invalid operation.
         let (mut edits, entries, usages): (Vec<RecordEdit>, Vec<_>, Vec<Usage>) =
@@ -368,7 +371,7 @@ impl BatchBuilder<'_> {
         &self,
         edit: ConditionalEdit,
         operation_index: usize,
-        scope: &KeyScope,
+        rank_scope: &KeyScope,
         replaced_bytes: &ReplacedBytes,
     ) -> Result<(RecordEdit, Option<Entry>, Usage), RequestError> {
         let old_record = self.plan.get_record(MatrixId::Records, edit.get_key())?;
@@ -381,7 +384,7 @@ impl BatchBuilder<'_> {
                 let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
                 put.inherit_fields(old_record.as_ref());
                 put.record.validate(self.plan.max_value_bytes).map_err(convert_error)?;
-                check_rank(&put.record, old_record.as_ref(), scope)
+                check_rank(&put.record, old_record.as_ref(), rank_scope)
                     .map_err(|error| error.with_operation_index(operation_index))?;
                 let new_record = is_searchable(&put.record).then(|| put.record.clone());
                 let content_hash = compute_record_hash(&put.record);

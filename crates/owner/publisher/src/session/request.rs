@@ -22,6 +22,8 @@ pub struct Request {
     pub allow_history_expiry: bool,
     /// The operations whose `if_unedited_since` fails are skipped, and the others applied.
     pub is_revert: bool,
+    /// The operations put back what the same credential replaced, so they may restore a rank.
+    pub is_own_revert: bool,
     /// Found before the request was queued. It counts only if the request is authorized and no duplicate.
     pub rejection: Option<ErrorReply>,
     /// Set once a version holds a step of this request, which is then a reservation.
@@ -38,6 +40,8 @@ pub enum Change {
         max_record_count: Option<u64>,
         max_bytes: Option<u64>,
     },
+    /// Changes nothing. Its outcome follows the commit of every version that was planned before it.
+    Barrier,
 }
 
 /// Requests are queued and paced by class, so that a bulk release does not delay single edits.
@@ -67,6 +71,7 @@ impl Request {
             note: EditNote::default(),
             allow_history_expiry: false,
             is_revert: false,
+            is_own_revert: false,
             rejection: None,
             is_partly_applied: false,
         }
@@ -76,7 +81,7 @@ impl Request {
         match &self.change {
             Change::Edits(edits) => RequestClass::from_operation_count(edits.len()),
             Change::Reserve(_) => RequestClass::Bulk,
-            Change::SetQuota { .. } => RequestClass::Interactive,
+            Change::SetQuota { .. } | Change::Barrier => RequestClass::Interactive,
         }
     }
 }

@@ -41,10 +41,10 @@ struct Feed<'a> {
 pub async fn run_import(cluster: &TestCluster, parameters: ImportParameters, min_duration: Duration) -> Result<()> {
     let mut feed = Feed::new(cluster, parameters);
     let [first_records, records] = [0; 2].map(|first_index| feed.generate_records(first_index));
-    feed.import_records("first", &first_records).await?;
+    feed.import_records(&format!("{:x}-first", parameters.seed), &first_records).await?;
     feed.log_step(Step::SecondImport);
     let started_at = Instant::now();
-    let version = feed.import_records("second", &records).await?;
+    let version = feed.import_records(&format!("{:x}-second", parameters.seed), &records).await?;
     ensure!(started_at.elapsed() >= min_duration, "the import succeeded while no mirror could receive it");
     feed.check_records(records, version).await
 }
@@ -53,12 +53,13 @@ pub async fn run_import(cluster: &TestCluster, parameters: ImportParameters, min
 pub async fn run_revert(cluster: &TestCluster, parameters: ImportParameters) -> Result<()> {
     let mut feed = Feed::new(cluster, parameters);
     let mut expected = feed.generate_records(0);
-    feed.import_records("first", &expected).await?;
+    let version = feed.import_records(&format!("{:x}-first", parameters.seed), &expected).await?;
     // It deletes a tenth of the records, adds as many, and changes the others.
     let reverted = feed.generate_records(parameters.record_count / 10);
-    let import_id = format!("{:x}-second", parameters.seed);
+    // As a default id does, it shows that a loss of history in an earlier episode precedes the import.
+    let import_id = tpir_protocol::history::create_import_id(version, parameters.seed);
     feed.log_step(Step::SecondImport);
-    feed.import_records("second", &reverted).await?;
+    feed.import_records(&import_id, &reverted).await?;
 
     let keys = reverted.keys().sample(&mut feed.rng, 3);
     // A put of the import's own value is an edit too.
@@ -110,12 +111,11 @@ impl<'a> Feed<'a> {
             .collect()
     }
 
-    async fn import_records(&self, name: &str, records: &Records) -> Result<u64> {
-        let import_id = format!("{:x}-{name}", self.parameters.seed);
+    async fn import_records(&self, import_id: &str, records: &Records) -> Result<u64> {
         let file_name = format!("{import_id}.jsonl");
         let lines = records.iter().map(|(key, value)| format!("{}\n", json!({ "key": key, "value": value })));
         fs::write(self.cluster.layout.directory.join(&file_name), String::from_iter(lines))?;
-        let arguments = ["import", &file_name, "--import-id", &import_id, "--prefix", &self.prefix, "--delete-missing"];
+        let arguments = ["import", &file_name, "--import-id", import_id, "--prefix", &self.prefix, "--delete-missing"];
         self.interrupt_and_repeat(&arguments).await
     }
 

@@ -1,0 +1,172 @@
+//! What a revert undoes, and how later imports and restores treat it.
+
+use std::process::Stdio;
+
+use serde_json::Value;
+use tpir_fixtures::wait_until;
+
+use crate::corrections::{
+    TABLE, delete_history_files, export_records, list_keys, run_editor, run_pharmacy, set_history_limit, start_fixture,
+};
+use crate::fixture::{ChildGuard, Fixture};
+
+fn run_leaked(fixture: &Fixture, arguments: &str) -> Value {
+    if !fixture.get_path("leaked.toml").exists() {
+        fixture.run_command("editor add leaked --output leaked.toml --config publisher-0/config.toml");
+    }
+    fixture.run_json_command(&format!("{arguments} --config leaked.toml"))
+}
+
+/// Lets every edit so far leave the history and the Raft log.
+fn expire_history(fixture: &Fixture) {
+    set_history_limit(fixture, 4000);
+    (0..20).for_each(|index| drop(run_editor(fixture, &format!("put filler --value {index}"))));
+}
+
+#[test]
+fn a_revert_of_later_edits_leaves_a_correction_protected() {
+    let fixture = start_fixture();
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    let version = run_pharmacy(&fixture, "put a --value uno")["version"].clone();
+    run_leaked(&fixture, "put dose --value spam");
+    run_leaked(&fixture, "put c --value spam");
+    // These displace the correction from what expiry keeps.
+    (0..8).for_each(|index| drop(run_pharmacy(&fixture, &format!("put a --value {index}"))));
+    for editor in ["leaked", "pharmacy"] {
+        run_editor(&fixture, &format!("revert --editor {editor} --after-version {version}"));
+    }
+    assert_eq!(list_keys(&run_editor(&fixture, "import table.csv")["later_edits"]), ["a", "dose"]);
+
+    expire_history(&fixture);
+    fixture.write_file("feed.csv", TABLE.replace("three", "tres"));
+    let report = run_editor(&fixture, "import feed.csv --keep-corrections");
+    assert_eq!(list_keys(&report["later_edits"]), ["dose", "a"]);
+    let records = export_records(&fixture);
+    assert_eq!(["a", "c", "dose"].map(|key| &records[key]["value"]), ["uno", "tres", "650mg"]);
+}
+
+#[test]
+fn a_restore_brings_back_no_reverted_edit() {
+    let fixture = start_fixture();
+    let expected = export_records(&fixture);
+    run_leaked(&fixture, "put a --value exported-spam");
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    for command in ["put dose --value spam", "delete b", "put advert --value spam"] {
+        run_leaked(&fixture, command);
+    }
+    run_editor(&fixture, "revert --editor leaked --after-version 1");
+    let report = run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version} --delete-missing"));
+    assert_eq!((export_records(&fixture), list_keys(&report["later_edits"])), (expected, vec!["a"]));
+}
+
+#[test]
+fn the_revert_of_an_editor_undoes_or_lists_each_of_its_edits() {
+    let fixture = start_fixture();
+    let version = run_leaked(&fixture, "put dose --value first")["version"].clone();
+    run_leaked(&fixture, "put dose --value second");
+    run_editor(&fixture, &format!("revert --editor leaked --after-version {version}"));
+    run_leaked(&fixture, "put dose --value third");
+    run_leaked(&fixture, "put a --value one --title Spam");
+    run_pharmacy(&fixture, "put a --value uno");
+    run_leaked(&fixture, "put a --value spam");
+    for _ in 0..2 {
+        let report = run_editor(&fixture, "revert --editor leaked --after-version 1");
+        assert_eq!(list_keys(&report["later_edits"]), ["a"]);
+        let records = export_records(&fixture);
+        assert_eq!(["a", "dose"].map(|key| &records[key]["value"]), ["uno", "500 mg"]);
+    }
+}
+
+#[test]
+fn the_reverts_of_imports_that_share_an_id_have_distinct_names() {
+    let fixture = start_fixture();
+    fixture.write_file("bad.csv", "id,text\ndose,bad\n");
+    fixture.write_file("good.csv", "id,text\na,good\n");
+    run_leaked(&fixture, "import bad.csv --import-id weekly");
+    assert_eq!(run_editor(&fixture, "revert weekly")["revert_id"], "revert:weekly");
+    run_pharmacy(&fixture, "import good.csv --import-id weekly");
+    assert_eq!(run_editor(&fixture, "revert weekly --editor pharmacy")["revert_id"], "revert:weekly@pharmacy");
+
+    fixture.assert_usage_error(
+        "revert revert:weekly --config editor.toml",
+        "revert:1:weekly@leaked, revert:1:weekly@pharmacy",
+    );
+    for (editor, expected) in [("pharmacy", ["good", "500 mg"]), ("leaked", ["good", "bad"])] {
+        run_editor(&fixture, &format!("revert revert:weekly@{editor}"));
+        let records = export_records(&fixture);
+        assert_eq!(["a", "dose"].map(|key| &records[key]["value"]), expected);
+    }
+}
+
+#[test]
+fn the_revert_of_an_import_that_may_have_begun_in_a_gap_needs_confirmation() {
+    let fixture = start_fixture();
+    fixture.write_file("bad.csv", "id,text\na,bad\n");
+    run_editor(&fixture, "import bad.csv --import-id release");
+    expire_history(&fixture);
+    set_history_limit(&fixture, 1_000_000);
+    delete_history_files(&fixture, "publisher");
+    run_pharmacy(&fixture, "put c --value tres");
+    fixture.write_file("bad.csv", "id,text\na,bad\nb,bad\n");
+    run_editor(&fixture, "import bad.csv --import-id release --overwrite-corrections");
+    fixture.assert_exit_code("revert release --config editor.toml", 3);
+    assert_eq!(run_editor(&fixture, "revert release --allow-incomplete")["reverted"], 1);
+
+    let report = run_editor(&fixture, "import bad.csv --overwrite-corrections");
+    assert_eq!(run_editor(&fixture, &format!("revert {}", report["import_id"].as_str().unwrap()))["reverted"], 1);
+}
+
+#[test]
+fn a_revert_right_after_a_killed_import_leaves_none_of_its_rows() {
+    let create_table = |label: &str| {
+        let rows = (0..8000).map(|index| format!("key-{index},{label}-{index:0800}\n"));
+        format!("id,text\n{}", String::from_iter(rows))
+    };
+    let fixture = Fixture::new();
+    fixture.write_file("table.csv", create_table("good"));
+    fixture.write_file("bad.csv", create_table("bad"));
+    fixture.start_cluster("--import table.csv");
+    for index in 0..3 {
+        let mut command = fixture.create_command(&format!("import bad.csv --import-id r{index} --config editor.toml"));
+        let import = ChildGuard(command.stdout(Stdio::null()).spawn().unwrap());
+        wait_until("the import writes", || {
+            run_editor(&fixture, "history --imports")["imports"][0]["import_id"] == format!("r{index}")
+        });
+        drop(import);
+        run_editor(&fixture, &format!("revert r{index}"));
+        fixture.put_value("later", b"good");
+        assert!(export_records(&fixture).values().all(|record| record["value"].as_str().unwrap().starts_with("good")));
+    }
+}
+
+#[test]
+fn undoing_a_revert_leaves_an_earlier_revert_of_the_same_target() {
+    let fixture = start_fixture();
+    fixture.write_file("bad.csv", "id,text\ndose,bad\n");
+    for (index, target) in ["weekly", "--editor leaked --after-version 1"].into_iter().enumerate() {
+        run_leaked(&fixture, "import bad.csv --import-id weekly --overwrite-corrections");
+        let first_id = run_editor(&fixture, &format!("revert {target}"))["revert_id"].as_str().unwrap().to_owned();
+        fixture.write_file("good.csv", format!("id,text\na,good{index}\n"));
+        run_leaked(&fixture, "import good.csv --import-id weekly");
+        let second_id = run_editor(&fixture, &format!("revert {target}"))["revert_id"].as_str().unwrap().to_owned();
+
+        fixture.assert_usage_error(&format!("revert {first_id} --config editor.toml"), &second_id);
+        run_editor(&fixture, &format!("revert {second_id}"));
+        let records = export_records(&fixture);
+        assert_eq!(["a", "dose"].map(|key| &records[key]["value"]), [&format!("good{index}"), "500 mg"]);
+    }
+}
+
+#[test]
+fn a_credential_with_prefixes_restores_only_a_rank_that_it_removed() {
+    let fixture = start_fixture();
+    fixture.run_command("editor add es --prefix es/ --output es.toml --config publisher-0/config.toml");
+    let version = run_editor(&fixture, "put es/a --value uno --title Uno --rank 5")["version"].clone();
+    let expected = export_records(&fixture);
+    fixture.run_command("delete es/a --config es.toml");
+    fixture.run_command(&format!("revert --editor es --after-version {version} --config es.toml"));
+    assert_eq!(export_records(&fixture), expected);
+
+    run_pharmacy(&fixture, "put es/a --value uno --rank 0");
+    fixture.assert_exit_code(&format!("revert --editor pharmacy --after-version {version} --config es.toml"), 3);
+}
