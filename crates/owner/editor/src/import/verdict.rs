@@ -57,7 +57,13 @@ impl Row {
 impl<'a> FieldChanges<'a> {
     fn new(edits: &'a [EditDigest], field_index: usize, editor: Option<&str>) -> Self {
         let get_field = |record: FieldHashes| record.0[field_index];
-        let is_change = |edit: &&EditDigest| get_field(edit.before) != get_field(edit.after);
+        let empty_field = get_field(FieldHashes::new(Some(&Record::default())));
+        let is_change = |edit: &&EditDigest| {
+            // Adding a record corrects its value, and not the other fields that it leaves empty.
+            let is_left_empty =
+                field_index > 0 && edit.before == FieldHashes::default() && get_field(edit.after) == empty_field;
+            get_field(edit.before) != get_field(edit.after) && (!is_left_empty || edit.origin.is_import_of(editor))
+        };
         let standing = Vec::from_iter(edits.iter().filter(is_change).filter(|edit| edit.status == Standing));
         // The newer changes of the same editor and kind, subtracted from the retained count. At 1, older ones are omitted.
         let count_free_slots = |index: usize| {
@@ -225,6 +231,7 @@ mod tests {
             ("500 cms.import=5000 kim.import=500#3", "5000", Some(OutdatedRow)),
             ("1 kim.put=2 cms.import=3 cms.import=4 cms.import=3 cms.import=4 cms.import=3", "4", None),
             ("- cms.put=650", "-", Some(OutdatedRow)),
+            ("- kim.put=650 cms.import=700", "-", None),
             ("- cms.put=650", "550", Some(Superseded)),
             ("500 kim.put=650 cms.import=700", "500", None),
             ("500 kim.put=650 cms.import=5000 cms.import=650", "500", Some(OutdatedRow)),
