@@ -58,11 +58,10 @@ impl<'a> FieldChanges<'a> {
     fn new(edits: &'a [EditDigest], field_index: usize, editor: Option<&str>) -> Self {
         let get_field = |record: FieldHashes| record.0[field_index];
         let empty_field = get_field(FieldHashes::new(Some(&Record::default())));
-        let is_change = |edit: &&EditDigest| {
-            // Adding a record corrects its value, and not the other fields that it leaves empty.
-            let is_left_empty =
-                field_index > 0 && edit.before == FieldHashes::default() && get_field(edit.after) == empty_field;
-            get_field(edit.before) != get_field(edit.after) && (!is_left_empty || edit.origin.is_import_of(editor))
+        let is_change = |edit: &&EditDigest| get_field(edit.before) != get_field(edit.after);
+        // Adding a record corrects its value, and not the other fields that it leaves empty.
+        let is_left_empty = |edit: &EditDigest| {
+            field_index > 0 && edit.before == FieldHashes::default() && get_field(edit.after) == empty_field
         };
         let standing = Vec::from_iter(edits.iter().filter(is_change).filter(|edit| edit.status == Standing));
         // The newer changes of the same editor and kind, subtracted from the retained count. At 1, older ones are omitted.
@@ -79,7 +78,7 @@ impl<'a> FieldChanges<'a> {
             let is_source = |&older: &usize| is_written_value(standing[older].after) && count_free_slots(older) > 0;
             let older_indices = index + 1..standing.len();
             if is_correction(&index) {
-                changes.corrections.push(edit);
+                changes.corrections.extend((!is_left_empty(edit)).then_some(edit));
                 changes.may_omit_corrections |= count_free_slots(index) <= 1;
                 index += 1;
             } else if let Some(source_index) = older_indices.clone().filter(is_correction).find(is_source) {
@@ -100,7 +99,7 @@ impl<'a> FieldChanges<'a> {
         for edit in edits.iter().take_while(|edit| Some(edit.get_position()) != own_import_position) {
             if edit.origin.is_revert() {
                 revert = if edit.status == Reverted { revert } else { Some(&edit.origin) };
-            } else if edit.status == Reverted && is_change(&edit) {
+            } else if edit.status == Reverted && is_change(&edit) && !is_left_empty(edit) {
                 changes.reverted_edits.push((edit, revert.unwrap_or(&edit.origin)));
             }
         }
