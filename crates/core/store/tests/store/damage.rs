@@ -84,24 +84,25 @@ fn damage_to_the_logs_index_under_a_running_store_withdraws_the_table() {
     const PAGE_BYTES: usize = 4096;
     let (table, directory) = (TestTable::new(100), TempDir::new().unwrap());
     drop(table.create_store(directory.path()));
-    // The default options retain every version of this test.
-    let (store, start) = (Store::open(directory.path(), get_verifier()).unwrap(), table.get_position());
-    let mut fixture = Fixture { table, store, directory };
-    // The log outgrows redb's cache, and stays below the size at which it is compacted.
+    // The default options retain 32 MiB of versions, which is twice redb's cache.
+    let mut fixture = Fixture { table, store: Store::open(directory.path(), get_verifier()).unwrap(), directory };
     for round in 0..20u64 {
         let create_edit = |index| create_put(&generate_record(1000 * round + index, 1000));
         fixture.store.append(&fixture.table.apply_edits((0..1000).map(create_edit))).unwrap();
     }
     let path = fixture.directory.path().join(LOG_FILE);
     let file = File::options().write(true).open(&path).unwrap();
+    // No compaction changes the view.
+    let view = fixture.store.get_view().unwrap();
+    let start = view.find_log_start().unwrap().unwrap();
     for (page_index, page) in fs::read(&path).unwrap().chunks(PAGE_BYTES).enumerate() {
         // A leaf with one entry, whose header is followed by the entry's length.
-        if page.starts_with(&[1, 0, 1, 0]) {
+        if matches!(page, [1, _, 1, 0, ..]) {
             file.write_all_at(&[0xFF; 4], (page_index * PAGE_BYTES + 4) as u64).unwrap();
         }
     }
-    let view = fixture.store.get_view().unwrap();
-    assert!(matches!(view.read_versions_after(start, u64::MAX), Err(StoreError::Damaged(_))));
+    let result = view.read_versions_after(start, u64::MAX).map(|versions| versions.map(|versions| versions.len()));
+    assert!(matches!(result, Err(StoreError::Damaged(_))), "{result:?}");
     assert_eq!((fixture.store.get_position(), fixture.store.get_damage_count()), (None, 1));
     assert!(matches!(view.find_log_start(), Ok(_) | Err(StoreError::Damaged(_))));
 }
