@@ -16,6 +16,13 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   return element;
 }
 
+export function listTextNodes(root: Node): Text[] {
+  const nodes: Text[] = [];
+  const walker = document.createTreeWalker(root, NodeFilter.SHOW_TEXT);
+  while (walker.nextNode()) nodes.push(walker.currentNode as Text);
+  return nodes;
+}
+
 /** Parses the JSON that `tpir web` wrote into the `meta` element with `id`. */
 export function readMetaJson<T>(id: string): T {
   return JSON.parse(getElement<HTMLMetaElement>(id).content);

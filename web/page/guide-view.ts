@@ -21,6 +21,7 @@ export function showGuide(key: string, record: LookupResult & { status: "found" 
   isolateValues(getElement("guide-title"));
   getElement("guide-verification").textContent = formatMessage("verified", { version: record.version });
   getElement("guide-key").textContent = key;
+  isolateValues(getElement("guide-key"));
   getElement("guide-text").replaceChildren(text === undefined ? "" : renderText(text));
   getElement("guide-binary").hidden = text !== undefined;
   if (text === undefined) {

@@ -11,8 +11,8 @@ const openLink = getElement<HTMLAnchorElement>("link-open");
 
 /** Returns `undefined` unless `destination` is an absolute URL with an allowed protocol. */
 export function createLink(destination: string, children: Iterable<Node | string>): HTMLAnchorElement | undefined {
-  const url = parseUrl(destination);
-  if (!url || !ALLOWED_PROTOCOLS.includes(url.protocol)) return undefined;
+  const url = parseLinkUrl(destination);
+  if (!url) return undefined;
   const link = createElement("a", { href: "./" }, children);
   link.setAttribute("aria-haspopup", "dialog");
   link.addEventListener("click", (event) => {
@@ -33,9 +33,10 @@ export function closeLinkDialog(): void {
   getElement("link-url").replaceChildren();
 }
 
-function parseUrl(text: string): URL | undefined {
+export function parseLinkUrl(text: string): URL | undefined {
   try {
-    return new URL(text);
+    const url = new URL(text);
+    return ALLOWED_PROTOCOLS.includes(url.protocol) ? url : undefined;
   } catch {
     return undefined;
   }

@@ -4,6 +4,10 @@ import type { SearchHit, SearchResults } from "../src/browser.js";
 import { isolateValues } from "./content/direction.js";
 import { createElement, getElement } from "./dom.js";
 import { formatMessage } from "./localization.js";
+import { blockPointer } from "./pointer.js";
+
+const messages = getElement("messages");
+let messagesHeight = 0;
 
 export function describeResults({ hits, isApproximate, isExhaustive, isWeak }: SearchResults): string {
   if (hits.length === 0) return formatMessage("noResults");
@@ -15,8 +19,12 @@ export function describeResults({ hits, isApproximate, isExhaustive, isWeak }: S
 }
 
 export function showHits(hits: SearchHit[], openGuide: (key: string) => void): void {
+  const openHit = (key: string): void => {
+    blockPointer();
+    openGuide(key);
+  };
   const items = hits.map((hit) => {
-    const button = createElement("button", { type: "button", onclick: () => openGuide(hit.key) }, [
+    const button = createElement("button", { type: "button", onclick: () => openHit(hit.key) }, [
       createElement("span", { className: "title" }, [hit.title]),
     ]);
     const equalHits = hits.filter((other) => normalizeTitle(other.title) === normalizeTitle(hit.title));
@@ -29,12 +37,20 @@ export function showHits(hits: SearchHit[], openGuide: (key: string) => void): v
     return createElement("li", {}, [button]);
   });
   getElement("hits").replaceChildren(...items);
+  // A shorter message must not move the list.
+  messages.style.minHeight = "";
+  messagesHeight = messages.offsetHeight;
+  if (hits.length > 0) messages.style.minHeight = `${messages.getBoundingClientRect().height}px`;
 }
 
-/** Titles that differ only in case, spacing or punctuation look equal to a reader. */
+// A longer message moves the list, so a tap that was aimed before that would reach another hit.
+new ResizeObserver(() => {
+  if (messages.offsetHeight !== messagesHeight && getElement("hits").hasChildNodes()) blockPointer();
+  messagesHeight = messages.offsetHeight;
+}).observe(messages);
+
+/** Case matters in a title with a number: `mIU` is not `MIU`. */
 function normalizeTitle(title: string): string {
-  return title
-    .normalize("NFKC")
-    .toLowerCase()
-    .replace(/[\s.,?!]/g, "");
+  const text = title.normalize("NFC").trim().replace(/ +/g, " ");
+  return /\p{N}/u.test(text) ? text : text.toLowerCase();
 }

@@ -3,45 +3,44 @@
 // ends, and the style sheet gives the markers control characters. A value can thus span elements, and copied text is
 // unchanged.
 
-import { createElement } from "../dom.js";
+import { createElement, listTextNodes } from "../dom.js";
+import { replaceInvisibleCharacters } from "./characters.js";
+import { EMBEDDING_CONTROLS, findValues, JOINING_SPACE, RTL_RANGES, type ValueRange } from "./values.js";
 
-/** The blocks of the right-to-left scripts, without the digits and separators of Arabic numbers. */
-const RTL_RANGES =
-  "\\u0590-\\u060b\\u060d-\\u061b\\u061d-\\u065f\\u066d-\\u06ef\\u06fa-\\u08ff\\ufb1d-\\ufdff\\ufe70-\\ufefc" +
-  "\\u{10800}-\\u{10fff}\\u{1e800}-\\u{1efff}";
 const RTL_MARKS = "\\u061c\\u200f";
-const EMBEDDING_CONTROLS = "\\u202a-\\u202e\\u2066-\\u2069";
 const REORDERING_PATTERN = new RegExp(`[${RTL_RANGES}${RTL_MARKS}${EMBEDDING_CONTROLS}\\u0660-\\u066c]`, "u");
 const RTL_PATTERN = new RegExp(`[${RTL_RANGES}${RTL_MARKS}]`, "u");
 const STRONG_CHARACTER_PATTERN = new RegExp(`[\\p{L}\\u200e${RTL_MARKS}]`, "u");
-const SEGMENT_PATTERN = new RegExp(`[^${RTL_RANGES}${EMBEDDING_CONTROLS}]+`, "gu");
-/** A number and a right-to-left unit. A sign after them is an operator, as in a range. */
-const RTL_QUANTITY_PATTERN = new RegExp(`\\p{N} ?[${RTL_RANGES}]+ ?$`, "u");
-const QUANTITY_CONTEXT_LENGTH = 20;
-/** Captures the sign, and the rest of a value up to its last unit or sign. */
-const VALUE_PATTERN =
-  /((?:[-+−–±<>≤≥~≈\p{Sc}][= \u00a0\u061c\u200e\u200f]{0,2}){0,3})([.°]?[\p{L}\p{N}([{](?:.*[\p{L}\p{M}\p{N})\]}])?(?:\s?[%‰٪°℃℉′″\p{Sc}]|[-+−*])*)/u;
-/** Brackets, and punctuation that ends a clause. */
-const DELIMITER_PATTERN = /[()[\]{}]|[.,،;:!?](?=\s+[^\p{L}\s])/gu;
+const UNMARKED_CHARACTER_PATTERN = new RegExp(`[^\\u200e${RTL_MARKS}]`, "g");
+const EMBEDDED_TEXT_PATTERN = new RegExp(`[^${EMBEDDING_CONTROLS}]+`, "g");
 
 interface Marker {
   offset: number;
   className: string;
 }
 
-/** `block` must contain only inline content. */
+/** Returns whether the first letter or directional mark of `text` is right-to-left. */
+export function isRightToLeft(text: string): boolean {
+  return RTL_PATTERN.test(STRONG_CHARACTER_PATTERN.exec(text)?.[0] ?? "");
+}
+
+/** Makes the characters of `block`, which must contain only inline content, visible and in order. */
 export function isolateValues(block: Element): void {
-  const text = block.textContent ?? "";
+  const textNodes = listTextNodes(block);
+  for (const node of textNodes) node.data = replaceInvisibleCharacters(node.data);
+  const text = textNodes
+    .map(({ data, parentElement }) => (parentElement?.matches("a.phone") ? data.replace(/\s/g, JOINING_SPACE) : data))
+    .join("");
   // In Chromium, a line's numbers also depend on the letters of the previous line, and a line without letters has the
   // direction of its container.
   const canReorder = REORDERING_PATTERN.test(text);
+  const isRightToLeftContext = STRONG_CHARACTER_PATTERN.test(text)
+    ? isRightToLeft(text)
+    : block.closest("div[dir], section[dir]")?.getAttribute("dir") === "rtl";
   const markers = [...text.matchAll(/.+/g)]
     .filter(([line]) => canReorder || !STRONG_CHARACTER_PATTERN.test(line))
-    .flatMap((line) => listMarkers(line[0], line.index));
+    .flatMap((line) => listMarkers(line[0], line.index, isRightToLeftContext));
   if (markers.length === 0) return;
-  const textNodes: Text[] = [];
-  const walker = document.createTreeWalker(block, NodeFilter.SHOW_TEXT);
-  while (walker.nextNode()) textNodes.push(walker.currentNode as Text);
   let nodeStart = 0;
   let markerIndex = 0;
   for (const node of textNodes) {
@@ -59,59 +58,33 @@ export function isolateValues(block: Element): void {
   }
 }
 
-function listMarkers(line: string, lineOffset: number): Marker[] {
-  const isRightToLeftLine = RTL_PATTERN.test(STRONG_CHARACTER_PATTERN.exec(line)?.[0] ?? "");
-  const markers: Marker[] = [];
-  for (const segment of line.matchAll(SEGMENT_PATTERN)) {
-    const delimiterOffsets = isRightToLeftLine ? listDelimiterOffsets(segment[0]) : listUnpairedBrackets(segment[0]);
-    let clauseStart = 0;
-    for (const clauseEnd of [...delimiterOffsets, segment[0].length]) {
-      const range = findValue(line, segment.index + clauseStart, segment.index + clauseEnd);
-      clauseStart = clauseEnd + 1;
-      if (!range) continue;
-      // An isolate is neutral. In a left-to-right line, Latin words must still separate the right-to-left ones.
-      const strength = !isRightToLeftLine && /\p{L}/u.test(line.slice(...range)) ? " strong" : "";
-      markers.push(
-        { offset: lineOffset + range[0], className: `value-start${strength}` },
-        { offset: lineOffset + range[1], className: `value-end${strength}` },
-      );
-    }
-  }
-  return markers;
+/** A line without a letter takes the direction of its block or table. */
+function listMarkers(line: string, lineOffset: number, isRightToLeftContext: boolean): Marker[] {
+  const hasDirection = STRONG_CHARACTER_PATTERN.test(line);
+  const isRightToLeftLine = hasDirection ? isRightToLeft(line) : isRightToLeftContext;
+  const ranges = hasDirection || isRightToLeftLine ? listValueRanges(line) : listLeftToRightRanges(line);
+  const lineMarkers = isRightToLeftLine && !hasDirection ? [{ offset: lineOffset, className: "rtl-start" }] : [];
+  const valueMarkers = ranges.flatMap(({ start, end }, index) => {
+    // An isolate is neutral. In a left-to-right line, Latin words must still separate the right-to-left ones.
+    const strength = !isRightToLeftLine && /\p{L}/u.test(line.slice(start, end)) ? " strong" : "";
+    const markers = [
+      { offset: lineOffset + start, className: `value-start${strength}` },
+      { offset: lineOffset + end, className: `value-end${strength}` },
+    ];
+    // With one space between them, `3` and `500 mg` would read as one number.
+    const needsGap = isRightToLeftLine && ranges[index + 1]?.start === end + 1 && /\s/.test(line.charAt(end));
+    return needsGap ? [...markers, { offset: lineOffset + end, className: "value-gap" }] : markers;
+  });
+  return [...lineMarkers, ...valueMarkers];
 }
 
-/** Returns the ascending offsets of the unpaired brackets, and of the clause ends outside of brackets. */
-function listDelimiterOffsets(segment: string): number[] {
-  const offsets: number[] = [];
-  const openIndexes: number[] = [];
-  for (const { 0: delimiter, index } of segment.matchAll(DELIMITER_PATTERN)) {
-    const openIndex = ")]}".includes(delimiter) ? openIndexes.pop() : undefined;
-    if ("([{".includes(delimiter)) openIndexes.push(offsets.length);
-    if (openIndex === undefined) offsets.push(index);
-    else offsets.length = openIndex;
-  }
-  return offsets;
+function listLeftToRightRanges(line: string): ValueRange[] {
+  const parts = [...line.matchAll(EMBEDDED_TEXT_PATTERN)].filter(([part]) => /\p{N}/u.test(part));
+  return parts.map(({ 0: part, index }) => ({ start: index, end: index + part.length }));
 }
 
-function listUnpairedBrackets(segment: string): number[] {
-  return listDelimiterOffsets(segment).filter((offset) => "()[]{}".includes(segment.charAt(offset)));
-}
-
-/** Returns the range of the value between the offsets `start` and `end` of `line`, without the punctuation around it. */
-function findValue(line: string, start: number, end: number): [number, number] | undefined {
-  const match = VALUE_PATTERN.exec(line.slice(start, end));
-  if (!match || !/[\p{L}\p{N}]/u.test(match[0])) return undefined;
-  const matchStart = start + match.index;
-  const sign = match[1] ?? "";
-  const precedingText = line.slice(Math.max(0, matchStart - QUANTITY_CONTEXT_LENGTH), matchStart);
-  // Hebrew joins a prefix to a number with a hyphen.
-  const isConnector =
-    /[\u05d0-\u05ea]$/.test(precedingText) ||
-    (RTL_QUANTITY_PATTERN.test(precedingText) && isInfix(sign, precedingText));
-  return [matchStart + (isConnector && /^[-–+]/.test(sign) ? sign.length : 0), matchStart + match[0].length];
-}
-
-/** An infix operator has a space on both sides or on neither. */
-function isInfix(sign: string, precedingText: string): boolean {
-  return sign.endsWith(" ") === precedingText.endsWith(" ");
+function listValueRanges(line: string): ValueRange[] {
+  const offsets = Array.from(line.matchAll(UNMARKED_CHARACTER_PATTERN), ({ index }) => index);
+  const ranges = findValues(offsets.map((offset) => line.charAt(offset)).join(""));
+  return ranges.map(({ start, end }) => ({ start: offsets[start] ?? 0, end: (offsets[end - 1] ?? 0) + 1 }));
 }

@@ -29,7 +29,9 @@ function renderValue(node: JsonNode, source: string, depth: number, fieldName: s
     const fields = children.map((property) => {
       const [name, value] = property.children as [JsonNode, JsonNode];
       return createElement("div", {}, [
-        createElement("dt", {}, [(name.value as string).replaceAll("_", " ")]),
+        createElement("dt", {}, [
+          (name.value as string).replace(/\d_(?=\d)|_/g, (match) => (match === "_" ? " " : match)),
+        ]),
         createElement("dd", {}, [renderValue(value, source, depth + 1, name.value)]),
       ]);
     });

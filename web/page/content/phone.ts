@@ -7,53 +7,87 @@ export const MAX_LABEL_LENGTH = 40;
 
 const PHONE_WORDS =
   "(?:tele)?phones?|tel|mobile|hotline|helpline|t[eé]l[eé]phone|tel[eé]fono|telefone?|телефон|(?:ال)?هاتف|تلفن|טלפון|电话|電話|전화";
-/** "On call" precedes hours. */
-const CALL_WORDS = "(?<!on.)call(?: us)?(?: on| at)?";
+const CALL_WORDS = "call(?: us)?(?: on| at)?";
 const LABEL_PATTERN = new RegExp(
   `(?:^|\\P{L})(?:${PHONE_WORDS}|${CALL_WORDS})(?: (?:numbers?|no|nr))?(?:[.:：*_ \\u00a0]+|[*_]* ?\\| ?)$`,
   "iu",
 );
-const FAX_PATTERN = /fax[^\p{N}\n]*$/iu;
-/** A number must end its clause, so that neither a unit nor the digits of other text can follow it. */
+/** "On call" precedes hours. */
+const OTHER_LABEL_PATTERN = /fax[^\p{N}\n]*$|\bon.call(?: us)?(?: on| at)?\P{L}*$/iu;
+/** Digit groups with one separator between them, or a star code. Only an area code or a trunk prefix can be in brackets. */
 const NUMBER_PATTERN =
-  /(?:\(?\+|\()?\p{Nd}(?:[- .()\u00a0\u2011]{0,2}\p{Nd}){2,15}(?= *(?:$|[.,;،](?:\s|$)|\)(?! ?\p{Nd})| \(\P{Nd}| or | (?:to|for|if) \p{L}))/gmu;
+  /(?:\*|\(\+?\p{Nd}{1,5}\) ?-?|(?:\+ ?)?(?:\p{Nd}{1,4}[- ]?\(\p{Nd}{1,5}\)[- ]?(?=\p{Nd}))?)\p{Nd}+(?:[- .\u00a0\u2011]\p{Nd}+)*/gu;
+/** A number must end its clause, so that neither a unit nor more digits can follow it. A note in brackets may. */
+const CLAUSE_END_PATTERN =
+  /^(?: *(?:$|\n(?:\d+[.)] |(?! *-?\p{Nd}))|[,;،](?:\s|$)|\.(?:$|\s)|\)(?! ?\p{Nd}))| +(?:\((?:\P{Nd}|\p{Nd}{1,2}(?:[-–/:.]\p{Nd}{1,2})*(?: ?\p{L}|[-–/]\p{Nd}{1,2}\)))|or |(?:to|for|if) \p{L}))/u;
+/** Opening hours, at the end of the digit groups or in their place. */
+const HOURS_PATTERN =
+  /(?:^|\s)(?:\d{1,2}(?:\.\d\d)?-\d{1,2}(?:\.\d\d)?|\d{1,2}\.\d\d|(?:[01]\d|2[0-4])[03]0-(?:[01]\d|2[0-4])[03]0)$/;
 const LIST_SEPARATOR_PATTERN = /^(?:[,;،]| or) $/;
 /** A shorter number, such as 911, needs a colon after its label. */
 const MIN_FULL_NUMBER_LENGTH = 7;
+/** More digits are two numbers. The first limit is for a number without a country code. */
+const MAX_NATIONAL_LENGTH = 11;
+const MAX_INTERNATIONAL_LENGTH = 14;
 
 /** Accepts names such as `Telephone_Number` and `emergencyPhones`. */
 export function isPhoneFieldName(name: string): boolean {
   return hasPhoneLabel(`${name.replace(/(\p{Ll})(\p{Lu})/gu, "$1 $2").replace(/[-_]/g, " ")}: `);
 }
 
-/** Splits `text` into text and links. `precedingText` may hold the label of a number at the start of `text`. */
-export function linkPhoneNumbers(text: string, precedingText: string): (Node | string)[] {
+/**
+ * Splits `text` into text and links. `precedingText` may hold the label of a number at the start of `text`, and
+ * `followingText` the rest of one at its end.
+ */
+export function linkPhoneNumbers(text: string, precedingText: string, followingText = ""): (Node | string)[] {
   const parts: (Node | string)[] = [];
   let copiedLength = 0;
   for (const { 0: number, index } of text.matchAll(NUMBER_PATTERN)) {
-    const digits = normalizeNumber(number);
+    const end = index + number.length;
+    const digits = parseNumber(number);
+    if (!digits || !CLAUSE_END_PATTERN.test(text.slice(end, end + MAX_LABEL_LENGTH) + followingText)) continue;
     const context =
       index < MAX_LABEL_LENGTH ? precedingText + text.slice(0, index) : text.slice(index - MAX_LABEL_LENGTH, index);
     const gap = text.slice(copiedLength, index);
     const isFullNumber = digits.length >= MIN_FULL_NUMBER_LENGTH;
     const continuesList = isFullNumber && copiedLength > 0 && LIST_SEPARATOR_PATTERN.test(gap);
     const isLabelled = hasPhoneLabel(context) && (isFullNumber || /[:：][*_\s]*$/.test(context));
-    const link = (isLabelled || continuesList) && /^\+?\d+$/.test(digits) && createLink(`tel:${digits}`, [number]);
+    // Three asterisks are strong emphasis and the star of a code.
+    const lacksStar = context.endsWith("***");
+    const link = (isLabelled || continuesList) && !lacksStar && createLink(`tel:${digits}`, [number]);
     if (!link) continue;
+    link.className = "phone";
     parts.push(gap, link);
-    copiedLength = index + number.length;
+    copiedLength = end;
   }
   return [...parts, text.slice(copiedLength)];
 }
 
 function hasPhoneLabel(precedingText: string): boolean {
   const label = precedingText.slice(-MAX_LABEL_LENGTH);
-  return LABEL_PATTERN.test(label) && !FAX_PATTERN.test(label);
+  return LABEL_PATTERN.test(label) && !OTHER_LABEL_PATTERN.test(label);
 }
 
-/** Drops the separators and an international number's trunk prefix, and converts Arabic and Persian digits. */
-function normalizeNumber(number: string): string {
-  return (number.includes("+") ? number.replace("(0)", "") : number)
-    .replace(/[^+\p{Nd}]/gu, "")
-    .replace(/[٠-٩۰-۹]/g, (digit) => String(digit.charCodeAt(0) % 16));
+/** Returns what to dial, or `undefined` if the digit groups may be anything but one whole number. */
+function parseNumber(number: string): string | undefined {
+  const text = number
+    .replace(/[٠-٩۰-۹]/g, (digit) => String(digit.charCodeAt(0) % 16))
+    .replaceAll("\u00a0", " ")
+    .replaceAll("\u2011", "-");
+  const isInternational = /^\(?(?:\+|00)/.test(text);
+  // The trunk prefix is not dialled after a country code.
+  const groups = (isInternational ? text.replace("(0)", " ") : text).match(/\p{Nd}+/gu) ?? [];
+  const digits = groups.join("");
+  const [minLength, maxLength] = isInternational
+    ? [MIN_FULL_NUMBER_LENGTH, MAX_INTERNATIONAL_LENGTH + (text.includes("+") ? 0 : 2)]
+    : [3, MAX_NATIONAL_LENGTH];
+  const isOneNumber =
+    digits.length >= minLength &&
+    digits.length <= maxLength &&
+    groups.slice(isInternational ? 2 : 1).every((group) => group.length > 1) &&
+    !HOURS_PATTERN.test(text) &&
+    // A space after a group of four or more digits that follows a hyphen starts other text: "555-1234 24".
+    !/-\d{4,} \d{1,3}$|-\d+-\d+ /.test(text) &&
+    !(text.includes(".") && /\d[- ]\d+\.|\.\d+[- ]/.test(text.replace(/^\+\d+ /, "")));
+  return isOneNumber && /^\d+$/.test(digits) ? (/[+*]/.exec(text)?.[0] ?? "") + digits : undefined;
 }

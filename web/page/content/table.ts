@@ -3,6 +3,7 @@
 
 import { createElement } from "../dom.js";
 import { formatMessage } from "../localization.js";
+import { isRightToLeft } from "./direction.js";
 
 export interface TableCell {
   alignment: string;
@@ -10,12 +11,17 @@ export interface TableCell {
   renderContent: () => (Node | string)[];
 }
 
+/** Limits the header text that a table repeats when it is shown as labelled fields. */
+export const MAX_REPEATED_HEADER_LENGTH = 100_000;
+
 const layoutsByRegion = new WeakMap<Element, { grid: HTMLElement; fields: HTMLElement }>();
 
-/** The first of `rows` is the header. The result holds both layouts until `selectTableLayouts` is called. */
-export function renderTable(rows: TableCell[][], position: number): HTMLElement {
-  const layouts = { grid: renderGrid(rows), fields: renderFields(rows) };
-  const region = createElement("section", { className: "table", dir: "auto" }, [layouts.grid, layouts.fields]);
+/** The result holds both layouts until `selectTableLayouts` is called. */
+export function renderTable(rows: TableCell[][], position: number, hasHeader: boolean): HTMLElement {
+  const fields = renderFields(hasHeader ? rows : [(rows[0] ?? []).map(createColumnLabel), ...rows]);
+  const layouts = { grid: renderGrid(rows, Number(hasHeader)), fields };
+  const dir = isRightToLeft(layouts.grid.textContent ?? "") ? "rtl" : "ltr";
+  const region = createElement("section", { className: "table", dir }, [layouts.grid, layouts.fields]);
   region.setAttribute("aria-label", formatMessage("tableLabel", { position }));
   layoutsByRegion.set(region, layouts);
   return region;
@@ -29,15 +35,26 @@ export function selectTableLayouts(container: Element): void {
   for (const region of overflowingRegions) region.replaceChildren(layoutsByRegion.get(region)?.fields ?? "");
 }
 
-function renderGrid(rows: TableCell[][]): HTMLElement {
+/** Letters, as in a spreadsheet, because a number could be taken for a value. */
+function createColumnLabel(_: TableCell, index: number): TableCell {
+  return { alignment: "", renderContent: () => [String.fromCharCode(65 + (index % 26)).repeat(1 + index / 26)] };
+}
+
+function renderGrid(rows: TableCell[][], headerRowCount: number): HTMLElement {
   const rowElements = rows.map((row, rowIndex) => {
-    const tag = rowIndex === 0 ? "th" : "td";
-    const cells = row.map((cell) => createElement(tag, { className: cell.alignment }, cell.renderContent()));
+    const cells = row.map((cell) => {
+      const element = createElement(
+        rowIndex < headerRowCount ? "th" : "td",
+        { className: cell.alignment },
+        cell.renderContent(),
+      );
+      return element.textContent ? element : createElement("td");
+    });
     return createElement("tr", {}, cells);
   });
   return createElement("table", {}, [
-    createElement("thead", {}, rowElements.slice(0, 1)),
-    createElement("tbody", {}, rowElements.slice(1)),
+    createElement("thead", {}, rowElements.slice(0, headerRowCount)),
+    createElement("tbody", {}, rowElements.slice(headerRowCount)),
   ]);
 }
 

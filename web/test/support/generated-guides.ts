@@ -10,7 +10,7 @@ export interface GeneratedGuide {
 }
 
 const SIGNS = ["", "", "", "-", "+", "- ", "+ ", "−", "±", "<", "> ", "≥", "~"];
-const NUMBER_FORMS = ["#", "#.5", "0.#", "# 000", "#,000", "#-900", "# - 900", "2 x #", "#/80", "1:#", "0800-#-456"];
+const NUMBER_FORMS = ["#", "#.5", "0.#", "# 000", "#,000", "#-900", "#–900", "2 x #", "#/80", "1:#", "0800-#-456"];
 const UNITS = ["", " mg", "mg", " mg/5 mL", " °C", "°", "%", " %", " µg/kg", " IU (2 mL)", " mg*3", " mg (*)", "+"];
 const VALUE_COUNT = 24;
 
@@ -49,12 +49,14 @@ export function generateGuide(seed: number): GeneratedGuide {
   const pickItem = <T>(items: T[]): T =>
     items[createHash("sha256").update(`${seed}/${drawCount++}`).digest().readUInt32LE() % items.length] as T;
   const expectedValues: string[] = [];
-  const generateValue = (): string => {
+  /** After a word, a detached dash or plus is not part of the value. `page-layout.test.ts` checks its position. */
+  const generateValue = (_: string, offset: number, template: string): string => {
     // The counter makes each value unique in its guide.
     let number = pickItem(NUMBER_FORMS).replace("#", String(311 + expectedValues.length));
     const zero = pickItem([0x30, 0x30, 0x30, 0x660, 0x6f0]);
     number = number.replaceAll(/\d/g, (digit) => String.fromCharCode(zero + Number(digit)));
-    const [sign, unit] = [pickItem(SIGNS), pickItem(UNITS)];
+    const followsWord = /\p{L} $/u.test(template.slice(0, offset));
+    const [sign, unit] = [pickItem(SIGNS).replace(followsWord ? /([-+]) / : /^()/, "$1"), pickItem(UNITS)];
     expectedValues.push(sign + number + unit);
     const isStrong =
       unit.startsWith(" ") && !unit.includes("*") && pickItem([true, false, false]) && /^(|.+ )$/.test(sign);

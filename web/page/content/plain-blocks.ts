@@ -1,0 +1,89 @@
+// Separates the parts of a text whose white space has a meaning, which the Markdown parser would discard: fenced code,
+// and columns that tabs, bars or runs of spaces separate.
+
+export type Block = { kind: "markdown" | "code"; text: string } | { kind: "columns"; lines: string[] };
+
+/** A longer line with runs of spaces is prose. */
+const MAX_ALIGNED_LINE_LENGTH = 160;
+const FENCE_PATTERN = /^\s*(`{3,}(?=[^`]*$)|~{3,})/;
+/** The indentation and marker of a list item, which a tab or several spaces may follow. */
+const ITEM_PREFIX_PATTERN = /^\s*(?:(?:[-+*•]|\d{1,9}[.)])\s+)?/;
+/** Two spaces after a sentence are no gap between columns. */
+const GAP_PATTERN = /[^\s.!?:][ \u00a0]{2,}\S|\S[ \u00a0]{3,}\S/;
+const DELIMITER_ROW_PATTERN = /^(?=.*\|)(?=.*-)[-|:\s]+$/;
+
+export function splitBlocks(text: string): Block[] {
+  const lines = text.split("\n");
+  const blocks: Block[] = [];
+  let start = 0;
+  for (let index = 0; index < lines.length; index++) {
+    const fence = FENCE_PATTERN.exec(lines[index] ?? "")?.[1];
+    if (!fence) continue;
+    let end = index + 1;
+    while (end < lines.length && !lines[end]?.trimStart().startsWith(fence)) end++;
+    // An unclosed fence may be a rule.
+    if (end === lines.length) break;
+    blocks.push(...findColumns(lines.slice(start, index), "markdown"));
+    blocks.push(...findColumns(lines.slice(index, end + 1), "code"));
+    [start, index] = [end + 1, end];
+  }
+  return [...blocks, ...findColumns(lines.slice(start), "markdown")];
+}
+
+/** Splits `lines` into blocks of columns and blocks of `kind`. */
+function findColumns(lines: string[], kind: "markdown" | "code"): Block[] {
+  const blocks: Block[] = [];
+  let copiedCount = 0;
+  const addText = (end: number): void => {
+    const text = lines.slice(copiedCount, end).join("\n");
+    if (text.trim()) blocks.push({ kind, text });
+  };
+  for (const { start, end } of listRowRanges(lines, kind === "markdown")) {
+    const rows = lines.slice(start, end).filter((line) => line.trim());
+    if (rows.length < 2) continue;
+    addText(start);
+    blocks.push({ kind: "columns", lines: rows });
+    copiedCount = end;
+  }
+  addText(lines.length);
+  return blocks;
+}
+
+/** Returns the ranges of `lines` from a first row to a last one. A single row joins its neighbours across blank lines. */
+function listRowRanges(lines: string[], skipsMarkdownTables: boolean): { start: number; end: number }[] {
+  const ranges: { start: number; end: number; rowCount: number }[] = [];
+  let paragraphStart = 0;
+  for (let paragraphEnd = 0; paragraphEnd <= lines.length; paragraphEnd++) {
+    if (lines[paragraphEnd]?.trim()) continue;
+    const [offset, paragraph] = [paragraphStart, lines.slice(paragraphStart, paragraphEnd)];
+    paragraphStart = paragraphEnd + 1;
+    const rowIndexes = paragraph.flatMap((line, index) => (isRow(line) ? [index] : []));
+    if (rowIndexes.length === 0 || (skipsMarkdownTables && hasMarkdownTable(paragraph))) continue;
+    // A row with one cell is indented, or ends with the tab before an empty cell.
+    const isPartialRow = (index: number): boolean => /^(?:\t| {2,})(?!\s*[-+*]\s)|\t$/.test(paragraph[index] ?? "");
+    let [start, end] = [rowIndexes[0] ?? 0, (rowIndexes.at(-1) ?? 0) + 1];
+    while (isPartialRow(start - 1)) start--;
+    while (isPartialRow(end)) end++;
+    const [previous, range] = [ranges.at(-1), { start: offset + start, end: offset + end, rowCount: end - start }];
+    const isAdjacent = previous && lines.slice(previous.end, range.start).every((line) => !line.trim());
+    if (isAdjacent && Math.min(previous.rowCount, range.rowCount) === 1) {
+      Object.assign(previous, { end: range.end, rowCount: range.rowCount });
+    } else ranges.push(range);
+  }
+  return ranges;
+}
+
+function isRow(line: string): boolean {
+  const content = line.replace(ITEM_PREFIX_PATTERN, "").trimEnd();
+  return /[\t|]/.test(content) || (content.length <= MAX_ALIGNED_LINE_LENGTH && GAP_PATTERN.test(content));
+}
+
+/** Markdown ignores a bar at the start of a row, so it shifts the cells unless all rows or none have one. */
+function hasMarkdownTable(paragraph: string[]): boolean {
+  const index = paragraph.findIndex((line) => DELIMITER_ROW_PATTERN.test(line));
+  if (index < 1) return false;
+  const [header = "", delimiterRow = "", ...rows] = paragraph.slice(index - 1).map((line) => line.trim());
+  const countCells = (row: string): number => row.replace(/^\||\\\||\|$/g, "").split("|").length;
+  const hasSameBorder = (row: string): boolean => !row.includes("|") || row.startsWith("|") === header.startsWith("|");
+  return countCells(header) === countCells(delimiterRow) && rows.every(hasSameBorder);
+}

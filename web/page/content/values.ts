@@ -1,0 +1,155 @@
+// Finds the values of a line with right-to-left text. A value is one quantity with its sign and Latin unit, or one run
+// of Latin words. It is drawn from left to right, and the values of a line follow each other in the line's direction.
+
+/** The blocks of the right-to-left scripts, without the digits and separators of Arabic numbers. */
+export const RTL_RANGES =
+  "\\u0590-\\u0608\\u060b\\u060d-\\u061b\\u061d-\\u065f\\u066d-\\u06ef\\u06fa-\\u08ff\\ufb1d-\\ufdff\\ufe70-\\ufefc" +
+  "\\u{10800}-\\u{10fff}\\u{1e800}-\\u{1efff}";
+export const EMBEDDING_CONTROLS = "\\u202a-\\u202e\\u2066-\\u2069";
+/** Replaces a space at which no value may end. */
+export const JOINING_SPACE = "_";
+
+export interface ValueRange {
+  start: number;
+  end: number;
+}
+
+/** The characters on each side of a position that can affect a decision. It keeps the time linear. */
+const CONTEXT_LENGTH = 30;
+const LATIN_UNITS = "(?:[mµμnk]?g|mcg|[mµμd]?l|m?iu|u|units?|m?mol|meq|mmhg|[cm]m|tab(?:let)?s?|°[cf]?|%)";
+const RTL_UNITS =
+  '(?:ملغ|مغ|ملج|مجم|مل|میلی|غرام|جرام|گرم|مي?كرو|قرص|أقراص|حب[ةا]|كبسول|وحد|واحد|מ["״\'׳]|מק["״]|גרם|טבלי|כדור|יח)';
+/** The number after one of these is an age or a position, so it is not the first part of the next number. */
+const RTL_LABELS = "(?:يوم|[أا]سبوع|شهر|عمر|سن|مرحلة|روز|هفته|ماه|גיל|יום|שבוע|חודש|שלב)";
+/** The article and the prepositions that Arabic and Hebrew attach to a word. */
+const RTL_PREFIXES = "(?:و?[بل]?(?:ال|ل)?|[ובלמה]{1,2})";
+
+const SEGMENT_PATTERN = new RegExp(`[^${RTL_RANGES}${EMBEDDING_CONTROLS}]+`, "gu");
+const ENDS_WITH_RTL_PATTERN = new RegExp(`[${RTL_RANGES}]$`, "u");
+const STARTS_WITH_RTL_PATTERN = new RegExp(`^[${RTL_RANGES}]`, "u");
+const RTL_QUANTITY_PATTERN = new RegExp(`\\p{N} ?[${RTL_RANGES}"']+$`, "u");
+const LABEL_PATTERN = new RegExp(`(?:^|\\P{L})${RTL_PREFIXES}${RTL_LABELS}:?\\s?$`, "u");
+const UNIT_PATTERN = new RegExp(`^${LATIN_UNITS}(?!\\p{L})`, "iu");
+const ENDS_WITH_QUANTITY_PATTERN = new RegExp(`\\p{N}\\s?${LATIN_UNITS}(?:/\\p{L}+)*$`, "iu");
+const STARTS_WITH_DOSE_PATTERN = new RegExp(`^[\\p{N}.,٫٬]+\\s?(?:${LATIN_UNITS}(?!\\p{L})|${RTL_UNITS})`, "iu");
+const STARTS_WITH_NUMBER_PATTERN = /^[\p{Pd}+−±]?[.,٫]?\p{N}/u;
+/** A group of thousands, or the fraction of a mixed number. */
+const NUMBER_CONTINUATION_PATTERN = /^(?:\p{Nd}{3}(?!\p{Nd})|\p{Nd}[/⁄]\p{Nd}(?!\p{Nd})|[¼-¾⅐-⅞])/u;
+/** Captures a character, and digit groups with a prefix or a shape that only phone numbers have. */
+const PHONE_NUMBER_PATTERN =
+  /(^|[^\p{N}.,:٫])((?:\+|\(?[0٠۰])\p{Nd}(?:[-)]? ?\(?\p{Nd}){6,13}|(?:\p{Nd} )?\(?\p{Nd}{3}\)? \p{Nd}{3}[- ]\p{Nd}{4}|\p{Nd}{2}(?: \p{Nd}{2}){3,4})/gu;
+const GROUPING_SPACE_PATTERN = /(\p{Nd})[\u00a0\u2007\u2009\u202f](?=\p{Nd})/gu;
+/** Brackets, column separators, and the operators and dashes that can stand between two values. */
+const DELIMITER_PATTERN = /[()[\]{}\t|¦│،←⇐⟵•]|\s{2,}|=>?|(?:\p{Pd}+>?|−)(?=\s|$)/gu;
+/** Captures the symbols before the first word or bracket, the words, and the symbols after them. */
+const VALUE_PARTS_PATTERN = /^([^\p{L}\p{N}([{]*)(.*[\p{L}\p{M}\p{N})\]}])(.*)$/u;
+
+/** `line` has no directional marks. */
+export function findValues(line: string): ValueRange[] {
+  const text = line
+    .replace(PHONE_NUMBER_PATTERN, (_, character, digits) => character + digits.replaceAll(" ", JOINING_SPACE))
+    .replace(GROUPING_SPACE_PATTERN, `$1${JOINING_SPACE}`);
+  return [...text.matchAll(SEGMENT_PATTERN)]
+    .flatMap(({ 0: segment, index }) => splitAtDelimiters(text, segment, index))
+    .flatMap((clause) => splitAtSpaces(text, clause))
+    .flatMap((range) => trimValue(text, range) ?? []);
+}
+
+/** Text in a pair of brackets is not split, except into columns. `offset` is that of `segment` in `line`. */
+function splitAtDelimiters(line: string, segment: string, offset: number): ValueRange[] {
+  const delimiters: ValueRange[] = [];
+  let openIndexes: number[] = [];
+  for (const { 0: delimiter, index } of segment.matchAll(DELIMITER_PATTERN)) {
+    const before = getTextBefore(line, offset + index);
+    // An attached dash is a sign, and so is one after punctuation. So is the end of `<=`.
+    if (/^[\p{Pd}−]/u.test(delimiter) && !/[^\s.,،:;|(]\s$/.test(before)) continue;
+    if (delimiter.startsWith("=") && !/[\s\p{N}]$/u.test(before)) continue;
+    const openIndex = ")]}".includes(delimiter) ? openIndexes.pop() : undefined;
+    if ("([{".includes(delimiter)) openIndexes.push(delimiters.length);
+    else if (/^[\s|¦│]/.test(delimiter)) openIndexes = [];
+    if (openIndex === undefined) delimiters.push({ start: index, end: index + delimiter.length });
+    else delimiters.length = openIndex;
+  }
+  return [...delimiters, { start: segment.length }].map(({ start }, index) => ({
+    start: offset + (delimiters[index - 1]?.end ?? 0),
+    end: offset + start,
+  }));
+}
+
+function splitAtSpaces(line: string, clause: ValueRange): ValueRange[] {
+  const ranges: ValueRange[] = [];
+  let [start, bracketDepth, hasLetters, hasDigits] = [clause.start, 0, false, false];
+  let followsLabel = false;
+  for (const { 0: word, index } of line.slice(clause.start, clause.end).matchAll(/\S+/g)) {
+    const wordStart = clause.start + index;
+    const before = getTextBefore(line, wordStart).trimEnd();
+    const after = line.slice(wordStart, wordStart + CONTEXT_LENGTH);
+    if (!hasLetters && !hasDigits) followsLabel = LABEL_PATTERN.test(before);
+    else if (bracketDepth === 0 && isValueBoundary(before, after, hasLetters, followsLabel)) {
+      ranges.push({ start, end: wordStart - 1 });
+      [start, hasLetters, hasDigits, followsLabel] = [wordStart - 1, false, false, false];
+    }
+    bracketDepth += word.split(/[([{]/).length - word.split(/[)\]}]/).length;
+    hasLetters ||= /\p{L}/u.test(word);
+    hasDigits ||= /\p{N}/u.test(word);
+  }
+  return [...ranges, { start, end: clause.end }];
+}
+
+/** Decides for the space between `before` and `after`. The other parameters describe the value that precedes it. */
+function isValueBoundary(before: string, after: string, hasLetters: boolean, followsLabel: boolean): boolean {
+  if (followsLabel && !hasLetters) return !UNIT_PATTERN.test(after) && !/^[0٠۰]\p{Nd}\p{Nd}/u.test(after);
+  // A ratio has no unit.
+  if (/\p{N}\s:$/u.test(before) && /^\p{N}/u.test(after)) return STARTS_WITH_DOSE_PATTERN.test(after);
+  if (/[.,;:!?]$/.test(before)) return !hasLetters || !/^\p{L}/u.test(after);
+  if (!hasLetters && /\p{N}$/u.test(before) && /^[([{]/.test(after)) return true;
+  if (!STARTS_WITH_NUMBER_PATTERN.test(after)) return false;
+  if (/\p{N}\p{Pd}$/u.test(before) || ENDS_WITH_QUANTITY_PATTERN.test(before)) return true;
+  const lastNumber = /(?:^|[^\p{L}\p{N}])(\p{N}+(?:[.,٫]\p{N}+)*)$/u.exec(before)?.[1];
+  return lastNumber !== undefined && !(/^\p{Nd}{1,3}$/u.test(lastNumber) && NUMBER_CONTINUATION_PATTERN.test(after));
+}
+
+/** Removes the punctuation and operators around a value. Returns `undefined` if `range` has no letter or digit. */
+function trimValue(line: string, range: ValueRange): ValueRange | undefined {
+  const text = line.slice(range.start, range.end);
+  if (!/[\p{L}\p{N}]/u.test(text)) return undefined;
+  const [, leading = "", words = "", trailing = ""] = VALUE_PARTS_PATTERN.exec(text) ?? [];
+  const [start, end] = [range.start + leading.length, range.end - trailing.length];
+  return {
+    start: start - measurePrefix(getTextBefore(line, start), Math.min(leading.length, CONTEXT_LENGTH)),
+    end: end + measureSuffix(line.slice(end, end + CONTEXT_LENGTH), trailing.length, /\p{L}/u.test(words)),
+  };
+}
+
+/** Returns how many characters at the end of `before`, at most `maxLength`, belong to the value that follows. */
+function measurePrefix(before: string, maxLength: number): number {
+  const symbols = before.slice(before.length - maxLength);
+  const attached = /[^\s"'«»“”‘’„:;!?=]*$/.exec(symbols)?.[0] ?? "";
+  const preceding = before.slice(0, before.length - attached.length);
+  if (attached && ENDS_WITH_RTL_PATTERN.test(preceding)) {
+    // Hebrew joins a prefix to a number with a hyphen, and a sign between two quantities is an operator.
+    const isConnector = /[\u05d0-\u05ea]$/.test(preceding) || RTL_QUANTITY_PATTERN.test(preceding);
+    const isSign = /^[<>≤≥~≈±٫\p{Sc}]/u.test(attached) || (/^[\p{Pd}+−]/u.test(attached) && !isConnector);
+    return attached.length - (isSign ? 0 : 1);
+  }
+  const remainder = symbols.slice(0, symbols.length - attached.length);
+  const comparison = /(?:[<>≤≥~≈±\p{Sc}]=?\s?){1,2}$/u.exec(remainder)?.[0];
+  // After a word, a detached sign is a dash or a conjunction, which stays between the word and the value.
+  const isSign = /(?:^|[.,،:;|(\t]\s?|\s\s)[\p{Pd}+−]\s$/u.test(preceding) && remainder.length >= 2;
+  return attached.length + (comparison?.length ?? (isSign ? 2 : 0));
+}
+
+/** Returns how many characters at the start of `after`, at most `maxLength`, belong to the value that precedes. */
+function measureSuffix(after: string, maxLength: number, hasLetters: boolean): number {
+  const symbols = after.slice(0, maxLength);
+  const unit = /^\s?[%‰٪؉°℃℉′″\p{Sc}]+/u.exec(symbols)?.[0] ?? "";
+  const signs = /^[^\s"'«»“”‘’„.,:;!?…=]*/.exec(symbols.slice(unit.length))?.[0] ?? "";
+  // A dash after a bare number, and any symbol that a word follows directly, joins the value to the next text.
+  const isConnector =
+    (!hasLetters && /^\p{Pd}/u.test(signs)) || STARTS_WITH_RTL_PATTERN.test(after.slice(unit.length + signs.length));
+  return unit.length + (isConnector ? 0 : signs.length);
+}
+
+function getTextBefore(line: string, offset: number): string {
+  return line.slice(Math.max(0, offset - CONTEXT_LENGTH), offset);
+}

@@ -1,0 +1,97 @@
+// A tap does what the page showed: it opens that hit, or dials that number.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { describeInBrowsers, useServedPage } from "./support/deployment.js";
+
+/** A text, and what its link dials, if it may have one. */
+const PHONE_TEXTS: [string, string?][] = [
+  ["Phone: 116 117 (0-24)", "116117"],
+  ["Phone: 0800 123 456 (24 hours)", "0800123456"],
+  ["Phone: 1 (800) 222-1222.", "18002221222"],
+  ["Phone: 0044 (0)20 7946 0000", "00442079460000"],
+  ["Phone: +33 1 23 45 67 89", "+33123456789"],
+  ["Phone: +7 495 123-45-67", "+74951234567"],
+  ["Phone: 01.23.45.67.89", "0123456789"],
+  ["Phone: 112. 2.", "112"],
+  ["1. Phone: 555-1234\n2. Wait", "5551234"],
+  ["Helpline: *4141", "*4141"],
+  ["Helpline: ***4141**"],
+  ["Call 911. 1-800-222-1222 for poison control"],
+  ["Then call 1 800 222\n1222 for advice"],
+  ["Phone: 1-800-222-1222 (711)"],
+  ["Phone: 116 117 0-24"],
+  ["Phone: 116 117 08-20"],
+  ["Phone: 555-1234 555-5678"],
+  ["Phone: 0800 123 **456**"],
+  ["Phone: 0800 123\n456"],
+  ["Helpline: 9.00-17.00"],
+  ["Hotline: 0-24"],
+];
+const DIFFERENT_TITLES = ["2.5 mg", "25 mg", "2,5 mg", "2 5 mg", "5 mIU", "5 MIU", "10⁶ IU", "106 IU"];
+
+const RECORDS = [
+  ...PHONE_TEXTS.map(([value], index) => ({ key: `phone/${index}`, value })),
+  ...DIFFERENT_TITLES.map((dose) => ({ key: dose, title: `Methotrexate ${dose}`, value: "Text" })),
+  ...Array.from({ length: 99 }, (_, index) => ({
+    key: `warfarin/${index}`,
+    title: `Warfarin ${index} mg`,
+    value: "Text",
+  })),
+];
+
+describe("the actions of the page", () => {
+  const served = useServedPage(RECORDS);
+
+  describeInBrowsers(
+    () => served.url,
+    (getReader) => {
+      test("dial exactly the stored number, or nothing", async () => {
+        const reader = getReader();
+        for (const [index, [text, digits]] of PHONE_TEXTS.entries()) {
+          await reader.openKey(`phone/${index}`);
+          const url = await reader.page.evaluate(() => {
+            document.querySelector<HTMLElement>("#guide-text a")?.click();
+            return document.getElementById("link-url")?.textContent;
+          });
+          assert.deepEqual([text, url], [text, digits ? `tel:${digits}` : ""]);
+        }
+      });
+
+      test("neither move the list nor accept a second tap when a hit is opened", async () => {
+        const reader = getReader();
+        await reader.searchTitles("wafarin");
+        const outcome = await reader.page.$eval("#hits button", (button) => {
+          const { x, y, top } = button.getBoundingClientRect();
+          button.click();
+          const acceptsTap = document.elementFromPoint(x + 20, y + 20)?.closest("#hits") != null;
+          return { shift: button.getBoundingClientRect().top - top, acceptsTap };
+        });
+        assert.deepEqual(outcome, { shift: 0, acceptsTap: false });
+      });
+
+      test("ignore the pointer after a longer message has moved the list", async () => {
+        const reader = getReader();
+        await reader.searchTitles("warfarin");
+        await reader.waitUntil('getComputedStyle(document.body).pointerEvents !== "none"');
+        const pointerEvents = await reader.page.evaluate(`new Promise((resolve) => {
+          document.getElementById("alert").textContent = "A long refusal. ".repeat(20);
+          new ResizeObserver(() => resolve(getComputedStyle(document.body).pointerEvents))
+            .observe(document.getElementById("messages"));
+        })`);
+        assert.equal(pointerEvents, "none");
+      });
+
+      test("call no different titles equal", async () => {
+        await getReader().searchTitles("methotrexate");
+        assert.equal((await getReader().listTexts("#hits li")).length, DIFFERENT_TITLES.length);
+        assert.deepEqual(await getReader().listTexts("#hits .ordinal"), []);
+      });
+
+      test("exclude the browser's translation service", async () => {
+        await getReader().openKey("phone/0");
+        assert.equal(await getReader().page.$eval("#guide-text p", (paragraph) => paragraph.translate), false);
+      });
+    },
+  );
+});

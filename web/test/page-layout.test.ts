@@ -1,0 +1,198 @@
+// Each value is drawn in the line, the column and the position that its source gives it.
+// LAYOUT_SEED_COUNT sets the number of generated guides.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { describeInBrowsers, useServedPage } from "./support/deployment.js";
+import { type Direction, generateLayout, type Part } from "./support/generated-layouts.js";
+import { findOccurrences, type Glyph, isOnSameLine, listGlyphs, readDrawnText } from "./support/glyphs.js";
+
+const LAYOUTS = Array.from({ length: Number(process.env.LAYOUT_SEED_COUNT ?? 36) }, (_, seed) => generateLayout(seed));
+
+/** Right-to-left lines. Braces enclose each value. */
+const EXAMPLE_LINES = [
+  'עד גיל {12} – {250} מ"ג',
+  'עד גיל {12}- {250} מ"ג',
+  'עד גיל {12} {250} מ"ג',
+  "اليوم {1} : {2} قرص",
+  "الجرعة {2} : {500 mg} فقط",
+  "اليوم {1} {Panadol 500 mg} فقط",
+  "יש לקחת {500 mg} {3} פעמים ביום",
+  'אקמול - {500} מ"ג',
+  "الشراب {250} ملغ/{5} مل",
+  "الجرعة {٫٥} ملغ",
+  "الكالسيوم {1 500} ملغ",
+  "الجرعة {10} ← {5} ملغ",
+  "الجرعة {10 → 5} ملغ",
+  "الطفل {12} {(250 mg)} فقط",
+  "يعطى {500 mg every 8 hours} فقط",
+  "هاتف: {22 33 44 55}",
+  "ויטמין {B}-קומפלקס",
+];
+
+/** By key: a source, and its drawn characters from left to right. */
+const DRAWN_TEXTS = {
+  image: ["![Give 2*5 ml, 3*daily](https://example.org/a.png)", "Give2*5ml,3*daily"],
+  "inline-code": ["Give 1`2`5 mg", "Give1`2`5mg"],
+  link: ["Give 2[5](tel:5) mg", "Give2[5](tel:5)mg"],
+  "soft-hyphen": ["Give 5\u00ad10 mg at \u00ad20 °C", "Give5-10mgat-20°C"],
+  apostrophe: ["Don`t and can`t", "Don`tandcan`t"],
+  "zero-width": ["Week 1\u200b5 mg, 2\u001e5 mg", "Week1\ufffd5mg,2\ufffd5mg"],
+  "field-name": ['{"dose_2_5": "daily"}', "dose2_5daily"],
+};
+
+const RECORDS = [
+  ...LAYOUTS.map(({ key, title, value }) => ({ key, title, value })),
+  ...EXAMPLE_LINES.map((line, index) => ({ key: `example/${index}`, value: line.replaceAll(/[{}]/g, "") })),
+  ...Object.entries(DRAWN_TEXTS).map(([key, [value]]) => ({ key, value })),
+  { key: "separators", title: "Week 1\r5 mg", value: '{"Week 2\\u20286 mg": "Week 3&#13;7 mg\\nend"}' },
+  { key: "numbers-only", value: "اليوم والجرعة\n1 - 2\n\nالدواء\tالجرعة\nبنادول\t12 – 250" },
+  { key: "indented", value: "Adults\n    morning\n\tevening\nChildren" },
+];
+
+function findGlyphs(glyphs: Glyph[], text: string): Glyph[] {
+  return findOccurrences(glyphs, text)[0] ?? assert.fail(`the page lacks ${JSON.stringify(text)}`);
+}
+
+function isBefore(first: Glyph, second: Glyph, direction: Direction): boolean {
+  return direction === "ltr" ? first.x < second.x : first.x > second.x;
+}
+
+/** Returns the glyphs of the line. */
+function assertLineOrder(glyphs: Glyph[], parts: Part[], direction: Direction, key: string): Glyph[] {
+  const text = parts.map((part) => part.text).join("");
+  const [lineGlyphs, label] = [findGlyphs(glyphs, text), `${key}: ${JSON.stringify(text)}`];
+  let offset = 0;
+  for (const part of parts) {
+    const characters = [...part.text.replaceAll(/\s/g, "")];
+    const partGlyphs = lineGlyphs.slice(offset, offset + characters.length);
+    if (part.isValue) assert.equal(readDrawnText(glyphs, partGlyphs), characters.join(""), label);
+    for (const earlier of lineGlyphs.slice(0, offset)) {
+      const follows = (glyph: Glyph): boolean =>
+        isOnSameLine(earlier, glyph) ? isBefore(earlier, glyph, direction) : earlier.y < glyph.y;
+      assert.ok(partGlyphs.every(follows), `${label} has ${part.text} before ${earlier.character}`);
+    }
+    offset += characters.length;
+  }
+  assert.ok(
+    lineGlyphs.every(({ isVisible }) => isVisible),
+    label,
+  );
+  return lineGlyphs;
+}
+
+/** `glyphs` start with the table. Every cell must precede all cells of later columns, and be above later rows. */
+function assertGrid(glyphs: Glyph[], table: string[][], direction: Direction, key: string): void {
+  const cells = table.flatMap((row, rowIndex) =>
+    row.flatMap((text, columnIndex) =>
+      text ? [{ text, rowIndex, columnIndex, glyphs: findGlyphs(glyphs, text) }] : [],
+    ),
+  );
+  for (const cell of cells) {
+    if (/\p{N}/u.test(cell.text)) assert.equal(readDrawnText(glyphs, cell.glyphs), cell.text.replaceAll(" ", ""), key);
+    for (const other of cells) {
+      const isInPosition = (first: Glyph, second: Glyph): boolean =>
+        (cell.columnIndex >= other.columnIndex || isBefore(first, second, direction)) &&
+        (cell.rowIndex >= other.rowIndex || first.y < second.y);
+      const isCorrect = cell.glyphs.every((first) => other.glyphs.every((second) => isInPosition(first, second)));
+      assert.ok(isCorrect, `${key}: ${cell.text} and ${other.text} are out of order`);
+    }
+  }
+}
+
+describe("the layout of a guide", () => {
+  const served = useServedPage(RECORDS);
+
+  describeInBrowsers(
+    () => served.url,
+    (getReader) => {
+      async function readGlyphs(key: string, width = 800): Promise<Glyph[]> {
+        await getReader().setWidth(width);
+        await getReader().openKey(key);
+        return listGlyphs(getReader());
+      }
+
+      test("follows the source in generated lines, titles and tables", async () => {
+        for (const { key, direction, lines, titleParts, table } of LAYOUTS) {
+          const glyphs = await readGlyphs(key);
+          let previousLine: Glyph[] = [];
+          for (const parts of lines) {
+            const line = assertLineOrder(glyphs, parts, direction, key);
+            const isBelow = (glyph: Glyph): boolean =>
+              previousLine.every((other) => other.y < glyph.y && !isOnSameLine(other, glyph));
+            assert.ok(line.every(isBelow), `${key}: two lines are joined`);
+            previousLine = line;
+          }
+          assertGrid(glyphs.slice(glyphs.indexOf(previousLine.at(-1) ?? assert.fail()) + 1), table, direction, key);
+          assertLineOrder(await listGlyphs(getReader(), "#guide-title"), titleParts, direction, `title of ${key}`);
+        }
+      });
+
+      test("keeps every cell visible and in its column on a phone", async () => {
+        for (const { key, direction, lines, table } of LAYOUTS.filter((_, seed) => seed % 2 === 0)) {
+          const glyphs = await readGlyphs(key, 360);
+          assert.ok(
+            glyphs.every(({ isVisible }) => isVisible),
+            key,
+          );
+          const lastGlyph = findGlyphs(glyphs, (lines.at(-1) ?? []).map(({ text }) => text).join("")).at(-1);
+          const fields = await getReader().listTexts(".table dl > div");
+          const [header = [], ...rows] = table;
+          if (fields.length === 0)
+            assertGrid(glyphs.slice(glyphs.indexOf(lastGlyph ?? assert.fail()) + 1), table, direction, key);
+          else
+            assert.deepEqual(
+              fields,
+              rows.flatMap((row) => row.map((cell, index) => header[index] + cell)),
+            );
+        }
+      });
+
+      test("keeps neighbouring values of a right-to-left line in reading order", async () => {
+        for (const [index, line] of EXAMPLE_LINES.entries()) {
+          const parts = line.split(/[{}]/).map((text, partIndex) => ({ text, isValue: partIndex % 2 === 1 }));
+          assertLineOrder(await readGlyphs(`example/${index}`), parts, "rtl", "example");
+        }
+      });
+
+      test("gives a line or a cell without letters the direction of its text", async () => {
+        const glyphs = await readGlyphs("numbers-only");
+        for (const texts of [
+          ["1", " - ", "2"],
+          ["12", " – ", "250"],
+        ]) {
+          assertLineOrder(
+            glyphs,
+            texts.map((text) => ({ text, isValue: true })),
+            "rtl",
+            "numbers-only",
+          );
+        }
+      });
+
+      test("drops no character between two digits", async () => {
+        for (const [key, [, expected]] of Object.entries(DRAWN_TEXTS)) {
+          const glyphs = await readGlyphs(key);
+          assert.equal(readDrawnText(glyphs, glyphs), expected);
+        }
+      });
+
+      test("breaks a line at a separator in a title, a field name and a character reference", async () => {
+        await readGlyphs("separators");
+        const glyphs = await listGlyphs(getReader(), "#guide");
+        for (const digits of ["15", "26", "37"]) {
+          const [first, second] = findGlyphs(glyphs, digits) as [Glyph, Glyph];
+          assert.ok(!isOnSameLine(first, second), digits);
+        }
+      });
+
+      test("keeps the indentation of lines", async () => {
+        const glyphs = await readGlyphs("indented");
+        const [adults = 0, morning = 0, evening = 0] = ["Adults", "morning", "evening"].map(
+          (word) => findGlyphs(glyphs, word)[0]?.x,
+        );
+        assert.ok(adults + 10 < morning && morning + 10 < evening);
+      });
+    },
+  );
+});
