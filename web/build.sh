@@ -14,8 +14,8 @@ cargo run --package tpir-wasm --example generate_bindings \
   --target-dir "$CARGO_TARGET_DIR/web" --config profile.dev.opt-level=0 -- \
   "$CARGO_TARGET_DIR/web/$WASM_TARGET/wasm/tpir_wasm.wasm" web/wasm
 
+install_node_packages
 cd web
-[[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --include=dev
 cp ../LICENSE .
 node_modules/.bin/tsx scripts/build-package.ts
 node_modules/.bin/tsc --project tsconfig.package.json

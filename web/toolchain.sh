@@ -11,6 +11,10 @@ prepare_node() {
     use_conda_environment nodejs-22 nodejs=22
 }
 
+install_node_packages() {
+  [[ web/node_modules/.package-lock.json -nt web/package-lock.json ]] || npm ci --prefix web --include=dev
+}
+
 # Zstandard is written in C, and gcc cannot compile to WebAssembly.
 prepare_clang() {
   install_missing_commands clang:clang llvm-ar:llvm

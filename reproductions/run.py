@@ -1,0 +1,174 @@
+#!/usr/bin/env python3
+"""Runs the scripts of bugs.toml. An open bug must show, a fixed bug must not, and no control may show.
+
+Exits with 0 only if every script has its expected outcome. README.md lists the environment variables.
+"""
+
+import argparse
+import contextlib
+import os
+import queue
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from bug_table import ROOT, Bug, load_bugs
+
+INTERPRETERS = {".py": [sys.executable, "-B"], ".mjs": ["node"]}
+PASSES, SHOWS, BROKEN = "passes", "shows", "broken"
+TIMEOUT_SECONDS = 1500
+# The Rust tests use ports from 20000.
+FIRST_PORT, PORTS_PER_JOB, MAX_JOB_COUNT = 10000, 500, 16
+NAMESPACE_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+NAMESPACE_COMMAND += ["bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?', "bash"]
+
+
+@dataclass
+class Case:
+    """A script with its arguments, and the bugs that list it."""
+
+    script: str
+    bug_ids: list[str]
+    expected_outcome: str = PASSES
+    attempts: int = 1
+    runs_in_ci: bool = False
+
+
+@dataclass(frozen=True)
+class Job:
+    """The resources on which one script runs at a time."""
+
+    command_prefix: list[str]
+    base_port: int
+
+
+def list_cases(bugs: list[Bug]) -> list[Case]:
+    """A script that several bugs list is expected to show until all of them are fixed."""
+    cases: dict[str, Case] = {}
+    for bug in bugs:
+        for script in bug.scripts + bug.fixed_scripts:
+            case = cases.setdefault(script, Case(script, []))
+            case.bug_ids.append(bug.id)
+            case.attempts = max(case.attempts, bug.attempts)
+            if not bug.is_fixed and script in bug.scripts:
+                case.expected_outcome = SHOWS
+                case.runs_in_ci |= bug.ci
+    return list(cases.values())
+
+
+def matches_pattern(case: Case, pattern: str) -> bool:
+    return pattern in case.bug_ids or pattern in case.script
+
+
+def create_jobs(cores_per_job: int) -> list[Job]:
+    can_isolate = (
+        shutil.which("unshare") and not subprocess.run([*NAMESPACE_COMMAND, "true"], capture_output=True).returncode
+    )
+    if not can_isolate:
+        print("Cannot create namespaces. Scripts share this host's network, and those that need root will be broken.")
+    cores = sorted(os.sched_getaffinity(0))
+    job_count = min(max(1, len(cores) // cores_per_job), MAX_JOB_COUNT)
+    return [
+        Job(
+            ["taskset", "-c", ",".join(map(str, cores[index::job_count])), *(NAMESPACE_COMMAND if can_isolate else [])],
+            FIRST_PORT + index * PORTS_PER_JOB,
+        )
+        for index in range(job_count)
+    ]
+
+
+def classify_outcome(exit_code: int | None, output: str) -> str:
+    """An interpreter also exits with 1 on a syntax or import error, so a bug shows only with its `BUG` line."""
+    if exit_code == 1 and any(line.startswith("BUG") for line in output.splitlines()):
+        return SHOWS
+    return PASSES if exit_code == 0 else BROKEN
+
+
+def run_script(script: str, job: Job, log_path: Path) -> str:
+    """Runs `script`, a path with optional arguments, and returns its outcome."""
+    relative_path, *arguments = script.split()
+    path = ROOT / relative_path
+    command = [*job.command_prefix, *INTERPRETERS[path.suffix], str(path), *arguments]
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory, log_path.open("w") as log:
+        environment = {"CARGO_NET_OFFLINE": "true", "TPIR_CHECKOUT": str(ROOT.parent), **os.environ}
+        environment |= {"BASE_PORT": str(job.base_port), "TMPDIR": directory, "PYTHONDONTWRITEBYTECODE": "1"}
+        with subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log) as process:
+            exit_code = None
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                exit_code = process.wait(TIMEOUT_SECONDS)
+            if exit_code is None:
+                # Outside a PID namespace, only the script's own cleanup stops its cluster.
+                process.send_signal(signal.SIGINT)
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    process.wait(30)
+                process.kill()
+    return classify_outcome(exit_code, log_path.read_text(errors="replace"))
+
+
+def check_case(case: Case, job: Job, log_directory: Path) -> bool:
+    """Repeats a race while it passes, up to `case.attempts` times. Returns whether the outcome is the expected one."""
+    start_time = time.monotonic()
+    log_path = log_directory / f"{case.script.replace('/', '-').replace(' ', '')}.log"
+    outcomes = (run_script(case.script, job, log_path) for _ in range(case.attempts))
+    outcome = next((outcome for outcome in outcomes if outcome != PASSES), PASSES)
+    is_expected = outcome == case.expected_outcome
+    lines = log_path.read_text(errors="replace").strip().splitlines()
+    verdict = f"ok, {outcome}" if is_expected else f"FAILED, {outcome} (expected: {case.expected_outcome})"
+    report = f"{verdict}: {' '.join(case.bug_ids)} {case.script} ({time.monotonic() - start_time:.0f} s)"
+    print(report, *(f"    {line[:200]}" for line in lines[-1 if is_expected else -10 :]), sep="\n", flush=True)
+    return is_expected
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("patterns", nargs="*", help="bug ids, or parts of the scripts' paths [default: every script]")
+    parser.add_argument("--open", action="store_true", help="only the scripts that are expected to show")
+    parser.add_argument("--ci", action="store_true", help="only those of them whose entry sets `ci`")
+    parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument("--cores-per-job", type=int, default=4, help="the process's cores are divided into such sets")
+    parser.add_argument("--log-directory", type=Path, help="[default: a temporary one, kept after a failure]")
+    options = parser.parse_args()
+
+    cases = list_cases(load_bugs())
+    for pattern in options.patterns:
+        if not any(matches_pattern(case, pattern) for case in cases):
+            parser.error(f"no script matches {pattern!r}")
+    cases = [
+        Case(f"{case.script} --control", case.bug_ids) if options.control else case
+        for case in cases
+        if (not options.patterns or any(matches_pattern(case, pattern) for pattern in options.patterns))
+        and (not options.open or case.expected_outcome == SHOWS)
+        and (not options.ci or case.runs_in_ci)
+    ]
+    log_directory = options.log_directory or Path(tempfile.mkdtemp(prefix="tpir-reproductions-"))
+    log_directory.mkdir(parents=True, exist_ok=True)
+
+    free_jobs: queue.Queue[Job] = queue.Queue()
+    for job in create_jobs(options.cores_per_job):
+        free_jobs.put(job)
+
+    def check_on_free_job(case: Case) -> bool:
+        job = free_jobs.get()
+        try:
+            return check_case(case, job, log_directory)
+        finally:
+            free_jobs.put(job)
+
+    with ThreadPoolExecutor(free_jobs.qsize()) as pool:
+        failure_count = list(pool.map(check_on_free_job, cases)).count(False)
+    print(f"{len(cases) - failure_count} of {len(cases)} scripts had their expected outcome.")
+    if failure_count:
+        print(f"Logs: {log_directory}. If an open bug is fixed, run `reproductions/bug_table.py mark fixed ID`.")
+    elif not options.log_directory:
+        shutil.rmtree(log_directory)
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

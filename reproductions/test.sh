@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Checks the format, lints and types of reproductions/ and the table of bugs, and runs the open bugs' quick scripts.
+# Usage: reproductions/test.sh [lint | run]. `run` needs web/build.sh to have run, and the binary in TPIR.
+source "$(dirname "$0")/../bindings/toolchain.sh"
+source web/toolchain.sh
+
+prepare_python
+prepare_node
+export PYTHONDONTWRITEBYTECODE=1
+
+lint_sources() (
+  install_node_packages
+  cd reproductions
+  ruff format --no-cache --check
+  ruff check --no-cache
+  cache_directory=$CARGO_TARGET_DIR/mypy
+  mypy --cache-dir "$cache_directory" --strict bug_table.py run.py
+  # Directories have modules of the same name.
+  for directory in */; do
+    ! compgen -G "$directory*.py" >/dev/null || mypy --cache-dir "$cache_directory" "$directory"
+  done
+  ../web/node_modules/.bin/biome check --error-on-warnings
+  ../web/node_modules/.bin/tsc
+  python -m unittest --quiet test_runner
+  python bug_table.py check
+)
+
+mode=${1:-all}
+[[ $mode == run ]] || lint_sources
+[[ $mode != lint ]] || exit 0
+if [[ $mode != run ]]; then
+  web/build.sh
+  cargo build
+  export TPIR=$CARGO_TARGET_DIR/debug/tpir
+fi
+python reproductions/run.py --ci
