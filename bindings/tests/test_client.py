@@ -5,8 +5,10 @@ import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import patch
 
 from tpir import Client, ClientOptions, InvalidUsageError, RefusalError
+from tpir._generated import PaddedLookupResult
 
 CONFIG_FILE = Path(os.environ["CONFIG_FILE"])
 OUTDATED_CONFIG_FILE = Path(os.environ["OUTDATED_CONFIG_FILE"])
@@ -83,3 +85,13 @@ class ClientTest(unittest.TestCase):
                 os._exit(exit_code)
         self.assertEqual(os.waitpid(child_id, 0)[1], 0)
         self.assertEqual(client.get("asthma").value, b"Use the inhaler.")
+
+    def test_every_result_crosses_the_interface_with_the_same_number_of_bytes(self) -> None:
+        client = self.create_client(ClientOptions(accepts_late_results=True))
+        sizes = set()
+        for key in ["kidney-stones", "empty", "absent"]:
+            with patch("tpir._generated.PaddedLookupResult", wraps=PaddedLookupResult) as constructor:
+                client.get(key)
+            parts = constructor.call_args.kwargs.values()
+            sizes.add(sum(len(part.value or b"") + len((part.title or "").encode()) for part in parts))
+        self.assertEqual(len(sizes), 1)

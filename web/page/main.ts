@@ -8,6 +8,9 @@ import { formatMessage } from "./localization.js";
 import { describeResults, showHits } from "./results-view.js";
 import { showMessage, startProgress, updateProgress } from "./status.js";
 
+/** A reader repeats a refused request, which operators see. The longer deadline makes that rare on a slow phone. */
+const DECODING_ALLOWANCE_MS = 100;
+
 const config = readMetaJson<ClientConfig>("config");
 const pendingClient = createClient(config, { wasmUrl: getElement<HTMLLinkElement>("module").href });
 
@@ -33,8 +36,7 @@ async function runAction<T>(
   startProgress(action.kind);
   try {
     const result = await request(await pendingClient, {
-      // Only the reader's next action follows a result, and a repeated lookup would show more than the delay does.
-      acceptsLateResult: true,
+      decodingAllowanceMs: DECODING_ALLOWANCE_MS,
       onProgress: ({ receivedByteCount }) => currentAction === action && updateProgress(receivedByteCount),
     });
     if (currentAction === action) showResult(result);

@@ -1,4 +1,4 @@
-// Bundles src/ into lib/. The package has a size limit, so the workers, which hold the bindings, are minified.
+// Bundles src/ into lib/. Phones download them, so the workers, which hold the bindings, are minified.
 
 import { mkdir, writeFile } from "node:fs/promises";
 import { type BuildOptions, build } from "esbuild";

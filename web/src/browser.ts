@@ -42,5 +42,5 @@ async function compileModule(wasmUrl: string | URL | undefined): Promise<WebAsse
 
 /** Creates a client that contacts each operator's `browser_urls` and keeps its floor in IndexedDB. */
 export async function createClient(config: ClientConfig, options: BrowserClientOptions = {}): Promise<Client> {
-  return Client.open(await getWorkerPair(() => compileModule(options.wasmUrl)), config, options);
+  return Client.open(() => getWorkerPair(() => compileModule(options.wasmUrl)), config, options);
 }

@@ -6,49 +6,73 @@ import type {
   GetOptions,
   LookupResult,
   Operation,
+  OperationOptions,
   SearchOptions,
   SearchResults,
 } from "./types.js";
-import { WorkerError, type WorkerPair } from "./worker-pair.js";
+import { type ClientState, WorkerError, type WorkerPair } from "./worker-pair.js";
+import type { OperationSettings } from "./workers/network-service.js";
+
+/** A client's entry in one pair of workers. */
+interface Registration {
+  workers: WorkerPair;
+  clientId: number;
+}
 
 /** Frees the state of a client that was dropped without `close`. Its connections end at their idle timeout. */
-const cleanupRegistry = new FinalizationRegistry<{ workers: WorkerPair; clientId: number }>(({ workers, clientId }) => {
-  workers.floorStores.delete(clientId);
-  workers.outdatedConfigListeners.delete(clientId);
+const cleanupRegistry = new FinalizationRegistry<Registration>(({ workers, clientId }) => {
+  workers.clients.delete(clientId);
   workers.network.callMethod("removeClient", clientId).catch(() => {});
 });
 
 /** A reader of one table. Create it with `createClient`. */
 export class Client {
-  readonly #workers: WorkerPair;
-  readonly #clientId: number;
+  readonly #register: () => Promise<Registration>;
+  #registration: Registration;
+  /** Present while the client moves to the successor of a pair that has failed. */
+  #replacement: Promise<void> | undefined;
   #operationCount = 0;
+  /** Whether an operation has ended since the pending `waitForCloseTime` was called. Absent if none is pending. */
+  #needsCloseTime: boolean | undefined;
   #closing: Promise<void> | undefined;
 
-  private constructor(workers: WorkerPair, clientId: number) {
-    this.#workers = workers;
-    this.#clientId = clientId;
-    cleanupRegistry.register(this, { workers, clientId });
+  private constructor(register: () => Promise<Registration>, registration: Registration) {
+    this.#register = register;
+    this.#registration = registration;
+    cleanupRegistry.register(this, registration, this);
   }
 
   /** @internal */
-  static async open(workers: WorkerPair, config: ClientConfig, options: ClientOptions): Promise<Client> {
+  static async open(
+    getWorkers: () => Promise<WorkerPair>,
+    configuration: ClientConfig,
+    options: ClientOptions,
+  ): Promise<Client> {
     const { timeoutMs, floorStore, onOutdatedConfig = warnOfOutdatedConfig } = options;
     if (timeoutMs !== undefined && !(Number.isFinite(timeoutMs) && timeoutMs > 0)) {
       throw new RangeError(`timeoutMs must be a positive number, got ${timeoutMs}`);
     }
-    const client = new Client(workers, workers.allocateId());
-    workers.outdatedConfigListeners.set(client.#clientId, onOutdatedConfig);
-    if (floorStore) workers.floorStores.set(client.#clientId, floorStore);
+    const state: ClientState = { floorStore, onOutdatedConfig, floor: 0n, rootRecords: [] };
     const floorLocation = floorStore ? "application" : floorStore === null ? "memory" : "platform";
-    try {
-      const settings = { config, timeoutMs, floorLocation } as const;
-      await workers.retainProcess(workers.network.callMethod("addClient", client.#clientId, settings));
-    } catch (cause) {
-      if (cause instanceof WorkerError) throw cause;
-      throw new TypeError(`invalid client configuration: ${(cause as Error).message}`, { cause });
-    }
-    return client;
+    let config = configuration;
+    const register = async (): Promise<Registration> => {
+      const workers = await getWorkers();
+      const clientId = workers.allocateId();
+      workers.clients.set(clientId, state);
+      try {
+        // A replacement uses this configuration, even if the application has changed its object since.
+        config = structuredClone(config);
+        const previousState = { floor: state.floor, rootRecords: state.rootRecords };
+        const settings = { config, timeoutMs, floorLocation, previousState } as const;
+        await workers.retainProcess(workers.network.callMethod("addClient", clientId, settings));
+        return { workers, clientId };
+      } catch (cause) {
+        workers.clients.delete(clientId);
+        if (cause instanceof WorkerError) throw cause;
+        throw new TypeError(`invalid client configuration: ${(cause as Error).message}`, { cause });
+      }
+    };
+    return new Client(register, await register());
   }
 
   /**
@@ -57,65 +81,97 @@ export class Client {
    * the typing took.
    */
   prepare(operation?: Operation): Promise<void> {
-    return this.#runOperation(undefined, () =>
-      this.#workers.network.callMethod("prepareClient", this.#clientId, operation),
+    return this.#runOperation(({ workers, clientId }) =>
+      workers.network.callMethod("prepareClient", clientId, operation),
     );
   }
 
   /** Privately fetches the record with `key`. Rejects with a {@link RefusalError} if no result verifies. */
-  async get(key: string, { minVersion = 0n, onProgress, acceptsLateResult }: GetOptions = {}): Promise<LookupResult> {
+  async get(key: string, { minVersion = 0n, ...options }: GetOptions = {}): Promise<LookupResult> {
     validateString("key", key);
     if (typeof minVersion !== "bigint" || BigInt.asUintN(64, minVersion) !== minVersion) {
       throw new RangeError(`minVersion must be an unsigned 64-bit bigint, got ${minVersion}`);
     }
-    return this.#runOperation(onProgress, (operationId) =>
-      this.#workers.network.callMethod("getRecord", this.#clientId, key, minVersion, {
-        operationId,
-        acceptsLateResult,
-      }),
+    return this.#fetchResult<LookupResult>(options, ({ workers, clientId }, settings) =>
+      workers.network.callMethod("getRecord", clientId, key, minVersion, settings),
     );
   }
 
   /** Privately searches the table. The number and timing of its lookups do not depend on `term`. */
-  async search(
-    term: string,
-    { onProgress, acceptsLateResult, preparesGet }: SearchOptions = {},
-  ): Promise<SearchResults> {
+  async search(term: string, { preparesGet, ...options }: SearchOptions = {}): Promise<SearchResults> {
     validateString("term", term);
-    return this.#runOperation(onProgress, (operationId) =>
-      this.#workers.network.callMethod("searchTitles", this.#clientId, term, {
-        operationId,
-        acceptsLateResult,
-        preparesGet,
-      }),
+    return this.#fetchResult<SearchResults>(options, ({ workers, clientId }, settings) =>
+      workers.network.callMethod("searchTitles", clientId, term, { ...settings, preparesGet }),
     );
   }
 
-  /** Waits for outstanding requests, since cancelling them would reveal when a result verified, and disconnects. */
+  /**
+   * Waits for running operations, then for their outstanding requests for at most the timeout, and disconnects.
+   * Cancelling a request sooner would reveal when a result verified.
+   */
   close(): Promise<void> {
-    this.#closing ??= this.#workers.retainProcess(this.#workers.network.callMethod("closeClient", this.#clientId));
+    this.#closing ??= this.#closeRegistration();
     return this.#closing;
   }
 
-  /** `start` receives the id under which the network worker reports progress, if `onProgress` is given. */
-  async #runOperation<T>(
-    onProgress: SearchOptions["onProgress"],
-    start: (operationId: number | undefined) => Promise<T>,
+  async #closeRegistration(): Promise<void> {
+    if (this.#replacement) await Promise.allSettled([this.#replacement]);
+    const { workers, clientId } = this.#registration;
+    // The connections of a failed worker have ended with it.
+    if (!workers.hasFailed) await workers.retainProcess(workers.network.callMethod("closeClient", clientId));
+  }
+
+  /** `start` resolves to the id of the job that has the result. */
+  #fetchResult<T extends LookupResult | SearchResults>(
+    { onProgress, acceptsLateResult, decodingAllowanceMs }: OperationOptions,
+    start: (registration: Registration, settings: OperationSettings) => Promise<number>,
   ): Promise<T> {
+    return this.#runOperation(async (registration) => {
+      const { workers } = registration;
+      const operationId = workers.allocateId();
+      if (onProgress) workers.progressListeners.set(operationId, onProgress);
+      const settings = { operationId, reportsProgress: Boolean(onProgress), acceptsLateResult, decodingAllowanceMs };
+      try {
+        return await workers.results.receiveResult<T>(operationId, () => start(registration, settings));
+      } finally {
+        workers.progressListeners.delete(operationId);
+      }
+    });
+  }
+
+  async #runOperation<T>(start: (registration: Registration) => Promise<T>): Promise<T> {
     if (this.#closing) throw new Error("the client is closed");
-    const workers = this.#workers;
-    const operationId = workers.allocateId();
-    if (onProgress) workers.progressListeners.set(operationId, onProgress);
+    if (this.#registration.workers.hasFailed) await this.#replaceWorkers();
     this.#operationCount++;
     try {
-      return await workers.retainProcess(start(onProgress && operationId));
+      return await this.#registration.workers.retainProcess(start(this.#registration));
     } finally {
-      workers.progressListeners.delete(operationId);
-      // A process that exits closes its connections, so it must wait as `close` does.
-      if (--this.#operationCount === 0 && !this.#closing) {
-        workers.retainProcess(workers.network.callMethod("waitForCloseTime", this.#clientId)).catch(() => {});
-      }
+      if (--this.#operationCount === 0 && !this.#closing) void this.#retainProcessUntilCloseTime();
     }
+  }
+
+  #replaceWorkers(): Promise<void> {
+    this.#replacement ??= this.#register()
+      .then((registration) => {
+        this.#registration = registration;
+        cleanupRegistry.unregister(this);
+        cleanupRegistry.register(this, registration, this);
+      })
+      .finally(() => (this.#replacement = undefined));
+    return this.#replacement;
+  }
+
+  /** A process that exits closes its connections, so it must wait as `close` does. */
+  async #retainProcessUntilCloseTime(): Promise<void> {
+    const isPending = this.#needsCloseTime !== undefined;
+    this.#needsCloseTime = true;
+    if (isPending) return;
+    while (this.#needsCloseTime) {
+      this.#needsCloseTime = false;
+      const { workers, clientId } = this.#registration;
+      await workers.retainProcess(workers.network.callMethod("waitForCloseTime", clientId)).catch(() => {});
+    }
+    this.#needsCloseTime = undefined;
   }
 }
 

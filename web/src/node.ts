@@ -15,7 +15,7 @@ export { type Client, DirectoryFloorStore };
 const getWorkerPair = createWorkerPairCache((handleFailure) => {
   // The application's options, such as --input-type and --import, do not apply to the workers.
   const worker = new Worker(new URL("./node-worker.js", import.meta.url), { execArgv: [] });
-  worker.on("error", handleFailure).unref();
+  worker.on("error", handleFailure).on("exit", handleFailure).unref();
   return {
     postMessage: (setup, transfer) => worker.postMessage(setup, transfer as unknown as Transferable[]),
     terminate: () => worker.terminate(),
@@ -38,5 +38,11 @@ export async function loadConfig(path: string): Promise<ClientConfig> {
  * or in memory if `config` has no `floor_file`.
  */
 export async function createClient(config: ClientConfig, options: ClientOptions = {}): Promise<Client> {
-  return Client.open(await getWorkerPair(compileModule), config, options);
+  // The process may change its working directory later.
+  const floorFile = typeof config?.floor_file === "string" && config.floor_file && resolve(config.floor_file);
+  return Client.open(
+    () => getWorkerPair(compileModule),
+    floorFile ? { ...config, floor_file: floorFile } : config,
+    options,
+  );
 }

@@ -65,6 +65,8 @@ export interface OperationOptions {
    * only if a person reads the result before any further request: the time of the result depends on the key.
    */
   acceptsLateResult?: boolean;
+  /** @internal Lengthens each deadline of the operation. */
+  decodingAllowanceMs?: number;
 }
 
 export interface SearchOptions extends OperationOptions {

@@ -3,10 +3,12 @@
 // The network worker makes every request, and does no work that depends on a key. The decoder worker does that work.
 // Neither it nor the application can therefore delay a request, a reply to a ping, or the closing of a connection.
 
+import { ResultReceiver } from "./result-channel.js";
 import { RpcChannel } from "./rpc.js";
 import type { FloorStore, Progress } from "./types.js";
 import type { ApplicationService, NetworkService } from "./workers/network-service.js";
 import type { WorkerSetup } from "./workers/start.js";
+import type { SessionState } from "./workers/stored-state.js";
 
 export interface WorkerHandle {
   postMessage(setup: WorkerSetup, transfer: MessagePort[]): void;
@@ -16,24 +18,32 @@ export interface WorkerHandle {
 /** Starts a worker that calls `startWorker` with its first message. `handleFailure` receives its fatal errors. */
 export type SpawnWorker = (handleFailure: (cause: unknown) => void) => WorkerHandle;
 
+/** Only Node.js has `ref` and `unref`. */
+type ReferencedPort = MessagePort & { ref?(): void; unref?(): void };
+
+/** What the application's thread keeps of one client. It outlasts a pair that fails. */
+export interface ClientState extends SessionState {
+  /** The store that the application supplied. */
+  floorStore: FloorStore | null | undefined;
+  onOutdatedConfig(message: string): void;
+}
+
 export class WorkerPair {
   readonly network: RpcChannel<NetworkService>;
-  /** The stores that the application supplied, by client id. */
-  readonly floorStores = new Map<number, FloorStore>();
+  readonly results: ResultReceiver;
   /** By client id. */
-  readonly outdatedConfigListeners = new Map<number, (message: string) => void>();
+  readonly clients = new Map<number, ClientState>();
   /** By operation id. */
   readonly progressListeners = new Map<number, (progress: Progress) => void>();
   hasFailed = false;
-  /** Only Node.js has `ref` and `unref`. */
-  readonly #port: MessagePort & { ref?(): void; unref?(): void };
+  readonly #port: ReferencedPort;
   #lastId = 0;
   #activeTaskCount = 0;
 
   constructor(module: WebAssembly.Module, spawnWorker: SpawnWorker) {
-    const [application, decoder] = [new MessageChannel(), new MessageChannel()];
+    const [application, decoder, results] = [new MessageChannel(), new MessageChannel(), new MessageChannel()];
     const getStore = (clientId: number): FloorStore => {
-      const store = this.floorStores.get(clientId);
+      const store = this.clients.get(clientId)?.floorStore;
       if (!store) throw new Error(`client ${clientId} has no floorStore`);
       return store;
     };
@@ -42,11 +52,20 @@ export class WorkerPair {
       addRootRecord: async (clientId, record) => getStore(clientId).addRootRecord?.(record),
       readRootRecords: async (clientId) => getStore(clientId).readRootRecords?.() ?? [],
       reportProgress: (operationId, progress) => this.progressListeners.get(operationId)?.(progress),
-      reportOutdatedConfig: (clientId, message) => this.outdatedConfigListeners.get(clientId)?.(message),
+      reportOutdatedConfig: (clientId, message) => this.clients.get(clientId)?.onOutdatedConfig(message),
+      reportState: (clientId, { floor, rootRecords }) => {
+        const state = this.clients.get(clientId);
+        if (state && floor > state.floor) state.floor = floor;
+        state?.rootRecords.push(
+          ...rootRecords.filter(({ name }) => !state.rootRecords.some((old) => old.name === name)),
+        );
+      },
     };
     this.network = new RpcChannel(application.port1, service);
     this.#port = application.port1;
     this.#port.unref?.();
+    this.results = new ResultReceiver(results.port1);
+    (results.port1 as ReferencedPort).unref?.();
 
     const handleFailure = (cause: unknown): void => {
       this.hasFailed = true;
@@ -58,7 +77,8 @@ export class WorkerPair {
     const workers = [spawnWorker(handleFailure), spawnWorker(handleFailure)] as const;
     const [applicationPort, decoderPort, networkPort] = [application.port2, decoder.port1, decoder.port2];
     workers[0].postMessage({ role: "network", module, applicationPort, decoderPort }, [applicationPort, decoderPort]);
-    workers[1].postMessage({ role: "decoder", module, networkPort }, [networkPort]);
+    const resultPort = results.port2;
+    workers[1].postMessage({ role: "decoder", module, networkPort, resultPort }, [networkPort, resultPort]);
   }
 
   allocateId(): number {

@@ -6,8 +6,10 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { type ClientConfig, createClient, loadConfig } from "tpir-client/node";
+import { ResultReceiver } from "../src/result-channel.js";
 import { RpcChannel } from "../src/rpc.js";
-import { DecoderService } from "../src/workers/decoder-service.js";
+import type { LookupResult, OperationOptions, SearchResults } from "../src/types.js";
+import { createDecoderHandlers, DecoderService } from "../src/workers/decoder-service.js";
 import { Http2Transport } from "../src/workers/http2-transport.js";
 import { NetworkService } from "../src/workers/network-service.js";
 import { sleep } from "../src/workers/timers.js";
@@ -24,7 +26,8 @@ let config: ClientConfig;
 
 /** Runs both workers' services on this thread, and records the time of each query and of the close. */
 function startServices(context: TestContext, decoder = new DecoderService()) {
-  const [applicationChannel, decoderChannel] = [new MessageChannel(), new MessageChannel()];
+  const channels = [new MessageChannel(), new MessageChannel(), new MessageChannel()] as const;
+  const [applicationChannel, decoderChannel, resultChannel] = channels;
   const record = { queryTimes: [] as number[], lastReplyTime: 0, closeTime: 0 };
   const transport = new Http2Transport();
   const platform = {
@@ -42,14 +45,27 @@ function startServices(context: TestContext, decoder = new DecoderService()) {
       },
     }),
   };
-  new RpcChannel(decoderChannel.port2, decoder);
-  const network = new NetworkService(platform, applicationChannel.port1, decoderChannel.port1);
-  network.addClient(1, { config, timeoutMs: undefined, floorLocation: "memory" });
+  new RpcChannel(decoderChannel.port2, createDecoderHandlers(decoder, resultChannel.port2));
+  const service = new NetworkService(platform, applicationChannel.port1, decoderChannel.port1);
+  service.addClient(1, { config, timeoutMs: undefined, floorLocation: "memory" });
   context.after(() => {
     transport.close();
-    for (const channel of [applicationChannel, decoderChannel]) channel.port1.close();
+    for (const channel of channels) channel.port1.close();
   });
-  return { network, record };
+  const results = new ResultReceiver(resultChannel.port1);
+  let operationId = 0;
+  const network = {
+    getRecord: (clientId: number, key: string, minVersion: bigint, options?: OperationOptions) =>
+      results.receiveResult<LookupResult>(++operationId, () =>
+        service.getRecord(clientId, key, minVersion, { operationId, ...options }),
+      ),
+    searchTitles: (clientId: number, term: string, options?: OperationOptions) =>
+      results.receiveResult<SearchResults>(++operationId, () =>
+        service.searchTitles(clientId, term, { operationId, ...options }),
+      ),
+    closeClient: (clientId: number) => service.closeClient(clientId),
+  };
+  return { network, record, decoderPort: decoderChannel.port1, resultPort: resultChannel.port1 };
 }
 
 describe("the client's traffic", () => {
@@ -155,6 +171,19 @@ describe("the client's traffic", () => {
     assert.deepEqual(laterTimes, []);
     assert.ok((record.queryTimes[0] ?? NaN) - planningTime > 4 * workloadMs);
     assert.ok(performance.now() - rankingTime > 4 * workloadMs);
+  });
+
+  test("passes no result through the network worker", async (context) => {
+    const { network, decoderPort, resultPort } = startServices(context);
+    const messages: { source: string; value: unknown }[] = [];
+    decoderPort.addEventListener("message", ({ data }) => messages.push({ source: "decoder", value: data.value }));
+    resultPort.addEventListener("message", ({ data }) => messages.push({ source: "result", value: data.result }));
+    const result = await network.getRecord(1, "binary", 0n, ACCEPTS_LATE_RESULT);
+    assert.equal(result.status, "found");
+    assert.deepEqual(
+      messages.filter(({ value }) => value !== undefined),
+      [{ source: "result", value: result }],
+    );
   });
 
   test("ends one close interval or more after the last reply", async (context) => {

@@ -1,8 +1,9 @@
 // The Node.js floor.
 
 import { createHash, randomUUID } from "node:crypto";
+import { existsSync, lstatSync, readlinkSync, realpathSync } from "node:fs";
 import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
-import { dirname, join } from "node:path";
+import { dirname, join, resolve } from "node:path";
 import type { FloorStore, RootRecord } from "../types.js";
 
 /** Other names, such as `.DS_Store`, are not floors. */
@@ -10,6 +11,8 @@ const FLOOR_NAME_PATTERN = /^v\d+-/;
 const ROOT_RECORD_NAME_PATTERN = /^[^.].*\.record$/;
 const FORMAT_1_PATTERN = /^v1-(?<tableId>.+)-(?<version>\d+)$/;
 const FORMAT_2_PATTERN = /^v2-(?<tableId>.+)-(?<version>\d+)-[0-9a-f]{8}$/;
+/** The limit of Linux. */
+const MAX_LINK_COUNT = 40;
 
 /**
  * Stores the floor as the highest version in the names of empty files. Node.js has no file locks, and this needs
@@ -25,7 +28,7 @@ export class DirectoryFloorStore implements FloorStore {
   #durableName = "";
 
   constructor(directory: string, tableId: string) {
-    this.#directory = directory;
+    this.#directory = resolve(directory);
     this.#tableId = tableId.toLowerCase();
   }
 
@@ -76,6 +79,39 @@ export class DirectoryFloorStore implements FloorStore {
       if (floor.tableId.toLowerCase() === this.#tableId) versions.set(name, floor.version);
     }
     return versions;
+  }
+}
+
+/** Returns the store in `<floorFile>.d`. If `floorFile` is a symbolic link, the directory is beside its target. */
+export function openFloorStore(floorFile: string, tableId: string): FloorStore {
+  const target = resolveLinks(floorFile);
+  const store = new DirectoryFloorStore(`${target}.d`, tableId);
+  if (target === floorFile || !existsSync(`${floorFile}.d`)) return store;
+  // Release 0.3.0 has stored a floor beside the link.
+  const linkStore = new DirectoryFloorStore(`${floorFile}.d`, tableId);
+  return {
+    raiseVersion: async (version) => store.raiseVersion(await linkStore.raiseVersion(version)),
+    addRootRecord: (record) => store.addRootRecord(record),
+    readRootRecords: async () => [...(await linkStore.readRootRecords()), ...(await store.readRootRecords())],
+  };
+}
+
+/** The target need not exist. */
+function resolveLinks(path: string): string {
+  let target = path;
+  for (let linkCount = 0; linkCount < MAX_LINK_COUNT; linkCount++) {
+    if (!isSymbolicLink(target)) return target;
+    target = resolve(realpathSync(dirname(target)), readlinkSync(target));
+  }
+  throw new Error(`${path} has too many levels of symbolic links`);
+}
+
+function isSymbolicLink(path: string): boolean {
+  try {
+    return lstatSync(path).isSymbolicLink();
+  } catch {
+    // The store reports a path that it cannot use.
+    return false;
   }
 }
 

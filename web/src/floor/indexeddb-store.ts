@@ -8,18 +8,19 @@ const DATABASE_VERSION = 1;
 const STORE_NAME = "floors";
 
 /**
- * If the browser blocks storage or has no space, the floor stays in the session's memory only. A stored floor that
- * cannot be interpreted is an error, never a lower version.
+ * If the browser's settings deny storage, the floor stays in the session's memory only, with a warning. Any other
+ * failure is an error, never a lower version.
  */
 export class IndexedDbFloorStore implements FloorStore {
   readonly #tableId: string;
+  #access: "unknown" | "granted" | "denied" = "unknown";
 
   constructor(tableId: string) {
     this.#tableId = tableId;
   }
 
   async raiseVersion(version: bigint): Promise<bigint> {
-    const database = await openDatabaseIfAllowed();
+    const database = await this.#openDatabaseIfAllowed();
     if (!database) return version;
     return new Promise<bigint>((resolve, reject) => {
       const transaction = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
@@ -33,25 +34,25 @@ export class IndexedDbFloorStore implements FloorStore {
           return;
         }
         const floor = version > storedVersion ? version : storedVersion;
-        // The read succeeded, so an abort means that only the write failed.
-        transaction.oncomplete = transaction.onabort = () => resolve(floor);
+        transaction.oncomplete = () => resolve(floor);
         if (floor > storedVersion) store.put(floor, this.#tableId);
       };
     }).finally(() => database.close());
   }
 
   async addRootRecord(record: RootRecord): Promise<void> {
-    const database = await openDatabaseIfAllowed();
+    const database = await this.#openDatabaseIfAllowed();
     if (!database) return;
-    await new Promise((resolve) => {
+    await new Promise((resolve, reject) => {
       const transaction = database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
-      transaction.oncomplete = transaction.onabort = resolve;
+      transaction.oncomplete = resolve;
+      transaction.onabort = () => reject(transaction.error);
       transaction.objectStore(STORE_NAME).put(record, [this.#tableId, record.name]);
     }).finally(() => database.close());
   }
 
   async readRootRecords(): Promise<RootRecord[]> {
-    const database = await openDatabaseIfAllowed();
+    const database = await this.#openDatabaseIfAllowed();
     if (!database) return [];
     return new Promise<RootRecord[]>((resolve, reject) => {
       // An array sorts after every string.
@@ -61,17 +62,28 @@ export class IndexedDbFloorStore implements FloorStore {
       request.onerror = () => reject(request.error);
     }).finally(() => database.close());
   }
+
+  /** Browsers close idle connections, for example when the user clears site data, so callers keep none. */
+  async #openDatabaseIfAllowed(): Promise<IDBDatabase | undefined> {
+    try {
+      // A browser's storage process may have just restarted.
+      const database = await openDatabase().catch(openDatabase);
+      this.#access = "granted";
+      return database;
+    } catch (error) {
+      if (this.#access === "granted" || !isDenial(error)) throw error;
+      if (this.#access === "unknown") console.warn("tpir: storage is blocked, so each page load starts a new floor");
+      this.#access = "denied";
+      return undefined;
+    }
+  }
 }
 
-/** Browsers close idle connections, for example when the user clears site data, so callers keep none. */
-async function openDatabaseIfAllowed(): Promise<IDBDatabase | undefined> {
-  try {
-    return await openDatabase();
-  } catch (error) {
-    // Browsers report blocked storage under several names. This one means that a later release stored a floor.
-    if ((error as Error | null)?.name === "VersionError") throw error;
-    return undefined;
-  }
+/** Firefox's private windows report `InvalidStateError`, and Chromium's workers an `UnknownError` with this text. */
+function isDenial(error: unknown): boolean {
+  const { name, message } = (error ?? {}) as Partial<Error>;
+  if (name === "SecurityError" || name === "InvalidStateError" || /denied/.test(message ?? "")) return true;
+  return !globalThis.indexedDB;
 }
 
 function openDatabase(): Promise<IDBDatabase> {

@@ -8,8 +8,12 @@ const MESSAGE_DELAY_MS = 10;
 const MAX_EXTENSION_INTERVAL_COUNT = 8;
 
 export interface Job<T> {
-  /** The time that `run` may take. It does not depend on a key. */
+  /** The time that `run` may take, with preemptions. None of these times depends on a key. */
   delayMs: number;
+  /** The part of `delayMs` that is CPU time. A batch needs the rest only once. */
+  costMs: number;
+  /** Further time for a device that may suspend the decoder. */
+  allowanceMs: number;
   /** Starts the work that is the same for every key. */
   prepare(): Promise<void>;
   /** Starts the work that depends on a key. */
@@ -43,13 +47,17 @@ export class DecoderQueue {
     this.#isRunning = true;
     while (this.#queue.length > 0) {
       const batch = this.#queue.splice(0);
-      const intervalMs = batch.reduce((sum, { job }) => sum + job.delayMs, MESSAGE_DELAY_MS) / 2;
+      const findMaximum = (getValue: (job: Job<unknown>) => number): number =>
+        batch.reduce((maximum, { job }) => Math.max(maximum, getValue(job)), 0);
+      const marginMs = MESSAGE_DELAY_MS + findMaximum((job) => job.delayMs - job.costMs);
+      const intervalMs = batch.reduce((sum, { job }) => sum + job.costMs, marginMs) / 2;
+      const allowanceMs = findMaximum((job) => job.allowanceMs);
       // Behind a late job, the end of the preparation would show that job's duration.
       let hasBegun = this.#unfinishedJobCount > 0;
       const preparations = batch.map(({ job }) => job.prepare());
       void Promise.allSettled(preparations).then(() => (hasBegun = true));
       const outcomes = batch.map(({ job }, index) => this.#trackOutput(preparations[index], job.run()));
-      await waitForDeadline(intervalMs, () => hasBegun);
+      await waitForDeadline(intervalMs, allowanceMs, () => hasBegun);
       for (const [index, outcome] of outcomes.entries()) batch[index]?.resolve({ ...outcome });
     }
     this.#isRunning = false;
@@ -70,13 +78,14 @@ export class DecoderQueue {
  * Waits for whole intervals until the work has begun, and then for as many again: a decoder that is slow to begin is
  * likely to be preempted.
  */
-async function waitForDeadline(intervalMs: number, hasBegun: () => boolean): Promise<void> {
+async function waitForDeadline(intervalMs: number, allowanceMs: number, hasBegun: () => boolean): Promise<void> {
   const startMs = performance.now();
   do await sleep(intervalMs);
   while (!hasBegun());
   // The decoder's reply shifts this thread's timers, so the end is a whole number of intervals after the start.
   const intervalCount = Math.max(1, Math.round((performance.now() - startMs) / intervalMs));
-  const deadlineMs = startMs + intervalMs * (intervalCount + Math.min(intervalCount, MAX_EXTENSION_INTERVAL_COUNT));
+  const deadlineMs =
+    startMs + allowanceMs + intervalMs * (intervalCount + Math.min(intervalCount, MAX_EXTENSION_INTERVAL_COUNT));
   await sleep(deadlineMs - TIMER_ERROR_MS - performance.now());
   spinUntil(deadlineMs);
 }

@@ -1,8 +1,26 @@
 // The decoder worker: all work whose duration depends on a key or a term. It makes no request.
 
 import { decodeRecord, prepareDecoder, TitleSearch } from "../../wasm/tpir_wasm.js";
+import { type ResultId, sendResult } from "../result-channel.js";
 import { createRefusalError } from "../rpc.js";
 import type { LookupResult, SearchResults } from "../types.js";
+
+/** The methods that the network worker calls. */
+export interface DecoderHandlers extends Pick<DecoderService, "prepareDecoder" | "prepareSearch" | "chooseKeys"> {
+  sendRecord(id: ResultId, row: Uint8Array): Promise<void>;
+  sendRanking(id: ResultId, term: string, rows: Uint8Array[]): Promise<void>;
+}
+
+/** The handlers send records and rankings to `resultPort`. */
+export function createDecoderHandlers(service: DecoderService, resultPort: MessagePort): DecoderHandlers {
+  return {
+    prepareDecoder: (row) => service.prepareDecoder(row),
+    prepareSearch: (searchId, publicPage) => service.prepareSearch(searchId, publicPage),
+    chooseKeys: (searchId, term) => service.chooseKeys(searchId, term),
+    sendRecord: async (id, row) => sendResult(resultPort, id, await service.decodeRecord(row)),
+    sendRanking: async (id, term, rows) => sendResult(resultPort, id, await service.rankTitles(id.jobId, term, rows)),
+  };
+}
 
 export class DecoderService {
   readonly #searches = new Map<number, TitleSearch>();

@@ -2,25 +2,27 @@
 
 import { type Exchange, type ExchangeEvent, type Planner, type PlannerStep, Session } from "../../wasm/tpir_wasm.js";
 import { createRefusalError } from "../rpc.js";
-import type { ClientConfig, FloorStore, Operation } from "../types.js";
-import { StoredState } from "./stored-state.js";
-import { clampTimeout, sleep, spinUntil, TIMER_ERROR_MS } from "./timers.js";
+import type { ClientConfig, Operation } from "../types.js";
+import { ActivityTracker } from "./activity-tracker.js";
+import type { JobOutcome } from "./decoder-queue.js";
+import type { StoredState } from "./stored-state.js";
+import { clampTimeout } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
 
-/**
- * Connections close a whole number of these intervals after the last task. Operators therefore cannot measure shorter
- * work that the application does with a result before it calls `close` or exits.
- */
-const CLOSE_INTERVAL_MS = 250;
-
 /** Receives the length of each chunk of a reply. */
-export type ReportBytes = (byteCount: number) => void;
+type ReportBytes = (byteCount: number) => void;
 
-/** Performs a step that depends on a key. Returns the operation's result, or `undefined` if the planner continues. */
-export type RunDecoderStep<T> = (
-  step: Extract<PlannerStep, { kind: "findRecord" | "chooseKeys" | "rankTitles" }>,
-  planner: Planner,
-) => Promise<T | undefined>;
+/** One lookup or search. */
+export interface OperationHandle<T> {
+  acceptsLateResult: boolean;
+  startPlanner(session: Session): Planner;
+  /** Performs a step that depends on a key. Returns an outcome if the step yields the operation's result. */
+  runDecoderStep(
+    step: Extract<PlannerStep, { kind: "findRecord" | "chooseKeys" | "rankTitles" }>,
+    planner: Planner,
+  ): Promise<JobOutcome<T> | undefined>;
+  reportBytes: ReportBytes;
+}
 
 /** The network state of one client. */
 export class LookupDriver {
@@ -30,45 +32,75 @@ export class LookupDriver {
   readonly #abortControllers = new Map<Exchange, AbortController>();
   /** Absent once it has been called. */
   #reportOutdatedConfig: ((message: string) => void) | undefined;
-  /** Lookups, searches, and the requests that outlive them. */
-  readonly #pendingTasks = new Set<Promise<unknown>>();
-  #lastTaskEndMs: number | undefined;
-  #pendingCloseTime: Promise<void> | undefined;
+  readonly #activity: ActivityTracker;
+  #isClosed = false;
 
-  /** Calls `createFloorStore` once `config` has been validated. */
+  /** Calls `createStoredState` once `config` has been validated. */
   constructor(
     config: ClientConfig,
     timeoutMs: number | undefined,
     transport: Transport,
-    createFloorStore: () => FloorStore | null,
+    createStoredState: (session: Session) => StoredState,
     reportOutdatedConfig: (message: string) => void,
   ) {
     this.#session = new Session(config, transport.usesBrowserUrls, timeoutMs);
     this.#transport = transport;
-    this.#storedState = new StoredState(this.#session, createFloorStore());
+    this.#storedState = createStoredState(this.#session);
     this.#reportOutdatedConfig = reportOutdatedConfig;
+    // A browser closes its connections by itself.
+    this.#activity = new ActivityTracker(this.#session.getTimeoutMs(), transport.close !== undefined);
   }
 
   async prepare(operation?: Operation): Promise<void> {
+    const endTask = this.#activity.beginTask();
+    let events: Promise<ExchangeEvent>[] = [];
     try {
-      await this.#storedState.loadState();
-    } catch {
-      // The next lookup reports the error.
-      return;
+      // The next lookup reports an error.
+      const isLoaded = await this.#storedState.loadState().then(
+        () => true,
+        () => false,
+      );
+      const exchanges = isLoaded ? this.#session.startPreparation(operation, performance.now()) : [];
+      events = exchanges.map((exchange) => this.#activity.trackRequest(this.#runExchange(exchange)));
+    } finally {
+      endTask();
     }
-    const exchanges = this.#session.startPreparation(operation, performance.now());
-    await Promise.all(exchanges.map(async (exchange) => (await this.#runExchange(exchange)).free()));
+    await Promise.all(events.map(async (event) => (await event).free()));
   }
 
-  /** Runs the planner that `startPlanner` returns, until `runDecoderStep` has a result. */
-  async runPlanner<T>(
-    startPlanner: (session: Session) => Planner,
-    reportBytes: ReportBytes,
-    runDecoderStep: RunDecoderStep<T>,
-  ): Promise<T> {
-    await this.#storedState.loadState();
+  /** Returns the outcome of the last decoder step, once the floor has been raised to its version. */
+  async runOperation<T>(operation: OperationHandle<T>): Promise<JobOutcome<T>> {
+    let endTask = this.#activity.beginTask();
+    try {
+      await this.#storedState.loadState();
+      return await this.#runPlanner(operation, async (output) => {
+        // No close waits for late work.
+        endTask();
+        await Promise.allSettled([output]);
+        endTask = this.#activity.beginTask();
+      });
+    } finally {
+      endTask();
+    }
+  }
+
+  waitForCloseTime(): Promise<void> {
+    return this.#activity.waitForCloseTime();
+  }
+
+  async close(): Promise<void> {
+    await this.waitForCloseTime();
+    this.#isClosed = true;
+    this.#transport.close?.();
+    for (const controller of this.#abortControllers.values()) controller.abort();
+  }
+
+  async #runPlanner<T>(
+    { acceptsLateResult, startPlanner, runDecoderStep, reportBytes }: OperationHandle<T>,
+    waitForLateOutput: (output: Promise<T>) => Promise<void>,
+  ): Promise<JobOutcome<T>> {
     const planner = startPlanner(this.#session);
-    const requests: Promise<void>[] = [];
+    let outcome: JobOutcome<T> | undefined;
     let notifyReply: (() => void) | undefined;
     let isDone = false;
     const handleEvent = (event: ExchangeEvent): void => {
@@ -81,7 +113,10 @@ export class LookupDriver {
         const step = planner.poll(performance.now());
         switch (step.kind) {
           case "send":
-            requests.push(this.#runExchange(planner.takeExchange(), reportBytes).then(handleEvent));
+            if (this.#isClosed) throw new Error("the client is closed");
+            void this.#activity
+              .trackRequest(this.#runExchange(planner.takeExchange(), reportBytes))
+              .then(handleEvent, () => {});
             break;
           case "wait":
             await new Promise<void>((resolve) => {
@@ -97,52 +132,18 @@ export class LookupDriver {
             break;
           case "refuse":
             throw createRefusalError(step.refusal);
-          default: {
-            const result = await runDecoderStep(step, planner);
-            if (result !== undefined) return result;
-          }
+          case "return":
+            if (!outcome) throw new Error("the operation has no result");
+            return outcome;
+          default:
+            outcome = await runDecoderStep(step, planner);
+            if (outcome?.isLate && acceptsLateResult) await waitForLateOutput(outcome.output);
         }
       }
     } finally {
       // Replies that arrive later still update the session.
       isDone = true;
-      this.trackTask(Promise.all(requests)).catch(() => {});
       planner.free();
-    }
-  }
-
-  trackTask<T>(task: Promise<T>): Promise<T> {
-    this.#pendingTasks.add(task);
-    return task.finally(() => {
-      this.#pendingTasks.delete(task);
-      this.#lastTaskEndMs = performance.now();
-    });
-  }
-
-  /** Waits for all tasks, since cancelling a request would reveal when a result verified, and then for the interval. */
-  waitForCloseTime(): Promise<void> {
-    this.#pendingCloseTime ??= this.#waitUntilIdle().finally(() => {
-      this.#pendingCloseTime = undefined;
-    });
-    return this.#pendingCloseTime;
-  }
-
-  async close(): Promise<void> {
-    await this.waitForCloseTime();
-    this.#transport.close?.();
-  }
-
-  async #waitUntilIdle(): Promise<void> {
-    for (;;) {
-      while (this.#pendingTasks.size > 0) await Promise.allSettled(this.#pendingTasks);
-      const endMs = this.#lastTaskEndMs;
-      // A browser closes its connections by itself.
-      if (endMs === undefined || !this.#transport.close) return;
-      const closeMs = endMs + CLOSE_INTERVAL_MS * (1 + Math.floor((performance.now() - endMs) / CLOSE_INTERVAL_MS));
-      await sleep(closeMs - TIMER_ERROR_MS - performance.now());
-      if (this.#pendingTasks.size > 0 || this.#lastTaskEndMs !== endMs) continue;
-      spinUntil(closeMs);
-      return;
     }
   }
 
@@ -154,7 +155,7 @@ export class LookupDriver {
     const event = exchange.finish(body, performance.now());
     // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
     const saving = this.#storedState.startSavingRootRecord();
-    if (saving) this.trackTask(saving).catch(() => {});
+    saving?.catch(() => {}).then(this.#activity.beginTask());
     if (this.#session.getTrustRevision() > 0) this.#applyTrust();
     return event;
   }

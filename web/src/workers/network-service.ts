@@ -2,22 +2,20 @@
 
 import { getDecodingTimeoutRefusal, measureRoundDelayMs } from "../../wasm/tpir_wasm.js";
 import { createRefusalError, RpcChannel } from "../rpc.js";
-import type {
-  ClientConfig,
-  FloorStore,
-  LookupResult,
-  Operation,
-  Progress,
-  RootRecord,
-  SearchResults,
-} from "../types.js";
-import { DecoderQueue, type JobOutcome } from "./decoder-queue.js";
-import type { DecoderService } from "./decoder-service.js";
-import { LookupDriver, type ReportBytes } from "./lookup-driver.js";
+import type { ClientConfig, FloorStore, Operation, Progress, RootRecord } from "../types.js";
+import { DecoderQueue, type Job, type JobOutcome } from "./decoder-queue.js";
+import type { DecoderHandlers } from "./decoder-service.js";
+import { LookupDriver, type OperationHandle } from "./lookup-driver.js";
+import type { StallMonitor } from "./stall-monitor.js";
+import { type SessionState, StoredState } from "./stored-state.js";
 import type { Transport } from "./transport.js";
 
 /** Decoding a small record takes microseconds after `prepareDecoder`, but one preemption can take 10 ms. */
 const RECORD_TIMEOUT_MS = 15;
+/** The CPU time of a small record's messages and decoding. */
+const RECORD_COST_MS = 0.5;
+/** The costliest term takes about a quarter of the round delay. */
+const SEARCH_COST_FRACTION = 1 / 3;
 const PROGRESS_INTERVAL_MS = 100;
 
 /** The methods that the network worker calls on the application's thread. */
@@ -27,33 +25,39 @@ export interface ApplicationService {
   readRootRecords(clientId: number): Promise<RootRecord[]>;
   reportProgress(operationId: number, progress: Progress): void;
   reportOutdatedConfig(clientId: number, message: string): void;
+  reportState(clientId: number, addition: SessionState): void;
 }
 
 export interface Platform {
   createTransport(): Transport;
   createFloorStore(config: ClientConfig): FloorStore | null;
+  /** Absent in a browser, which also delays timers to save power. */
+  stallMonitor?: StallMonitor;
 }
 
 export interface ClientSettings {
   config: ClientConfig;
   timeoutMs: number | undefined;
   floorLocation: "platform" | "application" | "memory";
+  /** What the client learned in a worker that has failed. */
+  previousState?: SessionState;
 }
 
 export interface OperationSettings {
-  /** Present if the application listens for progress. */
-  operationId?: number | undefined;
+  operationId: number;
+  reportsProgress?: boolean | undefined;
   acceptsLateResult?: boolean | undefined;
+  decodingAllowanceMs?: number | undefined;
   preparesGet?: boolean | undefined;
 }
 
 export class NetworkService {
   readonly #platform: Platform;
   readonly #application: RpcChannel<ApplicationService>;
-  readonly #decoder: RpcChannel<DecoderService>;
+  readonly #decoder: RpcChannel<DecoderHandlers>;
   readonly #drivers = new Map<number, LookupDriver>();
   readonly #decoderQueue = new DecoderQueue();
-  #lastSearchId = 0;
+  #lastJobId = 0;
 
   constructor(platform: Platform, applicationPort: MessagePort, decoderPort: MessagePort) {
     this.#platform = platform;
@@ -61,7 +65,7 @@ export class NetworkService {
     this.#decoder = new RpcChannel(decoderPort);
   }
 
-  addClient(clientId: number, { config, timeoutMs, floorLocation }: ClientSettings): void {
+  addClient(clientId: number, { config, timeoutMs, floorLocation, previousState }: ClientSettings): void {
     const createFloorStore = (): FloorStore | null => {
       if (floorLocation === "memory") return null;
       if (floorLocation === "platform") return this.#platform.createFloorStore(config);
@@ -75,8 +79,17 @@ export class NetworkService {
       // An error in the application's listener does not fail a lookup.
       this.#application.callMethod("reportOutdatedConfig", clientId, message).catch(() => {});
     };
-    const transport = this.#platform.createTransport();
-    this.#drivers.set(clientId, new LookupDriver(config, timeoutMs, transport, createFloorStore, reportOutdatedConfig));
+    const reportState = (addition: SessionState): void => {
+      this.#application.callMethod("reportState", clientId, addition).catch(() => {});
+    };
+    const driver = new LookupDriver(
+      config,
+      timeoutMs,
+      this.#platform.createTransport(),
+      (session) => new StoredState(session, createFloorStore(), previousState, reportState),
+      reportOutdatedConfig,
+    );
+    this.#drivers.set(clientId, driver);
   }
 
   removeClient(clientId: number): void {
@@ -93,52 +106,53 @@ export class NetworkService {
   }
 
   prepareClient(clientId: number, operation?: Operation): Promise<void> {
-    const driver = this.#getDriver(clientId);
-    return driver.trackTask(driver.prepare(operation));
+    return this.#getDriver(clientId).prepare(operation);
   }
 
-  getRecord(
-    clientId: number,
-    key: string,
-    minVersion: bigint,
-    settings: OperationSettings = {},
-  ): Promise<LookupResult> {
-    const driver = this.#getDriver(clientId);
-    const lookup = driver.runPlanner(
-      (session) => session.startLookup(new TextEncoder().encode(key), minVersion, performance.now()),
-      this.#createProgressReporter(settings.operationId),
-      async (step, planner) => {
+  /** Returns the id of the job whose result the application may see. */
+  getRecord(clientId: number, key: string, minVersion: bigint, settings: OperationSettings): Promise<number> {
+    // The encoder would replace a lone surrogate, and so name another record. The empty key is refused as invalid.
+    const keyBytes = new TextEncoder().encode(/\p{Surrogate}/u.test(key) ? "" : key);
+    return this.#runOperation(clientId, settings, {
+      startPlanner: (session) => session.startLookup(keyBytes, minVersion, performance.now()),
+      runDecoderStep: (step) => {
         if (step.kind !== "findRecord") throw new Error(`a lookup has no step ${step.kind}`);
-        const outcome = await this.#decoderQueue.runJob({
+        const id = { operationId: settings.operationId, jobId: ++this.#lastJobId };
+        return this.#runJob(settings, {
           delayMs: (settings.acceptsLateResult ? 0 : RECORD_TIMEOUT_MS) + step.decodingDelayMs,
+          costMs: RECORD_COST_MS + step.decodingDelayMs / 2,
           prepare: () => this.#decoder.callMethod("prepareDecoder", step.row),
-          run: () => this.#decoder.callMethod("decodeRecord", step.row),
+          run: () => this.#decoder.callMethod("sendRecord", id, step.row).then(() => id.jobId),
         });
-        return planner.repeatIfOvertaken(step.version) ? undefined : outcome;
       },
-    );
-    return driver.trackTask(lookup).then((outcome) => takeResult(outcome, settings));
+    });
   }
 
-  searchTitles(clientId: number, term: string, settings: OperationSettings = {}): Promise<SearchResults> {
-    const driver = this.#getDriver(clientId);
+  /** Returns the id of the job whose result the application may see. */
+  searchTitles(clientId: number, term: string, settings: OperationSettings): Promise<number> {
     let roundDelayMs: number | undefined;
-    const runJob = <T>(publicPage: Uint8Array, run: (searchId: number) => Promise<T>): Promise<JobOutcome<T>> => {
-      const searchId = ++this.#lastSearchId;
+    const runJob = <T>(publicPage: Uint8Array, run: (jobId: number) => Promise<T>): Promise<JobOutcome<T>> => {
+      const jobId = ++this.#lastJobId;
       // On this thread, because the decoder may be busy with a late job. The workload is the same for every term.
       roundDelayMs ??= measureRoundDelayMs();
-      const prepare = (): Promise<void> => this.#decoder.callMethod("prepareSearch", searchId, publicPage);
-      return this.#decoderQueue.runJob({ delayMs: roundDelayMs, prepare, run: () => run(searchId) });
+      return this.#runJob(settings, {
+        delayMs: roundDelayMs,
+        costMs: roundDelayMs * SEARCH_COST_FRACTION,
+        prepare: () => this.#decoder.callMethod("prepareSearch", jobId, publicPage),
+        run: () => run(jobId),
+      });
     };
-    const search = driver.runPlanner(
-      (session) => session.startSearch(performance.now()),
-      this.#createProgressReporter(settings.operationId),
-      async (step, planner) => {
+    return this.#runOperation(clientId, settings, {
+      startPlanner: (session) => session.startSearch(performance.now()),
+      runDecoderStep: async (step, planner) => {
         if (step.kind === "findRecord") throw new Error(`a search has no step ${step.kind}`);
         if (step.kind === "rankTitles") {
           // The next call of `get` reports any error of its preparation.
-          if (settings.preparesGet) driver.trackTask(driver.prepare("get")).catch(() => {});
-          return runJob(step.publicPage, (id) => this.#decoder.callMethod("rankTitles", id, term, step.rows));
+          if (settings.preparesGet) this.prepareClient(clientId, "get").catch(() => {});
+          return runJob(step.publicPage, (jobId) => {
+            const id = { operationId: settings.operationId, jobId };
+            return this.#decoder.callMethod("sendRanking", id, term, step.rows).then(() => jobId);
+          });
         }
         const { isLate, output } = await runJob(step.publicPage, (id) =>
           this.#decoder.callMethod("chooseKeys", id, term),
@@ -147,16 +161,33 @@ export class NetworkService {
         planner.handleKeys(await (isLate ? undefined : output.catch(() => undefined)), performance.now());
         return undefined;
       },
-    );
-    return driver.trackTask(search).then((outcome) => takeResult(outcome, settings));
+    });
   }
 
-  #createProgressReporter(operationId: number | undefined): ReportBytes {
+  async #runOperation(
+    clientId: number,
+    settings: OperationSettings,
+    steps: Pick<OperationHandle<number>, "startPlanner" | "runDecoderStep">,
+  ): Promise<number> {
+    const acceptsLateResult = settings.acceptsLateResult ?? false;
+    const reportBytes = this.#createProgressReporter(settings);
+    const operation = this.#getDriver(clientId).runOperation({ ...steps, acceptsLateResult, reportBytes });
+    const { isLate, output } = await (this.#platform.stallMonitor?.sampleDuring(operation) ?? operation);
+    if (isLate && !acceptsLateResult) throw createRefusalError(getDecodingTimeoutRefusal());
+    return output;
+  }
+
+  #runJob<T>(settings: OperationSettings, job: Omit<Job<T>, "allowanceMs">): Promise<JobOutcome<T>> {
+    const stallAllowanceMs = this.#platform.stallMonitor?.estimateAllowanceMs(job.delayMs) ?? 0;
+    return this.#decoderQueue.runJob({ ...job, allowanceMs: stallAllowanceMs + (settings.decodingAllowanceMs ?? 0) });
+  }
+
+  #createProgressReporter({ operationId, reportsProgress }: OperationSettings): (byteCount: number) => void {
     let receivedByteCount = 0;
     let reportedAtMs = -Infinity;
     return (byteCount) => {
       receivedByteCount += byteCount;
-      if (operationId === undefined || performance.now() < reportedAtMs + PROGRESS_INTERVAL_MS) return;
+      if (!reportsProgress || performance.now() < reportedAtMs + PROGRESS_INTERVAL_MS) return;
       reportedAtMs = performance.now();
       // An error in the application's listener does not fail the lookup.
       this.#application.callMethod("reportProgress", operationId, { receivedByteCount }).catch(() => {});
@@ -168,9 +199,4 @@ export class NetworkService {
     if (!driver) throw new Error("the client is closed");
     return driver;
   }
-}
-
-function takeResult<T>({ isLate, output }: JobOutcome<T>, { acceptsLateResult }: OperationSettings): Promise<T> {
-  if (isLate && !acceptsLateResult) throw createRefusalError(getDecodingTimeoutRefusal());
-  return output;
 }

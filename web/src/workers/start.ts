@@ -2,16 +2,16 @@
 
 import { initSync } from "../../wasm/tpir_wasm.js";
 import { RpcChannel } from "../rpc.js";
-import { DecoderService } from "./decoder-service.js";
+import { createDecoderHandlers, DecoderService } from "./decoder-service.js";
 import { NetworkService, type Platform } from "./network-service.js";
 
 export type WorkerSetup = { module: WebAssembly.Module } & (
   | { role: "network"; applicationPort: MessagePort; decoderPort: MessagePort }
-  | { role: "decoder"; networkPort: MessagePort }
+  | { role: "decoder"; networkPort: MessagePort; resultPort: MessagePort }
 );
 
 export function startWorker(setup: WorkerSetup, platform: Platform): void {
   initSync({ module: setup.module });
   if (setup.role === "network") new NetworkService(platform, setup.applicationPort, setup.decoderPort);
-  else new RpcChannel(setup.networkPort, new DecoderService());
+  else new RpcChannel(setup.networkPort, createDecoderHandlers(new DecoderService(), setup.resultPort));
 }

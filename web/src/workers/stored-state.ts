@@ -1,7 +1,13 @@
 // Keeps a session's floor and root records in a store.
 
 import type { Session } from "../../wasm/tpir_wasm.js";
-import { type FloorStore, RefusalError } from "../types.js";
+import { type FloorStore, RefusalError, type RootRecord } from "../types.js";
+
+/** What a client must keep if its worker fails, with or without a store. */
+export interface SessionState {
+  floor: bigint;
+  rootRecords: RootRecord[];
+}
 
 export class StoredState {
   readonly #session: Session;
@@ -12,9 +18,20 @@ export class StoredState {
   #savedRevision = 0;
   #saving: Promise<void> | undefined;
 
-  constructor(session: Session, store: FloorStore | null) {
+  readonly #reportState: (addition: SessionState) => void;
+  #reportedFloor = 0n;
+
+  constructor(
+    session: Session,
+    store: FloorStore | null,
+    previousState: SessionState | undefined,
+    reportState: (addition: SessionState) => void,
+  ) {
     this.#session = session;
     this.#store = store;
+    this.#reportState = reportState;
+    session.raiseFloor(previousState?.floor ?? 0n);
+    session.importRootRecords(previousState?.rootRecords ?? []);
     // Each lookup reports the error.
     this.loadState().catch(() => {});
   }
@@ -38,6 +55,9 @@ export class StoredState {
     } catch (error) {
       throw createRefusal(error);
     }
+    if (version <= this.#reportedFloor) return;
+    this.#reportedFloor = version;
+    this.#reportState({ floor: version, rootRecords: [] });
   }
 
   /** Returns `undefined` if the session has learned nothing since the last call that did not fail. */
@@ -45,7 +65,9 @@ export class StoredState {
     const revision = this.#session.getTrustRevision();
     if (revision === this.#savedRevision) return undefined;
     this.#savedRevision = revision;
-    this.#saving = this.#store?.addRootRecord?.(this.#session.exportRootRecord()).catch((error: unknown) => {
+    const record = this.#session.exportRootRecord();
+    this.#reportState({ floor: 0n, rootRecords: [record] });
+    this.#saving = this.#store?.addRootRecord?.(record).catch((error: unknown) => {
       this.#savedRevision = 0;
       throw error;
     });

@@ -18,6 +18,7 @@ export interface OperatorRequest {
   endpoint: string;
   path: string;
   body: Uint8Array<ArrayBuffer>;
+  maxReplyBytes: number;
 }
 
 /** How to authenticate servers, according to the newest root document that the client knows. */

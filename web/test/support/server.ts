@@ -24,7 +24,7 @@ export async function createCertificate(directory: string): Promise<Certificate>
   const [keyFile, certificateFile] = [join(directory, "key.pem"), join(directory, "certificate.pem")];
   await runProgram("openssl", [
     ...["req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=tpir test"],
-    ...["-addext", "subjectAltName=IP:127.0.0.1", "-keyout", keyFile, "-out", certificateFile],
+    ...["-addext", "subjectAltName=IP:127.0.0.1,DNS:tpir.invalid", "-keyout", keyFile, "-out", certificateFile],
   ]);
   return { key: await readFile(keyFile), cert: await readFile(certificateFile) };
 }

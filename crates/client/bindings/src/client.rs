@@ -9,7 +9,7 @@ use tpir_client::{ClientConfig, ClientFactory, OUTDATED_CONFIG_MESSAGE};
 
 use crate::error::TpirError;
 use crate::network_thread::NetworkThread;
-use crate::results::{LookupResult, SearchResults};
+use crate::results::{LookupReply, SearchReply};
 
 #[derive(Default, uniffi::Record)]
 pub struct ClientOptions {
@@ -47,22 +47,22 @@ impl Client {
     /// Reads a `client.toml` file, and stores the floor in its `floor_file`.
     #[uniffi::constructor(default(options = None))]
     pub fn from_config_file(path: &str, options: Option<ClientOptions>) -> Result<Self, TpirError> {
-        // The process may change its directory later.
-        let path = std::path::absolute(path).context("invalid path").map_err(TpirError::from_usage_error)?;
-        Self::from_config(tpir_files::load_config(&path).map_err(TpirError::from_usage_error)?, options)
+        Self::from_config(tpir_files::load_config(path.as_ref()).map_err(TpirError::from_usage_error)?, options)
     }
 
     /// Privately fetches the record with `key`, from `min_version` or a later version.
     #[uniffi::method(default(min_version = 0))]
-    pub fn get(&self, key: String, min_version: u64) -> Result<LookupResult, TpirError> {
+    pub fn get(&self, key: String, min_version: u64) -> Result<LookupReply, TpirError> {
         let client = self.inner.clone();
-        self.network_thread.run_task(async move { Ok(client.get_with_min_version(key, min_version).await?.into()) })
+        self.network_thread
+            .run_task(async move { Ok(client.get_converted(key, min_version, LookupReply::from_outcome).await?) })
     }
 
     /// Privately searches the titles. The number and timing of its lookups do not depend on `term`.
-    pub fn search(&self, term: String) -> Result<SearchResults, TpirError> {
+    pub fn search(&self, term: String) -> Result<SearchReply, TpirError> {
         let client = self.inner.clone();
-        self.network_thread.run_task(async move { Ok(client.search(&term).await?.into()) })
+        self.network_thread
+            .run_task(async move { Ok(client.search_converted(&term, SearchReply::from_results).await?) })
     }
 
     /// Blocks until no request is outstanding. Call it before the process exits, which would cancel them.

@@ -1,6 +1,9 @@
 //! The values that lookups and searches return.
+//!
+//! The generated code copies a result on the caller's thread, just before the caller's next request. Each result
+//! therefore travels with padding, so that every copy is the same work. `uniffi.toml` drops the padding afterwards.
 
-use tpir_client::Outcome;
+use tpir_client::{MAX_HIT_COUNT, MAX_KEY_BYTES, MAX_TITLE_BYTES, Outcome};
 
 /// A verified record, or its verified absence, as of `version`.
 #[derive(uniffi::Record)]
@@ -10,6 +13,28 @@ pub struct LookupResult {
     pub value: Option<Vec<u8>>,
     pub title: Option<String>,
 }
+
+/// For the generated code only. `result` and `padding` together have a size that does not depend on the key.
+#[derive(uniffi::Record)]
+pub struct PaddedLookupResult {
+    pub result: LookupResult,
+    pub padding: LookupResult,
+}
+
+/// For the generated code only. `results` and `padding` together have a size that does not depend on the term.
+#[derive(uniffi::Record)]
+pub struct PaddedSearchResults {
+    pub results: SearchResults,
+    pub padding: Vec<SearchHit>,
+}
+
+/// Crosses the interface as a [`PaddedLookupResult`], and reaches the caller as a [`LookupResult`].
+pub struct LookupReply(pub PaddedLookupResult);
+uniffi::custom_newtype!(LookupReply, PaddedLookupResult);
+
+/// Crosses the interface as a [`PaddedSearchResults`], and reaches the caller as a [`SearchResults`].
+pub struct SearchReply(pub PaddedSearchResults);
+uniffi::custom_newtype!(SearchReply, PaddedSearchResults);
 
 #[derive(uniffi::Record)]
 pub struct SearchHit {
@@ -29,19 +54,59 @@ pub struct SearchResults {
     pub is_weak: bool,
 }
 
-impl From<Outcome> for LookupResult {
-    fn from(outcome: Outcome) -> Self {
+/// Zero bytes would come from pages that the process has not touched yet, which are slower to read.
+const PADDING_CHARACTER: &str = "x";
+
+impl LookupReply {
+    pub(crate) fn from_outcome(outcome: Outcome, max_value_bytes: u32) -> Self {
         let version = outcome.version();
         let (value, title) = outcome.into_record().map_or((None, None), |record| (Some(record.value), record.title));
-        Self { version, value, title }
+        let padding = LookupResult {
+            version,
+            value: Some(create_padding(max_value_bytes as usize, value.as_ref().map_or(0, Vec::len)).into_bytes()),
+            title: Some(create_padding(MAX_TITLE_BYTES, title.as_ref().map_or(0, String::len))),
+        };
+        Self(PaddedLookupResult { result: LookupResult { version, value, title }, padding })
     }
 }
 
-impl From<tpir_client::SearchResults> for SearchResults {
-    fn from(results: tpir_client::SearchResults) -> Self {
+impl SearchReply {
+    pub(crate) fn from_results(results: tpir_client::SearchResults) -> Self {
         let tpir_client::SearchResults { hits, is_exhaustive, is_approximate, is_weak } = results;
-        let hits =
-            hits.into_iter().map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title });
-        Self { hits: hits.collect(), is_exhaustive, is_approximate, is_weak }
+        let hits = Vec::from_iter(
+            hits.into_iter().map(|hit| SearchHit { key: String::from_utf8_lossy(&hit.key).into(), title: hit.title }),
+        );
+        let text_bytes = hits.iter().map(|hit| hit.key.len() + hit.title.len()).sum();
+        let mut padding =
+            Vec::from_iter((hits.len()..MAX_HIT_COUNT).map(|_| SearchHit { key: String::new(), title: String::new() }));
+        let title = create_padding(MAX_HIT_COUNT * (MAX_KEY_BYTES + MAX_TITLE_BYTES), text_bytes);
+        padding.push(SearchHit { key: String::new(), title });
+        Self(PaddedSearchResults { results: SearchResults { hits, is_exhaustive, is_approximate, is_weak }, padding })
+    }
+}
+
+fn create_padding(total_bytes: usize, used_bytes: usize) -> String {
+    PADDING_CHARACTER.repeat(total_bytes.saturating_sub(used_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use uniffi::Lower;
+
+    use super::*;
+
+    #[test]
+    fn search_results_cross_the_interface_with_one_size_and_hit_count() {
+        let sizes = [0, 1, MAX_HIT_COUNT].map(|hit_count| {
+            let create_hit = |index| tpir_client::SearchHit { key: vec![b'k'; index], title: "é".repeat(index) };
+            let hits = (0..hit_count).map(create_hit).collect();
+            let results =
+                tpir_client::SearchResults { hits, is_exhaustive: true, is_approximate: false, is_weak: false };
+            let (reply, mut bytes) = (SearchReply::from_results(results), Vec::new());
+            assert_eq!((reply.0.results.hits.len(), reply.0.padding.len()), (hit_count, MAX_HIT_COUNT + 1 - hit_count));
+            <SearchReply as Lower<crate::UniFfiTag>>::write(reply, &mut bytes);
+            bytes.len()
+        });
+        assert_eq!(sizes, [sizes[0]; 3]);
     }
 }

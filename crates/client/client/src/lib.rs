@@ -18,7 +18,7 @@ pub use native::{
 pub use outcome::{OUTDATED_CONFIG_MESSAGE, Outcome, Refusal, RefusalReason};
 pub use sans_io::{EndpointPolicy, FetchedRow, SearchError, Trust};
 pub use tpir_protocol::deployment::ClientConfig;
-pub use tpir_search::{SearchHit, SearchResults};
-pub use tpir_table::{MatrixId, Record};
+pub use tpir_search::{MAX_HIT_COUNT, SearchHit, SearchResults};
+pub use tpir_table::{MAX_KEY_BYTES, MAX_TITLE_BYTES, MatrixId, Record};
 #[cfg(feature = "native")]
 pub use tpir_transport::{NetError, Traffic};

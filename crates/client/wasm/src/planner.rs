@@ -16,7 +16,8 @@ export type PlannerStep =
   | { kind: "wait"; untilMs: number }
   | { kind: "persistFloor"; version: bigint }
   | { kind: "refuse"; refusal: Refusal }
-  | { kind: "findRecord"; row: Uint8Array; version: bigint; decodingDelayMs: number }
+  | { kind: "return" }
+  | { kind: "findRecord"; row: Uint8Array; decodingDelayMs: number }
   | { kind: "chooseKeys"; publicPage: Uint8Array }
   | { kind: "rankTitles"; publicPage: Uint8Array; rows: Uint8Array[] };
 "#;
@@ -28,7 +29,8 @@ enum PlannerStep {
     Wait { until_ms: f64 },
     PersistFloor { version: u64 },
     Refuse { refusal: Refusal },
-    FindRecord { row: ByteBuf, version: u64, decoding_delay_ms: f64 },
+    Return,
+    FindRecord { row: ByteBuf, decoding_delay_ms: f64 },
     ChooseKeys { public_page: ByteBuf },
     RankTitles { public_page: ByteBuf, rows: Vec<ByteBuf> },
 }
@@ -59,9 +61,9 @@ impl Planner {
             Step::WaitUntil(time) => PlannerStep::Wait { until_ms: convert_to_milliseconds(time) },
             Step::PersistFloor(version) => PlannerStep::PersistFloor { version },
             Step::Refuse(refusal) => PlannerStep::Refuse { refusal: refusal.into() },
+            Step::Return => PlannerStep::Return,
             Step::FindRecord(row) => PlannerStep::FindRecord {
                 row: encode_row(&row),
-                version: row.version(),
                 decoding_delay_ms: convert_to_milliseconds(row.compute_decoding_delay()),
             },
             Step::ChooseKeys { public_page } => PlannerStep::ChooseKeys { public_page: encode_row(&public_page) },
@@ -89,10 +91,5 @@ impl Planner {
     pub fn handle_keys(&mut self, keys: Option<Vec<u8>>, now_ms: f64) -> Result<(), JsError> {
         self.inner.handle_keys(keys.as_deref().and_then(SearchKeys::from_bytes), parse_milliseconds(now_ms)?);
         Ok(())
-    }
-
-    #[wasm_bindgen(js_name = repeatIfOvertaken)]
-    pub fn repeat_if_overtaken(&mut self, version: u64) -> bool {
-        self.inner.repeat_if_overtaken(version)
     }
 }

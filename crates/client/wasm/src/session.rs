@@ -8,7 +8,7 @@ use wasm_bindgen::prelude::*;
 
 use crate::exchange::Exchange;
 use crate::planner::Planner;
-use crate::{convert_to_js, parse_milliseconds};
+use crate::{convert_to_js, convert_to_milliseconds, parse_milliseconds};
 
 /// A [`sans_io::RootRecord`].
 #[derive(Serialize, Deserialize)]
@@ -35,6 +35,11 @@ impl Session {
     #[wasm_bindgen(js_name = raiseFloor)]
     pub fn raise_floor(&self, version: u64) {
         self.0.floor.raise(version);
+    }
+
+    #[wasm_bindgen(js_name = getTimeoutMs)]
+    pub fn get_timeout_ms(&self) -> f64 {
+        convert_to_milliseconds(self.0.timeout)
     }
 
     #[wasm_bindgen(js_name = getTrustRevision)]

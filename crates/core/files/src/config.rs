@@ -45,7 +45,10 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 impl ResolvePaths for ClientConfig {
     fn resolve_paths(&mut self, base_directory: &Path) {
         if let Some(floor_file) = &mut self.floor_file {
-            resolve_path(floor_file, base_directory);
+            // The process may change its working directory before it creates the client.
+            let base_directory =
+                std::path::absolute(base_directory.join(".")).unwrap_or_else(|_| base_directory.into());
+            resolve_path(floor_file, &base_directory);
         }
     }
 }

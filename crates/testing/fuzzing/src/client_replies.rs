@@ -46,7 +46,7 @@ fn check_input(input: &[u8]) {
                 lookup.handle_event(session.handle_reply(request.context, Some(body.into()), now));
             }
             Step::WaitUntil(time) => now = time,
-            Step::PersistFloor(_) => {}
+            Step::PersistFloor(_) | Step::Verified(_) => {}
             Step::Done(Ok(row)) => {
                 let outcome = row.find_record().unwrap();
                 return assert_eq!((outcome.version(), outcome.record()), (1, Some(&FIXTURE.record)));

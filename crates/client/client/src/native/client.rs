@@ -12,7 +12,8 @@ use tokio_util::task::TaskTracker;
 
 use super::floor_file::FloorFile;
 use super::root_directory::RootDirectory;
-use super::worker::{run_before_deadline, run_with_margin};
+use super::stall_monitor::StallMonitor;
+use super::worker::{extend_timeout, run_before_deadline, run_with_margin};
 use super::{ClientError, ClientFactory, ClientOptions, Transport, TransportReply};
 use crate::sans_io::{Exchange, ExchangeEvent, Floor, Planner, PlannerStep, Reader, Request, Session};
 use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason};
@@ -44,6 +45,7 @@ struct Shared {
     lookup_permits: Semaphore,
     clock_origin: Instant,
     request_tasks: TaskTracker,
+    stall_monitor: StallMonitor,
 }
 
 impl Client {
@@ -84,6 +86,7 @@ impl Client {
             lookup_permits,
             clock_origin: Instant::now(),
             request_tasks,
+            stall_monitor: StallMonitor::default(),
         };
         Self { shared: Arc::new(shared), reader, floor_file, accepts_late_results: options.accepts_late_results }
     }
@@ -116,20 +119,35 @@ impl Client {
 
     /// Like [`Self::get`], but waits until five operators serve `min_version` or a later version.
     pub async fn get_with_min_version(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<Outcome, Refusal> {
+        self.get_converted(key, min_version, |outcome, _| outcome).await
+    }
+
+    /// Like [`Self::get_with_min_version`], and also runs `convert` on the other thread before the deadline. Its second
+    /// argument is [`FetchedRow::max_value_bytes`].
+    pub async fn get_converted<T: Send + 'static>(
+        &self,
+        key: impl AsRef<[u8]>,
+        min_version: u64,
+        convert: fn(Outcome, u32) -> T,
+    ) -> Result<T, Refusal> {
+        let _sampling = (!self.accepts_late_results).then(|| self.start_stall_sampling());
         let mut planner = self.reader.start_lookup(key.as_ref(), min_version, None, self.get_time());
-        loop {
-            let row = self.run_lookup(&mut planner).await?;
-            let (version, attempt_count) = (row.version(), row.attempt_count());
-            let delay = row.compute_decoding_delay();
-            let result = if self.accepts_late_results {
-                Some(run_with_margin(DECODING_MARGIN + delay, || row.find_record()).await)
-            } else {
-                run_before_deadline(DECODING_TIMEOUT + delay, || row.prepare_decoder(), FetchedRow::find_record).await
+        let mut result = None;
+        while let PlannerStep::FindRecord(row) = self.run_planner(&mut planner).await? {
+            let (delay, max_value_bytes, overtaken_result) =
+                (row.compute_decoding_delay(), row.max_value_bytes(), result.take());
+            let decode_row = move |row: FetchedRow| {
+                // Freeing a record takes a time that depends on its size.
+                drop(overtaken_result);
+                row.find_record().map(|outcome| convert(outcome, max_value_bytes))
             };
-            if !planner.repeat_if_overtaken(version) {
-                return result.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, attempt_count))?;
-            }
+            result = if self.accepts_late_results {
+                Some(run_with_margin(DECODING_MARGIN + delay, || decode_row(row)).await)
+            } else {
+                self.run_hidden_work(DECODING_TIMEOUT + delay, || row.prepare_decoder(), decode_row).await
+            };
         }
+        result.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, planner.get_attempt_count()))?
     }
 
     /// Performs the network phase of [`Self::get_with_min_version`], and leaves the parsing of the row to the caller.
@@ -142,17 +160,39 @@ impl Client {
     }
 
     pub(super) async fn run_lookup(&self, planner: &mut Planner) -> Result<FetchedRow, Refusal> {
-        match self.run_planner(planner).await? {
-            PlannerStep::FindRecord(row) => Ok(row),
-            _ => unreachable!("a lookup has no other key-dependent step"),
+        let mut last_row = None;
+        while let PlannerStep::FindRecord(row) = self.run_planner(planner).await? {
+            last_row = Some(row);
         }
+        Ok(last_row.expect("a lookup returns only after a row has verified"))
     }
 
-    /// Performs the steps of `planner` up to the next one that depends on a key, and returns that one.
+    pub(super) fn start_stall_sampling(&self) -> Arc<()> {
+        self.shared.stall_monitor.start_sampling()
+    }
+
+    /// Calls [`run_before_deadline`] with a `timeout` that allows for this process's recent suspensions.
+    pub(super) async fn run_hidden_work<P, T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        prepare: impl FnOnce() -> P + Send + 'static,
+        work: impl FnOnce(P) -> T + Send + 'static,
+    ) -> Option<T> {
+        let timeout = extend_timeout(timeout, self.shared.stall_monitor.estimate_stall_duration());
+        run_before_deadline(timeout, prepare, work).await
+    }
+
+    /// Performs the steps of `planner` up to the next one that depends on a key or returns the result, and returns that one.
     pub(super) async fn run_planner(&self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
         let Shared { clock_origin, lookup_permits, request_tasks, .. } = &*self.shared;
         // Without a permit the deadline has passed, so the first poll refuses the lookup.
-        let _permit = timeout(planner.get_deadline().saturating_sub(self.get_time()), lookup_permits.acquire()).await;
+        // A verified result needs none, and may be waiting for an operation that does.
+        let _permit = match planner.get_verified_version() {
+            Some(_) => None,
+            None => {
+                timeout(planner.get_deadline().saturating_sub(self.get_time()), lookup_permits.acquire()).await.ok()
+            }
+        };
         let (event_sender, mut events) = mpsc::unbounded_channel();
         loop {
             match planner.poll(self.get_time()) {

@@ -88,10 +88,14 @@ impl ClientFactory {
     /// Creates a client that knows no version. It uses `options.floor_file`, not the configuration's.
     pub fn create_client(&self, transport: Arc<dyn Transport>, options: ClientOptions) -> Result<Client, ClientError> {
         let session = Session::new(&self.config, options.endpoint_policy)?;
-        let floor_file = options.floor_file.clone().map(|path| FloorFile::new(path, self.config.table_id));
-        let floor = floor_file.as_ref().map_or(Ok(0), FloorFile::read_version).map_err(ClientError::FloorStorage)?;
-        let open_directory = |path| RootDirectory::open(path, &session).map_err(ClientError::FloorStorage);
-        let root_directory = options.floor_file.as_deref().map(open_directory).transpose()?;
+        let open_storage = |path: &PathBuf| {
+            let floor_file = FloorFile::new(path.clone(), self.config.table_id)?;
+            let floor = floor_file.read_version()?;
+            let root_directory = RootDirectory::open(floor_file.get_path(), path, &session)?;
+            Ok((floor, Some(floor_file), Some(root_directory)))
+        };
+        let storage = options.floor_file.as_ref().map(open_storage).transpose().map_err(ClientError::FloorStorage)?;
+        let (floor, floor_file, root_directory) = storage.unwrap_or_default();
         Ok(Client::from_parts(session, transport, floor, floor_file, root_directory, &options))
     }
 }

@@ -4,22 +4,39 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::time::Instant;
 use tpir_table::TableId;
 
+use super::storage_queue::StorageQueue;
+
 const FORMAT_VERSION: u32 = 1;
-/// Bounds the wait for a slow disk, or for a stopped process that holds the lock.
-pub(super) const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The limit of Linux.
+const MAX_LINK_COUNT: usize = 40;
+/// A caller that resumes later than this after the file was read reads it again, since another process may have raised it.
+const MAX_READING_AGE: Duration = Duration::from_millis(5);
+const MAX_READING_COUNT: usize = 3;
 
 #[derive(Clone)]
 pub(super) struct FloorFile {
+    /// Absolute, and not a symbolic link.
     path: Arc<Path>,
     table_id: TableId,
-    /// Limits a client to one blocking thread, however many lookups wait for the file.
-    update_lock: Arc<Mutex<()>>,
+    /// The highest version that this client has seen under the lock, and thus knows to be durable.
+    durable_version: Arc<AtomicU64>,
+    queue: StorageQueue,
+}
+
+/// Closing the descriptor would not release the lock while the child of a `fork` has a copy of it.
+struct FileLock(File);
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,8 +57,19 @@ impl Content {
 }
 
 impl FloorFile {
-    pub(super) fn new(path: PathBuf, table_id: TableId) -> Self {
-        Self { path: path.into(), table_id, update_lock: Arc::default() }
+    /// Resolves `path` once, so that all names of the file share one lock and a later `chdir` has no effect.
+    pub(super) fn new(path: PathBuf, table_id: TableId) -> Result<Self, String> {
+        let resolved_path = resolve_links(&path).map_err(|error| format!("{}: {error}", path.display()))?;
+        Ok(Self {
+            path: resolved_path.into(),
+            table_id,
+            durable_version: Arc::default(),
+            queue: StorageQueue::default(),
+        })
+    }
+
+    pub(super) fn get_path(&self) -> &Path {
+        &self.path
     }
 
     /// Returns the stored floor, or 0 if the file does not exist. A damaged file is an error, never a floor of 0.
@@ -69,33 +97,40 @@ impl FloorFile {
 
     /// Durably raises the stored floor to at least `version` and returns the stored floor.
     pub(super) async fn raise_version(&self, version: u64) -> Result<u64, String> {
-        let update = async {
-            let (file, guard) = (self.clone(), self.update_lock.clone().lock_owned().await);
-            let task = tokio::task::spawn_blocking(move || {
-                let _guard = guard;
-                file.raise_version_blocking(version)
-            });
-            task.await.map_err(|error| self.format_error(error))?
-        };
-        let result = tokio::time::timeout(UPDATE_TIMEOUT, update).await;
-        result.map_err(|_| self.format_error(format!("the update timed out after {UPDATE_TIMEOUT:?}")))?
+        let mut stored_version = 0;
+        for _ in 0..MAX_READING_COUNT {
+            let file = self.clone();
+            let job = move || (file.raise_version_blocking(version), Instant::now());
+            let (result, read_at) = self.queue.run_job(job).await.map_err(|error| self.format_error(error))?;
+            stored_version = result?;
+            if read_at.elapsed() <= MAX_READING_AGE {
+                break;
+            }
+        }
+        Ok(stored_version)
     }
 
     fn raise_version_blocking(&self, version: u64) -> Result<u64, String> {
+        // The file is replaced atomically, so a process that is stopped with the lock blocks only those that write.
+        let stored_version = self.read_version()?;
+        if version <= stored_version.min(self.durable_version.load(Ordering::Relaxed)) {
+            return Ok(stored_version);
+        }
         let _lock = self.acquire_file_lock().map_err(|error| self.format_error(error))?;
         let stored_version = self.read_version()?;
         if version > stored_version {
             self.replace_content(version).map_err(|error| self.format_error(error))?;
         }
+        self.durable_version.fetch_max(version.max(stored_version), Ordering::Relaxed);
         Ok(version.max(stored_version))
     }
 
     /// The lock is on a separate file, because replacing the floor file changes its inode.
-    fn acquire_file_lock(&self) -> io::Result<File> {
+    fn acquire_file_lock(&self) -> io::Result<FileLock> {
         self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let file = File::create(self.path.with_added_extension("lock"))?;
         file.lock()?;
-        Ok(file)
+        Ok(FileLock(file))
     }
 
     fn replace_content(&self, version: u64) -> io::Result<()> {
@@ -112,14 +147,40 @@ impl FloorFile {
     }
 }
 
+/// Returns the absolute path of the file that `path` names. Neither that file nor its directory needs to exist.
+fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAX_LINK_COUNT {
+        let Ok(target) = fs::read_link(&path) else { return Ok(path) };
+        path.pop();
+        path.push(target);
+    }
+    Err(io::Error::other("too many levels of symbolic links"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
+    fn relative_path_is_resolved_against_the_working_directory_at_creation() {
+        let file = FloorFile::new("floor.toml".into(), TableId([1; 16])).unwrap();
+        assert_eq!(file.get_path(), std::env::current_dir().unwrap().join("floor.toml"));
+    }
+
+    /// The child of a `fork` holds such a copy of every descriptor.
+    #[test]
+    fn lock_is_released_while_a_copy_of_its_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16])).unwrap();
+        let _copy = file.acquire_file_lock().unwrap().0.try_clone().unwrap();
+        File::open(directory.path().join("floor.toml.lock")).unwrap().try_lock().unwrap();
+    }
+
+    #[test]
     fn concurrent_writers_never_lower_the_floor() {
         let directory = tempfile::tempdir().unwrap();
-        let open_file = || FloorFile::new(directory.path().join("state/floor.toml"), TableId([1; 16]));
+        let open_file = || FloorFile::new(directory.path().join("state/floor.toml"), TableId([1; 16])).unwrap();
         std::thread::scope(|scope| {
             for writer_index in 0..4 {
                 scope.spawn(move || {
@@ -139,7 +200,7 @@ mod tests {
     #[test]
     fn file_without_a_checksum_is_read_and_raised() {
         let directory = tempfile::tempdir().unwrap();
-        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16]));
+        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16])).unwrap();
         fs::write(&file.path, RELEASED_TEXT).unwrap();
         assert_eq!(file.raise_version_blocking(12), Ok(13));
         assert_eq!(file.raise_version_blocking(14), Ok(14));
@@ -149,7 +210,7 @@ mod tests {
     #[test]
     fn no_truncation_or_bit_flip_changes_the_floor() {
         let directory = tempfile::tempdir().unwrap();
-        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16]));
+        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16])).unwrap();
         file.raise_version_blocking(13).unwrap();
         let bytes = fs::read(&file.path).unwrap();
         for bytes in [&bytes, RELEASED_TEXT.as_bytes()] {
@@ -170,7 +231,7 @@ mod tests {
     fn damaged_or_foreign_file_is_an_error_and_is_kept() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("floor.toml");
-        let file = FloorFile::new(path.clone(), TableId([1; 16]));
+        let file = FloorFile::new(path.clone(), TableId([1; 16])).unwrap();
         file.raise_version_blocking(5).unwrap();
         let valid_text = fs::read_to_string(&path).unwrap();
         for (text, expected_message) in [

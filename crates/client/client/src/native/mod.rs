@@ -6,6 +6,8 @@ mod floor_file;
 mod pinned_reader;
 mod root_directory;
 mod search;
+mod stall_monitor;
+mod storage_queue;
 mod transport;
 mod worker;
 

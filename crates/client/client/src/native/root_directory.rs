@@ -3,44 +3,53 @@
 use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
-use tokio::sync::Mutex;
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 use tpir_files::{DEFAULT_MODE, replace_file, sync_directory};
 
-use super::floor_file::UPDATE_TIMEOUT;
+use super::storage_queue::StorageQueue;
 use crate::sans_io::{RootRecord, Session};
 
 pub(super) struct RootDirectory {
     path: PathBuf,
     /// The session's latest trust revision that is durable.
-    saved_revision: Mutex<u32>,
+    saved_revision: Arc<AtomicU32>,
+    queue: StorageQueue,
 }
 
 impl RootDirectory {
     /// Imports the stored records into `session`. A damaged one is an error, never an older document.
-    pub(super) fn open(floor_file: &Path, session: &Session) -> Result<Self, String> {
+    ///
+    /// If `configured_floor_file` is a symbolic link to `floor_file`, release 0.3.0 has stored records beside the link.
+    pub(super) fn open(floor_file: &Path, configured_floor_file: &Path, session: &Session) -> Result<Self, String> {
         let path = floor_file.with_added_extension("roots");
-        let import_records = || session.import_root_records(&read_records(&path)?).map_err(io::Error::other);
+        let import_records = || {
+            let mut records = read_records(&path)?;
+            if configured_floor_file.is_symlink() {
+                records.extend(read_records(&configured_floor_file.with_added_extension("roots"))?);
+            }
+            session.import_root_records(&records).map_err(io::Error::other)
+        };
         import_records().map_err(|error| format!("{}: {error}", path.display()))?;
-        Ok(Self { path, saved_revision: Mutex::new(session.get_trust_revision()) })
+        Ok(Self { path, saved_revision: Arc::new(session.get_trust_revision().into()), queue: StorageQueue::default() })
     }
 
     /// Returns once all that `session` has learned so far is durable.
     pub(super) async fn save_record(&self, session: &Session) -> Result<(), String> {
-        let save = async {
-            let mut saved_revision = self.saved_revision.lock().await;
+        if session.get_trust_revision() == self.saved_revision.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        let (path, session, saved_revision) = (self.path.clone(), session.clone(), self.saved_revision.clone());
+        let save = move || {
             let revision = session.get_trust_revision();
-            if revision != *saved_revision {
-                let (path, record) = (self.path.clone(), session.export_root_record());
-                spawn_blocking(move || write_record(&path, &record)).await??;
-                *saved_revision = revision;
+            if revision != saved_revision.load(Ordering::Acquire) {
+                write_record(&path, &session.export_root_record())?;
+                saved_revision.store(revision, Ordering::Release);
             }
-            io::Result::Ok(())
+            Ok(())
         };
-        let result = timeout(UPDATE_TIMEOUT, save).await.unwrap_or_else(|error| Err(error.into()));
-        result.map_err(|error| format!("{}: {error}", self.path.display()))
+        self.queue.run_job(save).await.flatten().map_err(|error| format!("{}: {error}", self.path.display()))
     }
 }
 

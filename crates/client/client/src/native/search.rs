@@ -4,10 +4,11 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::ready;
 use tokio::task::spawn_blocking;
 use tpir_search::{SearchResults, measure_round_delay};
 
-use super::worker::{join_task, run_before_deadline, run_with_margin};
+use super::worker::{join_task, run_with_margin};
 use crate::sans_io::{PlannerStep, TitleSearch};
 use crate::{Client, FetchedRow, Refusal, RefusalReason, SearchError};
 
@@ -40,24 +41,46 @@ impl Client {
     /// It returns one round delay after the last lookup, so the time of the caller's next request or close does not
     /// show how long the ranking took. Work that misses its deadline ends in [`RefusalReason::DecodingTimedOut`].
     pub async fn search(&self, term: &str) -> Result<SearchResults, SearchError> {
-        let fetched = self.fetch_search(term).await?;
-        if self.accepts_late_results {
-            return run_with_margin(fetched.round_delay, || fetched.rank_titles()).await;
-        }
-        let FetchedSearch { term, public_page, rows, round_delay } = fetched;
-        let rank_titles = move |search: Result<TitleSearch, _>| search?.rank_titles(&term, rows);
-        let results = run_before_deadline(round_delay, || TitleSearch::new(public_page), rank_titles).await;
-        results.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, 0))?
+        self.search_converted(term, |results| results).await
+    }
+
+    /// Like [`Self::search`], and also runs `convert` on the other thread before the deadline.
+    pub async fn search_converted<T: Send + 'static>(
+        &self,
+        term: &str,
+        convert: fn(SearchResults) -> T,
+    ) -> Result<T, SearchError> {
+        let rank_in_time = |fetched: FetchedSearch| async move {
+            if self.accepts_late_results {
+                return run_with_margin(fetched.round_delay, move || fetched.rank_titles().map(convert)).await;
+            }
+            let FetchedSearch { term, public_page, rows, round_delay } = fetched;
+            let rank_titles = move |search: Result<TitleSearch, _>| search?.rank_titles(&term, rows).map(convert);
+            let results = self.run_hidden_work(round_delay, || TitleSearch::new(public_page), rank_titles).await;
+            results.ok_or(Refusal::new(RefusalReason::DecodingTimedOut, 0))?
+        };
+        self.run_search(term, rank_in_time).await?
     }
 
     /// Performs the lookups of [`Self::search`], and leaves the ranking to the caller.
     pub async fn fetch_search(&self, term: &str) -> Result<FetchedSearch, Refusal> {
+        self.run_search(term, ready).await
+    }
+
+    /// Returns the output of `process_rows` for the rows that the floor has not overtaken.
+    async fn run_search<F: Future>(
+        &self,
+        term: &str,
+        process_rows: impl Fn(FetchedSearch) -> F,
+    ) -> Result<F::Output, Refusal> {
+        let _sampling = self.start_stall_sampling();
         let measure_delay = || {
             let started_at = Instant::now();
             measure_round_delay(|| started_at.elapsed())
         };
         let round_delay = join_task(spawn_blocking(measure_delay)).shared();
         let mut planner = self.reader.start_search(self.get_time());
+        let mut output = None;
         loop {
             let (step, term) = (self.run_planner(&mut planner).await?, term.to_owned());
             let round_delay = round_delay.clone().await;
@@ -65,12 +88,13 @@ impl Client {
                 PlannerStep::ChooseKeys { public_page } => {
                     // `rank_titles` reports a malformed page.
                     let choose_keys = move |search: Result<TitleSearch, _>| Some(search.ok()?.choose_keys(&term));
-                    let keys = run_before_deadline(round_delay, || TitleSearch::new(public_page), choose_keys).await;
+                    let keys = self.run_hidden_work(round_delay, || TitleSearch::new(public_page), choose_keys).await;
                     planner.handle_keys(keys.flatten(), self.get_time());
                 }
                 PlannerStep::RankTitles { public_page, rows } => {
-                    return Ok(FetchedSearch { term, public_page, rows, round_delay });
+                    output = Some(process_rows(FetchedSearch { term, public_page, rows, round_delay }).await);
                 }
+                PlannerStep::Return => return Ok(output.expect("a search returns only after its ranking")),
                 _ => unreachable!("a search has no other key-dependent step"),
             }
         }

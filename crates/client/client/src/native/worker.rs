@@ -12,6 +12,14 @@ use tokio::time::{Instant, sleep};
 const PREEMPTION_COUNT: u32 = 4;
 /// Bounds the effect of a suspended process on the deadline.
 const MAX_PREEMPTION_DURATION: Duration = Duration::from_millis(250);
+/// The least time for which a process is assumed to run between two suspensions.
+const MIN_RUN_DURATION: Duration = Duration::from_millis(2);
+const MAX_STALL_ALLOWANCE: Duration = Duration::from_secs(1);
+
+/// Returns the time in which a process that is repeatedly suspended for `stall_duration` runs for `timeout`.
+pub(super) fn extend_timeout(timeout: Duration, stall_duration: Duration) -> Duration {
+    timeout + stall_duration.mul_f64(timeout.div_duration_f64(MIN_RUN_DURATION)).min(MAX_STALL_ALLOWANCE)
+}
 
 /// Runs `prepare`, which must not depend on a key, and then `work` on the blocking pool. Returns `None` if `work` is late.
 ///

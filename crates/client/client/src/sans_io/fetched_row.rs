@@ -52,6 +52,11 @@ impl FetchedRow {
         self.attempt_count
     }
 
+    /// The table's limit on the length of a value.
+    pub fn max_value_bytes(&self) -> u32 {
+        self.max_value_bytes
+    }
+
     /// Returns how long a driver waits, besides its fixed margin, to hide the duration of [`Self::find_record`].
     /// It depends only on the table's row width and value limit.
     pub fn compute_decoding_delay(&self) -> Duration {

@@ -15,7 +15,7 @@ use tpir_table::{MatrixId, VerifiedManifest};
 use super::attempt::Attempt;
 use super::backlog::BacklogState;
 use super::fetched_row::FetchedRow;
-use super::floor::{Floor, Registration};
+use super::floor::{Floor, Registration, Reservation};
 use super::request::{Event, Request};
 use super::retry::RetryPolicy;
 use super::round::Round;
@@ -32,6 +32,8 @@ const RECHECK_AGE_DIVISOR: u32 = 64;
 /// A result waits for concurrent lookups at lower versions for this multiple of its own latency.
 const HOLD_LATENCY_FACTOR: u32 = 2;
 const MIN_HOLD_TIMEOUT: Duration = Duration::from_millis(50);
+/// A younger lookup that the floor overtakes has met slow operators, and a reservation would make all wait for them.
+const MIN_STARVATION_AGE: Duration = Duration::from_secs(2);
 const RETRY_AFTER_RANGE: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug)]
@@ -57,8 +59,10 @@ pub enum Step {
     /// If the floor is persistent, atomically store the maximum of this version and the stored one, and pass that
     /// maximum to [`Floor::raise`]. First store [`Session::export_root_record`] if it has changed.
     PersistFloor(u64),
-    /// Do not poll again. Call [`FetchedRow::find_record`] off the I/O thread, and return results in the order of
-    /// these steps.
+    /// A row has verified. Call [`FetchedRow::find_record`] off the I/O thread now, and keep its result. If the floor
+    /// passes the row's version before [`Step::Done`], this step recurs with another row.
+    Verified(FetchedRow),
+    /// Do not poll again. The row is that of the last [`Step::Verified`]; return its record without further delay.
     Done(Result<FetchedRow, Refusal>),
 }
 
@@ -85,6 +89,8 @@ pub struct Lookup {
     attempts: Vec<Attempt>,
     attempt_count: u32,
     registration: Option<Registration>,
+    /// Present once the floor may starve this lookup.
+    reservation: Option<Reservation>,
     /// Whether five operators replied to the latest head round without a usable common version.
     lacks_common_version: bool,
     backlog_state: BacklogState,
@@ -105,13 +111,33 @@ enum Phase {
         until: Duration,
         needs_heads: bool,
     },
-    /// A verified result waits for concurrent lookups that raising the floor would force to repeat.
+    Verified(VerifiedResult),
+    /// The driver is finding the record.
+    Decoding(VerifiedResult),
+    /// A result waits for concurrent operations that raising the floor would force to repeat.
     Holding {
-        manifest: VerifiedManifest,
+        result: VerifiedResult,
         until: Duration,
     },
-    Persisting(VerifiedManifest),
+    Persisting(VerifiedResult),
     Refused(RefusalReason),
+}
+
+struct VerifiedResult {
+    manifest: VerifiedManifest,
+    attempt_started_at: Duration,
+    /// The result waits only for reservations with lower ids, which precede its verification.
+    end_reservation_id: u64,
+}
+
+impl Phase {
+    fn get_result(&self) -> Option<&VerifiedResult> {
+        match self {
+            Self::Verified(result) | Self::Decoding(result) | Self::Persisting(result) => Some(result),
+            Self::Holding { result, .. } => Some(result),
+            _ => None,
+        }
+    }
 }
 
 /// The next phase, and the step for the driver if the lookup cannot advance further.
@@ -155,6 +181,7 @@ impl Lookup {
             attempts: Vec::new(),
             attempt_count: 0,
             registration: None,
+            reservation: None,
             lacks_common_version: false,
             backlog_state: BacklogState::Outside,
             needs_all_heads: false,
@@ -175,9 +202,9 @@ impl Lookup {
         self.deadline
     }
 
-    /// Resumes a lookup that is done, because the floor passed its version before its result was returned.
-    pub fn repeat_above_floor(&mut self) {
-        self.phase = self.restart_above_floor().0;
+    /// Returns the version of the row that has verified, while the lookup has one.
+    pub(super) fn get_verified_version(&self) -> Option<u64> {
+        self.phase.get_result().map(|result| result.manifest.version)
     }
 
     /// The number of attempts so far.
@@ -198,6 +225,13 @@ impl Lookup {
 
     /// Advances the lookup and returns the driver's next step.
     pub fn poll(&mut self, now: Duration) -> Step {
+        let step = self.find_next_step(now);
+        let Some(reservation) = &self.reservation else { return step };
+        let renewal_time = reservation.renew(self.get_verified_version().unwrap_or(self.min_version), now);
+        if let Step::WaitUntil(time) = step { Step::WaitUntil(time.min(renewal_time)) } else { step }
+    }
+
+    fn find_next_step(&mut self, now: Duration) -> Step {
         if mem::take(&mut self.needs_stored_floor) {
             return Step::PersistFloor(0);
         }
@@ -225,7 +259,7 @@ impl Lookup {
 
     fn advance_phase(&mut self, phase: Phase, now: Duration) -> Result<Transition, RefusalReason> {
         let phase = self.discard_untrusted_work(phase);
-        if !matches!(phase, Phase::Holding { .. } | Phase::Persisting(_) | Phase::Refused(_)) {
+        if phase.get_result().is_none() && !matches!(phase, Phase::Refused(_)) {
             if let Some(next_phase) = self.verify_attempts(now)? {
                 return Ok((next_phase, None));
             }
@@ -244,20 +278,31 @@ impl Lookup {
             Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
             Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
             Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
+            Phase::Verified(result) => {
+                let step = Step::Verified(self.query.get_row(&result.manifest, self.attempt_count));
+                (Phase::Decoding(result), Some(step))
+            }
             // One operator may have sent the page. A floor that five have not reached would stop every lookup.
-            Phase::Holding { manifest, .. } if self.is_public_page => self.finish_with_row(&manifest),
-            Phase::Holding { ref manifest, until }
-                if now < until && self.floor.would_overtake_lookup(manifest.version) =>
-            {
+            Phase::Decoding(result) if self.is_public_page => self.finish_with_row(&result.manifest),
+            Phase::Decoding(result) => {
+                let latency = now.saturating_sub(result.attempt_started_at);
+                (Phase::Holding { result, until: now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR) }, None)
+            }
+            Phase::Holding { ref result, until } if self.must_hold_result(result, until, now) => {
                 (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
             }
-            Phase::Holding { manifest, .. } => {
-                let step = Step::PersistFloor(manifest.version);
-                (Phase::Persisting(manifest), Some(step))
+            Phase::Holding { result, .. } => {
+                let step = Step::PersistFloor(result.manifest.version);
+                (Phase::Persisting(result), Some(step))
             }
-            Phase::Persisting(manifest) => {
-                let is_overtaken = self.floor.raise(manifest.version) > manifest.version && self.pin.is_none();
-                if is_overtaken { self.restart_above_floor() } else { self.finish_with_row(&manifest) }
+            Phase::Persisting(VerifiedResult { manifest, .. }) => {
+                let is_overtaken = self.floor.record_return(manifest.version) > manifest.version && self.pin.is_none();
+                if is_overtaken {
+                    self.record_overtaking(now);
+                    self.restart_above_floor()
+                } else {
+                    self.finish_with_row(&manifest)
+                }
             }
             Phase::Refused(reason) => {
                 let reason = self.session.lock().explain_refusal(reason);
@@ -290,6 +335,32 @@ impl Lookup {
         self.registration = self.pin.is_none().then(|| self.floor.register_lookup(version));
     }
 
+    fn record_overtaking(&mut self, now: Duration) {
+        if self.get_age(now) >= MIN_STARVATION_AGE {
+            self.reserve_floor(now);
+        }
+    }
+
+    fn reserve_floor(&mut self, now: Duration) {
+        if self.pin.is_none() {
+            self.reservation.get_or_insert_with(|| self.floor.create_reservation(now));
+        }
+    }
+
+    /// A result waits for other lookups until `until`, and for reservations until its own deadline.
+    fn must_hold_result(&mut self, result: &VerifiedResult, until: Duration, now: Duration) -> bool {
+        let version = result.manifest.version;
+        if now >= self.deadline {
+            return false;
+        }
+        if self.floor.would_overtake_reservation(version, result.end_reservation_id, now) {
+            // The results that wait with this one must then return in order of version.
+            self.reserve_floor(now);
+            return true;
+        }
+        now < until && self.floor.would_overtake_lookup(version)
+    }
+
     fn check_deadline(&self, now: Duration) -> Result<(), RefusalReason> {
         if now < self.deadline {
             Ok(())
@@ -300,7 +371,7 @@ impl Lookup {
         }
     }
 
-    /// Returns the holding phase, unless a concurrent lookup has pinned another version than that of `manifest`.
+    /// Returns the verified phase, unless a concurrent lookup has pinned another version than that of `manifest`.
     fn accept_content(&mut self, manifest: VerifiedManifest, latency: Duration, now: Duration) -> Phase {
         self.attempts.clear();
         self.backlog_state = BacklogState::Outside;
@@ -308,7 +379,8 @@ impl Lookup {
             return Phase::ChoosingVersion;
         }
         self.register_version(manifest.version);
-        Phase::Holding { manifest, until: self.deadline.min(now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR)) }
+        let (attempt_started_at, end_reservation_id) = (now - latency, self.floor.get_next_reservation_id());
+        Phase::Verified(VerifiedResult { manifest, attempt_started_at, end_reservation_id })
     }
 
     fn start_backoff(&mut self, needs_heads: bool, now: Duration) -> Phase {
@@ -323,12 +395,12 @@ impl Lookup {
     }
 
     fn finish_with_row(&mut self, manifest: &VerifiedManifest) -> Transition {
-        let row = self.query.take_row(manifest, self.attempt_count);
+        let row = self.query.get_row(manifest, self.attempt_count);
         self.finish(Ok(row))
     }
 
     fn finish(&mut self, result: Result<FetchedRow, Refusal>) -> Transition {
-        self.registration = None;
+        (self.registration, self.reservation) = (None, None);
         (Phase::Refused(RefusalReason::TimedOut), Some(Step::Done(result)))
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tpir_table::INDEX_KEY_PREFIX;
 
-use super::floor::Registration;
+use super::floor::Reservation;
 use super::title_search::count_lookups;
 use super::{
     Exchange, ExchangeEvent, FetchedRow, Floor, Lookup, LookupOptions, PUBLIC_PAGE_KEY, SearchKeys, Session, Step,
@@ -34,6 +34,7 @@ pub struct Reader {
 ///
 /// The last three steps run key-dependent work on another thread, under a hard deadline: the driver continues when the
 /// timeout has elapsed, never earlier and never later, and reports late work as [`RefusalReason::DecodingTimedOut`].
+/// Each of them may recur, since the floor may overtake a result until [`Self::Return`].
 pub enum PlannerStep {
     /// Start the request without waiting for it.
     Send(Exchange),
@@ -43,11 +44,13 @@ pub enum PlannerStep {
     PersistFloor(u64),
     /// The operation has ended.
     Refuse(Refusal),
-    /// Call [`FetchedRow::find_record`]. Return its result, unless [`Planner::repeat_if_overtaken`] resumes the lookup.
+    /// The operation has ended. Return the result of the last [`Self::FindRecord`] or [`Self::RankTitles`] at once.
+    Return,
+    /// Call [`FetchedRow::find_record`], and keep its result.
     FindRecord(FetchedRow),
     /// Call [`super::TitleSearch::choose_keys`], and then [`Planner::handle_keys`].
     ChooseKeys { public_page: FetchedRow },
-    /// Call [`super::TitleSearch::rank_titles`]. The operation has ended.
+    /// Call [`super::TitleSearch::rank_titles`], and keep its result.
     RankTitles { public_page: FetchedRow, rows: Vec<FetchedRow> },
 }
 
@@ -62,11 +65,12 @@ pub struct Planner {
     choices: Vec<(FetchedRow, Vec<Vec<u8>>)>,
     /// That of every search with the current public page.
     lookup_count: usize,
+    /// A search takes longer than a lookup, so concurrent lookups would overtake every repetition of it.
+    reservation: Option<Reservation>,
 }
 
 enum RoundKind {
-    /// While the record is decoded, the registration makes concurrent lookups at higher versions hold their results.
-    Record(Option<Registration>),
+    Record,
     PublicPage,
     /// Holds the public page.
     Lists(FetchedRow),
@@ -76,6 +80,7 @@ enum LookupState {
     Running,
     /// The round stores its floor once, when no lookup has a request to send meanwhile.
     AwaitingStorage(u64),
+    Verified(FetchedRow),
     Done(Result<FetchedRow, Refusal>),
 }
 
@@ -84,11 +89,12 @@ impl Reader {
     pub fn start_lookup(&self, key: &[u8], min_version: u64, pin: Option<VersionPin>, now: Duration) -> Planner {
         let lookup = self.create_lookup(key, min_version, now);
         let lookup = if let Some(pin) = pin { lookup.with_pin(pin) } else { lookup };
-        self.create_planner(RoundKind::Record(None), vec![(lookup, LookupState::Running)])
+        self.create_planner(RoundKind::Record, vec![(lookup, LookupState::Running)])
     }
 
     pub fn start_search(&self, now: Duration) -> Planner {
         let mut planner = self.create_planner(RoundKind::PublicPage, Vec::new());
+        planner.reservation = Some(self.floor.create_reservation(now));
         planner.start_round(&[PUBLIC_PAGE_KEY], now);
         planner
     }
@@ -101,6 +107,7 @@ impl Reader {
             pin: VersionPin::default(),
             choices: Vec::new(),
             lookup_count: 0,
+            reservation: None,
         }
     }
 
@@ -113,11 +120,15 @@ impl Reader {
 impl Planner {
     /// Advances the operation and returns the driver's next step.
     pub fn poll(&mut self, now: Duration) -> PlannerStep {
-        loop {
+        let step = loop {
             if let Some(step) = self.poll_round(now).or_else(|| self.finish_round(now)) {
-                return step;
+                break step;
             }
-        }
+        };
+        self.reservation.take_if(|_| matches!(step, PlannerStep::Return | PlannerStep::Refuse(_)));
+        let Some(reservation) = &self.reservation else { return step };
+        let renewal_time = reservation.renew(self.get_verified_version().unwrap_or(0), now);
+        if let PlannerStep::WaitUntil(time) = step { PlannerStep::WaitUntil(time.min(renewal_time)) } else { step }
     }
 
     /// Records the reply to one of this operation's requests. Poll afterwards.
@@ -135,16 +146,10 @@ impl Planner {
         self.start_round(&keys, now);
     }
 
-    /// Follows [`PlannerStep::FindRecord`]. If the floor has meanwhile passed the row's `version`, resumes the lookup
-    /// and returns `true`.
-    pub fn repeat_if_overtaken(&mut self, version: u64) -> bool {
-        let RoundKind::Record(registration) = &mut self.round_kind else { return false };
-        let is_overtaken = self.reader.floor.get() > version;
-        if is_overtaken {
-            *registration = None;
-            self.lookups.iter_mut().for_each(|(lookup, _)| lookup.repeat_above_floor());
-        }
-        is_overtaken
+    /// Returns the version of the operation's result, once all of its rows have verified.
+    pub fn get_verified_version(&self) -> Option<u64> {
+        let versions = self.lookups.iter().map(|(lookup, _)| lookup.get_verified_version());
+        versions.min().flatten()
     }
 
     /// Returns the time at which the current round is refused.
@@ -162,7 +167,7 @@ impl Planner {
         self.lookups = lookups.map(|lookup| (lookup, LookupState::Running)).collect();
     }
 
-    /// Returns `None` once every lookup of the round is done. Each runs to its end, even if another is refused.
+    /// Returns `None` once every lookup of the round has verified or is done. Each runs that far, even if another is refused.
     fn poll_round(&mut self, now: Duration) -> Option<PlannerStep> {
         let mut wake_time: Option<Duration> = None;
         for (index, (lookup, state)) in self.lookups.iter_mut().enumerate() {
@@ -176,6 +181,7 @@ impl Planner {
                 }
                 Step::WaitUntil(time) => wake_time = Some(wake_time.map_or(time, |other| other.min(time))),
                 Step::PersistFloor(version) => *state = LookupState::AwaitingStorage(version),
+                Step::Verified(row) => *state = LookupState::Verified(row),
                 Step::Done(result) => *state = LookupState::Done(result),
             }
         }
@@ -191,31 +197,39 @@ impl Planner {
 
     /// Returns `None` if another round follows.
     fn finish_round(&mut self, now: Duration) -> Option<PlannerStep> {
-        let (mut rows, mut refusals) = (Vec::new(), Vec::new());
+        let (mut rows, mut refusals, mut final_version) = (Vec::new(), Vec::new(), None);
         for (_, state) in &mut self.lookups {
             match mem::replace(state, LookupState::Running) {
-                LookupState::Done(Ok(row)) => rows.push(row),
+                LookupState::Verified(row) => rows.push(row),
+                LookupState::Done(Ok(row)) => final_version = Some(row.version),
                 LookupState::Done(Err(refusal)) => refusals.push(refusal),
                 LookupState::Running | LookupState::AwaitingStorage(_) => unreachable!("the round has ended"),
             }
         }
+        let (is_search, returned_version) =
+            (!matches!(self.round_kind, RoundKind::Record), self.reader.floor.get_returned_version());
+        match final_version {
+            Some(version) if is_search && version < returned_version => {
+                let reason = self.pin.select_expiry_refusal(self.reader.timeout, now);
+                refusals.push(Refusal::new(reason, self.get_attempt_count()));
+            }
+            Some(_) => return Some(PlannerStep::Return),
+            None => {}
+        }
         let is_expiry = |refusal: &Refusal| refusal.reason == RefusalReason::VersionExpired;
         if let Some(refusal) = refusals.into_iter().min_by_key(is_expiry) {
-            if !is_expiry(&refusal) || matches!(self.round_kind, RoundKind::Record(_)) {
+            if !is_expiry(&refusal) || !is_search {
                 return Some(PlannerStep::Refuse(refusal));
             }
-            (self.round_kind, self.pin) = (RoundKind::PublicPage, self.pin.renew());
+            (self.round_kind, self.pin) = (RoundKind::PublicPage, self.pin.renew_above(returned_version));
             self.start_round(&[PUBLIC_PAGE_KEY], now);
             return None;
         }
-        match &mut self.round_kind {
-            RoundKind::Record(registration) => {
-                let row = rows.remove(0);
-                *registration = Some(self.reader.floor.register_lookup(row.version));
-                Some(PlannerStep::FindRecord(row))
-            }
+        match &self.round_kind {
+            RoundKind::Record => Some(PlannerStep::FindRecord(rows.remove(0))),
             RoundKind::PublicPage => {
                 let public_page = rows.remove(0);
+                self.lookups.clear();
                 self.round_kind = RoundKind::Lists(public_page.clone());
                 let Some((_, keys)) = self.choices.iter().find(|(page, _)| page.has_same_public_page(&public_page))
                 else {
@@ -225,7 +239,11 @@ impl Planner {
                 self.start_round(&keys.clone(), now);
                 None
             }
-            RoundKind::Lists(public_page) => Some(PlannerStep::RankTitles { public_page: public_page.clone(), rows }),
+            RoundKind::Lists(public_page) => {
+                // One lookup suffices to order the result.
+                self.lookups.truncate(1);
+                Some(PlannerStep::RankTitles { public_page: public_page.clone(), rows })
+            }
         }
     }
 }

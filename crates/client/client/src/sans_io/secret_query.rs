@@ -76,13 +76,13 @@ impl SecretQuery {
     }
 
     /// Returns the content that was last accepted, which must have been at `manifest`.
-    pub(super) fn take_row(&mut self, manifest: &VerifiedManifest, attempt_count: u32) -> FetchedRow {
+    pub(super) fn get_row(&self, manifest: &VerifiedManifest, attempt_count: u32) -> FetchedRow {
         FetchedRow {
             version: manifest.version,
             attempt_count,
             max_value_bytes: manifest.max_value_bytes,
             key: self.key.clone(),
-            content: self.content.take().expect("a lookup succeeds only after it has accepted content"),
+            content: self.content.clone().expect("a lookup succeeds only after it has accepted content"),
         }
     }
 }

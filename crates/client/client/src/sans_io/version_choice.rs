@@ -16,6 +16,15 @@ use super::statuses::{ClaimedRange, Statuses};
 #[derive(Clone, Default)]
 pub(super) struct Candidates([Candidate; OPERATOR_COUNT]);
 
+/// Which of the versions that five operators serve a lookup tries first.
+#[derive(Clone, Copy)]
+pub(super) enum Preference {
+    /// The one with the most claims from operators that have a working feed and are not in this set, then the newest.
+    MostClaims { excluded: OperatorSet },
+    /// The one that a lagging operator reaches first, and that raises the floor least.
+    Oldest,
+}
+
 #[derive(Clone, Default)]
 enum Candidate {
     #[default]
@@ -25,20 +34,19 @@ enum Candidate {
 }
 
 impl Candidates {
-    /// Returns the untried candidate at or above `min_version` that five operators serve, the most of them with a
-    /// working feed and not `excluded`, and the newest among those.
+    /// Returns an untried candidate at or above `min_version` that five operators serve.
     /// If none remains, starts again from the current claims.
     pub(super) fn choose_version(
         &mut self,
         statuses: &Statuses,
         verifier: &mut ManifestCache,
         min_version: u64,
-        excluded: OperatorSet,
+        preference: Preference,
         now: Duration,
     ) -> Option<VerifiedManifest> {
-        self.find_best(statuses, verifier, min_version, excluded, now).or_else(|| {
+        self.find_best(statuses, verifier, min_version, preference, now).or_else(|| {
             *self = Self::default();
-            self.find_best(statuses, verifier, min_version, excluded, now)
+            self.find_best(statuses, verifier, min_version, preference, now)
         })
     }
 
@@ -55,11 +63,17 @@ impl Candidates {
         statuses: &Statuses,
         verifier: &mut ManifestCache,
         min_version: u64,
-        excluded: OperatorSet,
+        preference: Preference,
         now: Duration,
     ) -> Option<VerifiedManifest> {
         for (operator, candidate) in OperatorId::all().zip(&mut self.0) {
-            if let (Candidate::Unknown, Some(range)) = (&candidate, statuses.get_range(operator, now)) {
+            // A candidate below `min_version` is never tried, so its replacement gives a liar no further attempt.
+            let is_vacant = match candidate {
+                Candidate::Unknown => true,
+                Candidate::Untried(range) => range.newest_version < min_version,
+                Candidate::Rejected => false,
+            };
+            if let Some(range) = statuses.get_range(operator, now).filter(|_| is_vacant) {
                 *candidate = Candidate::Untried(range.clone());
             }
         }
@@ -68,11 +82,13 @@ impl Candidates {
                 let Candidate::Untried(range) = candidate else { return None };
                 let version = range.newest_version;
                 let support = statuses.count_support(version, now);
-                (version >= min_version && support >= QUORUM_SIZE).then_some((
-                    (statuses.count_advancing_support(OperatorSet::ALL - excluded, version, now), version),
-                    index,
-                    range,
-                ))
+                let rank = match preference {
+                    Preference::MostClaims { excluded } => {
+                        (statuses.count_advancing_support(OperatorSet::ALL - excluded, version, now), version)
+                    }
+                    Preference::Oldest => (0, u64::MAX - version),
+                };
+                (version >= min_version && support >= QUORUM_SIZE).then_some((rank, index, range))
             });
             let (_, index, range) = eligible.max_by_key(|&(rank, ..)| rank)?;
             match verifier.verify(&range.newest) {

@@ -50,6 +50,15 @@ impl VersionPin {
         Self(Arc::new(Mutex::new(state)))
     }
 
+    /// Like [`Self::renew`], for a group that must also reach `min_version`.
+    pub(super) fn renew_above(&self, min_version: u64) -> Self {
+        let pin = self.renew();
+        let mut state = pin.0.lock();
+        state.initial_floor = state.initial_floor.max(Some(min_version));
+        drop(state);
+        pin
+    }
+
     /// Adds a lookup that starts at `now`, and returns its candidate versions and the group's priority.
     pub(super) fn add_lookup(&self, priority: u8, now: Duration) -> (Candidates, u8) {
         let mut state = self.0.lock();

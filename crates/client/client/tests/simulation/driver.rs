@@ -164,6 +164,12 @@ impl<'a> Simulation<'a> {
         completions
     }
 
+    /// Like [`Self::run_lookups`], for one `key`.
+    pub fn repeat_lookup(&mut self, key: &str, reader: Reader, count: u32, interval: Duration) -> Vec<Completion> {
+        (0..count).for_each(|index| self.schedule_lookup(self.now + interval * index, key.into(), reader));
+        self.run_until_complete()
+    }
+
     /// Like [`Self::run_lookups`], with Poisson arrivals. Each of `stages` is a rate per second and its duration in seconds.
     pub fn run_poisson_lookups(&mut self, stages: &[(f64, f64)], reader: Reader) -> Vec<Completion> {
         let (mut seconds, mut end_seconds) = (0.0, 0.0);
@@ -251,7 +257,7 @@ impl<'a> Simulation<'a> {
         loop {
             match running.lookup.poll(self.now) {
                 Step::Send(request) => self.send_request(lookup_id, &running, request),
-                Step::PersistFloor(_) => {}
+                Step::PersistFloor(_) | Step::Verified(_) => {}
                 Step::WaitUntil(time) => {
                     assert!(time > self.now, "the lookup would busy-loop");
                     running.wake_at = Some(time);

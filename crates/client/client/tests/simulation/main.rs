@@ -10,6 +10,8 @@ mod transport;
 
 mod availability;
 mod endpoints;
+#[cfg(feature = "native")]
+mod floor_sharing;
 mod liars;
 mod load;
 #[cfg(feature = "native")]

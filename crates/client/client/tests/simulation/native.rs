@@ -53,9 +53,11 @@ async fn delay_after_the_last_answer_follows_the_value_limit_and_not_the_key() {
 
 #[tokio::test(start_paused = true)]
 async fn lookup_that_is_overtaken_while_its_row_is_parsed_is_repeated() {
-    let client = create_client(SimulatedTransport::new(respond_honestly), None);
+    let transport = SimulatedTransport::new(respond_honestly);
+    let client = create_client(transport.clone(), None);
     let mut suspended_lookup = Box::pin(client.get("key-1"));
-    while client.get_floor() == 0 {
+    // The answers have arrived, and the decoding deadline has not.
+    while transport.get_age() < ROUND_TRIP + QUERY_LATENCY + Duration::from_millis(10) {
         sleep(Duration::from_millis(1)).await;
         assert!(futures::poll!(&mut suspended_lookup).is_pending());
     }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
-use tpir_protocol::lookup::{HEAD_PATH, QUERY_PATH};
+use tpir_protocol::lookup::{HEAD_PATH, QUERY_PATH, Refusal};
 
-use crate::driver::{START_TIME, Simulation};
+use crate::driver::{Response, START_TIME, SentRequest, Simulation};
 use crate::operator::{QUERY_LATENCY, Server, respond_honestly};
 use crate::table::get_version_at;
 
@@ -80,4 +80,24 @@ fn absent_key_raises_the_floor() {
     let mut simulation = Simulation::new(1, respond_honestly);
     assert!(simulation.run_lookup("absent").get_outcome().record().is_none());
     assert_eq!(simulation.floor.get(), get_version_at(START_TIME));
+}
+
+/// Operators 6 and 7 answer only for a moment in every 4 s, at versions that operator 3 reaches after `lag`.
+pub fn respond_with_intermittent_liars(lag: Duration, request: &SentRequest) -> Response {
+    let server = match request.operator.get() {
+        3 => Server { is_feed_stalled: true, ..Server::with_lag(lag) },
+        6 | 7 if request.time.as_millis() % 4000 > 120 => Server::with_refusal(Refusal::VersionUnknown),
+        _ => Server::default(),
+    };
+    server.handle_request(request)
+}
+
+#[test]
+fn liars_that_keep_raising_the_floor_above_a_lagging_operator_time_out_no_lookup() {
+    for (seed, lag) in (0..).zip([6, 12, 18].map(Duration::from_secs)) {
+        let mut simulation = Simulation::new(seed, |request| respond_with_intermittent_liars(lag, request));
+        for completion in simulation.run_lookups(900, Duration::from_millis(50)) {
+            assert!(completion.result.is_ok(), "lag {lag:?}: {completion:?}");
+        }
+    }
 }

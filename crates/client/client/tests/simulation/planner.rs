@@ -51,7 +51,7 @@ fn run_search(term: &str, is_late: bool, respond: impl Fn(&SentRequest) -> Respo
             },
             PlannerStep::PersistFloor(_) => {}
             PlannerStep::Refuse(refusal) => break Err(refusal.into()),
-            PlannerStep::FindRecord(_) => panic!("a search finds no single record"),
+            PlannerStep::FindRecord(_) | PlannerStep::Return => panic!("a search ranks titles before it returns"),
             PlannerStep::ChooseKeys { public_page } => {
                 choice_count += 1;
                 let keys = TitleSearch::new(public_page).unwrap().choose_keys(term);

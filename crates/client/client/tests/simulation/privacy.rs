@@ -12,9 +12,10 @@ use tpir_pir::{OPERATOR_COUNT, QUORUM_SIZE};
 use tpir_table::PROOF_BYTES;
 use tpir_table::synthetic::generate_key;
 
-use crate::driver::{Response, START_TIME, SentRequest, Simulation};
+use crate::driver::{Reader, Response, START_TIME, SentRequest, Simulation};
 use crate::liars::create_share_independent_liars;
 use crate::operator::{Server, alter_answer};
+use crate::ordering::respond_with_intermittent_liars;
 use crate::table::{GEOMETRY, LARGE_VALUE_INDEX, RECORD_COUNT, Rows, get_version, get_version_at};
 
 /// Four samples for each of the 512 views that a coalition can have of one group. It is inside 2 quorums of 7.
@@ -117,6 +118,23 @@ fn traffic_other_than_shares_is_identical_for_every_key() {
         request_counts.extend(observations.iter().map(|(_, trace)| trace.len()));
     }
     assert!(request_counts.len() > 10, "the scenarios must cause retries");
+}
+
+/// Asserts that `count` lookups of one key, 50 ms apart, cause the same traffic and latencies whichever key that is.
+pub fn assert_key_independence<'a>(create_simulation: impl Fn() -> Simulation<'a>, reader: Reader, count: u32) {
+    let observe_lookups = |key: &String| {
+        let mut simulation = create_simulation();
+        let completions = simulation.repeat_lookup(key, reader, count, Duration::from_millis(50));
+        let outcomes = completions.iter().map(|completion| (completion.latency, completion.result.is_ok()));
+        (Vec::from_iter(outcomes), capture_trace(&simulation.requests))
+    };
+    assert_eq!(HashSet::<_>::from_iter(list_test_keys().iter().step_by(3).map(observe_lookups)).len(), 1);
+}
+
+#[test]
+fn results_wait_for_reservations_in_the_same_way_for_every_key() {
+    let respond = |request: &SentRequest| respond_with_intermittent_liars(Duration::from_secs(6), request);
+    assert_key_independence(|| Simulation::new(1, respond), Reader::Same, 120);
 }
 
 #[test]

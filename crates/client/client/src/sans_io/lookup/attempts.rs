@@ -16,6 +16,9 @@ impl Lookup {
     /// Returns the next phase if some attempt has a quorum that verifies.
     pub(super) fn verify_attempts(&mut self, now: Duration) -> Result<Option<Phase>, RefusalReason> {
         let min_version = self.get_min_version();
+        if self.attempts.iter().any(|attempt| attempt.version() < min_version) {
+            self.record_overtaking(now);
+        }
         for attempt in self.attempts.extract_if(.., |attempt| attempt.version() < min_version) {
             // Otherwise two slow operators could let concurrent lookups overtake every attempt.
             let round = &attempt.round;
@@ -124,6 +127,7 @@ impl Lookup {
         // Liars whose errors cancel in a quorum may have raised the floor to a version that only such a quorum serves.
         self.retry_policy.unverified = OperatorSet::default();
         self.candidates.reject_version(&attempt.snapshot.manifest);
+        self.reserve_floor(now);
         Ok(self.start_backoff(needs_heads, now))
     }
 

@@ -10,6 +10,7 @@ use super::{Lookup, Phase, Step, Transition};
 use crate::RefusalReason;
 use crate::sans_io::backlog::BacklogState;
 use crate::sans_io::round::{Action, Round};
+use crate::sans_io::version_choice::Preference;
 use crate::sans_io::version_pin::VersionPin;
 
 impl Lookup {
@@ -36,12 +37,16 @@ impl Lookup {
                     && !self.needs_all_heads
                     && self.attempt_count == 0
                     && self.pin.as_ref().is_some_and(|pin| !pin.is_renewed());
+                let preference = match self.reservation {
+                    Some(_) => Preference::Oldest,
+                    None => Preference::MostClaims { excluded: self.retry_policy.excluded },
+                };
                 let session = &mut *self.session.lock();
                 let manifest = self.candidates.choose_version(
                     &session.statuses,
                     &mut session.verifier,
                     min_version,
-                    self.retry_policy.excluded,
+                    preference,
                     now,
                 );
                 manifest.or_else(|| may_skip_heads.then(|| session.find_recent_index_version(min_version, now))?)
@@ -94,6 +99,7 @@ impl Lookup {
                 return Ok((phase, None));
             }
             self.backlog_state = BacklogState::Waiting;
+            self.reserve_floor(now);
         }
         let needs_heads = self.retry_policy.record_failed_round(&round, &mut self.session.lock(), now)?;
         Ok((self.start_backoff(needs_heads, now), None))
@@ -106,6 +112,7 @@ impl Lookup {
     ) -> Result<Transition, RefusalReason> {
         let (min_version, timeout) = (self.get_min_version(), self.get_timeout());
         if manifest.version < min_version {
+            self.record_overtaking(now);
             return Ok(self.restart_above_floor());
         }
         let mut session = self.session.lock();
@@ -152,10 +159,8 @@ impl Lookup {
         }
         self.attempts.retain(|attempt| session.verifier.is_trusted(&attempt.snapshot.manifest));
         let manifest = match &phase {
-            Phase::AwaitingMetadata(manifest) | Phase::Holding { manifest, .. } | Phase::Persisting(manifest) => {
-                Some(manifest)
-            }
-            _ => None,
+            Phase::AwaitingMetadata(manifest) => Some(manifest),
+            phase => phase.get_result().map(|result| &result.manifest),
         };
         let is_trusted = manifest.is_none_or(|manifest| session.verifier.is_trusted(manifest));
         drop(session);

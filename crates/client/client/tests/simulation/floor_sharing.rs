@@ -1,0 +1,128 @@
+//! Operations of the tokio driver that share a floor, in memory or in a file.
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tpir_client::{Client, ClientOptions};
+use tpir_table::MatrixId;
+
+use crate::driver::SentRequest;
+use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
+use crate::table::{Table, format_title};
+use crate::transport::SimulatedTransport;
+
+fn create_options(floor_file: PathBuf) -> ClientOptions {
+    ClientOptions { floor_file: Some(floor_file), ..ClientOptions::default() }
+}
+
+fn create_client(floor_file: PathBuf) -> Client {
+    SimulatedTransport::new(respond_honestly).create_client(create_options(floor_file))
+}
+
+fn get_query_matrix(request: &SentRequest) -> Option<MatrixId> {
+    Some(request.decode_query()?.matrix)
+}
+
+#[cfg(unix)]
+#[tokio::test(start_paused = true)]
+async fn dangling_links_lead_to_one_floor_file_and_are_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let [outer_link, inner_link, target] = ["outer", "inner", "state/floor"].map(|name| directory.path().join(name));
+    std::os::unix::fs::symlink(&inner_link, &outer_link).unwrap();
+    std::os::unix::fs::symlink("state/floor", &inner_link).unwrap();
+    let version = create_client(outer_link.clone()).get("key-1").await.unwrap().version();
+    assert_eq!(create_client(target).get_floor(), version);
+    assert!(outer_link.is_symlink() && inner_link.is_symlink());
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookup_that_another_process_overtakes_while_its_row_is_parsed_is_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let [transport, other_transport] = [(); 2].map(|()| SimulatedTransport::new(respond_honestly));
+    let [client, other_client] = [&transport, &other_transport]
+        .map(|transport| transport.create_client(create_options(directory.path().join("floor"))));
+    let mut suspended_lookup = Box::pin(client.get("key-1"));
+    while transport.get_age() < ROUND_TRIP + QUERY_LATENCY + Duration::from_millis(10) {
+        sleep(Duration::from_millis(1)).await;
+        assert!(futures::poll!(&mut suspended_lookup).is_pending());
+    }
+    sleep(Duration::from_secs(4)).await;
+    let later_version = other_client.get("key-1").await.unwrap().version();
+    assert!(suspended_lookup.await.unwrap().version() >= later_version);
+}
+
+/// A search's queries take four times as long as the interval between versions.
+#[tokio::test(start_paused = true)]
+async fn searches_beside_faster_lookups_return_in_order_and_do_not_restart() {
+    const SEARCH_COUNT: usize = 4;
+    let transport = SimulatedTransport::new(|request| {
+        let response = Server { table: Table::Titled, ..Server::default() }.handle_request(request);
+        let is_slow = get_query_matrix(request) == Some(MatrixId::Index);
+        if is_slow { response.with_delay(Duration::from_millis(800)) } else { response }
+    });
+    let (client, versions) = (transport.create_client(ClientOptions::default()), RefCell::new(Vec::new()));
+    let list_search_versions = || {
+        let requests = transport.sent_requests.lock();
+        let queries = requests.iter().filter_map(SentRequest::decode_query);
+        Vec::from_iter(queries.filter(|query| query.matrix == MatrixId::Index).map(|query| query.version))
+    };
+    let run_searches = async {
+        for _ in 0..SEARCH_COUNT {
+            client.search(&format_title(0)).await.unwrap();
+            versions.borrow_mut().push(*list_search_versions().last().unwrap());
+        }
+    };
+    let run_lookups = async {
+        loop {
+            let version = client.get("key-1").await.unwrap().version();
+            versions.borrow_mut().push(version);
+        }
+    };
+    tokio::select! { () = run_searches => {}, () = run_lookups => {} }
+    assert!(versions.borrow().is_sorted() && versions.borrow().len() > SEARCH_COUNT + 2, "{versions:?}");
+    assert_eq!(list_search_versions().len(), SEARCH_COUNT * 4 * 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn search_that_is_no_longer_polled_delays_a_lookup_only_briefly_and_then_restarts() {
+    let transport =
+        SimulatedTransport::new(|request| Server { table: Table::Titled, ..Server::default() }.handle_request(request));
+    let (client, title) = (transport.create_client(ClientOptions::default()), format_title(0));
+    let mut suspended_search = Box::pin(client.search(&title));
+    while !transport.sent_requests.lock().iter().any(SentRequest::is_query) {
+        sleep(Duration::from_millis(1)).await;
+        assert!(futures::poll!(&mut suspended_search).is_pending());
+    }
+    let suspended_at = transport.get_age();
+    let first_version = transport.list_query_versions()[0];
+    let version = client.get_with_min_version("key-1", first_version + 1).await.unwrap().version();
+    assert!(transport.get_age() < suspended_at + Duration::from_secs(1));
+    assert_eq!(suspended_search.await.unwrap().hits[0].title, title);
+    let requests = transport.sent_requests.lock();
+    let last_query = requests.iter().rev().find_map(SentRequest::decode_query).unwrap();
+    assert!(last_query.matrix == MatrixId::Index && last_query.version >= version);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deadline_grows_equally_for_every_key_after_repeated_suspensions_but_not_after_one() {
+    for (suspension_count, expected_delay_ms) in [(1, 20), (3, 20 + 10 * 55)] {
+        for key in ["key-7", "absent"] {
+            let latency = Duration::from_millis(500);
+            let transport = SimulatedTransport::new(move |request| match request.is_query() {
+                true => respond_honestly(request).with_delay(latency),
+                false => respond_honestly(request),
+            });
+            let client = transport.create_client(ClientOptions::default());
+            let lookup = tokio::spawn(async move { client.get(key).await });
+            sleep(2 * ROUND_TRIP + Duration::from_millis(1)).await;
+            for _ in 0..suspension_count {
+                tokio::time::advance(Duration::from_millis(59)).await;
+                sleep(Duration::from_millis(1)).await;
+            }
+            lookup.await.unwrap().unwrap();
+            assert_eq!((transport.get_age() - ROUND_TRIP - latency).as_millis(), expected_delay_ms, "{key}");
+        }
+    }
+}

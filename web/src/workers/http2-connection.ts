@@ -1,0 +1,144 @@
+// One HTTP/2 connection to an untrusted server. It owns the socket, so that no server can keep that open.
+
+import { X509Certificate } from "node:crypto";
+import { type ClientHttp2Session, connect, type IncomingHttpHeaders, type IncomingHttpStatusHeader } from "node:http2";
+import { Duplex } from "node:stream";
+import { checkServerIdentity, connect as connectTls, type TLSSocket } from "node:tls";
+import { FrameFilter } from "./frame-filter.js";
+import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, type Trust } from "./transport.js";
+
+/** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-transport` crate. */
+const SERVER_NAME = "tpir.invalid";
+/** Larger than an answer, so that flow control adds no round trip. */
+const WINDOW_BYTES = 4 << 20;
+const IDLE_TIMEOUT_MS = 60_000;
+/** What a server may send besides the bodies of replies: for each request, and while there is none. */
+const CONTROL_ALLOWANCE_BYTES = 64 << 10;
+
+export class Http2Connection {
+  /** The server's, once the handshake has shown it. */
+  publicKey: Uint8Array | undefined;
+  readonly #socket: TLSSocket;
+  readonly #filter = new FrameFilter();
+  /** No request is queued before the server has authenticated, so a cancelled one is never sent. */
+  readonly #pendingSession: Promise<ClientHttp2Session>;
+  #session: ClientHttp2Session | undefined;
+  #requestCount = 0;
+  #isRetired = false;
+
+  constructor(
+    readonly operator: number,
+    readonly endpoint: string,
+    readonly ca: string,
+    trust: Trust,
+  ) {
+    const url = new URL(`https://${endpoint}`);
+    const socket = connectTls({
+      host: url.hostname.replace(/^\[(.*)\]$/, "$1"),
+      port: Number(url.port || 443),
+      ca,
+      servername: SERVER_NAME,
+      minVersion: "TLSv1.3",
+      ALPNProtocols: ["h2"],
+      rejectUnauthorized: true,
+      checkServerIdentity: (name, certificate) => {
+        this.publicKey = new X509Certificate(certificate.raw).publicKey.export({ type: "spki", format: "der" });
+        if (trust.isKeyRevoked(this.publicKey)) return new Error("the server's certificate is revoked");
+        return checkServerIdentity(name, certificate);
+      },
+    });
+    this.#socket = socket.setNoDelay(true).setTimeout(IDLE_TIMEOUT_MS, () => this.destroy());
+    this.#pendingSession = new Promise<void>((resolve, reject) => {
+      socket.once("secureConnect", resolve).on("error", reject);
+      socket.once("close", () => reject(new Error("the connection closed during its handshake")));
+    }).then(() => this.#startSession(url));
+    // Replies that precede the end of the connection are read first.
+    const handleEnd = (): void => {
+      this.#isRetired = true;
+      setImmediate(() => this.destroy());
+    };
+    socket.once("end", handleEnd).once("close", handleEnd);
+  }
+
+  isOpen(): boolean {
+    return !this.#socket.destroyed;
+  }
+
+  acceptsRequests(): boolean {
+    return this.isOpen() && !this.#isRetired;
+  }
+
+  async postRequest(request: OperatorRequest, signal: AbortSignal): Promise<OperatorReply> {
+    this.#requestCount++;
+    // After a timeout the connection may be half open, so later requests use a new one.
+    signal.addEventListener("abort", () => (this.#session ? this.#retire() : this.destroy()));
+    const session = await this.#pendingSession;
+    this.#filter.allowanceBytes += CONTROL_ALLOWANCE_BYTES + 2 * request.maxReplyBytes;
+    let stream: ReturnType<ClientHttp2Session["request"]>;
+    try {
+      signal.throwIfAborted();
+      stream = session.request({ ":method": "POST", ":path": request.path }, { signal });
+    } catch (error) {
+      this.#endRequest();
+      throw error;
+    }
+    stream.once("close", () => this.#endRequest());
+    const headers = await new Promise<IncomingHttpHeaders & IncomingHttpStatusHeader>((resolve, reject) => {
+      stream.on("response", resolve);
+      stream.on("error", reject);
+      stream.on("close", () => reject(new Error("the stream closed without a response")));
+      // The stream reports nothing while its reset waits for a server that does not read.
+      signal.addEventListener("abort", () => reject(signal.reason));
+      stream.end(request.body);
+    });
+    if (headers[":status"] !== 200) throw new Error(`HTTP status ${headers[":status"]}`);
+    return { advice: headers[ADVICE_HEADER]?.toString(), chunks: stream };
+  }
+
+  destroy(): void {
+    this.#session?.destroy();
+    this.#socket.destroy();
+  }
+
+  #startSession(url: URL): ClientHttp2Session {
+    const socket = this.#socket;
+    if (socket.destroyed) throw new Error("the connection closed after its handshake");
+    const filteredSocket = new Duplex({
+      read() {},
+      // An error of the socket ends the connection through its `close` event.
+      write: (chunk, _, callback) => void socket.write(chunk, () => callback()),
+      writev: (chunks, callback) =>
+        void socket.write(Buffer.concat(chunks.map(({ chunk }) => chunk)), () => callback()),
+    });
+    const session = connect(url, {
+      createConnection: () => filteredSocket,
+      settings: { enablePush: false, initialWindowSize: WINDOW_BYTES },
+    });
+    this.#session = session;
+    session.setLocalWindowSize(WINDOW_BYTES);
+    // A session's error also fails each of its streams.
+    session.on("error", () => {});
+    session.once("goaway", () => this.#retire()).once("close", () => this.destroy());
+    this.#filter.allowanceBytes = CONTROL_ALLOWANCE_BYTES;
+    socket.on("data", (chunk: Buffer) => {
+      try {
+        for (const frame of this.#filter.filterChunk(chunk)) session.destroyed || filteredSocket.push(frame);
+      } catch {
+        this.destroy();
+      }
+    });
+    return session;
+  }
+
+  /** Ends the connection after its open requests. */
+  #retire(): void {
+    this.#isRetired = true;
+    if (this.#requestCount === 0) setImmediate(() => this.destroy());
+  }
+
+  #endRequest(): void {
+    if (--this.#requestCount > 0) return;
+    this.#filter.allowanceBytes = CONTROL_ALLOWANCE_BYTES;
+    if (this.#isRetired) this.#retire();
+  }
+}

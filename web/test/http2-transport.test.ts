@@ -1,0 +1,139 @@
+// The Node.js transport against local servers that break the rules of HTTP/2.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { createSecureServer } from "node:http2";
+import type { AddressInfo, Server, Socket } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { before, describe, type TestContext, test } from "node:test";
+import { createServer, type TLSSocket } from "node:tls";
+import { Http2Transport } from "../src/workers/http2-transport.js";
+import { type Certificate, createCertificate, waitUntil } from "./support/server.js";
+
+const [DATA, HEADERS, PRIORITY, SETTINGS, GOAWAY, WINDOW_UPDATE, ALTSVC, ORIGIN] = [0, 1, 2, 4, 7, 8, 10, 12];
+
+let certificate: Certificate;
+
+function createFrame(type: number, flags: number, streamId: number, payload: ArrayLike<number> = []): Buffer {
+  const header = Buffer.from([0, 0, 0, type, flags, 0, 0, 0, 0]);
+  header.writeUIntBE(payload.length, 0, 3);
+  header.writeUInt32BE(streamId, 5);
+  return Buffer.concat([header, Uint8Array.from(payload)]);
+}
+
+/** Status 200 with the body `ok`, for a connection's first request. */
+const REPLY = Buffer.concat([createFrame(HEADERS, 4, 1, [0x88]), createFrame(DATA, 1, 1, Buffer.from("ok"))]);
+
+/** Returns a function that posts `body` to `server`, and the server's sockets. */
+async function connectTransport(context: TestContext, server: Server) {
+  const [transport, sockets] = [new Http2Transport(), [] as Socket[]];
+  server.on("connection", (socket) => sockets.push(socket));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => {
+    transport.close();
+    for (const socket of sockets) socket.destroy();
+    server.close();
+  });
+  const endpoint = `127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const trust = { getCaCertificatePem: () => certificate.cert.toString(), isKeyRevoked: () => false };
+  const postBody = async (body = "share", signal = new AbortController().signal): Promise<string> => {
+    const request = { operator: 1, endpoint, path: "/", body: new TextEncoder().encode(body), maxReplyBytes: 100 };
+    let reply = "";
+    for await (const chunk of (await transport.postRequest(request, signal, trust)).chunks) reply += chunk;
+    return reply;
+  };
+  return { postBody, sockets };
+}
+
+/** Calls `respond` when a connection's first request has arrived. The server never closes a connection. */
+function createFrameServer(respond: (socket: TLSSocket) => void): Server {
+  return createServer({ ...certificate, ALPNProtocols: ["h2"], allowHalfOpen: true }, (socket) => {
+    socket.on("error", () => {}).write(createFrame(SETTINGS, 0, 0));
+    socket.on("data", (bytes: Buffer) => bytes.includes("share") && respond(socket));
+  });
+}
+
+describe("the Node.js transport", () => {
+  before(async () => {
+    const directory = await mkdtemp(join(tmpdir(), "tpir-transport-"));
+    certificate = await createCertificate(directory).finally(() => rm(directory, { recursive: true }));
+  });
+
+  test("survives an invalid frame that is followed by one of the wrong length", async (context) => {
+    const invalidFrames = [createFrame(ALTSVC, 0, 1, [0, 1, 97, 98]), createFrame(WINDOW_UPDATE, 0, 0, [0, 0, 0, 0])];
+    for (const invalidFrame of invalidFrames) {
+      for (let type = 0; type <= 16; type++) {
+        const frames = [invalidFrame, createFrame(type, 0x28, 1, Buffer.alloc(7, 9)), createFrame(PRIORITY, 0, 1, [0])];
+        const server = createFrameServer((socket) => socket.end(Buffer.concat(frames)));
+        await assert.rejects((await connectTransport(context, server)).postBody());
+      }
+    }
+  });
+
+  test("ignores a few extension frames, and disconnects after more than its requests allow", async (context) => {
+    const originFrame = createFrame(ORIGIN, 0, 0, Buffer.concat([Buffer.from([3, 232]), Buffer.alloc(1000, "a")]));
+    for (const frameCount of [10, 1000]) {
+      const server = createFrameServer((socket) =>
+        socket.write(Buffer.concat([...Array(frameCount).fill(originFrame), REPLY])),
+      );
+      const reply = (await connectTransport(context, server)).postBody();
+      if (frameCount === 10) assert.equal(await reply, "ok");
+      else await assert.rejects(reply);
+    }
+  });
+
+  test("frees the socket of a server that sends GOAWAY and keeps its side open", async (context) => {
+    const goaway = createFrame(GOAWAY, 0, 0, Buffer.from("7fffffff00000000", "hex"));
+    const server = createFrameServer((socket) => {
+      socket.write(Buffer.concat([REPLY, goaway]));
+      // Only a client that has freed its socket answers these bytes with a reset.
+      const timer = setInterval(() => socket.write(createFrame(ORIGIN, 0, 0)), 10);
+      socket.on("close", () => clearInterval(timer));
+    });
+    const { postBody, sockets } = await connectTransport(context, server);
+    assert.equal(await postBody(), "ok");
+    await waitUntil(() => sockets.every((socket) => socket.destroyed));
+    assert.equal(await postBody(), "ok");
+  });
+
+  test("fails every request whose connection is reset, without a timeout", { timeout: 60_000 }, async (context) => {
+    const server = createFrameServer(() => sockets.pop()?.resetAndDestroy());
+    const { postBody, sockets } = await connectTransport(context, server);
+    for (let index = 0; index < 100; index++) await assert.rejects(postBody());
+  });
+
+  test("never sends a request that is cancelled during the handshake or behind the stream limit", async (context) => {
+    const bodies: string[] = [];
+    let releaseReply: (() => void) | undefined;
+    const server = createSecureServer(
+      { ...certificate, settings: { maxConcurrentStreams: 1 } },
+      (request, response) => {
+        request.on("data", (body) => bodies.push(String(body)));
+        request.on("end", () => {
+          if (bodies.at(-1) === "held") releaseReply = () => response.end("ok");
+          else response.end("ok");
+        });
+      },
+    );
+    const { postBody } = await connectTransport(context, server);
+    const cancelRequest = async (): Promise<void> => {
+      const controller = new AbortController();
+      const reply = postBody("cancelled", controller.signal);
+      await new Promise(process.nextTick);
+      if (bodies.length > 0) await new Promise((resolve) => setTimeout(resolve, 50));
+      controller.abort();
+      await assert.rejects(reply);
+    };
+    await cancelRequest();
+    await postBody("first");
+    const heldReply = postBody("held");
+    await waitUntil(() => releaseReply !== undefined);
+    await cancelRequest();
+    releaseReply?.();
+    assert.equal(await heldReply, "ok");
+    await postBody("last");
+    assert.deepEqual(bodies, ["first", "held", "last"]);
+  });
+});

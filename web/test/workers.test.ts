@@ -1,0 +1,154 @@
+// The Node.js client's workers: their queue, their failure, their floor and their end.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { mkdir, symlink } from "node:fs/promises";
+import { type AddressInfo, createServer } from "node:net";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { MessagePort, type Worker } from "node:worker_threads";
+import { type ClientConfig, createClient, DirectoryFloorStore, loadConfig } from "tpir-client/node";
+import { IndexedDbFloorStore } from "../src/floor/indexeddb-store.js";
+import { ActivityTracker } from "../src/workers/activity-tracker.js";
+import { DecoderQueue } from "../src/workers/decoder-queue.js";
+import { StallMonitor } from "../src/workers/stall-monitor.js";
+import { sleep } from "../src/workers/timers.js";
+import { TestCluster } from "./support/cluster.js";
+
+const ACCEPTS_LATE_RESULT = { acceptsLateResult: true };
+const workers: Worker[] = [];
+process.on("worker", (worker) => workers.push(worker));
+
+let cluster: TestCluster;
+let config: ClientConfig;
+
+describe("the Node.js client's workers", () => {
+  before(async () => {
+    cluster = await TestCluster.create();
+    config = await loadConfig(cluster.configFile);
+  });
+
+  after(() => cluster?.destroy());
+
+  test("refuse a key with a lone surrogate", async (context) => {
+    await cluster.putVisibleRecord("guide-\ufffd", "Replacement", "another record");
+    const client = await createClient(config);
+    context.after(() => client.close());
+    await assert.rejects(client.get("guide-\ud83d"), { code: "invalid_key" });
+    assert.equal((await client.get("guide-\u{1f600}", ACCEPTS_LATE_RESULT)).status, "not_found");
+  });
+
+  test("keep one floor behind a symbolic link, and adopt the one beside the link", async (context) => {
+    const [link, target] = ["link", "target"].map((name) => join(cluster.temporaryDirectory, name)) as [string, string];
+    await symlink("target", link);
+    const client = await createClient({ ...config, floor_file: link });
+    context.after(() => client.close());
+    const { version } = await client.get("binary", ACCEPTS_LATE_RESULT);
+    const targetStore = new DirectoryFloorStore(`${target}.d`, config.table_id);
+    assert.equal(await targetStore.raiseVersion(0n), version);
+    await new DirectoryFloorStore(`${link}.d`, config.table_id).raiseVersion(version + 100n);
+    const upgradedClient = await createClient({ ...config, floor_file: link });
+    await upgradedClient.prepare();
+    await upgradedClient.close();
+    assert.equal(await targetStore.raiseVersion(0n), version + 100n);
+  });
+
+  test("keep a relative floor path where it was at creation", async (context) => {
+    const [workingDirectory, directory] = [process.cwd(), join(cluster.temporaryDirectory, "relative")];
+    await mkdir(directory);
+    process.chdir(directory);
+    const pendingClient = createClient({ ...config, floor_file: "floor" });
+    process.chdir(cluster.temporaryDirectory);
+    context.after(() => process.chdir(workingDirectory));
+    const client = await pendingClient;
+    context.after(() => client.close());
+    const { version } = await client.get("binary", ACCEPTS_LATE_RESULT);
+    assert.equal(await new DirectoryFloorStore(join(directory, "floor.d"), config.table_id).raiseVersion(0n), version);
+  });
+
+  test("have one pending call for the close time, however many lookups end", async (context) => {
+    const client = await createClient(config);
+    context.after(() => client.close());
+    const postMessage = context.mock.method(MessagePort.prototype, "postMessage");
+    const startMs = performance.now();
+    for (let index = 0; index < 20; index++) await client.get("binary", ACCEPTS_LATE_RESULT);
+    const calls = postMessage.mock.calls.filter((call) => call.arguments[0]?.name === "waitForCloseTime");
+    // A call ends only after the client has been idle for 250 ms.
+    assert.ok(calls.length >= 1 && calls.length <= 1 + (performance.now() - startMs) / 250, `${calls.length}`);
+  });
+
+  test("close without waiting out the requests to silent operators", async (context) => {
+    let openCount = 0;
+    const server = createServer((socket) => {
+      openCount++;
+      socket.resume().on("error", () => {});
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close());
+    const endpoints = [`127.0.0.1:${(server.address() as AddressInfo).port}`];
+    const operators = config.operators.map((operator) => ({ ...operator, endpoints }));
+    const client = await createClient({ ...config, operators }, { timeoutMs: 300 });
+    await assert.rejects(client.get("binary"), { code: "timed_out" });
+    // A request's own timeout is 10 s.
+    assert.equal(await Promise.race([client.close(), sleep(7000).then(() => "late")]), undefined);
+    assert.ok(openCount >= 5);
+  });
+
+  test("are replaced after a failure, and the client keeps its floor", async (context) => {
+    const client = await createClient(config, { floorStore: null });
+    context.after(() => client.close());
+    const { version } = await client.get("binary", ACCEPTS_LATE_RESULT);
+    await workers.at(-2)?.terminate();
+    const postMessage = context.mock.method(MessagePort.prototype, "postMessage");
+    assert.equal((await client.get("binary", ACCEPTS_LATE_RESULT)).status, "found");
+    const registration = postMessage.mock.calls.find((call) => call.arguments[0]?.name === "addClient");
+    assert.equal(registration?.arguments[0].parameters[1].previousState.floor, version);
+  });
+});
+
+describe("the parts of the network worker", () => {
+  test("give a batch of jobs one margin for preemption", async (context) => {
+    const setTimer = context.mock.method(globalThis, "setTimeout");
+    const queue = new DecoderQueue();
+    const job = { delayMs: 15, costMs: 0.5, allowanceMs: 0, prepare: async () => {}, run: async () => {} };
+    const outcomes = await Promise.all(Array.from({ length: 101 }, () => queue.runJob(job)));
+    assert.ok(outcomes.every(({ isLate }) => !isLate));
+    // The first job runs alone. A batch's first timer is half of its deadline.
+    assert.equal(setTimer.mock.calls[2]?.arguments[1], (10 + 14.5 + 100 * 0.5) / 2);
+  });
+
+  test("allow for repeated suspensions of the process", async () => {
+    const monitor = new StallMonitor();
+    assert.equal(monitor.estimateAllowanceMs(15), 0);
+    const suspendRepeatedly = async (): Promise<void> => {
+      for (let index = 0; index < 4; index++) {
+        await sleep(10);
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 60);
+      }
+    };
+    await monitor.sampleDuring(suspendRepeatedly());
+    assert.ok(monitor.estimateAllowanceMs(15) >= 400);
+  });
+
+  test("wait for a running task beyond the timeout, but not for a request", async () => {
+    const tracker = new ActivityTracker(10, false);
+    void tracker.trackRequest(new Promise(() => {}));
+    const endTask = tracker.beginTask();
+    assert.equal(await Promise.race([tracker.waitForCloseTime(), sleep(100).then(() => "waiting")]), "waiting");
+    endTask();
+    await tracker.waitForCloseTime();
+  });
+
+  test("keep a browser's floor in memory only if storage is denied, and then warn", async (context) => {
+    let error: Error;
+    Object.assign(globalThis, { indexedDB: { open: () => assert.fail(error) } });
+    context.after(() => Reflect.deleteProperty(globalThis, "indexedDB"));
+    const warn = context.mock.method(console, "warn", () => {});
+    error = new DOMException("Internal error opening backing store", "UnknownError");
+    await assert.rejects(new IndexedDbFloorStore("table").raiseVersion(7n), /backing store/);
+    await assert.rejects(new IndexedDbFloorStore("table").readRootRecords(), /backing store/);
+    error = new DOMException("The operation is insecure.", "SecurityError");
+    assert.equal(await new IndexedDbFloorStore("table").raiseVersion(7n), 7n);
+    assert.equal(warn.mock.callCount(), 1);
+  });
+});
