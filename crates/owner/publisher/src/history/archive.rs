@@ -26,7 +26,7 @@ const MIN_LIMIT_BYTES: u64 = 4 << 20;
 /// The keys whose discarded digests one step removes. A request has at most 10,000.
 const SHRINK_STEP_KEY_COUNT: usize = 1 << 15;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct ArchiveState {
     /// An estimate of the pages that the digests occupy.
     stored_bytes: u64,
@@ -39,7 +39,7 @@ pub struct ArchiveState {
 }
 
 /// The end of a version's requests.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Boundary {
     pub request_count: u64,
     version: u64,
@@ -239,12 +239,22 @@ impl HistoryReader {
         for (requests, gap) in self.list_gaps()? {
             let (mut start, mut after_version) = (requests.start, gap.after_version);
             for range in ranges.iter().filter(|range| range.overlaps_requests(&requests)) {
-                add_gap(start..range.requests.start, after_version, *range.versions.start());
+                let before_version = self.bound_gap(range.requests.start, *range.versions.start())?;
+                add_gap(start..range.requests.start, after_version, before_version);
                 (start, after_version) = (range.requests.end, *range.versions.end());
             }
             add_gap(start..requests.end, after_version, gap.before_version);
         }
         Ok(gaps)
+    }
+
+    /// Returns the `before_version` of the gap that ends at `end`. Versions without requests do not extend a gap, so that
+    /// is below `next_version`, the version of whatever follows, if the gap's last version is known.
+    pub(super) fn bound_gap(&self, end: u64, next_version: u64) -> Result<u64> {
+        let archived_range = self.tables.list_archived_ranges()?.into_iter().find(|range| range.requests.end == end);
+        let recorded_version = self.tables.gap_versions.get(end)?.map(|stored| stored.value());
+        let last_version = recorded_version.or(archived_range.map(|range| *range.versions.end()));
+        Ok(last_version.map_or(next_version, |version| next_version.min(version + 1)))
     }
 
     /// The page ends with the key that reaches `max_bytes`.

@@ -46,7 +46,7 @@ impl Gaps {
         self.iterate_ranges().all(|gap| ranges.iter().any(|range| range.start <= gap.start && gap.end <= range.end))
     }
 
-    fn iterate_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+    pub fn iterate_ranges(&self) -> impl Iterator<Item = Range<u64>> {
         self.unexpired.iter().chain(&self.unarchived).cloned()
     }
 }
@@ -152,6 +152,7 @@ async fn search_replicas(replica: &Replica, gaps: &Gaps) -> Result<bool> {
         }
         has_every_answer &= outcome == Outcome::Absent;
     }
+    run_with_view(replica, History::record_gap_versions).await?;
     let ranges = Vec::from_iter(gaps.iterate_ranges());
     *replica.table.history.requested_ranges.lock() = ranges.clone();
     if has_every_answer {

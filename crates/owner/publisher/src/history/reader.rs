@@ -124,6 +124,7 @@ impl HistoryReader {
             let predecessor = predecessors.next().transpose()?;
             let (start, after_version) = predecessor.map_or((0, 0), |header| (header.requests.end, header.version));
             if start < end {
+                let before_version = self.bound_gap(end, before_version)?;
                 gaps.push((start..end, HistoryGap { after_version, before_version, request_count: end - start }));
             }
         }

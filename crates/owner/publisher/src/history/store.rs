@@ -24,8 +24,8 @@ const CACHE_BYTES: usize = 32 << 20;
 const PARTITION_KEY_COUNT: u64 = 1 << 16;
 /// What a row costs beside its value, in a half-full page.
 pub(super) const ROW_OVERHEAD_BYTES: u64 = 48;
-/// Bounds the time for which expiry by age delays an insertion.
-const MAX_EXPIRED_BYTES: u64 = 16 << 20;
+/// Bounds the time for which expiry delays an insertion, and the space that its transaction needs.
+const MAX_EXPIRED_BYTES: u64 = 4 << 20;
 /// Bounds the batches that each read verifies again while no batch is inserted.
 const MAX_UNRECORDED_REQUEST_COUNT: u64 = 1024;
 /// What a [`BatchBinding`] adds to its batch's size.
@@ -83,10 +83,22 @@ impl History {
     pub fn with_table(mut self, table_id: TableId, view: Option<&View>) -> Result<Self> {
         let result = self.write(Durability::Immediate, |writer| writer.check_table_id(table_id));
         result.with_context(|| format!("cannot open {}", self.path.display()))?;
-        let stored_bytes = self.begin_read_at(u64::MAX, u64::MAX)?.tables.state.stored_bytes;
-        self.write_with_any_table(view, |_, _| Ok(()))?;
-        // After `max_bytes` was lowered. Expiry alone only frees pages within the file.
-        if stored_bytes > self.settings.max_bytes.get() {
+        let read_progress = || {
+            let tables = self.begin_read_at(u64::MAX, u64::MAX)?.tables;
+            anyhow::Ok((tables.state.stored_bytes, tables.extended_state.archive))
+        };
+        let initial_progress = read_progress()?;
+        let mut previous_progress = initial_progress.clone();
+        // After `max_bytes` was lowered, the disk may be nearly full. Each step reuses the pages that earlier ones freed.
+        loop {
+            self.write_with_any_table(view, |_, _| Ok(()))?;
+            let progress = read_progress()?;
+            if std::mem::replace(&mut previous_progress, progress.clone()) == progress {
+                break;
+            }
+        }
+        // Expiry alone only frees pages within the file.
+        if initial_progress.0 > self.settings.max_bytes.get() || initial_progress.1.start != previous_progress.1.start {
             Arc::get_mut(&mut self.database).context("the history is shared")?.compact(CompactionMode::Balanced)?;
         }
         Ok(self)
@@ -160,6 +172,25 @@ impl History {
         self.write_verified(view, |writer| if needs_binding { writer.bind_to_table(view) } else { Ok(()) })
     }
 
+    /// Durably records the last version of each gap, which the store forgets after a while.
+    pub(super) fn record_gap_versions(&self, view: &View) -> Result<()> {
+        let (reader, mut versions) = (self.begin_read(view)?, Vec::new());
+        for Range { end, .. } in reader.list_missing_requests()?.iterate_ranges() {
+            if reader.tables.gap_versions.get(end)?.is_none() {
+                let last_batch = view.find_request_batch(end - 1)?.filter(|(requests, _)| requests.end == end);
+                versions.extend(last_batch.map(|(_, batch)| (end, batch.version)));
+            }
+        }
+        if versions.is_empty() {
+            return Ok(());
+        }
+        self.write_verified(view, |writer| {
+            versions
+                .into_iter()
+                .try_for_each(|(end, version)| Ok(writer.gap_versions.insert(end, version).map(drop)?))
+        })
+    }
+
     /// Durably records that no other replica has any request of `ranges`.
     pub(super) fn record_lost_requests(&self, view: &View, ranges: Vec<Range<u64>>) -> Result<()> {
         if self.begin_read(view)?.tables.extended_state.lost_requests == ranges {
@@ -219,6 +250,7 @@ impl Writer<'_> {
             self.run_starts.insert(start, ())?;
         }
         self.run_starts.remove(end)?;
+        self.gap_versions.retain_in(start + 1..=end, |_, _| false)?;
         let mut stored_bytes = estimate_stored_bytes(&encode_value(header));
         if let Some(binding) = binding {
             self.bindings.insert(start, &*encode_value(&binding))?;
@@ -320,7 +352,7 @@ impl Writer<'_> {
     /// Digests cannot be removed from the archive again, so only verified batches expire.
     pub(super) fn remove_expired_batches(&mut self, settings: HistorySettings, aged_request_count: u64) -> Result<()> {
         let (min_bytes, mut expired_version) = (self.state.stored_bytes.saturating_sub(MAX_EXPIRED_BYTES), None);
-        while (self.state.stored_bytes > min_bytes || self.state.stored_bytes > settings.max_bytes.get())
+        while self.state.stored_bytes > min_bytes
             && let Some(oldest) = self.find_expired_batch(settings, aged_request_count)?
             && oldest.header.requests.end <= self.extended_state.verified_request_count
         {

@@ -35,6 +35,8 @@ pub struct Tables<A: Access> {
     pub unverified_batches: A::Table<(u64, u64, u64, Hash), &'static [u8]>,
     /// The batches whose predecessor is absent.
     pub run_starts: A::Table<u64, ()>,
+    /// The end of a gap's requests to the version of the last one.
+    pub gap_versions: A::Table<u64, u64>,
     /// An import's id, a batch, and an index into that batch's `import_parts`.
     pub import_parts: A::Table<(&'static str, u64, u32), ()>,
     /// An import's id and editor to the sum of [`StoredHeader::stored_bytes`] over the batches that hold its parts.
@@ -134,6 +136,7 @@ impl<A: Access> Tables<A> {
             bindings: transaction.open(TableDefinition::new("bindings"))?,
             unverified_batches: transaction.open(TableDefinition::new("unverified_batches"))?,
             run_starts: transaction.open(TableDefinition::new("run_starts"))?,
+            gap_versions: transaction.open(TableDefinition::new("gap_versions"))?,
             import_parts: transaction.open(TableDefinition::new("import_parts"))?,
             import_bytes: transaction.open(TableDefinition::new("import_bytes"))?,
             key_index: transaction.open(TableDefinition::new("key_index"))?,

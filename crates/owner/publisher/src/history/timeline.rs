@@ -43,6 +43,7 @@ pub(super) enum Verdict {
 pub(super) struct Contradictions {
     batches: Vec<StoredHeader>,
     has_archive: bool,
+    gap_ends: Vec<u64>,
 }
 
 impl ChainPosition {
@@ -64,7 +65,7 @@ impl ChainPosition {
 
 impl Contradictions {
     pub fn is_empty(&self) -> bool {
-        self.batches.is_empty() && !self.has_archive
+        self.batches.is_empty() && !self.has_archive && self.gap_ends.is_empty()
     }
 }
 
@@ -116,6 +117,12 @@ impl<A: Access> Tables<A> {
             }
         }
         contradictions.has_archive = contradicts_archive(view, &self.list_archived_ranges()?)?;
+        for item in self.gap_versions.iter()? {
+            let (end, version) = item.map(|(end, version)| (end.value(), version.value()))?;
+            if check_requests(view, (None, end), version, None)? == Verdict::Contradicted {
+                contradictions.gap_ends.push(end);
+            }
+        }
         Ok(contradictions)
     }
 
@@ -187,12 +194,13 @@ impl Writer<'_> {
 
     /// Afterwards, every batch that `view` includes is of its timeline, as far back as the store can tell.
     pub(super) fn remove_contradictions(&mut self, view: &View) -> Result<()> {
-        let Contradictions { batches, has_archive } = self.find_contradictions(view)?;
+        let Contradictions { batches, has_archive, gap_ends } = self.find_contradictions(view)?;
         if let (Some(oldest), Some(newest)) = (batches.last(), batches.first()) {
             let (first_version, last_version) = (oldest.header.version, newest.header.version);
             tracing::warn!(first_version, last_version, "the history has versions that the table lacks; removing them");
         }
         batches.iter().try_for_each(|stored| self.withdraw_batch(stored))?;
+        gap_ends.iter().try_for_each(|end| self.gap_versions.remove(end).map(drop))?;
         if has_archive {
             tracing::warn!("the history's archive has versions that the table lacks; discarding it");
             self.clear_archive()?;

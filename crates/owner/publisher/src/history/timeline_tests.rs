@@ -1,6 +1,7 @@
 //! Tests of the history beside a store whose table a recovery replaces.
 
 use std::num::NonZero;
+use std::os::unix::fs::MetadataExt;
 
 use redb::Durability;
 use tempfile::TempDir;
@@ -201,4 +202,52 @@ fn a_leaders_wrong_clock_does_not_shorten_the_retention_period() {
         tables.count_aged_requests(history.settings, get_unix_time_ms() + day_count * 86_400_000).unwrap()
     };
     assert_eq!([89, 91].map(count_aged_requests), [0, 2]);
+}
+
+#[test]
+fn a_gap_ends_at_its_last_request_whatever_versions_follow() {
+    let ((_directory, history), real) = (open_history(Default::default()), Timeline::create("abC"));
+    history.record_gap_versions(&Timeline::create("ab").get_view()).unwrap();
+    real.commit_batches(&history, 2..3, &real.get_view());
+    let read_gap_end = |timeline: &Timeline| {
+        history.update_for_table(&timeline.get_view(), true).unwrap();
+        history.record_gap_versions(&timeline.get_view()).unwrap();
+        history.begin_read(&timeline.get_view()).unwrap().list_gaps().unwrap()[0].1.before_version
+    };
+    assert_eq!([read_gap_end(&real), read_gap_end(&Timeline::create("aX"))], [4, 103]);
+}
+
+#[test]
+fn a_lower_size_limit_shrinks_the_file_without_first_enlarging_it() {
+    let timeline = Timeline::create("abcdefghijklmnopqrstuvwx");
+    let ((directory, history), view) = (open_history(Default::default()), timeline.get_view());
+    let history = history.with_table(view.get_manifest().table_id, Some(&view)).unwrap();
+    for (request_index, (_, manifest)) in (0..).zip(&timeline.versions) {
+        let create_entry =
+            |index| Entry { key: format!("{request_index}-{index}"), previous: None, content_hash: None };
+        let mut recorder = Recorder::default();
+        recorder.add_request(Attribution::default(), Default::default(), (0..10_000).map(create_entry).collect());
+        let reader = history.begin_read_at(manifest.version - 1, request_index).unwrap();
+        let batch = recorder.finish(&reader, manifest.version, 1).unwrap().unwrap();
+        history.insert_committed_batch(&batch, manifest, Some(&view)).unwrap();
+    }
+    drop(history);
+    let path = directory.path().join("history.redb");
+    let get_allocated_bytes = || path.metadata().unwrap().blocks() * 512;
+    let initial_bytes = get_allocated_bytes();
+    let settings = HistorySettings { max_bytes: NonZero::new(1 << 20).unwrap(), ..Default::default() };
+    let history = History::open(directory.path(), settings).unwrap();
+    let mut max_bytes = 0;
+    std::thread::scope(|scope| {
+        let shrinking = scope.spawn(|| history.with_table(view.get_manifest().table_id, Some(&view)).unwrap());
+        while !shrinking.is_finished() {
+            max_bytes = max_bytes.max(get_allocated_bytes());
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+    });
+    let final_bytes = get_allocated_bytes();
+    assert!(
+        max_bytes < initial_bytes + (24 << 20) && final_bytes < 12 << 20,
+        "{initial_bytes}, {max_bytes}, {final_bytes}"
+    );
 }

@@ -91,13 +91,13 @@ fn lost_or_corrupt_history_files_are_refilled_from_the_log_and_the_other_replica
 fn the_loss_of_every_publisher_disk_is_reported_as_a_gap() {
     let mut fixture = Fixture::start();
     fixture.import_records("release", vec![create_put("a", "1"), create_put("b", "1")]);
-    fixture.wait_until_all_joined();
+    let before_version = fixture.wait_until_all_joined() + 1;
     (0..3).for_each(|index| fixture.erase_publisher(index));
     (0..3).for_each(|index| fixture.start_publisher(index));
-    let version = fixture.put_value("a", "2");
+    fixture.put_value("a", "2");
     let history = read_history(&fixture, "a");
     assert_eq!(list_previous_values(&history), [Some("1")]);
-    assert_eq!(history.gaps, [HistoryGap { after_version: 0, before_version: version, request_count: 2 }]);
+    assert_eq!(history.gaps, [HistoryGap { after_version: 0, before_version, request_count: 2 }]);
     assert_eq!(revert_page(&fixture, &create_revert("release")).unwrap_err().code, ErrorCode::InvalidRequest);
 }
 
