@@ -77,6 +77,17 @@ impl Fixture {
         command
     }
 
+    /// Compiles the C file `name` of this test suite for `LD_PRELOAD`, and returns the library's path.
+    pub fn compile_library(&self, name: &str) -> PathBuf {
+        let library_path = self.get_path(name).with_extension("so");
+        let source_path = get_repository_path("crates/cli/tests/cluster").join(name);
+        let mut compiler = Command::new("cc");
+        assert!(
+            compiler.args(["-shared", "-fPIC", "-o"]).args([&library_path, &source_path]).status().unwrap().success()
+        );
+        library_path
+    }
+
     /// Runs the node directory `name` outside the cluster.
     pub fn spawn_node(&self, role: &str, name: &str) -> ChildGuard {
         let log = fs::File::create(self.get_path(&format!("{name}/node.log"))).unwrap();

@@ -1,12 +1,12 @@
 //! Expiry of the history by age, with clocks that are ahead.
 
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use tpir_fixtures::{fetch_http, fetch_metric, wait_until};
 
-use crate::fixture::{ChildGuard, Fixture, get_metrics_address, get_repository_path};
+use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
 
 /// Returns once the replica is ready, with a clock that is beyond the retention period.
 fn restart_with_clock_offset(fixture: &Fixture, name: &str) -> ChildGuard {
@@ -26,9 +26,7 @@ fn read_history_bytes(fixture: &Fixture, name: &str) -> Option<f64> {
 #[test]
 fn history_expires_by_the_clocks_of_a_majority_and_not_by_one() {
     let fixture = Fixture::with_synthetic_cluster("");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o"]).arg(fixture.get_path("clock_offset.so"));
-    assert!(compiler.arg(get_repository_path("crates/cli/tests/cluster/clock_offset.c")).status().unwrap().success());
+    fixture.compile_library("clock_offset.c");
     fixture.put_value("dose", b"5 mg");
     let names = ["publisher-0", "publisher-1", "publisher-2"];
     let has_history = |name: &str| read_history_bytes(&fixture, name).is_some_and(|byte_count| byte_count > 0.0);

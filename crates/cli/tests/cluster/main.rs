@@ -32,4 +32,5 @@ mod scan_discovery;
 mod scan_faults;
 mod search_rules;
 mod status;
+mod unreadable_sector;
 mod upgrade;

@@ -7,6 +7,7 @@ mod download;
 mod files;
 mod format_1;
 mod peers;
+mod repetition;
 mod retirement;
 pub mod succession;
 
@@ -14,4 +15,5 @@ pub use download::{open_mirror_store, prepare_mirror};
 pub use files::{Format1Files, has_format_2_table, lock_directory};
 pub use format_1::{Head, Table};
 pub use peers::Peer;
+pub use repetition::follow_repeated_migration;
 pub use retirement::ArchivedData;

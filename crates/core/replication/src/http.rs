@@ -9,15 +9,12 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
 use tpir_protocol::DecodeError;
 use tpir_store::StoreError;
-use tpir_table::Manifest;
 
 /// The limit on the request body of every replication and feed route.
 pub const MAX_REQUEST_BYTES: usize = 1024;
 const STALLED_READER_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_READER_BYTES_PER_SECOND: u64 = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RouteError {
@@ -48,14 +45,13 @@ impl IntoResponse for RouteError {
     }
 }
 
-/// Returns a body of `frames`, which are read from the view that `manifest` describes.
+/// Returns a body of `frames`, which are read from a view.
 ///
-/// A view keeps disk space from being reused. So a separate task drives `frames`, and drops them when the reader is
-/// too slow or `cancellation` fires. The body then ends in an error.
+/// A view keeps disk space from being reused. So a separate task drives `frames`, and drops them when the reader
+/// stalls or `cancellation` completes. The body then ends in an error.
 pub fn create_table_body(
     frames: impl Stream<Item = Result<Vec<u8>, StoreError>> + Send + 'static,
-    manifest: &Manifest,
-    cancellation: CancellationToken,
+    cancellation: impl Future<Output = ()> + Send + 'static,
 ) -> Body {
     let (sender, receiver) = mpsc::channel(1);
     let send_frames = async move {
@@ -64,9 +60,12 @@ pub fn create_table_body(
             && sender.send_timeout(item, STALLED_READER_TIMEOUT).await.is_ok()
         {}
     };
-    let table_bytes: u64 = manifest.matrices.values().map(|matrix| matrix.geometry.matrix_bytes()).sum();
-    let timeout = 10 * STALLED_READER_TIMEOUT + Duration::from_secs(table_bytes / MIN_READER_BYTES_PER_SECOND);
-    tokio::spawn(cancellation.run_until_cancelled_owned(tokio::time::timeout(timeout, send_frames)));
+    tokio::spawn(async {
+        tokio::select! {
+            () = send_frames => {}
+            () = cancellation => {}
+        }
+    });
     let frames = stream::try_unfold(receiver, async |mut receiver| match receiver.recv().await {
         Some(Some(frame)) => Ok(Some((Bytes::from(frame.map_err(io::Error::other)?), receiver))),
         Some(None) => Ok(None),

@@ -34,6 +34,7 @@ use crate::{HeadReply, Position, SourceStatus, TransferPriority, VersionsReply, 
 /// Well below the receipt lifetime, so that an idle mirror renews its receipt in time.
 pub(crate) const MAX_HEAD_WAIT: Duration = Duration::from_secs(1);
 const VERSIONS_BATCH_BYTES: u64 = 4 << 20;
+const VIEW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Clones refer to the same source.
 #[derive(Clone)]
@@ -251,7 +252,7 @@ async fn serve_snapshot(
     let store = source.0.store.clone();
     let guard = peer.read_lock.clone().lock_owned().await;
     let (export, _) = run_blocking(move || (store.export_snapshot(), guard)).await;
-    Ok(create_snapshot_body(export?, identity, &peer.snapshot_cancellation, TransferPriority::Normal))
+    Ok(create_snapshot_body(&source, export?, identity, &peer.snapshot_cancellation, TransferPriority::Normal))
 }
 
 async fn serve_draft(
@@ -265,10 +266,11 @@ async fn serve_draft(
         source.0.store.get_draft().filter(|draft| draft.get_hash() == draft_hash).ok_or(RouteError::UnknownDraft)?;
     let guard = peer.read_lock.clone().lock_owned().await;
     let (export, _) = run_blocking(move || (draft.export_snapshot(), guard)).await;
-    Ok(create_snapshot_body(export, identity, &peer.draft_cancellation, TransferPriority::Background))
+    Ok(create_snapshot_body(&source, export, identity, &peer.draft_cancellation, TransferPriority::Background))
 }
 
 fn create_snapshot_body(
+    source: &Source,
     export: SnapshotExport,
     identity: PeerIdentity,
     previous: &Mutex<CancellationToken>,
@@ -279,7 +281,18 @@ fn create_snapshot_body(
         // An operator has one mirror, so its new stream replaces its previous one.
         std::mem::replace(&mut *previous.lock(), cancellation.clone()).cancel();
     }
-    let manifest = export.get_view().get_manifest().clone();
+    let view_expiry = wait_until_view_is_too_old(source.0.store.clone(), export.get_view().clone(), identity);
     let frames = stream::unfold(export, move |mut export| priority.run_step(move || Some((export.next()?, export))));
-    create_table_body(frames, &manifest, cancellation)
+    create_table_body(frames, async move { _ = cancellation.run_until_cancelled(view_expiry).await })
+}
+
+/// A slow reader must not fill the disk.
+async fn wait_until_view_is_too_old(store: Store, view: View, reader: PeerIdentity) {
+    loop {
+        tokio::time::sleep(VIEW_CHECK_INTERVAL).await;
+        let (store, view) = (store.clone(), view.clone());
+        if run_blocking(move || store.is_view_too_old(&view)).await.unwrap_or(true) {
+            return tracing::warn!(%reader, "ending a snapshot whose reader is too slow for the edits since");
+        }
+    }
 }

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use redb::backends::FileBackend;
@@ -32,6 +32,7 @@ struct Inner {
     /// Excludes [`CheckedFile::scrub_blocks`] from a write. redb itself never reads a page while it writes it.
     write_lock: Mutex<()>,
     is_damaged: AtomicBool,
+    written_bytes: AtomicU64,
 }
 
 impl CheckedFile {
@@ -40,8 +41,9 @@ impl CheckedFile {
     /// Now or later, a damaged or unreadable block fails its read with [`io::ErrorKind::InvalidData`].
     pub fn open_database(path: &Path, cache_bytes: usize, may_create: bool) -> Result<(Database, Self), DatabaseError> {
         let file = File::options().read(true).write(true).create(may_create).truncate(false).open(path)?;
-        let (checksums, write_lock, is_damaged) = Default::default();
-        let file = Self(Arc::new(Inner { file: FileBackend::new(file), checksums, write_lock, is_damaged }));
+        let (checksums, write_lock, is_damaged, written_bytes) = Default::default();
+        let file =
+            Self(Arc::new(Inner { file: FileBackend::new(file), checksums, write_lock, is_damaged, written_bytes }));
         let mut builder = Database::builder();
         builder.set_cache_size(cache_bytes).set_check_integrity_on_open(true);
         let database = builder.create_with_backend(file.clone())?;
@@ -51,6 +53,11 @@ impl CheckedFile {
     /// Returns whether any read has found damage. Does not block.
     pub fn is_damaged(&self) -> bool {
         self.0.is_damaged.load(Ordering::SeqCst)
+    }
+
+    /// Counts from the opening. Does not block.
+    pub(crate) fn count_written_bytes(&self) -> u64 {
+        self.0.written_bytes.load(Ordering::Relaxed)
     }
 
     /// Reads up to `block_count` blocks from the index `start`, and returns the index at which to continue.
@@ -114,6 +121,7 @@ impl StorageBackend for CheckedFile {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         let _guard = self.0.write_lock.lock();
         let result = self.0.file.write(offset, data);
+        self.0.written_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
         self.visit_checksums(offset, data, |stored, actual| {
             *stored = if result.is_ok() { actual } else { UNKNOWN_CHECKSUM }
         });

@@ -54,13 +54,17 @@ impl DataDirectory {
     }
 
     pub fn check_free_space(&self, required_bytes: u64) -> Result<()> {
-        let statistics = rustix::fs::fstatvfs(&self.handle).map_err(io::Error::from)?;
-        let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-        // A file system without a size limit reports no blocks.
-        if statistics.f_blocks > 0 && free_bytes < required_bytes {
+        let free_bytes = self.count_free_bytes()?;
+        if free_bytes < required_bytes {
             return Err(StoreError::InsufficientSpace { required_bytes, free_bytes });
         }
         Ok(())
+    }
+
+    pub fn count_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.handle)?;
+        // A file system without a size limit reports no blocks.
+        Ok(if statistics.f_blocks == 0 { u64::MAX } else { statistics.f_bavail.saturating_mul(statistics.f_frsize) })
     }
 
     pub fn create_staging_directory(&self) -> io::Result<TempDir> {

@@ -32,11 +32,12 @@ const CHUNKS: TableDefinition<(u64, u32), &[u8]> = TableDefinition::new("chunks"
 const REQUESTS: TableDefinition<u64, &[u8]> = TableDefinition::new("requests");
 
 #[derive(Clone)]
-pub(crate) struct Log(Arc<Database>);
+pub(crate) struct Log(Arc<Database>, CheckedFile);
 
 impl Log {
     pub fn create(table_path: &Path) -> Result<Self> {
-        let log = Self(Arc::new(CheckedFile::open_database(&table_path.join(FILE_NAME), CACHE_BYTES, true)?.0));
+        let (database, file) = CheckedFile::open_database(&table_path.join(FILE_NAME), CACHE_BYTES, true)?;
+        let log = Self(Arc::new(database), file);
         let writer = log.begin_write()?;
         writer.set_state(FORMAT_KEY, &STORE_FORMAT_VERSION)?;
         writer.0.open_table(ENTRIES)?;
@@ -49,11 +50,15 @@ impl Log {
     pub fn open(table_path: &Path) -> Result<Self> {
         // The integrity check ends in an fsynced commit, so a commit that a killed process left in the page cache is
         // durable before it is exposed.
-        let (database, _) = CheckedFile::open_database(&table_path.join(FILE_NAME), CACHE_BYTES, false)?;
+        let (database, file) = CheckedFile::open_database(&table_path.join(FILE_NAME), CACHE_BYTES, false)?;
         match get_state(&database.begin_read()?.open_table(STATE)?, FORMAT_KEY)? {
-            STORE_FORMAT_VERSION => Ok(Self(Arc::new(database))),
+            STORE_FORMAT_VERSION => Ok(Self(Arc::new(database), file)),
             format_version => Err(StoreError::UnsupportedFormat(format_version)),
         }
+    }
+
+    pub fn count_written_bytes(&self) -> u64 {
+        self.1.count_written_bytes()
     }
 
     pub fn begin_read(&self) -> Result<LogReader> {

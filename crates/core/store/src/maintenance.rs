@@ -3,6 +3,7 @@
 //! Segments are rewritten one at a time, oldest first, each after the log has grown by a third of its size. That
 //! spreads the writes evenly and keeps the log near a third of the table (journal/storage.md).
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -74,6 +75,10 @@ fn stop_if_disowned(shared: &Shared) {
     }
 }
 
+pub(crate) fn compute_retained_bytes(table_bytes: u64) -> u64 {
+    (table_bytes / 2).clamp(MIN_RETAINED_BYTES, MAX_RETAINED_BYTES)
+}
+
 pub(crate) fn compact_all(shared: &Shared) -> Result<()> {
     let segment_count = shared.head.get_view()?.segments().len();
     (0..segment_count).try_for_each(|_| compact_segment(shared, |_| true).map(drop))
@@ -92,8 +97,8 @@ struct Plan {
 
 impl Plan {
     fn create(view: &View, entry_sizes: &EntrySizes, options: StoreOptions) -> Option<Self> {
-        let table_bytes: u64 = view.segments().values().map(|segment| segment.byte_count()).sum();
-        let retained_bytes = (table_bytes / 2).clamp(MIN_RETAINED_BYTES, MAX_RETAINED_BYTES);
+        let table_bytes = view.count_segment_bytes();
+        let retained_bytes = compute_retained_bytes(table_bytes);
         let base_version = entry_sizes.find_version_before(options.history_version_count.get(), retained_bytes)?;
         let base_versions = view.segments().values().map(|segment| segment.base_version());
         let (oldest_version, segment_id) = base_versions.clone().zip(view.segments().keys().copied()).min()?;
@@ -139,6 +144,7 @@ fn compact_segment(shared: &Shared, is_due: impl FnOnce(&Plan) -> bool) -> Resul
     shared.with_writer(|view, writer| {
         let mut segments = view.segments().clone();
         segments.insert(plan.segment_id, Arc::new(segments[&plan.segment_id].replace_file(file)));
+        view.files().compacted_bytes.fetch_add(segments[&plan.segment_id].byte_count(), Ordering::Relaxed);
         truncate_log(view, writer, segments.values().map(|segment| segment.base_version()).min().unwrap_or(0))?;
         shared.head.expose_view(view.refresh(segments)?)
     })?;

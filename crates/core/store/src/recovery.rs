@@ -37,7 +37,8 @@ pub(crate) fn open_table(
     if segments.values().any(|segment| segment.base_version() > manifest.version) {
         return Err(StoreError::from_damage("a segment file is newer than the log"));
     }
-    let files = TableFiles { path, log, is_damaged: false.into(), request_index: Default::default(), damage_handler };
+    let (is_damaged, compacted_bytes, request_index) = Default::default();
+    let files = TableFiles { path, log, is_damaged, compacted_bytes, request_index, damage_handler };
     Ok((View::new(Arc::new(files), manifest, Arc::new(checkpoint.metadata), segments)?, entry_sizes))
 }
 

@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tpir_table::{
-    Acknowledgment, Hash, ManifestVerifier, MatrixState, PerMatrix, TableChange, TableError, TableState, Transition,
-    VerifiedManifest, VersionRecord,
+    Acknowledgment, Hash, Manifest, ManifestVerifier, MatrixState, PerMatrix, TableChange, TableError, TableState,
+    Transition, VerifiedManifest, VersionRecord,
 };
 
 use crate::data_directory::DataDirectory;
@@ -275,15 +275,26 @@ impl Store {
     /// Replaces the current table if `table` has a higher version, and returns whether it did. A crash leaves one
     /// of the two, whole. The current table is deleted only if `table` provably contains all its edits.
     pub fn install(&self, table: StagedTable) -> Result<bool> {
+        self.install_unless(table, |table, current| table.version <= current.version)
+    }
+
+    /// Like [`Self::install`], but only in place of a table that was built from the same predecessor with the same
+    /// number, and that no leader has continued. A repeated migration signs such a pair.
+    pub fn install_rebuilt(&self, table: StagedTable) -> Result<bool> {
+        self.install_unless(table, |table, current| !table.is_rebuild_of(current))
+    }
+
+    fn install_unless(&self, table: StagedTable, is_refused: impl Fn(&Manifest, &Manifest) -> bool) -> Result<bool> {
         self.shared.verifier.verify(table.get_manifest().signed())?;
         let _segment_guard = self.shared.segment_lock.lock();
         let writer = self.shared.writer.lock();
         let current = self.get_view().ok();
-        if current.as_ref().is_some_and(|view| table.get_position().version <= view.get_position().version) {
+        if current.as_ref().is_some_and(|view| is_refused(table.get_manifest(), view.get_manifest())) {
             return Ok(false);
         }
         self.shared.record_failure(|| {
             if let Some(view) = &current
+                && !table.get_manifest().is_rebuild_of(view.get_manifest())
                 && !table.contains_edits_of(view.get_manifest())?
             {
                 self.shared.directory.keep_table(&view.files().path)?;
@@ -292,6 +303,20 @@ impl Store {
             self.shared.promote_table(writer, &table.staging.keep(), table.log, table.state)?;
             Ok(true)
         })
+    }
+
+    /// Returns whether `view` keeps so much disk space from being reused that its holder must drop it.
+    ///
+    /// It may keep as much as the log retains. On a disk with room to spare, it may keep the table's size in addition.
+    pub fn is_view_too_old(&self, view: &View) -> Result<bool> {
+        let table_bytes = view.count_segment_bytes();
+        let retained_bytes = maintenance::compute_retained_bytes(table_bytes);
+        let current_views = [self.get_view().ok(), self.get_draft().map(|draft| draft.get_view().clone())];
+        let is_replaced = !current_views.iter().flatten().any(|current| Arc::ptr_eq(current.files(), view.files()));
+        let kept_bytes = view.count_later_bytes() + if is_replaced { table_bytes } else { 0 };
+        // The log may still have to grow to its usual size.
+        let spare_bytes = self.shared.directory.count_free_bytes()?.saturating_sub(table_bytes + 2 * retained_bytes);
+        Ok(kept_bytes > (spare_bytes / 2).clamp(retained_bytes, table_bytes + retained_bytes))
     }
 
     pub fn export_snapshot(&self) -> Result<SnapshotExport> {

@@ -2,7 +2,7 @@
 
 use std::ops::{Bound, Range};
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -29,6 +29,8 @@ struct Inner {
     metadata: Arc<PerMatrix<MatrixMetadata>>,
     is_intact: bool,
     segments: Segments,
+    /// [`TableFiles::count_written_bytes`] at the view's creation.
+    written_bytes: u64,
     /// Declared before `files`, so that the transaction ends before the database closes.
     log: LogReader,
     files: Arc<TableFiles>,
@@ -44,6 +46,8 @@ pub(crate) struct TableFiles {
     pub path: PathBuf,
     pub log: Log,
     pub is_damaged: AtomicBool,
+    /// The size of the segment files that compaction has written.
+    pub compacted_bytes: AtomicU64,
     pub request_index: Mutex<RequestIndex>,
     /// `None` for a draft.
     pub damage_handler: Option<Weak<dyn DamageHandler>>,
@@ -60,6 +64,12 @@ pub struct MatrixChanges {
     pub metadata_diff: MetadataDiff,
     /// In ascending row order.
     pub rows: Vec<RowChange>,
+}
+
+impl TableFiles {
+    fn count_written_bytes(&self) -> u64 {
+        self.log.count_written_bytes() + self.compacted_bytes.load(Ordering::Relaxed)
+    }
 }
 
 impl View {
@@ -150,13 +160,30 @@ impl View {
         metadata: Arc<PerMatrix<MatrixMetadata>>,
         segments: Segments,
     ) -> Result<Self> {
-        let log = files.log.begin_read()?;
-        Ok(Self(Arc::new(Inner { manifest, metadata, is_intact: log.read_intact_flag()?, segments, log, files })))
+        let (log, written_bytes) = (files.log.begin_read()?, files.count_written_bytes());
+        Ok(Self(Arc::new(Inner {
+            manifest,
+            metadata,
+            is_intact: log.read_intact_flag()?,
+            segments,
+            written_bytes,
+            log,
+            files,
+        })))
     }
 
     /// Like [`Self::new`], after a commit that left the version unchanged.
     pub(crate) fn refresh(&self, segments: Segments) -> Result<Self> {
         Self::new(self.0.files.clone(), self.0.manifest.clone(), self.0.metadata.clone(), segments)
+    }
+
+    /// Returns what has been written to this view's table since. None of it could reuse space that was freed meanwhile.
+    pub(crate) fn count_later_bytes(&self) -> u64 {
+        self.files().count_written_bytes() - self.0.written_bytes
+    }
+
+    pub(crate) fn count_segment_bytes(&self) -> u64 {
+        self.segments().values().map(|segment| segment.byte_count()).sum()
     }
 
     pub(crate) fn files(&self) -> &Arc<TableFiles> {

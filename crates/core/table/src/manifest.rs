@@ -97,6 +97,15 @@ impl Manifest {
         }
     }
 
+    /// Returns whether this and `other` are two builds of one predecessor's records, with the same version number.
+    pub fn is_rebuild_of(&self, other: &Self) -> bool {
+        let is_built = |manifest: &Self| manifest.changes_hash == ZERO_HASH && manifest.previous_hash != ZERO_HASH;
+        (self.version, self.previous_hash) == (other.version, other.previous_hash)
+            && is_built(self)
+            && is_built(other)
+            && self != other
+    }
+
     /// Does not cover the signature or the key that made it.
     pub fn compute_hash(&self) -> Hash {
         blake3::hash(&self.to_bytes()).into()

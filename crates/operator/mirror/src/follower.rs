@@ -1,6 +1,6 @@
 //! Pulling from every publisher and every other mirror.
 //!
-//! Each source has its own task, so a lying or stalled one delays the others only by a bounded wait for a lock.
+//! Each source has its own task, so a lying or stalled one delays the others only by a bounded wait for a download slot.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 use tpir_replication::{
     DraftFollower, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking, store_acknowledgment,
@@ -16,13 +16,15 @@ use tpir_replication::{
 use tpir_server_runtime::{Node, PeerIdentity};
 use tpir_transport::HttpClient;
 
+use crate::download_slots::DownloadSlots;
 use crate::metrics::Metrics;
 use crate::replica::{ClaimContext, Replica, SourceId};
 
 /// Another mirror is asked only for versions that no publisher has delivered within this time.
 const PEER_DELAY: Duration = Duration::from_millis(250);
-/// After this long, a task fetches versions even though another one holds the lock.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long a download of versions that progresses keeps the next source from sending them too.
+const PUBLISHER_DOWNLOAD_TIME: Duration = Duration::from_secs(8);
+const PEER_DOWNLOAD_TIME: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Before a snapshot, a source with a longer log gets this long to deliver the missing versions.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
@@ -54,6 +56,8 @@ pub(crate) fn spawn_followers(
         replica,
         drafts,
         metrics,
+        publisher_slots: DownloadSlots::new(PUBLISHER_DOWNLOAD_TIME),
+        peer_slots: DownloadSlots::new(PEER_DOWNLOAD_TIME),
         locks: PullLocks::default(),
         snapshot_demands: Default::default(),
     });
@@ -62,7 +66,8 @@ pub(crate) fn spawn_followers(
         Follower {
             shared: shared.clone(),
             source,
-            client: SourceClient::new(http),
+            client: SourceClient::new(http.clone()),
+            http,
             versions_tolerance: get_initial_tolerance(source),
             snapshot_demand: None,
         }
@@ -76,6 +81,8 @@ struct Shared {
     replica: Arc<Replica>,
     drafts: DraftFollower,
     metrics: Metrics,
+    publisher_slots: DownloadSlots,
+    peer_slots: DownloadSlots,
     locks: PullLocks,
     snapshot_demands: parking_lot::Mutex<HashSet<PeerIdentity>>,
 }
@@ -83,8 +90,6 @@ struct Shared {
 /// First-in, first-out locks that keep tasks from downloading the same data.
 #[derive(Default)]
 struct PullLocks {
-    publisher: Mutex<()>,
-    peer: Mutex<()>,
     snapshot: Mutex<()>,
     /// Never held while waiting for a source.
     append: Mutex<()>,
@@ -94,6 +99,8 @@ struct Follower {
     shared: Arc<Shared>,
     source: SourceId,
     client: SourceClient,
+    /// The connection of `client`.
+    http: HttpClient,
     versions_tolerance: Tolerance,
     snapshot_demand: Option<SnapshotDemand>,
 }
@@ -155,11 +162,7 @@ impl Follower {
     }
 
     async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {
-        let shared = self.shared.clone();
-        let lock = if self.source.is_publisher() { &shared.locks.publisher } else { &shared.locks.peer };
-        let guard = timeout(LOCK_TIMEOUT, lock.lock()).await;
         let result = self.pull_versions(claimed_version).await;
-        drop(guard);
         let Some(version) = result.inspect_err(|error| self.versions_tolerance.adapt_to_error(error))? else {
             return Ok(());
         };
@@ -187,13 +190,28 @@ impl Follower {
     /// If a snapshot is required, returns the least version that it must have. That version provably exists, so a
     /// false claim cannot occupy the snapshot lock.
     async fn pull_versions(&self, version: u64) -> Result<Option<u64>, PullError> {
-        let Shared { replica, locks, .. } = &*self.shared;
-        // A slow local append is no reason to download its versions again.
-        drop(locks.append.lock().await);
-        if self.has_version(version) {
-            return Ok(None);
-        }
-        let versions = self.client.with_tolerance(self.versions_tolerance).fetch_versions(&replica.store).await?;
+        let Shared { replica, publisher_slots, peer_slots, locks, .. } = &*self.shared;
+        let (client, mut positions) = (self.client.with_tolerance(self.versions_tolerance), replica.store.subscribe());
+        let download = async {
+            let slot = if self.source.is_publisher() {
+                publisher_slots.acquire_slot().await
+            } else {
+                let slot = peer_slots.acquire_slot().await;
+                publisher_slots.wait_until_idle().await;
+                slot
+            };
+            // A slow local append is no reason to download its versions again.
+            drop(locks.append.lock().await);
+            let versions =
+                slot.run_download(client.fetch_versions(&replica.store), || self.http.count_received_bytes());
+            (versions.await, slot)
+        };
+        let (versions, _slot) = tokio::select! {
+            biased;
+            _ = positions.wait_for(|head| head.is_some_and(|head| head.version >= version)) => return Ok(None),
+            result = download => result,
+        };
+        let versions = versions?;
         let _guard = locks.append.lock().await;
         match versions.append(|_| {}).await? {
             PullOutcome::SnapshotRequired { min_version } => Ok(Some(min_version)),

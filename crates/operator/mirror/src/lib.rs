@@ -2,6 +2,7 @@
 //! them to both, and feeds its own operator's scan servers. `docs/replication.md` states the rules.
 
 mod config;
+mod download_slots;
 mod feed;
 pub mod feed_encoding;
 mod follower;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use tpir_migration::open_mirror_store;
+use tpir_migration::{follow_repeated_migration, open_mirror_store};
 use tpir_replication::{Evidence, Source, SourceStatus, retry_until_key_is_known, run_blocking};
 use tpir_server_runtime::Node;
 use tpir_store::{StoreOptions, locate_high_water_mark};
@@ -47,6 +48,7 @@ pub async fn run(config: Config) -> Result<()> {
     let Some(result) = node.drain_token().run_until_cancelled(Box::pin(open_store)).await else { return Ok(()) };
     let (store, archived_data) = result.with_context(|| format!("cannot open the store in {}", path.display()))?;
     let _retirement = archived_data.map(|data| data.spawn_retirement(store.clone()));
+    let _migration_tasks = follow_repeated_migration(&node, &store);
     let Evidence { head, high_water_mark } = Evidence::from(&store);
     let [version, high_water_mark] = [head, high_water_mark].map(|position| Some(position?.version));
     tracing::info!(version, high_water_mark, "opened the store");

@@ -59,9 +59,10 @@ impl CatchUp {
         }
     }
 
-    /// Returns `None` until the disk is intact, which [`Replica::check_catch_up`] records.
+    /// Returns `None` until the high-water mark is complete, which [`Replica::check_catch_up`] records. A table that has
+    /// reached a complete mark holds all that the mirror ever held, even if it was erased or damaged in between.
     fn get_durable_status(&self, store: &Store, view: &View) -> Option<CatchUpStatus> {
-        has_intact_files(store, view).then(|| self.claims.get_status(view.get_position(), true))
+        store.is_high_water_mark_complete().then(|| self.claims.get_status(view.get_position(), true))
     }
 
     fn get_head_version(&self, store: &Store, view: &View) -> Option<u64> {
@@ -71,11 +72,6 @@ impl CatchUp {
     fn is_confirmed(&self, store: &Store, view: Option<&View>) -> bool {
         view.and_then(|view| self.get_durable_status(store, view)) == Some(CatchUpStatus::Confirmed)
     }
-}
-
-/// Returns whether neither the table nor the high-water mark has been lost since the mirror last caught up.
-fn has_intact_files(store: &Store, view: &View) -> bool {
-    view.is_intact() && store.is_high_water_mark_complete()
 }
 
 impl SourceId {
@@ -113,7 +109,7 @@ impl Replica {
     pub fn is_disk_intact(&self) -> bool {
         let (catch_up, view) = self.lock_catch_up();
         view.is_some_and(|view| {
-            has_intact_files(&self.store, &view) && !catch_up.claims.is_rolled_back(view.get_position().version)
+            self.store.is_high_water_mark_complete() && !catch_up.claims.is_rolled_back(view.get_position().version)
         })
     }
 
@@ -190,10 +186,10 @@ impl Replica {
         }
     }
 
-    /// Marks the disk intact if the stored version has reached enough claims, and wakes the open polls. Blocks.
+    /// Completes the high-water mark if the stored version has reached enough claims, and wakes the open polls. Blocks.
     pub fn check_catch_up(&self) -> Result<(), StoreError> {
         let (catch_up, Some(view)) = self.lock_catch_up() else { return Ok(()) };
-        let status = catch_up.claims.get_status(view.get_position(), has_intact_files(&self.store, &view));
+        let status = catch_up.claims.get_status(view.get_position(), self.store.is_high_water_mark_complete());
         let damage_count = catch_up.damage_count;
         if status == catch_up.logged_status {
             return Ok(());
@@ -201,10 +197,11 @@ impl Replica {
         drop(catch_up);
         if status != CatchUpStatus::Behind {
             self.store.record_high_water_mark()?;
-            self.store.complete_high_water_mark()?;
-            if !view.is_intact() {
-                self.store.mark_intact(damage_count)?;
+            // Otherwise the mark may be that of an older replacement.
+            if self.store.get_damage_count() != damage_count {
+                return Ok(());
             }
+            self.store.complete_high_water_mark()?;
         }
         let mut catch_up = self.catch_up.lock();
         if catch_up.damage_count == damage_count && std::mem::replace(&mut catch_up.logged_status, status) != status {

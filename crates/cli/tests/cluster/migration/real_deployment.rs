@@ -60,6 +60,32 @@ fn table_without_publishers_is_migrated_from_a_mirror_and_prepared_beside_the_ol
 }
 
 #[test]
+fn mirrors_that_prepared_a_lost_migration_take_the_repeated_one() {
+    let fixture = extract_old_cluster();
+    let migrate_on_empty_disks = |options: &str| {
+        for node in list_durable_nodes().take(3) {
+            fs::remove_dir_all(fixture.get_path(&format!("{node}/data"))).unwrap();
+            fixture.run_command(&format!("node init publisher --config {node}/config.toml"));
+        }
+        let mut nodes = spawn_nodes(&fixture, "publisher", [1, 2]);
+        let migrate = format!("migrate publisher --config publisher-0/config.toml --from mirror-3/data {options}");
+        wait_for_output(&fixture, &migrate, &format!("version {MIGRATED_VERSION}"));
+        nodes.extend(spawn_nodes(&fixture, "publisher", [0]));
+        nodes
+    };
+    let publishers = migrate_on_empty_disks("");
+    for id in 1..=7 {
+        wait_for_output(&fixture, &format!("migrate mirror --config mirror-{id}/config.toml"), "Downloaded version");
+    }
+    drop(publishers);
+    let _publishers = migrate_on_empty_disks("--row-bytes 32768");
+    let _nodes = [spawn_nodes(&fixture, "mirror", 1..=7), spawn_nodes(&fixture, "scan", 1..=7)];
+    wait_for_output(&fixture, "get unkeyed --config client.toml", "last edit");
+    assert_all_records_exported(&fixture);
+    assert_eq!(fixture.get_value("new", fixture.put_value("new", b"value")), b"value");
+}
+
+#[test]
 fn migration_of_an_old_disk_is_never_served_and_can_be_replaced() {
     let fixture = extract_old_cluster();
     // Only mirrors 4 and 5 still have the last two edits, so five mirrors accept a table without them.

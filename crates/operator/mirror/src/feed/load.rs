@@ -47,5 +47,5 @@ pub(super) async fn serve_load(
     });
     let parallel_count = if draft_hash.is_some() { 1 } else { PARALLEL_CHUNK_COUNT };
     let frames = stream::iter([Ok(header)]).chain(chunks.buffered(parallel_count));
-    Ok(create_table_body(frames, &manifest, Default::default()))
+    Ok(create_table_body(frames, std::future::pending()))
 }

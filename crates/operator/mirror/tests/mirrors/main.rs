@@ -7,3 +7,4 @@ mod feed;
 mod liars;
 mod old_disks;
 mod slow_link;
+mod transfers;

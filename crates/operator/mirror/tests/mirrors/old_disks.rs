@@ -147,3 +147,16 @@ fn late_proof_of_an_acknowledgment_revokes_the_head_and_the_lease() {
     let outcome = cluster.poll_feed(1, Shard::WHOLE, genesis).unwrap().outcome;
     assert!(matches!(outcome, PollOutcome::DeltasAfterStaleHead(_)), "{outcome:?}");
 }
+
+#[test]
+fn erased_directory_beside_a_complete_mark_counts_as_an_old_one() {
+    let mut cluster = create_stale_quorum(2, Restore::DataDirectory);
+    std::fs::remove_dir_all(cluster.get_data_directory(1)).unwrap();
+    start_stale_mirrors(&mut cluster);
+    wait_until("mirror 1 has copied the old table", || cluster.fetch_metric(1, "tpir_mirror_version") == Some(1));
+    assert_no_heads(&cluster, &STALE_MIRRORS);
+    // Only five mirrors run, and no publisher.
+    cluster.stop_node(7);
+    cluster.start_mirror(4);
+    assert!([1, 2, 3, 4, 6].into_iter().all(|index| cluster.wait_for_first_head(index) == 3));
+}

@@ -128,6 +128,8 @@ enum MirrorAction {
     ExpireReceipt,
     Restart(VersionIndex),
     LoseDisk,
+    /// Loses the table, but not the high-water mark.
+    EraseDirectory,
     RollBack(VersionIndex),
     CopyFiles(VersionIndex),
     RollBackHost(VersionIndex),
@@ -181,7 +183,14 @@ impl Model for Replication {
             let version_actions = versions.clone().flat_map(|version| {
                 [Pull(version), Restart(version), RollBack(version), CopyFiles(version), RollBackHost(version)]
             });
-            for action in version_actions.chain([StoreAcknowledgment, AskLeader, AskMirrors, ExpireReceipt, LoseDisk]) {
+            for action in version_actions.chain([
+                StoreAcknowledgment,
+                AskLeader,
+                AskMirrors,
+                ExpireReceipt,
+                LoseDisk,
+                EraseDirectory,
+            ]) {
                 add_action(Action::Mirror(index, action));
             }
         }
@@ -389,6 +398,7 @@ impl Replication {
                 faults.mirror_restarts > 0 && (mirror.stored == Some(version) || is_unsynced)
             }
             MirrorAction::LoseDisk => faults.mirror_losses > 0 && mirror.stored.is_some(),
+            MirrorAction::EraseDirectory => faults.mirror_rollbacks > 0 && mirror.stored.is_some(),
             MirrorAction::RollBack(version) => {
                 faults.mirror_rollbacks > 0 && state.contains_version(mirror.stored, version)
             }
@@ -425,11 +435,12 @@ impl Replication {
                 mirror.lose_mark();
                 mirror.restart(None, self.is_weakened(Weakening::LostDiskCountsAsIntact));
             }
-            MirrorAction::RollBack(version) => {
+            MirrorAction::EraseDirectory | MirrorAction::RollBack(_) => {
+                let version = if let MirrorAction::RollBack(version) = action { Some(version) } else { None };
                 state.remaining_faults.mirror_rollbacks -= 1;
                 let mark = state.select_higher(mirror.lost_mark, mirror.stored);
                 mirror.lost_mark = mark.filter(|_| !self.is_weakened(Weakening::NoHighWaterMark));
-                mirror.restart(Some(version), mirror.is_intact);
+                mirror.restart(version, mirror.is_intact);
             }
             MirrorAction::RollBackHost(version) => {
                 state.remaining_faults.mirror_host_rollbacks -= 1;
@@ -445,6 +456,7 @@ impl Replication {
         mirror.lost_mark.take_if(|mark| state.get_number(Some(*mark)) <= state.get_number(mirror.stored));
         if let MirrorAction::Restart(_)
         | MirrorAction::LoseDisk
+        | MirrorAction::EraseDirectory
         | MirrorAction::RollBack(_)
         | MirrorAction::CopyFiles(_)
         | MirrorAction::RollBackHost(_) = action
