@@ -77,10 +77,13 @@ fn run_recover(config: &Path, accepted_version: Option<u64>) -> Result<()> {
     match (stall, accepted_version) {
         (None, None) => println!("no leader is waiting for mirrors"),
         (None, Some(_)) => bail!("no leader is waiting for mirrors, so nothing was overridden"),
-        (Some(stall), None) => println!(
-            "{stall}\nStart the missing mirrors. If they are gone for good, add --accept-loss-after {}",
-            stall.version
-        ),
+        (Some(stall), None) => {
+            println!("{stall}");
+            if stall.newest_signed_version > stall.version {
+                println!("{}.", tpir_protocol::replication::UNEXPLAINED_VERSION_ADVICE);
+            }
+            println!("Start the missing mirrors. If they are gone for good, add --accept-loss-after {}", stall.version);
+        }
         (Some(stall), Some(version)) => {
             ensure!(stall.version == version, "--accept-loss-after is {version}, but {stall}");
             println!("the leader continues from version {version} as soon as five mirrors agree with it");

@@ -31,6 +31,7 @@ mod scan_client;
 mod scan_discovery;
 mod scan_faults;
 mod search_rules;
+mod slow_disks;
 mod status;
 mod unreadable_sector;
 mod upgrade;

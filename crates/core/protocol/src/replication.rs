@@ -129,6 +129,11 @@ pub struct RecoveryRequest {
     pub accepted_version: Option<u64>,
 }
 
+/// What the owner does if mirrors hold a signed version that the leader does not adopt.
+pub const UNEXPLAINED_VERSION_ADVICE: &str = "The leader adopts a mirror's newer version only if the replicas' files show \
+    a loss. If their volumes were rolled back, stop every replica, delete its high-water mark and start it again. \
+    Otherwise the signing key was stolen: follow \"If versions were forged\" in the runbook";
+
 /// Why a new leader accepts no edits.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StalledRecovery {
@@ -144,7 +149,7 @@ impl fmt::Display for StalledRecovery {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "the leader has version {}", self.version)?;
         if self.newest_signed_version > self.version {
-            write!(formatter, "; version {} was signed, but no mirror has delivered it", self.newest_signed_version)?;
+            write!(formatter, "; version {} was signed, but the leader lacks it", self.newest_signed_version)?;
         }
         if !self.missing_operators.is_empty() {
             write!(formatter, "; the mirrors of operators {:?} are unreachable or disagree", self.missing_operators)?;

@@ -63,6 +63,8 @@ impl Tolerance {
     pub const UNTRUSTED: Self = Self(0);
     /// 20 s and 1 MB/s.
     pub const TRUSTED: Self = Self(2);
+    /// Two days and no least throughput, for a client that has [`HttpClient::with_stall_timeout`].
+    pub const UNLIMITED: Self = Self(15);
     const MAX_LEVEL: u32 = 5;
 
     /// Moves to the next level if `error` is a timeout, since the link may simply be slow.

@@ -6,6 +6,9 @@ use tpir_table::GENESIS_VERSION;
 use crate::evidence::is_reached;
 use crate::{Evidence, HeadReply, Position};
 
+/// Of any three mirrors, one has sent a receipt for every acknowledged version.
+const MIN_INTACT_COUNT: usize = OPERATOR_COUNT - QUORUM_SIZE + 1;
+
 /// What the publishers' own disks show about the leader's head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PublisherLog {
@@ -23,7 +26,13 @@ pub struct MirrorTally {
     head: Position,
     /// `None` until the Raft group commits its first version.
     committed_position: Option<Position>,
+    replica_count: usize,
+    is_cold_start: bool,
     is_head_a_high_water_mark: bool,
+    /// Whether a replica has held a newer version than the head.
+    has_newer_replica: bool,
+    complete_mark_count: usize,
+    incomplete_mark_count: usize,
     newest_signed_version: u64,
     acknowledged_version: u64,
     /// The indices of the mirrors that hold nothing that the leader lacks.
@@ -37,11 +46,23 @@ pub struct MirrorTally {
 
 impl MirrorTally {
     /// `newest_signed_version` is the result of [`Self::get_newest_signed_version`] in an earlier round, or 0.
-    pub fn new(head: Position, committed_position: Option<Position>, newest_signed_version: u64) -> Self {
+    /// `is_cold_start` means that the leader's process has seen no confirmed leader, itself included.
+    pub fn new(
+        head: Position,
+        committed_position: Option<Position>,
+        newest_signed_version: u64,
+        replica_count: usize,
+        is_cold_start: bool,
+    ) -> Self {
         Self {
             head,
             committed_position,
+            replica_count,
+            is_cold_start,
             is_head_a_high_water_mark: false,
+            has_newer_replica: false,
+            complete_mark_count: 0,
+            incomplete_mark_count: 0,
             newest_signed_version: newest_signed_version.max(head.version),
             acknowledged_version: 0,
             agreeing_indices: Vec::new(),
@@ -51,9 +72,12 @@ impl MirrorTally {
         }
     }
 
-    /// Adds a publisher replica, which may be the leader itself.
-    pub fn add_replica(&mut self, evidence: Evidence, is_mark_complete: bool) {
-        self.is_head_a_high_water_mark |= is_mark_complete && evidence.high_water_mark == Some(self.head);
+    /// Adds a publisher replica, which may be the leader itself. `is_mark_complete` is `None` if it has not said.
+    pub fn add_replica(&mut self, evidence: Evidence, is_mark_complete: Option<bool>) {
+        self.is_head_a_high_water_mark |= is_mark_complete == Some(true) && evidence.high_water_mark == Some(self.head);
+        self.has_newer_replica |= evidence.get_newest_version() > self.head.version;
+        self.complete_mark_count += usize::from(is_mark_complete == Some(true));
+        self.incomplete_mark_count += usize::from(is_mark_complete == Some(false));
         self.newest_signed_version = self.newest_signed_version.max(evidence.get_newest_version());
     }
 
@@ -76,14 +100,10 @@ impl MirrorTally {
         }
     }
 
-    /// A version is signed only after Raft has committed it, so a signed version above the head proves a loss.
+    /// A version is signed only after Raft has committed it, so a signed version above the head proves a loss or a
+    /// forgery.
     pub fn get_publisher_log(&self) -> PublisherLog {
-        let is_head_committed = match self.committed_position {
-            Some(position) => position == self.head,
-            // Any mirror can supply version 1, but only the replica that created it has it as its high-water mark.
-            None => self.head.version == GENESIS_VERSION && self.is_head_a_high_water_mark,
-        };
-        if !is_head_committed || self.newest_signed_version > self.head.version {
+        if !self.is_head_committed() || self.newest_signed_version > self.head.version {
             PublisherLog::Lost
         } else if self.is_head_a_high_water_mark {
             PublisherLog::Complete
@@ -92,15 +112,42 @@ impl MirrorTally {
         }
     }
 
+    /// Returns whether the replicas' own files show a loss, so that a newer version of a mirror may be genuine.
+    ///
+    /// Otherwise it is a forgery, or every replica was rolled back block by block. Only the owner knows which.
+    pub fn may_adopt_newer_version(&self) -> bool {
+        !self.is_head_committed() || self.has_newer_replica || self.are_most_marks_incomplete()
+    }
+
+    /// Returns whether a newer version is signed although most replicas report that they have lost nothing.
+    pub fn has_unexplained_version(&self) -> bool {
+        self.newest_signed_version > self.head.version
+            && !self.may_adopt_newer_version()
+            && 2 * self.complete_mark_count > self.replica_count
+    }
+
     /// Returns whether the leader may sign.
     pub fn has_quorum(&self) -> bool {
         let do_all_agree = self.agreeing_indices.len() == OPERATOR_COUNT;
+        // It may have been rolled back with its volume, or belong to a replica that the lost majority had left behind.
+        let may_mark_be_outdated = self.is_cold_start || self.are_most_marks_incomplete();
         match self.get_publisher_log() {
+            // A new table has no intact mirror yet.
+            PublisherLog::Complete if may_mark_be_outdated && self.committed_position.is_some() => {
+                do_all_agree || self.has_enough_mirrors_for_receipts() && self.intact_count >= MIN_INTACT_COUNT
+            }
             // Mirrors with lost disks need this leader in order to become intact.
             PublisherLog::Complete => self.has_enough_mirrors_for_receipts(),
             PublisherLog::Unverified => self.intact_count >= QUORUM_SIZE || do_all_agree,
             PublisherLog::Lost => do_all_agree && !self.may_have_lost_every_copy(),
         }
+    }
+
+    /// Returns whether so many mirrors hold a newer signed version that the head cannot get `ack_quorum` receipts.
+    pub fn is_head_superseded(&self, ack_quorum: usize) -> bool {
+        self.newest_signed_version > self.head.version
+            && !self.newer_indices.is_empty()
+            && self.agreeing_indices.len() < ack_quorum
     }
 
     pub fn has_enough_mirrors_for_receipts(&self) -> bool {
@@ -125,6 +172,20 @@ impl MirrorTally {
     /// Returns the indices of the mirrors that have not replied, or hold something that the leader lacks.
     pub fn list_missing_indices(&self) -> impl Iterator<Item = usize> {
         (0..OPERATOR_COUNT).filter(|index| !self.agreeing_indices.contains(index))
+    }
+
+    fn is_head_committed(&self) -> bool {
+        match self.committed_position {
+            Some(position) => position == self.head,
+            // Any mirror can supply version 1, but it becomes a high-water mark only on the replica that created it,
+            // and on the followers of a confirmed leader.
+            None => self.head.version == GENESIS_VERSION && self.is_head_a_high_water_mark,
+        }
+    }
+
+    /// The group loses a committed version only if a majority loses it.
+    fn are_most_marks_incomplete(&self) -> bool {
+        2 * self.incomplete_mark_count > self.replica_count
     }
 
     /// Five receipts include three from honest mirrors.

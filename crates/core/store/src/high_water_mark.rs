@@ -102,6 +102,10 @@ impl HighWaterMark {
         self.content.lock().clone()
     }
 
+    pub fn wait_for_write(&self) {
+        drop(self.next_slot.lock());
+    }
+
     /// Durably stores `manifest` if its version is the highest so far.
     pub fn raise_to(&self, manifest: &VerifiedManifest) -> io::Result<()> {
         self.update_content(|content| {

@@ -122,7 +122,7 @@ impl Shared {
         let path = self.directory.get_draft_path()?;
         let open_draft = |current: View| {
             let verify_manifest =
-                |signed: &_| self.verifier.verify_draft(signed).or_else(|_| self.verifier.verify_stored(signed));
+                |signed: &_| self.verifier.verify_stored_draft(signed).or_else(|_| self.verifier.verify_stored(signed));
             let (view, _) = open_table(path.clone(), Log::open(&path)?, None, verify_manifest)?;
             let state = verify_table(&view)?;
             if view.get_manifest().is_draft {

@@ -97,6 +97,13 @@ impl Store {
         self.shared.record_failure(|| Ok(mark.update_content(|content| content.is_complete = true)?))
     }
 
+    /// Blocks until the write to the high-water mark that is in progress, if any, has ended.
+    pub fn wait_for_mark_write(&self) {
+        if let Some(mark) = self.shared.high_water_mark.get() {
+            mark.wait_for_write();
+        }
+    }
+
     /// Returns the newest stored acknowledgment, unless its key has been retired since. Does not block.
     pub fn get_acknowledgment(&self) -> Option<Acknowledgment> {
         let acknowledgment = *self.shared.acknowledgment.borrow();

@@ -138,6 +138,14 @@ impl ManifestVerifier {
         self.verify_kind(signed, true, false)
     }
 
+    /// Like [`Self::verify_draft`] for a node's own disk, where the key may have been retired since.
+    ///
+    /// A switch that Raft has logged needs the draft. Only a version with a valid key makes it the table, and that
+    /// version commits to every row.
+    pub fn verify_stored_draft(&self, signed: &SignedManifest) -> Result<VerifiedManifest, TableError> {
+        self.verify_kind(signed, true, true)
+    }
+
     /// Like [`Self::verify`] for a node's own disk, where a version before the retirement may have a retired key.
     ///
     /// That may be a forgery that the node accepted earlier. It is harmless as a base for genuine versions, which do
@@ -184,9 +192,9 @@ impl ManifestVerifier {
         let is_retirement_manifest = self.accepts_retirement_manifest && root.retirement_hash == Some(manifest.hash());
         let may_be_ancestor =
             is_stored && (root.retirement_hash.is_none() || manifest.version < delegation.last_version);
-        if !(delegation.first_version..=delegation.last_version).contains(&manifest.version)
-            || delegation.is_retired && !is_retirement_manifest && !may_be_ancestor
-        {
+        let is_authorized = (delegation.first_version..=delegation.last_version).contains(&manifest.version)
+            && (!delegation.is_retired || is_retirement_manifest || may_be_ancestor);
+        if !(is_authorized || is_stored && is_draft) {
             return Err(TableError::UnauthorizedSigningKey { version: manifest.version });
         }
         if manifest.is_draft != is_draft {

@@ -5,15 +5,17 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
-use tpir_replication::{HeadReply, SourceClient, run_blocking, store_acknowledgment};
+use tpir_replication::{HeadReply, SourceClient, Tolerance, run_blocking, store_acknowledgment};
 use tpir_server_runtime::Node;
 use tpir_store::{Position, Store};
+use tpir_transport::HttpClient;
 
 use crate::local_table::LocalTable;
 
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 const FIRST_MIRROR_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct Sources {
@@ -32,7 +34,11 @@ impl Sources {
         let publishers = addresses.map(|(_, address)| node.create_owner_client(address));
         let mirrors =
             deployment.operators.iter().map(|peer| node.create_operator_client(peer.id, &peer.mirror_address));
-        Self::with_clients(table, publishers.map(SourceClient::new).collect(), mirrors.map(SourceClient::new).collect())
+        // `MirrorRotation` limits a mirror that is slow on purpose.
+        let create_source = |client: HttpClient| {
+            SourceClient::new(client.with_stall_timeout(STALL_TIMEOUT)).with_tolerance(Tolerance::UNLIMITED)
+        };
+        Self::with_clients(table, publishers.map(create_source).collect(), mirrors.map(create_source).collect())
     }
 
     pub fn with_clients(table: LocalTable, publishers: Vec<SourceClient>, mirrors: Vec<SourceClient>) -> Self {
@@ -40,9 +46,11 @@ impl Sources {
     }
 
     /// Returns the store's position once it satisfies `is_sufficient`, copying from any source whose head does.
+    ///
+    /// A mirror may hold a forgery, so one is asked only after every such replica has failed.
     pub async fn catch_up_until(&self, is_sufficient: impl Fn(Position) -> bool) -> Position {
         let get_result = || self.table.store.get_position().filter(|&position| is_sufficient(position));
-        let mut rotation = MirrorRotation::default();
+        let (mut rotation, mut tried_replicas) = (MirrorRotation::default(), Vec::new());
         let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
         loop {
             if let Some(position) = get_result() {
@@ -52,10 +60,14 @@ impl Sources {
             if get_result().is_some() {
                 continue;
             }
-            match list_sufficient_sources(&self.publishers, 1, &is_sufficient).await[..] {
-                [index] => self.pull_from(&self.publishers[index]).await,
+            match list_sufficient_sources(&self.publishers, &tried_replicas, 1, &is_sufficient).await[..] {
+                [index] => {
+                    tried_replicas.push(index);
+                    self.pull_from(&self.publishers[index]).await;
+                }
                 _ => {
-                    let candidates = list_sufficient_sources(&self.mirrors, usize::MAX, &is_sufficient).await;
+                    tried_replicas.clear();
+                    let candidates = list_sufficient_sources(&self.mirrors, &[], usize::MAX, &is_sufficient).await;
                     rotation.pull_from_next(self, &candidates).await;
                 }
             }
@@ -86,8 +98,15 @@ pub async fn record_leader_reply(store: &Store, reply: &HeadReply) {
     store_acknowledgment(store, reply).await;
     let has_reached = |head: Position| store.get_position().is_some_and(|own| own.version >= head.version);
     if reply.status.is_disk_intact && reply.position.is_some_and(has_reached) {
-        let store = store.clone();
-        let _ = run_blocking(move || store.complete_high_water_mark()).await;
+        // A table without edits has arrived as a snapshot, which sets no mark.
+        let (store, is_mark_unset) = (store.clone(), store.get_high_water_mark().is_none());
+        let complete_mark = move || {
+            if is_mark_unset {
+                store.record_high_water_mark()?;
+            }
+            store.complete_high_water_mark()
+        };
+        let _ = run_blocking(complete_mark).await;
     }
 }
 
@@ -114,13 +133,15 @@ impl MirrorRotation {
 /// Returns the indices of the first `max_count` of `sources` that claim a sufficient head.
 async fn list_sufficient_sources(
     sources: &[SourceClient],
+    excluded_indices: &[usize],
     max_count: usize,
     is_sufficient: &impl Fn(Position) -> bool,
 ) -> Vec<usize> {
     let get_claim = |index: usize| async move {
         Some((index, timeout(HEAD_TIMEOUT, sources[index].get_head()).await.ok()?.ok()?.position?))
     };
-    let mut claims: FuturesUnordered<_> = (0..sources.len()).map(get_claim).collect();
+    let mut claims: FuturesUnordered<_> =
+        (0..sources.len()).filter(|index| !excluded_indices.contains(index)).map(get_claim).collect();
     let mut indices = Vec::new();
     while indices.len() < max_count
         && let Some(claim) = claims.next().await

@@ -126,7 +126,7 @@ fn is_marker_original(path: &Path) -> bool {
 }
 
 /// File systems reuse inode numbers, but no copy can set a file's birth time.
-fn describe_inode(file: &File) -> io::Result<String> {
+pub fn describe_inode(file: &File) -> io::Result<String> {
     let metadata = file.metadata()?;
     let birth_time = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
     Ok(format!("{} {}\n", metadata.ino(), birth_time.unwrap_or_default().as_nanos()))

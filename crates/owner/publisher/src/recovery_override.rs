@@ -39,6 +39,11 @@ impl RecoveryOverride {
         ComparisonGuard(self)
     }
 
+    /// Returns whether this replica leads, and its comparison waits.
+    pub fn is_stalled(&self) -> bool {
+        self.0.lock().stall.is_some()
+    }
+
     /// The route accepts only the owner.
     pub fn build_router(self: Arc<Self>) -> Router {
         let serve_request = async move |Extension(identity): Extension<PeerIdentity>, body: Bytes| {

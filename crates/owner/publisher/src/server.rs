@@ -1,5 +1,6 @@
 //! One publisher process: start-up and shutdown.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -14,7 +15,7 @@ use crate::leader::run_terms;
 use crate::readiness::set_catch_up_target;
 use crate::relayout::follow_draft_orders;
 use crate::replica::Replica;
-use crate::{api, history, raft};
+use crate::{api, history, leader, raft};
 
 /// Runs a replica until SIGTERM, SIGINT or a failed disk write.
 pub async fn run(config: Config) -> Result<()> {
@@ -34,6 +35,7 @@ pub async fn run(config: Config) -> Result<()> {
     let router = api::build_router(&replica)
         .merge(raft::build_router(&replica.member))
         .merge(history::build_router(&replica.table))
+        .merge(leader::build_router(&replica))
         .merge(source_router)
         .merge(replica.recovery_override.clone().build_router());
 
@@ -51,12 +53,10 @@ pub async fn run(config: Config) -> Result<()> {
 async fn run_raft_member(replica: &Arc<Replica>) -> Result<()> {
     let run_group = async {
         publish_table(replica).await?;
-        let raft = replica.member.join_group().await?;
+        replica.member.join_group().await?;
         tokio::select! {
-            error = replica.member.run(raft) => Err(error),
+            Err(error) = run_raft(replica) => Err(error),
             Err(error) = history::maintain_history(replica) => Err(error),
-            never = set_catch_up_target(replica, raft) => match never {},
-            never = run_terms(replica, raft) => match never {},
         }
     };
     tokio::select! {
@@ -64,5 +64,18 @@ async fn run_raft_member(replica: &Arc<Replica>) -> Result<()> {
         error = replica.table.store.wait_for_failure() => Err(error.into()),
         result = run_group => result,
         never = follow_draft_orders(replica) => match never {},
+    }
+}
+
+/// Starts Raft again whenever its log has been replaced.
+async fn run_raft(replica: &Arc<Replica>) -> Result<Infallible> {
+    loop {
+        let raft = replica.member.start_raft().await?;
+        let replacement = tokio::select! {
+            replacement = replica.member.run(&raft) => replacement?,
+            never = set_catch_up_target(replica, &raft) => match never {},
+            never = run_terms(replica, &raft) => match never {},
+        };
+        replica.member.replace_log(replacement).await?;
     }
 }

@@ -149,7 +149,11 @@ async fn run_episodes<'a>(
             clock.sleep_until(start_us + outage.unwrap_or_default().as_micros() as u64).await;
             cluster.wait_until_recovered().await
         };
-        let result = result.await;
+        let has_rollback = faults.iter().any(|fault| fault.fault.is_publisher_volume_rollback());
+        let result = tokio::select! {
+            result = result => result,
+            Err(error) = crate::fault::owner::delete_marks_on_request(cluster), if has_rollback => Err(error),
+        };
         timeline.push((episode, Interval { start_us, end_us: clock.get_time_us() }));
         result.with_context(|| format!("episode {scenario:?} at {:.1} s", start_us as f64 / 1e6))?;
         cluster.log.write_line("harness", "recovered");

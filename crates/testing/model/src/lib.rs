@@ -9,4 +9,5 @@ mod lease;
 mod lease_withdrawal;
 mod relayout;
 mod replication;
+mod timeline;
 mod vote_bound;

@@ -1,5 +1,4 @@
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -7,16 +6,13 @@ use axum::body::Body;
 use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpSocket, TcpStream};
+use tpir_fixtures::slow_link::{RateLimits, bind_with_small_buffer, run_slow_link};
 use tpir_server_runtime::Node;
 use tpir_transport::{HttpClient, NetError, read_body};
 
 use crate::fixture::{Fixture, OWNER, SERVER_OPERATOR};
 
-const CHUNK_BYTES: usize = 64 << 10;
-const CHUNK_INTERVAL: Duration = Duration::from_millis(10);
+const BYTES_PER_SECOND: usize = 4 << 20;
 
 async fn start_node(fixture: &Fixture) {
     let echo = async |body: Body| read_body(body, usize::MAX).await.unwrap();
@@ -30,38 +26,17 @@ async fn start_node(fixture: &Fixture) {
     tpir_fixtures::wait_until("the node listens", || std::net::TcpStream::connect(fixture.config.listen).is_ok());
 }
 
-async fn copy_slowly(mut source: OwnedReadHalf, mut target: OwnedWriteHalf) {
-    let mut chunk = vec![0; CHUNK_BYTES];
-    while let Ok(byte_count @ 1..) = source.read(&mut chunk).await
-        && target.write_all(&chunk[..byte_count]).await.is_ok()
-    {
-        tokio::time::sleep(CHUNK_INTERVAL).await;
-    }
-}
-
-/// Forwards one connection.
-fn start_slow_proxy(target: SocketAddr) -> SocketAddr {
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.set_recv_buffer_size(4 * CHUNK_BYTES as u32).unwrap();
-    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let listener = socket.listen(1).unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(async move {
-        let (client_reader, client_writer) = listener.accept().await.unwrap().0.into_split();
-        let (server_reader, server_writer) = TcpStream::connect(target).await.unwrap().into_split();
-        tokio::join!(copy_slowly(client_reader, server_writer), copy_slowly(server_reader, client_writer));
-    });
-    address
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transfer_that_moves_outlasts_the_stall_timeout_in_both_directions() {
     const STALL_TIMEOUT: Duration = Duration::from_secs(5);
     let fixture = Fixture::new();
     start_node(&fixture).await;
     let tls = fixture.create_tls_config(SERVER_OPERATOR, Some(OWNER));
-    let client = HttpClient::new(start_slow_proxy(fixture.config.listen).to_string(), &tls);
-    let (body, started_at) = (Bytes::from(vec![7; 600 * CHUNK_BYTES]), Instant::now());
+    let listener = bind_with_small_buffer("127.0.0.1:0".parse().unwrap()).unwrap();
+    let client = HttpClient::new(listener.local_addr().unwrap().to_string(), &tls);
+    let limits = RateLimits { requests: Some(BYTES_PER_SECOND), replies: Some(BYTES_PER_SECOND) };
+    tokio::spawn(run_slow_link(listener, fixture.config.listen, limits));
+    let (body, started_at) = (Bytes::from(vec![7; 6 * BYTES_PER_SECOND]), Instant::now());
     let reply = client.with_stall_timeout(STALL_TIMEOUT).post("/echo", body.clone(), body.len()).await.unwrap();
     assert!(reply == body);
     assert!(started_at.elapsed() > 2 * STALL_TIMEOUT);

@@ -1,8 +1,8 @@
 use tempfile::TempDir;
 use tpir_fixtures::files::{copy_directory, flip_bit};
-use tpir_fixtures::table::{create_request, open_store};
-use tpir_store::StoreError;
-use tpir_table::{Dictionary, TableError};
+use tpir_fixtures::table::{create_request, get_signing_key, get_verifier, open_store};
+use tpir_store::{Store, StoreError};
+use tpir_table::{Delegation, Dictionary, Manifest, ManifestSigner, RootChain, RootDocument, SigningKey, TableError};
 
 use crate::{Fixture, import_frames};
 
@@ -65,4 +65,32 @@ fn a_draft_is_never_installed_and_a_version_is_never_a_draft() {
     let directory = TempDir::new().unwrap();
     let store = open_store(directory.path()).unwrap();
     assert!(store.install(fixture.table.create_draft(7, Dictionary::default()).stage_table(&store)).is_err());
+}
+
+#[test]
+fn a_draft_outlives_the_retirement_of_its_key_and_a_new_key_switches_to_it() {
+    let mut fixture = Fixture::new(50);
+    fixture.append_versions(2, 4);
+    let mut draft = fixture.table.create_draft(7, Dictionary::default());
+    fixture.store.set_draft(draft.stage_table(&fixture.store)).unwrap();
+    let Fixture { store, directory, table } = fixture;
+    drop(store);
+
+    let (old_key, new_key, head) = (get_signing_key(), SigningKey::from_bytes(&[9; 32]), table.get_position());
+    let verifier = get_verifier().accept_retirement_manifest();
+    let mut root = RootDocument::clone(&verifier.get_root());
+    let delegation = root.delegations[0];
+    root.delegations = vec![
+        Delegation { last_version: head.version, is_retired: true, ..delegation },
+        Delegation { key: (&new_key).into(), ..delegation },
+    ];
+    (root.serial, root.retirement_hash) = (1, Some(head.manifest_hash));
+    assert!(verifier.update_root(&RootChain::default().append(&root, &old_key, &old_key)).unwrap());
+
+    let store = Store::open(directory.path(), verifier).unwrap();
+    let mut switch = draft.apply_random_edits(4);
+    assert!(matches!(store.append(&switch), Err(StoreError::Invalid(TableError::UnauthorizedSigningKey { .. }))));
+    switch.manifest = ManifestSigner::new(new_key).sign(Manifest::clone(&switch.manifest)).unwrap();
+    store.append(&switch).unwrap();
+    draft.assert_equals_view(&store.get_view().unwrap());
 }

@@ -9,6 +9,7 @@ use axum::Router;
 use tokio::runtime::{Builder, Runtime};
 use tpir_fixtures::deployment::{OWNER, TestDeployment};
 use tpir_fixtures::files::copy_directory;
+use tpir_fixtures::slow_link::{RateLimits, run_slow_link};
 use tpir_fixtures::table::{TestTable, open_store, sign_acknowledgment};
 use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_mirror::Config;
@@ -17,8 +18,6 @@ use tpir_protocol::{decode, encode};
 use tpir_replication::{Position, Source, SourceStatus};
 use tpir_server_runtime::Node;
 use tpir_store::Store;
-
-use crate::slow_link::run_slow_link;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Restore {
@@ -77,7 +76,11 @@ impl Cluster {
         let address = std::mem::replace(&mut node_config.listen, upstream);
         let (config, router) = (Config::new(node_config, self.get_data_directory(index)), self.source.build_router());
         self.start_node(index, async move {
-            tokio::spawn(run_slow_link(tokio::net::TcpListener::bind(address).await?, upstream, bytes_per_second));
+            tokio::spawn(run_slow_link(
+                tokio::net::TcpListener::bind(address).await?,
+                upstream,
+                RateLimits { requests: None, replies: Some(bytes_per_second) },
+            ));
             match index {
                 OWNER => Node::start("test", &config.node).await?.serve(router).await,
                 _ => tpir_mirror::run(config).await,

@@ -6,5 +6,4 @@ mod drafts;
 mod feed;
 mod liars;
 mod old_disks;
-mod slow_link;
 mod transfers;

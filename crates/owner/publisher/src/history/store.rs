@@ -112,7 +112,6 @@ impl History {
     }
 
     /// Durably keeps batches whose versions may not be committed. Each fills a gap once the table has its version.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn save_unverified_batches<'a>(
         &self,
         batches: impl IntoIterator<Item = (&'a HistoryBatch, &'a Manifest)>,

@@ -1,5 +1,6 @@
 //! The check that a new leader makes before it signs. [`MirrorTally`] decides; see `journal/publisher-recovery.md`.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -7,8 +8,8 @@ use futures::StreamExt;
 use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tpir_protocol::replication::StalledRecovery;
-use tpir_replication::{Evidence, MirrorTally, PublisherLog};
+use tpir_protocol::replication::{StalledRecovery, UNEXPLAINED_VERSION_ADVICE};
+use tpir_replication::{Evidence, MirrorTally, Position, PublisherLog};
 
 use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, WARNING_INTERVAL};
 use crate::replica::Replica;
@@ -16,6 +17,8 @@ use crate::replica::Replica;
 /// How long the last two mirrors may take to reply after a failover, and to deliver a version that they claim without
 /// evidence.
 const GRACE_PERIOD: Duration = Duration::from_millis(200);
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How the session continues the table.
 pub enum Continuation {
@@ -28,21 +31,20 @@ pub enum Continuation {
     },
 }
 
-/// Returns once the store has every acknowledged version, adopting from the mirrors whatever is newer than its head.
-///
-/// `is_failover` means that this process has followed an earlier leader, so its disk is no backup.
-pub async fn compare_with_mirrors(replica: &Replica, is_failover: bool) -> Result<Continuation> {
+/// Returns once the store has every acknowledged version. If the replicas' files show a loss, it adopts from the mirrors
+/// whatever is newer than its head.
+pub async fn compare_with_mirrors(replica: &Replica) -> Result<Continuation> {
     let (sources, recovery) = (&replica.sources, replica.recovery_override.begin_comparison());
     let get_head = || anyhow::Ok(sources.table.store.get_view()?.get_position());
     let (mut rotation, mut newest_signed_version) = (MirrorRotation::default(), 0);
-    let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
+    let mut next_warning_at = Instant::now() + FIRST_WARNING_DELAY;
     loop {
         let head = get_head()?;
-        let mut tally = MirrorTally::new(head, replica.member.get_committed_position(), newest_signed_version);
-        poll_sources(replica, &mut tally, is_failover).await;
+        let tally = poll_sources(replica, head, newest_signed_version).await;
         newest_signed_version = tally.get_newest_signed_version();
+        let adoptable_indices = if tally.may_adopt_newer_version() { tally.get_newer_indices() } else { &[] };
         if tally.has_quorum() {
-            let pulls = tally.get_newer_indices().iter().map(|&index| sources.pull_from(&sources.mirrors[index]));
+            let pulls = adoptable_indices.iter().map(|&index| sources.pull_from(&sources.mirrors[index]));
             let _ = timeout(GRACE_PERIOD, join_all(pulls)).await;
         } else if recovery.is_forced_at(head.version) && tally.has_enough_mirrors_for_receipts() {
             tracing::warn!(version = head.version, newest_signed_version, "the owner has forced the recovery");
@@ -51,11 +53,15 @@ pub async fn compare_with_mirrors(replica: &Replica, is_failover: bool) -> Resul
             let missing_operators = tally.list_missing_indices().map(|index| index as u8 + 1).collect();
             let stall = StalledRecovery { version: head.version, newest_signed_version, missing_operators };
             if Instant::now() >= next_warning_at {
-                tracing::warn!(history = ?tally.get_publisher_log(), "edits wait for the mirrors: {stall}");
+                if tally.has_unexplained_version() {
+                    tracing::error!("edits wait for the owner: {stall}. {UNEXPLAINED_VERSION_ADVICE}");
+                } else {
+                    tracing::warn!(history = ?tally.get_publisher_log(), "edits wait for the mirrors: {stall}");
+                }
                 next_warning_at = Instant::now() + WARNING_INTERVAL;
             }
             recovery.report_stall(stall);
-            rotation.pull_from_next(sources, tally.get_newer_indices()).await;
+            rotation.pull_from_next(sources, adoptable_indices).await;
         }
         let version = get_head()?.version;
         if version > head.version {
@@ -68,11 +74,24 @@ pub async fn compare_with_mirrors(replica: &Replica, is_failover: bool) -> Resul
     }
 }
 
+/// Completes when the mirrors have found a newer version since the comparison, and so send no receipts for `head`.
+pub async fn wait_until_superseded(replica: &Replica, head: Position) {
+    loop {
+        sleep(RECHECK_INTERVAL).await;
+        if poll_sources(replica, head, 0).await.is_head_superseded(replica.config.edits.ack_quorum) {
+            return;
+        }
+    }
+}
+
 /// After a cold start, every node gets the whole timeout, because any one of them may hold the only proof of a loss.
-async fn poll_sources(replica: &Replica, tally: &mut MirrorTally, is_failover: bool) {
+async fn poll_sources(replica: &Replica, head: Position, newest_signed_version: u64) -> MirrorTally {
     let (sources, store) = (&replica.sources, &replica.table.store);
-    tally.add_replica(Evidence::from(store), store.is_high_water_mark_complete());
-    let is_complete = is_failover && tally.get_publisher_log() == PublisherLog::Complete;
+    let (committed_position, replica_count) = (replica.member.get_committed_position(), sources.publishers.len() + 1);
+    let is_cold_start = !replica.leadership.has_seen_leader.load(Ordering::SeqCst);
+    let mut tally = MirrorTally::new(head, committed_position, newest_signed_version, replica_count, is_cold_start);
+    tally.add_replica(Evidence::from(store), Some(store.is_high_water_mark_complete()));
+    let is_complete = !is_cold_start && tally.get_publisher_log() == PublisherLog::Complete;
     let replicas = sources.publishers.iter().filter(|_| !is_complete);
     let replicas = replicas.map(|source| Either::Left(async move { (None, source.fetch_report(store).await) }));
     let mirrors = sources.mirrors.iter().enumerate();
@@ -84,13 +103,12 @@ async fn poll_sources(replica: &Replica, tally: &mut MirrorTally, is_failover: b
         match report {
             (Some(mirror_index), (Some(reply), evidence)) => tally.add_mirror(mirror_index, &reply, evidence),
             (Some(_), (None, _)) => {}
-            (None, (reply, evidence)) => {
-                tally.add_replica(evidence, reply.is_some_and(|reply| reply.status.is_disk_intact))
-            }
+            (None, (reply, evidence)) => tally.add_replica(evidence, reply.map(|reply| reply.status.is_disk_intact)),
         }
         if is_complete && tally.has_quorum() {
             deadline = deadline.min(Instant::now() + GRACE_PERIOD);
         }
     }
     tally.record_acknowledged_version(store.get_acknowledged_version());
+    tally
 }

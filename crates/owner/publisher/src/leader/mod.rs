@@ -8,4 +8,5 @@ mod row_width;
 mod scope_limits;
 mod sequencer;
 
+pub use connectivity::build_router;
 pub use sequencer::run_terms;

@@ -15,8 +15,8 @@ use tpir_store::Position;
 use tpir_table::EPOCH_GAP;
 
 use super::batch::{Batch, BatchParameters, build_batch};
-use super::connectivity::transfer_leadership_if_impaired;
-use super::mirror_comparison::{Continuation, compare_with_mirrors};
+use super::connectivity::{transfer_leadership_if_impaired, wait_until_isolated};
+use super::mirror_comparison::{Continuation, compare_with_mirrors, wait_until_superseded};
 use super::pacer::Pacer;
 use crate::catch_up::RETRY_DELAY;
 use crate::raft::{LeaderId, Proposal, Raft};
@@ -27,8 +27,6 @@ use crate::session::{RequestClass, Session};
 /// The leader signs nothing more while this many of its versions lack receipts.
 const MAX_UNACKNOWLEDGED_VERSION_COUNT: usize = 8;
 const _: () = assert!((MAX_UNACKNOWLEDGED_VERSION_COUNT as u64) < EPOCH_GAP);
-/// Mirrors that have meanwhile found a newer version send no receipts, so they are compared again after this time.
-const EPOCH_RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Sequencer<'a> {
     replica: &'a Arc<Replica>,
@@ -41,17 +39,15 @@ struct Sequencer<'a> {
 
 /// Runs a session whenever this replica is the Raft leader.
 pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
-    let initial_head = replica.table.store.get_position();
     loop {
         let wait = raft.wait(None);
         if let Ok(metrics) = wait.metrics(|metrics| metrics.state.is_leader(), "leadership").await {
             let vote = metrics.vote;
             tracing::info!(term = vote.leader_id.term, "leading the Raft group");
-            let is_failover = replica.table.store.get_position() != initial_head;
             tokio::select! {
                 _ = wait.metrics(|metrics| metrics.vote != vote, "a new term") => tracing::info!("lost leadership"),
                 () = transfer_leadership_if_impaired(replica, raft) => {}
-                Err(error) = run_session(replica, raft, vote.leader_id, is_failover) => {
+                Err(error) = run_session(replica, raft, vote.leader_id) => {
                     tracing::warn!(error = format!("{error:#}"), "not accepting edits");
                 }
             }
@@ -60,18 +56,13 @@ pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
     }
 }
 
-async fn run_session(
-    replica: &Arc<Replica>,
-    raft: &Raft,
-    leader_id: LeaderId,
-    is_failover: bool,
-) -> Result<Infallible> {
+async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -> Result<Infallible> {
     // A read barrier would not do: an earlier session of this term may have left a proposal that is not committed yet.
     while raft.write_blank().await.is_err() {
         sleep(RETRY_DELAY).await;
     }
     replica.member.catch_up_with_commit().await;
-    let continuation = compare_with_mirrors(replica, is_failover).await?;
+    let continuation = compare_with_mirrors(replica).await?;
     let manifest = replica.table.store.get_view()?.get_manifest().clone();
     replica.check_manifest_origin(&manifest).await?;
     let head = Position::from(&manifest);
@@ -90,6 +81,7 @@ async fn run_session(
             Err(error) = replica.source.sign_acknowledgments(&replica.signer, replica.config.edits.ack_quorum) => {
      Err(error).context("cannot store an acknowledgment")
     }
+            () = wait_until_isolated(replica) => anyhow::bail!("too few replicas reply to this leader"),
             () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
         }
 }
@@ -150,8 +142,12 @@ impl Sequencer<'_> {
     }
 
     async fn wait_for_head_receipts(&self) -> Result<()> {
-        let receipts = timeout(EPOCH_RECEIPT_TIMEOUT, self.replica.wait_for_receipts(self.head.version));
-        receipts.await.with_context(|| format!("version {} has too few receipts", self.head.version))
+        tokio::select! {
+            () = self.replica.wait_for_receipts(self.head.version) => Ok(()),
+            () = wait_until_superseded(self.replica, self.head) => {
+                anyhow::bail!("version {} gets too few receipts, because mirrors hold a newer one", self.head.version)
+            }
+        }
     }
 
     /// Waits until the pacer admits a queued request, and returns the budget of each class.

@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
+use tpir_store::Store;
 
 const PROBE_FILE_NAME: &str = "disk-probe";
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,6 +49,16 @@ impl DiskMonitor {
                 tracing::warn!(%error, "cannot write {PROBE_FILE_NAME} in the data directory");
                 sleep(PROBE_INTERVAL).await;
             }
+            drop(guard);
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Tracks every write to the high-water mark of `store`, which may be on another volume.
+    pub async fn track_mark_writes(&self, store: &Store) -> Infallible {
+        loop {
+            let (store, guard) = (store.clone(), self.track_write());
+            let _ = spawn_blocking(move || store.wait_for_mark_write()).await;
             drop(guard);
             sleep(PROBE_INTERVAL).await;
         }

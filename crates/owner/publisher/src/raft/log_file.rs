@@ -11,7 +11,7 @@ use tpir_store::CheckedFile;
 use super::types::{Checkpoint, Entry, LogId, Vote};
 use crate::checked_value::{Corruption, decode_value, encode_value, is_corruption};
 
-const FILE_NAME: &str = "raft.redb";
+pub const FILE_NAME: &str = "raft.redb";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 

@@ -8,6 +8,7 @@ use std::io;
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -20,6 +21,9 @@ use super::log_file::{Header, LogContent, LogFile};
 use super::types::{Entry, LogId, TypeConfig, Vote};
 
 const MAX_BATCH_BYTES: usize = 16 << 20;
+/// After one replica has written a vote, the voters, the leader and its followers each write one, perhaps behind an entry.
+const ELECTION_WRITE_COUNT: u32 = 4;
+const MAX_ELECTION_TIME: Duration = Duration::from_secs(30);
 
 /// Clones refer to the same log.
 #[derive(Clone)]
@@ -28,6 +32,8 @@ pub struct LogStore {
     /// `None` closes the file.
     writes: mpsc::UnboundedSender<Option<Write>>,
     pub disk_monitor: DiskMonitor,
+    /// When the election of the newest vote should have ended. `None` while that vote is written.
+    election_end: Arc<Mutex<Option<Instant>>>,
 }
 
 struct Write {
@@ -46,7 +52,12 @@ impl LogStore {
         std::thread::Builder::new()
             .name("raft-log".into())
             .spawn(move || run_writer(file, &mut receiver, &writer_monitor))?;
-        Ok(Self { content: Arc::new(Mutex::new(content)), writes, disk_monitor })
+        Ok(Self {
+            content: Arc::new(Mutex::new(content)),
+            writes,
+            disk_monitor,
+            election_end: Arc::new(Some(Instant::now()).into()),
+        })
     }
 
     /// Completes the queued writes and releases the file. Later writes fail.
@@ -58,6 +69,16 @@ impl LogStore {
     /// Includes changes that are not yet durable.
     pub fn get_header(&self) -> Header {
         self.content.lock().header.clone()
+    }
+
+    /// Returns whether the other replicas, on disks as slow as this one, may still be writing the newest vote.
+    pub fn is_election_in_progress(&self) -> bool {
+        self.election_end.lock().is_none_or(|end| Instant::now() < end)
+    }
+
+    /// Calls `read` with the header and the entries, durable or not. Writes wait until it returns.
+    pub fn read_content<T>(&self, read: impl FnOnce(&LogContent) -> T) -> T {
+        read(&self.content.lock())
     }
 
     /// Returns the index of the newest entry that is followed by more than `byte_count` bytes of proposals.
@@ -163,7 +184,12 @@ impl RaftLogStorage<TypeConfig> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write_durably(|header| header.vote = Some(*vote), Vec::new()).await
+        let started_at = Instant::now();
+        *self.election_end.lock() = None;
+        self.write_durably(|header| header.vote = Some(*vote), Vec::new()).await?;
+        *self.election_end.lock() =
+            Some(Instant::now() + (started_at.elapsed() * ELECTION_WRITE_COUNT).min(MAX_ELECTION_TIME));
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>

@@ -1,28 +1,33 @@
 //! This replica's membership in the group: joining safely, keeping the table current, and leaving.
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{EntryPayload, Instant, Membership, SnapshotPolicy};
+use openraft::{EntryPayload, Instant, SnapshotPolicy};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 use tpir_server_runtime::Node;
 use tpir_store::Position;
 use tpir_table::ManifestSigner;
 use tpir_transport::HttpClient;
 
 use super::log_file::Header;
+use super::log_origin::LogOrigin;
 use super::log_store::LogStore;
 use super::network::NetworkFactory;
 use super::state_machine::{Raft, StateMachine};
-use super::types::{Entry, LeaderId, LogId, Vote};
-use super::vote_bound::{VoteBound, collect_vote_bound};
+use super::timeline::{Replacement, Timeline, convert_to_log_id};
+use super::types::{Entry, LeaderId, LogId, Vote, create_membership};
+use super::vote_bound::PeerLogs;
 use crate::catch_up::{RETRY_DELAY, Sources};
 use crate::config::{Config, RaftSettings};
 
 const BOUND_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const ELECTION_CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 const HEARTBEAT_LIFETIME_LEASE_COUNT: u32 = 3;
 /// Compaction keeps this much of a log of large entries, and one more entry.
 const RETAINED_LOG_BYTES: usize = 16 << 20;
@@ -35,10 +40,14 @@ pub struct Member {
     pub(super) log: LogStore,
     pub(super) network: NetworkFactory,
     pub(super) sources: Arc<Sources>,
-    state_machine: StateMachine,
+    pub(super) timeline: Timeline,
+    signer: ManifestSigner,
+    origin: LogOrigin,
     /// The replica neither votes for a log that ends before this id nor campaigns with one.
     log_bound: Mutex<Option<LogId>>,
-    raft: OnceLock<Raft>,
+    has_reached_bound: AtomicBool,
+    /// With the token that ends its state machine.
+    raft: Mutex<Option<(Raft, CancellationToken)>>,
 }
 
 impl Member {
@@ -51,22 +60,26 @@ impl Member {
             stored_count == replica_count,
             "the deployment has {replica_count} publishers, but the Raft log belongs to a group of {stored_count}"
         );
+        let timeline = Timeline::new(log.clone());
         Ok(Self {
             replica_index: config.replica_index,
             settings: config.raft,
             data_directory: config.data_directory.clone(),
-            state_machine: StateMachine::new(log.clone(), sources.clone(), signer),
+            origin: LogOrigin::check(&config.data_directory, &timeline.summarize_log().1, &sources.table.store)?,
             log,
-            network: NetworkFactory::new(node),
+            network: NetworkFactory::new(node, config.replica_index, timeline.clone()),
+            timeline,
+            signer,
             sources,
             log_bound: Mutex::default(),
-            raft: OnceLock::new(),
+            has_reached_bound: AtomicBool::new(false),
+            raft: Mutex::default(),
         })
     }
 
-    /// Returns `None` until [`Self::join_group`] has completed.
-    pub fn get_raft(&self) -> Option<&Raft> {
-        self.raft.get()
+    /// Returns `None` before [`Self::start_raft`], and while the log is replaced.
+    pub fn get_raft(&self) -> Option<Raft> {
+        self.raft.lock().as_ref().map(|(raft, _)| raft.clone())
     }
 
     /// By replica index, this replica included.
@@ -80,7 +93,7 @@ impl Member {
 
     /// Returns whether the replica has joined the group, its log has reached the vote bound, and its disk responds.
     pub fn is_electable(&self) -> bool {
-        self.get_raft().is_some_and(|raft| raft.runtime_config().is_elect_enabled()) && !self.is_disk_stalled()
+        self.has_reached_bound.load(Ordering::SeqCst) && !self.is_disk_stalled()
     }
 
     pub fn is_disk_stalled(&self) -> bool {
@@ -99,16 +112,19 @@ impl Member {
 
     /// Returns the newest version that this replica knows the group to have committed.
     pub fn get_committed_position(&self) -> Option<Position> {
-        self.state_machine.checkpoint.borrow().committed_position
+        self.timeline.applied.borrow().committed_position
     }
 
-    /// Obtains a table and the vote bound, then starts Raft with elections disabled.
-    pub async fn join_group(&self) -> Result<&Raft> {
+    /// Obtains the vote bound and a table, and replaces an obsolete log.
+    pub async fn join_group(&self) -> Result<()> {
+        let peer_logs = PeerLogs::collect(&self.network, self.origin.may_have_lost_replies()).await;
+        let own_log = self.timeline.summarize_log().1;
+        let (bound, newest_log) = (peer_logs.compute_bound(own_log), peer_logs.find_newest(own_log));
+        // Only now, so that it comes from a replica if one has it: a mirror may hold a forgery.
         if self.sources.table.store.get_position().is_none() {
             tracing::info!("the data directory has no table; copying it from a replica or a mirror");
             self.sources.catch_up_until(|_| true).await;
         }
-        let bound = self.fetch_vote_bound().await;
         *self.log_bound.lock() = bound.last_log_id;
         // Uncommitted, because a committed vote would claim that this replica follows, or is, that leader.
         let bound_vote = bound.vote.map(|vote| Vote { committed: false, ..vote });
@@ -121,24 +137,53 @@ impl Member {
         };
         let first_entry = self.log.get_header().last_log_id.is_none().then(|| create_first_entry(replica_count));
         self.log.write_durably(update, Vec::from_iter(first_entry)).await?;
-
-        let config = Arc::new(create_raft_config(self.settings).validate()?);
-        let (node_id, network) = (self.replica_index as u64, self.network.clone());
-        let raft = Raft::new(node_id, config, network, self.log.clone(), self.state_machine.clone()).await?;
-        tracing::info!(replica_index = self.replica_index, "joined the Raft group");
-        Ok(self.raft.get_or_init(|| raft))
+        if own_log.is_obsolete(&newest_log) {
+            self.timeline.replace_log(&newest_log, &self.sources).await?;
+        }
+        Ok(())
     }
 
-    /// Runs until Raft stops on a storage error.
-    pub async fn run(&self, raft: &Raft) -> anyhow::Error {
-        let wait = raft.wait(None);
+    /// Starts Raft with elections disabled. [`Self::join_group`] must have completed.
+    pub async fn start_raft(&self) -> Result<Raft> {
+        let (config, end_token) = (Arc::new(create_raft_config(self.settings).validate()?), CancellationToken::new());
+        let state_machine =
+            StateMachine::new(&self.timeline, self.sources.clone(), self.signer.clone(), end_token.clone());
+        let (node_id, network) = (self.replica_index as u64, self.network.clone());
+        let raft = Raft::new(node_id, config, network, self.log.clone(), state_machine).await?;
+        tracing::info!(replica_index = self.replica_index, "joined the Raft group");
+        *self.raft.lock() = Some((raft.clone(), end_token));
+        Ok(raft)
+    }
+
+    /// Runs until the log must be replaced, or fails when Raft stops on a storage error.
+    pub async fn run(&self, raft: &Raft) -> Result<Replacement> {
+        let (wait, mut replacements) = (raft.wait(None), self.timeline.replacement.subscribe());
+        let wait_for_replacement = async { *replacements.wait_for(Option::is_some).await.ok()? };
         tokio::select! {
-            _ = async { tokio::join!(self.enable_elections_at_bound(raft), self.keep_table_current(), self.limit_log_size(raft)) } => {}
+            _ = async { tokio::join!(self.keep_table_current(), self.limit_log_size(raft), self.control_elections(raft)) } => {}
+            Err(error) = self.reach_bound() => return Err(error),
             never = self.log.disk_monitor.run_probes(&self.data_directory) => match never {},
+            never = self.log.disk_monitor.track_mark_writes(&self.sources.table.store) => match never {},
+            Some(replacement) = wait_for_replacement => return Ok(replacement),
             _ = wait.metrics(|metrics| metrics.running_state.is_err(), "failure") => {}
         }
         let reason = raft.is_initialized().await.err().map(|fatal| fatal.to_string());
-        anyhow!("Raft stopped: {}", reason.unwrap_or_default())
+        Err(anyhow!("Raft stopped: {}", reason.unwrap_or_default()))
+    }
+
+    /// Stops Raft, and replaces its log as [`Self::run`] has asked.
+    pub async fn replace_log(&self, replacement: Replacement) -> Result<()> {
+        self.has_reached_bound.store(false, Ordering::SeqCst);
+        let running = self.raft.lock().take();
+        if let Some((raft, end_token)) = running {
+            raft.shutdown().await?;
+            end_token.cancel();
+        }
+        // The entries that go may have counted towards a majority of the source's timeline.
+        let source_log_id = Some(convert_to_log_id(replacement.source.last_entry));
+        let log_bound = source_log_id.max(*self.log_bound.lock());
+        *self.log_bound.lock() = log_bound;
+        self.timeline.complete_replacement(replacement, &self.sources).await
     }
 
     /// Transfers leadership, if this replica has it, so that the others need not wait for an election timeout.
@@ -161,13 +206,7 @@ impl Member {
         last_log_id < *self.log_bound.lock()
     }
 
-    async fn fetch_vote_bound(&self) -> VoteBound {
-        // The replica writes entry 0 by itself.
-        let is_log_empty = self.log.get_header().last_log_id.is_none_or(|log_id| log_id.index == 0);
-        collect_vote_bound(self.network.clients(), self.replica_index, is_log_empty).await
-    }
-
-    async fn enable_elections_at_bound(&self, raft: &Raft) {
+    async fn reach_bound(&self) -> Result<()> {
         let wait_for_log = async {
             while self.is_below_bound(self.log.get_header().last_log_id) {
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -177,13 +216,30 @@ impl Member {
         let refresh_bound = async {
             loop {
                 tokio::time::sleep(BOUND_REFRESH_INTERVAL).await;
-                let bound = self.fetch_vote_bound().await;
-                *self.log_bound.lock() = bound.last_log_id;
+                let peer_logs = PeerLogs::collect(&self.network, self.origin.may_have_lost_replies()).await;
+                *self.log_bound.lock() = peer_logs.compute_bound(self.timeline.summarize_log().1).last_log_id;
             }
         };
         tokio::select! {
-            () = wait_for_log => raft.runtime_config().elect(true),
+            () = wait_for_log => {}
             _ = refresh_bound => {}
+        }
+        let store = &self.sources.table.store;
+        self.origin.record_catch_up(store).await?;
+        *self.log_bound.lock() = None;
+        self.has_reached_bound.store(true, Ordering::SeqCst);
+        while !store.is_high_water_mark_complete() {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        self.origin.record_catch_up(store).await
+    }
+
+    /// An election takes several writes of a vote. On slow disks, the fixed election timeout would always restart it.
+    async fn control_elections(&self, raft: &Raft) {
+        loop {
+            let has_reached_bound = self.has_reached_bound.load(Ordering::SeqCst);
+            raft.runtime_config().elect(has_reached_bound && !self.log.is_election_in_progress());
+            tokio::time::sleep(ELECTION_CONTROL_INTERVAL).await;
         }
     }
 
@@ -192,7 +248,7 @@ impl Member {
         loop {
             if let Some(index) = self.log.find_index_before(RETAINED_LOG_BYTES) {
                 let stored_log_id = self.log.get_header().checkpoint.and_then(|checkpoint| checkpoint.last_applied);
-                let applied_log_id = self.state_machine.checkpoint.borrow().last_applied;
+                let applied_log_id = self.timeline.applied.borrow().last_applied;
                 if stored_log_id < applied_log_id && stored_log_id.is_none_or(|log_id| log_id.index < index) {
                     let _ = raft.trigger().snapshot().await;
                 }
@@ -204,7 +260,7 @@ impl Member {
 
     /// Copies the table after an installed checkpoint is ahead of the store, or the store has found damage.
     async fn keep_table_current(&self) {
-        let mut checkpoints = self.state_machine.checkpoint.subscribe();
+        let mut checkpoints = self.timeline.applied.subscribe();
         let mut positions = self.sources.table.store.subscribe();
         loop {
             self.catch_up_with_commit().await;
@@ -225,7 +281,7 @@ impl Member {
 /// Every replica writes the same first entry, so none has to initialise the group, and an empty disk is merely the
 /// oldest possible disk.
 fn create_first_entry(replica_count: usize) -> Entry {
-    let membership = Membership::new_with_defaults(vec![(0..replica_count as u64).collect()], []);
+    let membership = create_membership(replica_count);
     Entry { log_id: LogId::new(LeaderId { term: 0, node_id: 0 }, 0), payload: EntryPayload::Membership(membership) }
 }
 

@@ -1,7 +1,9 @@
 //! The Raft group, on openraft. Its members are the deployment's publishers, and never change.
 
 mod disk_monitor;
+mod envelope;
 mod log_file;
+mod log_origin;
 mod log_store;
 mod member;
 mod network;
@@ -9,6 +11,7 @@ mod routes;
 mod state_machine;
 #[cfg(test)]
 mod storage_tests;
+mod timeline;
 mod types;
 mod vote_bound;
 

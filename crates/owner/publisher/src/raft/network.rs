@@ -7,20 +7,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, StreamAppendResult, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tpir_protocol::{decode, encode};
+use tpir_protocol::decode;
 use tpir_server_runtime::Node;
-use tpir_transport::HttpClient;
+use tpir_transport::{HttpClient, read_body};
 
-use super::types::{Checkpoint, Snapshot, TypeConfig, Vote};
+use super::envelope::GroupIdentity;
+use super::timeline::Timeline;
+use super::types::{Checkpoint, LeaderId, Snapshot, TypeConfig, Vote};
 
 pub const BOUND_PATH: &str = "/v1/raft/floor";
 pub const APPEND_PATH: &str = "/v1/raft/append";
@@ -29,40 +32,87 @@ pub const PRE_VOTE_PATH: &str = "/v1/raft/pre-vote";
 pub const SNAPSHOT_PATH: &str = "/v1/raft/snapshot";
 pub const TRANSFER_PATH: &str = "/v1/raft/transfer";
 
-/// Bounds an RPC to a live peer that does not reply.
-const RPC_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds an RPC to a live peer that neither reads nor replies.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPLY_BYTES: usize = 4096;
 
 #[derive(Clone)]
 pub struct NetworkFactory {
+    pub identity: Arc<GroupIdentity>,
+    timeline: Timeline,
     clients: Arc<[HttpClient]>,
     /// Separate connections, so that a heartbeat never queues behind a large entry.
     heartbeat_clients: Arc<[HttpClient]>,
 }
 
-pub struct Network(HttpClient);
+/// The connection to one replica.
+pub struct Network {
+    factory: NetworkFactory,
+    target_index: usize,
+    client: HttpClient,
+}
 
 impl NetworkFactory {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(node: &Node, replica_index: usize, timeline: Timeline) -> Self {
         let addresses = &node.deployment().publishers;
         let create_clients = || addresses.iter().map(|address| node.create_owner_client(address)).collect();
-        Self { clients: create_clients(), heartbeat_clients: create_clients() }
+        let identity = Arc::new(GroupIdentity::new(replica_index, addresses.len()));
+        Self { identity, timeline, clients: create_clients(), heartbeat_clients: create_clients() }
     }
 
     /// By replica index, this replica included.
     pub fn clients(&self) -> &[HttpClient] {
         &self.clients
     }
-}
 
-pub async fn call_peer<T: DeserializeOwned>(client: &HttpClient, path: &str, request: &impl Serialize) -> Result<T> {
-    Ok(decode(&client.post(path, encode(request).into(), MAX_REPLY_BYTES).await?)?)
+    /// Like [`Self::clients`], on connections that carry only small messages.
+    pub fn get_heartbeat_clients(&self) -> &[HttpClient] {
+        &self.heartbeat_clients
+    }
+
+    pub fn create_network(&self, target_index: usize, clients: &[HttpClient]) -> Network {
+        Network { factory: self.clone(), target_index, client: clients[target_index].with_stall_timeout(STALL_TIMEOUT) }
+    }
 }
 
 impl Network {
+    pub fn get_address(&self) -> &str {
+        self.client.address()
+    }
+
+    /// Returns the encoded reply.
+    pub async fn send_request(&self, path: &str, body: &impl Serialize) -> Result<Bytes> {
+        let NetworkFactory { identity, timeline, .. } = &self.factory;
+        let request =
+            identity.create_envelope(self.target_index, timeline.summarize_log().1).build_request(path, body)?;
+        Ok(read_body(self.client.send_checked(request).await?, MAX_REPLY_BYTES).await?)
+    }
+
     async fn call<T: DeserializeOwned>(&self, path: &str, request: impl Serialize) -> Result<T, RPCError<TypeConfig>> {
-        let result = tokio::time::timeout(RPC_TIMEOUT, call_peer(&self.0, path, &request)).await;
-        Ok(result.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?)
+        let result = self.send_request(path, &request).await.and_then(|reply| Ok(decode(&reply)?));
+        Ok(result.map_err(convert_error)?)
+    }
+
+    async fn request_vote(
+        &self,
+        path: &str,
+        request: VoteRequest<TypeConfig>,
+    ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
+        let response: VoteResponse<TypeConfig> = self.call(path, request).await?;
+        Ok(if response.vote_granted {
+            response
+        } else {
+            VoteResponse { vote: self.disown_vote(response.vote), ..response }
+        })
+    }
+
+    /// A vote of another timeline may name this replica in a term that it has not reached. openraft would adopt it and
+    /// go on campaigning or leading in the old term, so it gets a vote of that term which names the target.
+    fn disown_vote(&self, vote: Vote) -> Vote {
+        let LeaderId { term, node_id } = vote.leader_id;
+        let own_term = self.factory.timeline.log.get_header().vote.map_or(0, |vote| vote.leader_id.term);
+        let is_foreign = node_id == self.factory.identity.replica_index as u64 && term > own_term;
+        if is_foreign { Vote::new(term, self.target_index as u64) } else { vote }
     }
 }
 
@@ -75,11 +125,11 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
     type Network = Network;
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Network {
-        Network(self.clients[target as usize].clone())
+        self.create_network(target as usize, &self.clients)
     }
 
     async fn new_heartbeat_client(&mut self, target: u64, _: &EmptyNode) -> Network {
-        Network(self.heartbeat_clients[target as usize].clone())
+        self.create_network(target as usize, &self.heartbeat_clients)
     }
 }
 
@@ -92,7 +142,10 @@ impl RaftNetworkV2<TypeConfig> for Network {
         _: RPCOption,
     ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
         let result: StreamAppendResult<TypeConfig> = self.call(APPEND_PATH, request).await?;
-        Ok(result.map_err(Into::into))
+        Ok(result.map_err(|error| match error {
+            StreamAppendError::HigherVote(vote) => StreamAppendError::HigherVote(self.disown_vote(vote)).into(),
+            other => other.into(),
+        }))
     }
 
     async fn vote(
@@ -100,7 +153,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
-        self.call(VOTE_PATH, request).await
+        self.request_vote(VOTE_PATH, request).await
     }
 
     async fn pre_vote(
@@ -108,7 +161,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
-        self.call(PRE_VOTE_PATH, request).await
+        self.request_vote(PRE_VOTE_PATH, request).await
     }
 
     async fn transfer_leader(
@@ -127,7 +180,9 @@ impl RaftNetworkV2<TypeConfig> for Network {
         _: RPCOption,
     ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
         tokio::select! {
-            result = self.call(SNAPSHOT_PATH, (vote, snapshot.snapshot)) => Ok(result?),
+            result = self.call::<SnapshotResponse<TypeConfig>>(SNAPSHOT_PATH, (vote, snapshot.snapshot)) => {
+                Ok(SnapshotResponse::new(self.disown_vote(result?.vote)))
+            }
             closed = cancel => Err(closed.into()),
         }
     }

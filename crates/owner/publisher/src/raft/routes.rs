@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::body::Body;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{MethodRouter, post};
 use axum::{Extension, Router};
 use openraft::LogIdOptionExt;
@@ -17,11 +17,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tpir_protocol::replication::MAX_VERSIONS_REPLY_BYTES;
 use tpir_protocol::{decode, encode};
+use tpir_replication::LogSummary;
 use tpir_server_runtime::PeerIdentity;
 
+use super::envelope::{Envelope, PROCESS_ID_PATH, ProcessId};
 use super::member::Member;
 use super::network::{APPEND_PATH, BOUND_PATH, PRE_VOTE_PATH, SNAPSHOT_PATH, TRANSFER_PATH, VOTE_PATH};
 use super::state_machine::Raft;
+use super::timeline::convert_to_log_id;
 use super::types::{Checkpoint, LogId, TypeConfig, Vote};
 use super::vote_bound::VoteBound;
 use crate::history::MAX_HISTORY_BATCH_BYTES;
@@ -30,8 +33,17 @@ const MAX_REQUEST_BYTES: usize = MAX_VERSIONS_REPLY_BYTES + MAX_HISTORY_BATCH_BY
 /// Bounds the memory of a follower that cannot apply entries, for example while it copies the table.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 64;
 
+/// The reply to a replica of release 0.3.0 has no summary.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum BoundReply {
+    WithSummary(VoteBound, LogSummary),
+    WithoutSummary(VoteBound),
+}
+
 pub fn build_router(member: &Arc<Member>) -> Router {
     Router::new()
+        .route(PROCESS_ID_PATH, create_route(member, handle_process_id))
         .route(BOUND_PATH, create_route(member, handle_bound))
         .route(APPEND_PATH, create_route(member, handle_append))
         .route(VOTE_PATH, create_route(member, handle_vote))
@@ -40,51 +52,95 @@ pub fn build_router(member: &Arc<Member>) -> Router {
         .route(TRANSFER_PATH, create_route(member, handle_transfer))
 }
 
-fn create_route<Request, Reply, F>(member: &Arc<Member>, handle: fn(Arc<Member>, Request) -> F) -> MethodRouter
+/// `handle` also gets the summary of the sender's log, if the request has an [`Envelope`].
+fn create_route<Request, Reply, F>(
+    member: &Arc<Member>,
+    handle: fn(Arc<Member>, Option<LogSummary>, Request) -> F,
+) -> MethodRouter
 where
     Request: DeserializeOwned + Send + 'static,
     Reply: Serialize + 'static,
     F: Future<Output = Result<Reply>> + Send + 'static,
 {
     let member = member.clone();
-    post(move |Extension(peer): Extension<PeerIdentity>, body: Body| async move {
+    post(move |Extension(peer): Extension<PeerIdentity>, headers: HeaderMap, body: Body| async move {
         if peer != PeerIdentity::Owner {
             return Err((StatusCode::FORBIDDEN, "this route requires a certificate of the owner".into()));
         }
-        let request = async { anyhow::Ok(decode(&tpir_transport::read_body(body, MAX_REQUEST_BYTES).await?)?) };
-        let request = request.await.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
-        let reply = handle(member, request).await;
-        reply.map(|reply| encode(&reply)).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))
+        let parse_request = async {
+            let body = tpir_transport::read_body(body, MAX_REQUEST_BYTES).await?;
+            anyhow::Ok((Envelope::from_headers(&headers)?, decode(&body)?))
+        };
+        let (envelope, request) = parse_request.await.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+        let reply = async {
+            if let Some(envelope) = &envelope {
+                member.network.identity.verify_envelope(envelope, member.network.get_heartbeat_clients()).await?;
+            }
+            handle(member, envelope.map(|envelope| envelope.sender_log), request).await
+        };
+        reply.await.map(|reply| encode(&reply)).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))
     })
 }
 
-fn get_running_raft(member: &Member) -> Result<&Raft> {
+fn get_running_raft(member: &Member) -> Result<Raft> {
+    ensure!(member.timeline.replacement.borrow().is_none(), "the replica is replacing its Raft log");
     member.get_raft().context("the replica has not joined the group yet")
 }
 
 /// Refuses an election whose candidate has a log that ends before the bound.
-fn get_raft_for_election(member: &Member, last_log_id: Option<LogId>) -> Result<&Raft> {
+fn get_raft_for_election(member: &Member, last_log_id: Option<LogId>) -> Result<Raft> {
     let raft = get_running_raft(member)?;
     ensure!(!member.is_below_bound(last_log_id), "the candidate's log ends before this replica's vote bound");
     Ok(raft)
 }
 
+fn get_raft_for_candidate(
+    member: &Member,
+    candidate: Option<LogSummary>,
+    request: &VoteRequest<TypeConfig>,
+) -> Result<Raft> {
+    let raft = get_raft_for_election(member, request.last_log_id)?;
+    candidate.map_or(Ok(()), |candidate| member.timeline.check_candidate(&candidate))?;
+    Ok(raft)
+}
+
+/// `log_ids` are those that the leader's request names.
+fn get_raft_for_leader(
+    member: &Member,
+    leader: Option<LogSummary>,
+    vote: Vote,
+    log_ids: impl Iterator<Item = LogId>,
+) -> Result<Raft> {
+    let raft = get_running_raft(member)?;
+    // Raft would take such a vote for this replica's own, and lead too.
+    ensure!(vote.leader_id.node_id != *raft.node_id(), "the leader has this replica's replica_index");
+    leader.map_or(Ok(()), |leader| member.timeline.check_leader(&leader, vote, log_ids))?;
+    Ok(raft)
+}
+
+async fn handle_process_id(member: Arc<Member>, _: Option<LogSummary>, (): ()) -> Result<ProcessId> {
+    Ok(member.network.identity.process_id)
+}
+
 /// Also served before the replica has joined, so that a restart of the whole group proceeds.
-async fn handle_bound(member: Arc<Member>, replica_count: usize) -> Result<VoteBound> {
+async fn handle_bound(member: Arc<Member>, sender: Option<LogSummary>, replica_count: usize) -> Result<BoundReply> {
     let expected_count = member.network.clients().len();
     ensure!(
         replica_count == expected_count,
         "the sender's group has {replica_count} replicas; expected {expected_count}"
     );
-    let header = member.log.get_header();
-    Ok(VoteBound { vote: header.vote, last_log_id: header.last_log_id, reserved: false })
+    let (vote, summary) = member.timeline.summarize_log();
+    let bound = VoteBound { vote, last_log_id: Some(convert_to_log_id(summary.last_entry)), reserved: false };
+    Ok(if sender.is_some() { BoundReply::WithSummary(bound, summary) } else { BoundReply::WithoutSummary(bound) })
 }
 
 async fn handle_append(
     member: Arc<Member>,
+    leader: Option<LogSummary>,
     request: AppendEntriesRequest<TypeConfig>,
 ) -> Result<StreamAppendResult<TypeConfig>> {
-    let raft = get_running_raft(&member)?;
+    let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+    let raft = get_raft_for_leader(&member, leader, request.vote, log_ids)?;
     let metrics = raft.data_metrics().borrow_watched().clone();
     let unapplied_count = metrics.local_committed.next_index().saturating_sub(metrics.last_applied.next_index());
     ensure!(
@@ -94,23 +150,34 @@ async fn handle_append(
     Ok(raft.append_entries(request).await?.map_err(Into::into))
 }
 
-async fn handle_vote(member: Arc<Member>, request: VoteRequest<TypeConfig>) -> Result<VoteResponse<TypeConfig>> {
-    Ok(get_raft_for_election(&member, request.last_log_id)?.vote(request).await?)
+async fn handle_vote(
+    member: Arc<Member>,
+    candidate: Option<LogSummary>,
+    request: VoteRequest<TypeConfig>,
+) -> Result<VoteResponse<TypeConfig>> {
+    Ok(get_raft_for_candidate(&member, candidate, &request)?.vote(request).await?)
 }
 
-async fn handle_pre_vote(member: Arc<Member>, request: VoteRequest<TypeConfig>) -> Result<VoteResponse<TypeConfig>> {
-    Ok(get_raft_for_election(&member, request.last_log_id)?.pre_vote(request).await?)
+async fn handle_pre_vote(
+    member: Arc<Member>,
+    candidate: Option<LogSummary>,
+    request: VoteRequest<TypeConfig>,
+) -> Result<VoteResponse<TypeConfig>> {
+    Ok(get_raft_for_candidate(&member, candidate, &request)?.pre_vote(request).await?)
 }
 
 async fn handle_snapshot(
     member: Arc<Member>,
+    leader: Option<LogSummary>,
     (vote, checkpoint): (Vote, Checkpoint),
 ) -> Result<SnapshotResponse<TypeConfig>> {
-    Ok(get_running_raft(&member)?.install_full_snapshot(vote, checkpoint.into_snapshot()).await?)
+    let raft = get_raft_for_leader(&member, leader, vote, checkpoint.last_applied.into_iter())?;
+    Ok(raft.install_full_snapshot(vote, checkpoint.into_snapshot()).await?)
 }
 
 async fn handle_transfer(
     member: Arc<Member>,
+    _: Option<LogSummary>,
     request: TransferLeaderRequest<TypeConfig>,
 ) -> Result<TransferLeaderResponse<TypeConfig>> {
     Ok(get_raft_for_election(&member, member.log.get_header().last_log_id)?.handle_transfer_leader(request).await?)

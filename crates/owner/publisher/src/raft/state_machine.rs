@@ -12,11 +12,13 @@ use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 use tpir_store::{Position, StoreError};
 use tpir_table::{Manifest, ManifestSigner, TableError, VersionRecord};
 
 use super::log_file::Header;
 use super::log_store::LogStore;
+use super::timeline::Timeline;
 use super::types::{Checkpoint, LogId, Proposal, Snapshot, SnapshotMeta, TypeConfig};
 use crate::catch_up::Sources;
 
@@ -27,13 +29,30 @@ pub struct StateMachine {
     log: LogStore,
     sources: Arc<Sources>,
     signer: ManifestSigner,
-    pub checkpoint: watch::Sender<Checkpoint>,
+    checkpoint: watch::Sender<Checkpoint>,
+    /// openraft's shutdown does not wait for the state machine, which must not touch a replaced log.
+    end_token: CancellationToken,
 }
 
 impl StateMachine {
-    pub fn new(log: LogStore, sources: Arc<Sources>, signer: ManifestSigner) -> Self {
-        let checkpoint = watch::Sender::new(log.get_header().checkpoint.unwrap_or_default());
-        Self { log, sources, signer, checkpoint }
+    pub fn new(
+        timeline: &Timeline,
+        sources: Arc<Sources>,
+        signer: ManifestSigner,
+        end_token: CancellationToken,
+    ) -> Self {
+        Self { log: timeline.log.clone(), sources, signer, checkpoint: timeline.applied.clone(), end_token }
+    }
+
+    fn publish_checkpoint(&self, checkpoint: Checkpoint) -> io::Result<()> {
+        let is_published = self.checkpoint.send_if_modified(|current| {
+            let is_running = !self.end_token.is_cancelled();
+            if is_running {
+                *current = checkpoint;
+            }
+            is_running
+        });
+        is_published.then_some(()).ok_or_else(create_stopped_error)
     }
 
     /// Stores the history first, so that no version is signed while only Raft logs hold its history.
@@ -85,13 +104,19 @@ impl StateMachine {
         let checkpoint = self.checkpoint.borrow().clone();
         let update = |header: &mut Header| {
             // A snapshot that is built may finish after a newer one is installed.
-            if header.checkpoint.as_ref().is_none_or(|stored| stored.last_applied <= checkpoint.last_applied) {
+            let is_newest =
+                header.checkpoint.as_ref().is_none_or(|stored| stored.last_applied <= checkpoint.last_applied);
+            if is_newest && !self.end_token.is_cancelled() {
                 header.checkpoint = Some(checkpoint.clone());
             }
         };
         self.log.write_durably(update, Vec::new()).await?;
         Ok(checkpoint)
     }
+}
+
+fn create_stopped_error() -> io::Error {
+    io::Error::other("Raft has stopped")
 }
 
 impl RaftStateMachine<TypeConfig> for StateMachine {
@@ -116,11 +141,12 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                     checkpoint.membership = StoredMembership::new(Some(entry.log_id), membership);
                 }
                 EntryPayload::Normal(mut proposal) => {
-                    self.apply_proposal(&mut proposal).await.map_err(|error| io::Error::other(format!("{error:#}")))?;
+                    let result = self.end_token.run_until_cancelled(self.apply_proposal(&mut proposal)).await;
+                    result.ok_or_else(create_stopped_error)?.map_err(|error| io::Error::other(format!("{error:#}")))?;
                     checkpoint.committed_position = Some(Position::from(&*proposal.manifest));
                 }
             }
-            self.checkpoint.send_replace(checkpoint);
+            self.publish_checkpoint(checkpoint)?;
             if let Some(responder) = responder {
                 responder.send(());
             }
@@ -133,7 +159,7 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, checkpoint: Checkpoint) -> io::Result<()> {
-        self.checkpoint.send_replace(checkpoint);
+        self.publish_checkpoint(checkpoint)?;
         self.store_checkpoint().await.map(drop)
     }
 

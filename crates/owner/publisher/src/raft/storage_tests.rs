@@ -12,6 +12,7 @@ use tpir_table::ManifestSigner;
 
 use super::log_store::LogStore;
 use super::state_machine::StateMachine;
+use super::timeline::Timeline;
 use super::types::{Entry, LeaderId, LogId, TypeConfig, Vote};
 use crate::catch_up::Sources;
 use crate::history::History;
@@ -26,7 +27,7 @@ impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for Builder {
         let history = History::open(directory.path(), Default::default()).unwrap();
         let sources = Arc::new(Sources::with_clients(LocalTable::new(store, history), Vec::new(), Vec::new()));
         let log = LogStore::open(directory.path()).unwrap();
-        Ok((directory, log.clone(), StateMachine::new(log, sources, signer)))
+        Ok((directory, log.clone(), StateMachine::new(&Timeline::new(log), sources, signer, Default::default())))
     }
 }
 

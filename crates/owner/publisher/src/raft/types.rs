@@ -3,8 +3,8 @@
 use std::fmt;
 
 use bytes::Bytes;
-use openraft::EmptyNode;
 use openraft::alias::{EntryOf, LeaderIdOf, LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf, VoteOf};
+use openraft::{EmptyNode, Membership};
 use serde::{Deserialize, Serialize};
 use tpir_protocol::replication::{MAX_VERSIONS_REPLY_BYTES, Position};
 use tpir_table::{Manifest, TableChange};
@@ -41,6 +41,10 @@ pub struct Checkpoint {
     pub membership: StoredMembershipOf<TypeConfig>,
     /// `None` until the group commits its first version.
     pub committed_position: Option<Position>,
+}
+
+pub fn create_membership(replica_count: usize) -> Membership<u64, EmptyNode> {
+    Membership::new_with_defaults(vec![(0..replica_count as u64).collect()], [])
 }
 
 impl Checkpoint {

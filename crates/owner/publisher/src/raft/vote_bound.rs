@@ -5,16 +5,18 @@
 //! if it held their highest vote and last log id.
 //!
 //! In a group of more than three, that omits a replica, which may be a leader or candidate that still counts a reply
-//! from the lost disk towards an incomplete majority. A replica with an empty log therefore asks all others.
+//! from the lost disk towards an incomplete majority. A replica whose files show a loss therefore asks all others.
 
 use std::time::Duration;
 
+use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tpir_transport::HttpClient;
+use tpir_protocol::decode;
+use tpir_replication::LogSummary;
 
-use super::network::{BOUND_PATH, call_peer};
+use super::network::{BOUND_PATH, Network, NetworkFactory};
 use super::types::{LogId, Vote};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -30,25 +32,40 @@ pub struct VoteBound {
     pub reserved: bool,
 }
 
-impl VoteBound {
-    fn merge(self, other: Self) -> Self {
-        Self {
-            vote: if other.vote > self.vote { other.vote } else { self.vote },
-            last_log_id: self.last_log_id.max(other.last_log_id),
-            reserved: false,
-        }
-    }
-}
+/// The other replicas' replies. One of release 0.3.0 has no summary.
+pub struct PeerLogs(Vec<(VoteBound, Option<LogSummary>)>);
 
-/// Waits, without a timeout, until enough of the replicas other than `own_index` have replied.
-pub async fn collect_vote_bound(clients: &[HttpClient], own_index: usize, is_log_empty: bool) -> VoteBound {
-    let peer_indices = (0..clients.len()).filter(|&index| index != own_index);
-    let mut replies: FuturesUnordered<_> =
-        peer_indices.map(|index| query_peer(&clients[index], clients.len())).collect();
-    let required_count = if is_log_empty { replies.len() } else { count_required_replies(clients.len()) };
-    let mut bounds: Vec<_> = replies.by_ref().take(required_count).collect().await;
-    bounds.extend(replies.take_until(tokio::time::sleep(GRACE_PERIOD)).collect::<Vec<_>>().await);
-    bounds.into_iter().fold(VoteBound::default(), VoteBound::merge)
+impl PeerLogs {
+    /// Waits, without a timeout, until enough of the other replicas have replied, or all of them.
+    pub async fn collect(network: &NetworkFactory, needs_all_replies: bool) -> Self {
+        let replica_count = network.clients().len();
+        let peer_indices = (0..replica_count).filter(|&index| index != network.identity.replica_index);
+        let peers = peer_indices.map(|index| network.create_network(index, network.get_heartbeat_clients()));
+        let mut replies: FuturesUnordered<_> = peers.map(|peer| query_peer(peer, replica_count)).collect();
+        let required_count = if needs_all_replies { replies.len() } else { count_required_replies(replica_count) };
+        let mut logs: Vec<_> = replies.by_ref().take(required_count).collect().await;
+        logs.extend(replies.take_until(tokio::time::sleep(GRACE_PERIOD)).collect::<Vec<_>>().await);
+        Self(logs)
+    }
+
+    /// Returns the one of `own` and the other logs that has committed the highest version.
+    pub fn find_newest(&self, own: LogSummary) -> LogSummary {
+        let summaries = self.0.iter().filter_map(|&(_, summary)| summary);
+        summaries.chain([own]).max_by_key(LogSummary::get_committed_version).unwrap_or(own)
+    }
+
+    /// Omits the last log id of an obsolete log, which may be that of another timeline.
+    pub fn compute_bound(&self, own: LogSummary) -> VoteBound {
+        let newest = self.find_newest(own);
+        self.0.iter().fold(VoteBound::default(), |merged, (bound, summary)| {
+            let is_obsolete = summary.is_some_and(|summary| summary.is_obsolete(&newest));
+            VoteBound {
+                vote: if bound.vote > merged.vote { bound.vote } else { merged.vote },
+                last_log_id: merged.last_log_id.max(bound.last_log_id.filter(|_| !is_obsolete)),
+                reserved: false,
+            }
+        })
+    }
 }
 
 /// A majority that includes this replica has `replica_count / 2` other members, of which one must reply.
@@ -56,19 +73,24 @@ fn count_required_replies(replica_count: usize) -> usize {
     replica_count.div_ceil(2).min(replica_count - 1)
 }
 
-async fn query_peer(client: &HttpClient, replica_count: usize) -> VoteBound {
+async fn query_peer(peer: Network, replica_count: usize) -> (VoteBound, Option<LogSummary>) {
     let mut attempt_count = 0u64;
     loop {
         attempt_count += 1;
-        match call_peer(client, BOUND_PATH, &replica_count).await {
-            Ok(bound) => return bound,
+        match peer.send_request(BOUND_PATH, &replica_count).await.and_then(|reply| decode_reply(&reply)) {
+            Ok(reply) => return reply,
             Err(error) if attempt_count.is_multiple_of(ATTEMPTS_PER_WARNING) => {
-                tracing::warn!(replica = client.address(), %error, "waiting for a replica's vote and last log id");
+                tracing::warn!(replica = peer.get_address(), %error, "waiting for a replica's vote and last log id");
             }
             Err(_) => {}
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
+}
+
+fn decode_reply(reply: &[u8]) -> Result<(VoteBound, Option<LogSummary>)> {
+    let with_summary = decode(reply).map(|(bound, summary)| (bound, Some(summary)));
+    Ok(with_summary.or_else(|_| decode(reply).map(|bound| (bound, None)))?)
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Holding the leader's draft and acknowledgment on the other replicas.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -27,6 +28,7 @@ pub async fn follow_draft_orders(replica: &Replica) -> Infallible {
                 if let Some(reply) = reply.ok().filter(|reply| reply.status.is_confirmed_leader)
                     && replica.leadership.get_session().is_none()
                 {
+                    replica.leadership.has_seen_leader.store(true, Ordering::SeqCst);
                     replica.drafts.record_reply(source, &reply);
                     record_leader_reply(&replica.table.store, &reply).await;
                     break;

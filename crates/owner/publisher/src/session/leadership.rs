@@ -1,7 +1,7 @@
 //! The period during which this replica accepts requests: from the mirror comparison until it stops leading.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -28,7 +28,11 @@ pub struct Session {
 
 /// Holds the current session, if there is one.
 #[derive(Default)]
-pub struct Leadership(Mutex<Option<Arc<Session>>>);
+pub struct Leadership {
+    session: Mutex<Option<Arc<Session>>>,
+    /// Whether this process has had a session, or a reply from a confirmed leader.
+    pub has_seen_leader: AtomicBool,
+}
 
 /// Ends the session when it is dropped.
 pub struct SessionGuard<'a> {
@@ -38,7 +42,7 @@ pub struct SessionGuard<'a> {
 
 impl Leadership {
     pub fn get_session(&self) -> Option<Arc<Session>> {
-        self.0.lock().clone()
+        self.session.lock().clone()
     }
 
     pub async fn get_source_status(self: Arc<Self>) -> SourceStatus {
@@ -52,14 +56,15 @@ impl Leadership {
     pub fn begin_session(&self, raft: Raft, leader_id: LeaderId) -> SessionGuard<'_> {
         let (queue, relayout, acknowledged_version, end_token) = Default::default();
         let session = Arc::new(Session { raft, leader_id, queue, relayout, acknowledged_version, end_token });
-        *self.0.lock() = Some(session.clone());
+        *self.session.lock() = Some(session.clone());
+        self.has_seen_leader.store(true, Ordering::SeqCst);
         SessionGuard { leadership: self, session }
     }
 }
 
 impl Drop for SessionGuard<'_> {
     fn drop(&mut self) {
-        *self.leadership.0.lock() = None;
+        *self.leadership.session.lock() = None;
         self.session.end_token.cancel();
     }
 }

@@ -1,6 +1,7 @@
 //! Three publisher replicas and seven mirrors on loopback sockets, driven through the edit API.
 
 mod activity;
+mod adoption;
 mod credentials;
 mod disk;
 mod edits;
@@ -9,10 +10,12 @@ mod fixture;
 mod genesis;
 mod history;
 mod history_recovery;
+mod impaired_links;
 mod imports;
 mod openapi;
 mod preconditions;
 mod recovery;
 mod relayout;
 mod scopes;
+mod timelines;
 mod validation;

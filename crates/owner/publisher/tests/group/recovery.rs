@@ -28,7 +28,7 @@ async fn run_lying_mirror(config: NodeConfig, version: u64) -> anyhow::Result<()
     Node::start("mirror", &config).await?.serve(router).await
 }
 
-fn remove_high_water_mark(data_directory: &Path) {
+pub fn remove_high_water_mark(data_directory: &Path) {
     let _ = fs::remove_file(data_directory.with_added_extension("high-water-mark"));
 }
 
@@ -38,7 +38,7 @@ fn restore_publisher_elsewhere(fixture: &mut Fixture, index: usize) {
     remove_high_water_mark(fixture.get_data_directory(index));
 }
 
-fn erase_mirror(fixture: &mut Fixture, index: usize) {
+pub fn erase_mirror(fixture: &mut Fixture, index: usize) {
     fixture.kill_mirror(index);
     let config = &fixture.mirror_configs[index];
     fs::remove_dir_all(&config.data_directory).unwrap();
@@ -46,7 +46,7 @@ fn erase_mirror(fixture: &mut Fixture, index: usize) {
 }
 
 /// Waits until the leader reports that it waits at `version` for `missing_operators`.
-fn wait_for_stall(fixture: &Fixture, version: u64, missing_operators: &[u8], accepted_version: Option<u64>) {
+pub fn wait_for_stall(fixture: &Fixture, version: u64, missing_operators: &[u8], accepted_version: Option<u64>) {
     wait_until("the leader waits for mirrors", || {
         let result = fixture.runtime.block_on(request_recovery(&fixture.publisher_configs[0], accepted_version));
         let is_expected = |stall: StalledRecovery| {

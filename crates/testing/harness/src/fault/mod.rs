@@ -8,7 +8,7 @@ pub mod import;
 mod maintenance;
 mod memory;
 mod migration;
-mod owner;
+pub mod owner;
 pub mod power_loss;
 pub mod retry;
 mod rotation;
@@ -122,6 +122,12 @@ pub enum Fault {
 pub struct Injector<'a> {
     pub cluster: &'a TestCluster,
     pub leader_index: usize,
+}
+
+impl Fault {
+    pub fn is_publisher_volume_rollback(&self) -> bool {
+        matches!(self, Self::Disk { node, fault: DiskFault::OldBlocks, .. } if node.get_role() == Role::Publisher)
+    }
 }
 
 impl Injector<'_> {

@@ -1,11 +1,17 @@
 //! The owner's interventions, through the real commands.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use rustix::process::Signal;
+use tokio::task::block_in_place;
+use tpir_deploy::Role;
 use tpir_deploy::file_names::EDITOR_CONFIG;
 use tpir_editor::ApiClient;
 
+use super::power_loss::mark_files_durable;
 use crate::cluster::{NodeProcess, TestCluster};
 
 /// Fails unless the leader is waiting for mirrors. `publisher` is any replica.
@@ -15,6 +21,21 @@ pub async fn override_recovery(cluster: &TestCluster, publisher: &NodeProcess) -
     let (_, version) =
         output.split_once("--accept-loss-after ").with_context(|| format!("the leader does not wait: {output}"))?;
     cluster.run_command(&["table", "recover", "--accept-loss-after", version.trim()], &config_file).await.map(drop)
+}
+
+/// Takes the runbook's step after a rollback of the publishers' volumes, once a leader asks for it.
+pub async fn delete_marks_on_request(cluster: &TestCluster) -> Result<Infallible> {
+    cluster.log.wait_for_line("edits wait for the owner").await;
+    cluster.log.write_line("harness", "the owner deletes the publishers' high-water marks");
+    let delete_mark = async |node: &NodeProcess| {
+        let _guard = node.lifecycle_lock.lock().await;
+        node.stop(Signal::KILL).await?;
+        std::fs::remove_file(node.get_high_water_mark_file()?)?;
+        block_in_place(|| mark_files_durable(node))?;
+        node.start()
+    };
+    try_join_all(cluster.nodes.iter().filter(|node| node.layout.role == Role::Publisher).map(delete_mark)).await?;
+    std::future::pending().await
 }
 
 /// Fails unless the table has a new layout afterwards, or if that took less than `min_duration`.

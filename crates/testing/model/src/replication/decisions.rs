@@ -70,10 +70,10 @@ pub fn collect_mirror_claims(model: &Replication, state: &State, own_index: usiz
 pub fn list_tallies(state: &State, liar_count: usize, do_liars_claim_intact: bool) -> Vec<MirrorTally> {
     let (publisher, locate) = (state.publisher, |version: Option<_>| version.map(|index| get_position(state, index)));
     let Some(head) = locate(publisher.head) else { return Vec::new() };
-    let mut tally = MirrorTally::new(head, locate(publisher.committed), 0);
+    let mut tally = MirrorTally::new(head, locate(publisher.committed), 0, 1, publisher.is_cold_start);
     tally.add_replica(
         Evidence { head: Some(head), high_water_mark: locate(publisher.mark) },
-        publisher.is_mark_complete,
+        Some(publisher.is_mark_complete),
     );
     let mut reports = list_reports(state, liar_count);
     for (reply, _) in &mut reports[state.mirrors.len()..] {

@@ -40,6 +40,8 @@ struct Replication {
     /// Checked from every reachable state.
     liveness: Option<Liveness>,
     weakening: Option<Weakening>,
+    /// Whether the publishers' hosts can be rolled back to before the first edit.
+    can_roll_back_to_genesis: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -94,6 +96,7 @@ enum Weakening {
     ReplyBeforeAcknowledgmentIsStored,
     AcknowledgmentWithoutReceipts,
     ManifestCountsAsAcknowledgment,
+    ColdStartCountsAsFailover,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -145,7 +148,14 @@ impl Model for Replication {
         let mirror = Mirror { stored: Some(0), is_intact: true, ..Mirror::default() };
         let create_state = |phase| State {
             versions: vec![Version { number: GENESIS_VERSION, parent: None, is_empty: false }],
-            publisher: Publisher { head: Some(0), committed: None, mark: Some(0), is_mark_complete: true, phase },
+            publisher: Publisher {
+                head: Some(0),
+                committed: None,
+                mark: Some(0),
+                is_mark_complete: true,
+                is_cold_start: false,
+                phase,
+            },
             mirrors: vec![mirror.clone(); OPERATOR_COUNT - self.liar_count],
             signed_acknowledgment: None,
             acknowledged: None,
@@ -239,7 +249,7 @@ impl Replication {
     }
 
     fn apply_action(&self, state: &mut State, action: Action) {
-        let Publisher { head, committed, mark, is_mark_complete, phase } = state.publisher;
+        let Publisher { head, committed, mark, is_mark_complete, is_cold_start, phase } = state.publisher;
         match action {
             Action::Sign => {
                 let (step, phase) = match phase {
@@ -254,8 +264,14 @@ impl Replication {
                     is_empty: step > 1,
                 });
                 let mark = state.select_higher(mark, Some(version));
-                state.publisher =
-                    Publisher { head: Some(version), committed: Some(version), mark, is_mark_complete, phase };
+                state.publisher = Publisher {
+                    head: Some(version),
+                    committed: Some(version),
+                    mark,
+                    is_mark_complete,
+                    is_cold_start,
+                    phase,
+                };
             }
             Action::CollectReceipts => {
                 state.publisher.is_mark_complete = true;
@@ -273,13 +289,15 @@ impl Replication {
                 let sets_mark = version > 0 || self.is_weakened(Weakening::AdoptedGenesisCountsAsNew);
                 let mark = state.select_higher(mark, Some(version).filter(|_| sets_mark));
                 let is_mark_complete = is_mark_complete || self.is_weakened(Weakening::AdoptedGenesisCountsAsNew);
-                state.publisher = Publisher { head: Some(version), committed, mark, is_mark_complete, phase };
+                state.publisher =
+                    Publisher { head: Some(version), committed, mark, is_mark_complete, is_cold_start, phase };
             }
             Action::ConfirmLeader => {
                 // In the worst case, liars deny that their disks are intact.
                 let can_skip_epoch = |tally: &MirrorTally| tally.has_quorum() && !tally.requires_epoch();
                 let skips_epoch = list_tallies(state, self.liar_count, false).iter().any(can_skip_epoch)
                     || self.is_weakened(Weakening::NoNewEpoch);
+                state.publisher.is_cold_start = false;
                 state.publisher.phase = if skips_epoch { Phase::IDLE } else { Phase::BeginningEpoch };
             }
             Action::FailOver => {
@@ -301,6 +319,7 @@ impl Replication {
             Action::RollBackPublisherHosts(version) => {
                 state.remaining_faults.publisher_host_rollbacks -= 1;
                 state.restart_publisher(Some(version), Some(version), true);
+                state.publisher.is_cold_start = !self.is_weakened(Weakening::ColdStartCountsAsFailover);
             }
             Action::CopyPublisherFiles(version) => {
                 state.remaining_faults.publisher_copies -= 1;
@@ -353,7 +372,14 @@ impl Replication {
                     && self.is_acknowledgment_stored(state, version)
             }
             Action::FailOver => is_confirmed && faults.failovers > 0,
-            Action::Adopt(version) => !is_confirmed && state.get_number(Some(version)) > state.get_number(head),
+            // A replica without a table copies one before it joins.
+            Action::Adopt(version) => {
+                !is_confirmed
+                    && state.get_number(Some(version)) > state.get_number(head)
+                    && list_tallies(state, self.liar_count, true)
+                        .first()
+                        .is_none_or(MirrorTally::may_adopt_newer_version)
+            }
             Action::ConfirmLeader => {
                 !is_confirmed
                     && head.is_some()
@@ -365,7 +391,9 @@ impl Replication {
             }
             Action::CopyPublisherFiles(version) => faults.publisher_copies > 0 && state.contains_version(head, version),
             Action::RollBackPublisherHosts(version) => {
-                faults.publisher_host_rollbacks > 0 && state.contains_version(head, version)
+                faults.publisher_host_rollbacks > 0
+                    && state.contains_version(head, version)
+                    && (version > 0 || self.can_roll_back_to_genesis)
             }
             Action::Mirror(index, action) => self.is_mirror_action_enabled(state, &state.mirrors[index], action),
         }

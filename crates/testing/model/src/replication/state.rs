@@ -38,6 +38,8 @@ pub struct Publisher {
     /// The high-water mark.
     pub mark: Option<VersionIndex>,
     pub is_mark_complete: bool,
+    /// Whether no leader has been confirmed since every replica started.
+    pub is_cold_start: bool,
     pub phase: Phase,
 }
 
@@ -134,7 +136,8 @@ impl State {
         is_mark_complete: bool,
     ) {
         let committed = head.filter(|&version| version > 0);
-        self.publisher = Publisher { head, committed, mark, is_mark_complete, phase: Phase::Comparing };
+        self.publisher =
+            Publisher { head, committed, mark, is_mark_complete, is_cold_start: true, phase: Phase::Comparing };
         self.mirrors.iter_mut().for_each(Mirror::expire_receipts);
     }
 

@@ -18,7 +18,16 @@ const PUBLISHER_FAULTS: Faults = Faults { failovers: 1, publisher_losses: 2, pub
 
 fn create_model(faults: Faults, max_version_count: usize) -> Replication {
     let (acknowledgments, liveness) = (Acknowledgments::Omitted, None);
-    Replication { liar_count: 2, ack_quorum: 5, max_version_count, faults, acknowledgments, liveness, weakening: None }
+    Replication {
+        liar_count: 2,
+        ack_quorum: 5,
+        max_version_count,
+        faults,
+        acknowledgments,
+        liveness,
+        weakening: None,
+        can_roll_back_to_genesis: true,
+    }
 }
 
 fn create_liveness_model(liveness: Liveness, faults: Faults, max_version_count: usize) -> Replication {
@@ -131,6 +140,14 @@ fn restoring_every_publisher_host_tolerates_two_faulty_mirrors_but_not_three() {
     let model = create_model(Faults { publisher_host_rollbacks: 1, mirror_losses: 1, ..NO_FAULTS }, 3);
     Replication { liar_count: 1, ..model }.assert_holds();
     model.assert_violates(RECOVERED);
+}
+
+#[test]
+fn restoring_every_publisher_host_after_the_first_edit_tolerates_three_lost_mirror_disks() {
+    let model = create_model(Faults { publisher_host_rollbacks: 1, mirror_losses: 3, ..NO_FAULTS }, 3);
+    let model = Replication { liar_count: 0, can_roll_back_to_genesis: false, ..model };
+    model.assert_holds();
+    Replication { weakening: Some(Weakening::ColdStartCountsAsFailover), ..model }.assert_violates(RECOVERED);
 }
 
 #[test]

@@ -1,0 +1,153 @@
+//! Slow or broken links and sources, with which edits and copies must still complete.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::routing::post;
+use tokio::runtime::Runtime;
+use tpir_fixtures::slow_link::{RateLimits, bind_with_small_buffer, run_slow_link};
+use tpir_fixtures::{PortRange, wait_until};
+use tpir_protocol::deployment::Deployment;
+use tpir_protocol::edit::Operation;
+use tpir_protocol::encode;
+use tpir_protocol::replication::{HEAD_PATH, HeadReply, Position};
+use tpir_replication::SourceClient;
+use tpir_server_runtime::{Node, NodeConfig};
+use tpir_table::synthetic::generate_value;
+
+use crate::fixture::{Fixture, spawn_node};
+
+/// Takes effect at the replica's next start.
+fn set_deployment(fixture: &mut Fixture, index: usize, deployment: &Deployment) {
+    let path = fixture.get_data_directory(index).with_extension("toml");
+    fs::write(&path, toml::to_string(deployment).unwrap()).unwrap();
+    fixture.publisher_configs[index].node.deployment_file = path;
+}
+
+/// Returns a deployment whose publishers' addresses are those of proxies, which run until the rest is dropped.
+fn start_proxies(fixture: &Fixture, limits: RateLimits) -> (Deployment, (Vec<Runtime>, PortRange)) {
+    let (mut deployment, ports) = (fixture.deployment.clone(), PortRange::reserve());
+    let start_proxy = |(index, address): (u16, &mut String)| {
+        let (listen, upstream) = (ports.get_address(index), address.parse().unwrap());
+        *address = listen.to_string();
+        spawn_node(async move { Ok(run_slow_link(bind_with_small_buffer(listen)?, upstream, limits).await?) })
+    };
+    let proxies = (0..).zip(&mut deployment.publishers).map(start_proxy).collect();
+    (deployment, (proxies, ports))
+}
+
+/// Puts 12 MB that do not compress.
+fn put_large_request(fixture: &Fixture) -> u64 {
+    let create_put = |index: u64| Operation::put(format!("large-{index}"), None, generate_value(index, 4000));
+    fixture.apply_edits((0..3000).map(create_put).collect(), None).unwrap()
+}
+
+#[test]
+fn an_entry_that_takes_over_thirty_seconds_to_replicate_is_committed() {
+    let mut fixture = Fixture::create();
+    let (deployment, _proxies) = start_proxies(&fixture, RateLimits { requests: Some(350_000), replies: None });
+    (0..3).for_each(|index| set_deployment(&mut fixture, index, &deployment));
+    let fixture = fixture.start_nodes();
+    fixture.wait_until_all_joined();
+    let started_at = Instant::now();
+    put_large_request(&fixture);
+    assert!(started_at.elapsed() > Duration::from_secs(30));
+}
+
+#[test]
+fn an_empty_replica_copies_the_table_below_one_megabyte_per_second() {
+    let mut fixture = Fixture::start();
+    put_large_request(&fixture);
+    let version = fixture.wait_until_all_joined();
+    let follower = (fixture.wait_for_leader() + 1) % 3;
+    let (deployment, _proxies) = start_proxies(&fixture, RateLimits { requests: None, replies: Some(300_000) });
+    (0..7).for_each(|index| fixture.kill_mirror(index));
+    fixture.erase_publisher(follower);
+    set_deployment(&mut fixture, follower, &deployment);
+    fixture.start_publisher(follower);
+    fixture.wait_for_version(follower, version);
+}
+
+/// Claims `position`, has an empty Raft log, and refuses every request for data.
+async fn run_source_without_data(config: NodeConfig, position: Position) -> anyhow::Result<()> {
+    let head = encode(&HeadReply { position: Some(position), ..HeadReply::default() });
+    let vote_bound = encode(&(None::<()>, None::<()>, false));
+    let router = Router::new().route(HEAD_PATH, post(head)).route("/v1/raft/floor", post(vote_bound));
+    Node::start("source", &config).await?.serve(router).await
+}
+
+#[test]
+fn an_empty_replica_turns_to_the_mirrors_when_every_replica_fails_to_deliver() {
+    let mut fixture = Fixture::start();
+    let version = fixture.wait_until_all_joined();
+    (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
+    (0..3).for_each(|index| fixture.erase_publisher(index));
+    let position = Position { version, manifest_hash: [9; 32] };
+    let _sources = [1, 2]
+        .map(|index| spawn_node(run_source_without_data(fixture.publisher_configs[index].node.clone(), position)));
+    fixture.start_publisher(0);
+    fixture.wait_for_version(0, version);
+}
+
+/// Sends each replica a receipt for the head that it had 6 s ago.
+async fn run_late_mirror(config: NodeConfig) -> anyhow::Result<()> {
+    const DELAY: Duration = Duration::from_secs(6);
+    let node = Node::start("mirror", &config).await?;
+    for address in &node.deployment().publishers {
+        let source = SourceClient::new(node.create_owner_client(address));
+        tokio::spawn(async move {
+            let (mut heads, mut stored) = (VecDeque::<(Instant, _)>::new(), None);
+            loop {
+                if let Ok(reply) = source.poll_head(stored, u64::MAX, false).await {
+                    heads.push_back((Instant::now(), reply.position));
+                }
+                while let Some((_, position)) = heads.pop_front_if(|(seen_at, _)| seen_at.elapsed() > DELAY) {
+                    stored = position;
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    node.serve(Router::new().route(HEAD_PATH, post(encode(&HeadReply::default())))).await
+}
+
+#[test]
+fn edits_resume_after_a_failover_although_the_fifth_mirror_takes_six_seconds() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    (4..7).for_each(|index| fixture.kill_mirror(index));
+    let _late_mirror = spawn_node(run_late_mirror(fixture.mirror_configs[4].node.clone()));
+    fixture.put_value("a", "1");
+    fixture.kill_publisher(fixture.wait_for_leader());
+    fixture.put_value("a", "2");
+}
+
+#[test]
+fn a_leader_that_cannot_connect_to_three_mirrors_transfers_leadership() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let (mut deployment, unused_ports) = (fixture.deployment.clone(), PortRange::reserve());
+    for operator in &mut deployment.operators[..3] {
+        operator.mirror_address = unused_ports.get_address(0).to_string();
+    }
+    (0..3).for_each(|index| fixture.kill_publisher(index));
+    set_deployment(&mut fixture, 0, &deployment);
+    // Replica 0 campaigns first.
+    (1..3).for_each(|index| fixture.publisher_configs[index].raft.leader_lease_ms = 5000);
+    (0..3).for_each(|index| fixture.start_publisher(index));
+    fixture.put_value("a", "1");
+    assert_ne!(fixture.wait_for_leader(), 0);
+}
+
+/// Until then, it would order the mirrors to discard the drafts of the others' leader.
+#[test]
+fn a_leader_that_no_replica_answers_ends_its_session() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    [1, 2].into_iter().for_each(|offset| fixture.kill_publisher((leader + offset) % 3));
+    fixture.assert_unacknowledged("a", 1);
+    wait_until("the session ends", || !fixture.get_status(leader).unwrap().is_leader);
+}
