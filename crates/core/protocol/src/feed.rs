@@ -13,6 +13,8 @@ use tpir_table::{Hash, MatrixMetadata, MetadataDiff, PLANE_BYTES, PerMatrix, Sig
 pub const LOAD_PATH: &str = "/v1/feed/load";
 /// `POST` [`PollRequest`], answered with [`PollReply`].
 pub const POLL_PATH: &str = "/v1/feed/poll";
+/// Names the table of [`PollRequest::version`], in hexadecimal. Status 400 if the mirror has another.
+pub const TABLE_ID_HEADER: &str = "tpir-table-id";
 
 /// Groups in each [`LoadChunk`].
 pub const CHUNK_GROUP_COUNT: usize = 32;

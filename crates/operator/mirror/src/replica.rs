@@ -129,7 +129,14 @@ impl Replica {
 
     /// A scan server has its versions from this mirror, so one that is ahead proves that the disk is old.
     pub fn record_scan_server_version(&self, version: u64) {
-        self.lock_catch_up().0.claims.record_held_version(version);
+        let (mut catch_up, view) = self.lock_catch_up();
+        let stored_version = view.map_or(0, |view| view.get_position().version);
+        let was_rolled_back = catch_up.claims.is_rolled_back(stored_version);
+        catch_up.claims.record_held_version(version);
+        drop(catch_up);
+        if version > stored_version && !was_rolled_back {
+            tracing::warn!(version, stored_version, "a scan server has a newer version; reporting no head below it");
+        }
     }
 
     /// Like [`Self::get_head_version`], for a scan server that takes a lease from the result.

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use axum::http::Request;
 use futures::future::select_all;
 use tokio::time::sleep;
 use tpir_device::DeviceError;
-use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollReply, PollRequest, VersionDelta};
+use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER, VersionDelta};
 use tpir_protocol::{decode, encode};
 use tpir_scan_engine::DeviceTooSmall;
 use tpir_table::{Hash, VerifiedManifest};
+use tpir_transport::read_body;
 
 use crate::draft::DraftSlot;
 use crate::layout::{LayoutLoader, LayoutWriter, MAX_MESSAGE_BYTES, OversizedVersion};
@@ -176,8 +178,9 @@ impl Feed {
             wait_ms: self.local.get_newest_served_version().map_or(0, |_| POLL_WAIT_MS),
         };
         let mirror = self.loader.mirror.get_client();
-        let reply = mirror.post(POLL_PATH, encode(&request).into(), MAX_MESSAGE_BYTES);
-        Ok(decode(&reply.await?)?)
+        let builder = Request::post(POLL_PATH).header(TABLE_ID_HEADER, manifest.table_id.to_string());
+        let reply = mirror.send_checked(builder.body(encode(&request).into())?).await?;
+        Ok(decode(&read_body(reply, MAX_MESSAGE_BYTES).await?)?)
     }
 
     async fn apply_delta(&self, writer: &mut LayoutWriter, draft: &mut DraftSlot, delta: VersionDelta) -> Result<()> {

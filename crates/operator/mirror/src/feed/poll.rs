@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use bytes::Bytes;
-use tpir_protocol::feed::{PollOutcome, PollReply, PollRequest};
+use tpir_protocol::feed::{PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER};
 use tpir_protocol::{decode, encode};
 use tpir_replication::http::RouteError;
 use tpir_replication::run_blocking;
@@ -23,10 +24,16 @@ const BATCH_BYTES: usize = 16 << 20;
 pub(super) async fn serve_poll(
     State(feed): State<Arc<Feed>>,
     Extension(identity): Extension<PeerIdentity>,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Result<Vec<u8>, RouteError> {
     let request: PollRequest = decode(&body)?;
     feed.validate_request(identity, request.shard)?;
+    // The version of another table's scan server would look like one that this mirror has lost.
+    let table_id = feed.replica.store.get_verifier().get_root().table_id.to_string();
+    if let Some(other_id) = headers.get(TABLE_ID_HEADER).filter(|&value| *value != table_id) {
+        return Err(RouteError::InvalidRequest(format!("the scan server has table {other_id:?}; expected {table_id}")));
+    }
     feed.replica.record_scan_server_version(request.version);
     feed.scan_servers.record_poll(request.instance_id, request.loaded_draft_hash, Instant::now());
     let (mut positions, mut catch_ups) = (feed.replica.store.subscribe(), feed.replica.subscribe_to_catch_up());

@@ -7,9 +7,11 @@ use axum::http::StatusCode;
 use axum::middleware::map_request;
 use tpir_fixtures::deployment::OWNER;
 use tpir_fixtures::wait_until;
-use tpir_protocol::feed::{PollOutcome, Shard};
+use tpir_protocol::encode;
+use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollRequest, Shard, TABLE_ID_HEADER};
 use tpir_protocol::replication::{SNAPSHOT_PATH, VERSIONS_PATH};
 use tpir_replication::Position;
+use tpir_table::TableId;
 
 use crate::cluster::{Cluster, Restore, create_source};
 
@@ -133,6 +135,22 @@ fn scan_server_with_a_newer_version_silences_its_mirror() {
     assert_eq!(cluster.fetch_head(1), None);
     cluster.start_mirror(4);
     assert_eq!(cluster.wait_for_first_head(1), 3);
+}
+
+#[test]
+fn scan_server_of_another_table_is_refused_and_does_not_silence_the_mirror() {
+    let cluster = Cluster::start([1]);
+    let poll_with_table_id = |table_id: TableId| {
+        let (shard, manifest_hash) = (Shard::WHOLE, [0; 32]);
+        let request =
+            PollRequest { shard, version: 50, manifest_hash, wait_ms: 0, instance_id: 0, loaded_draft_hash: None };
+        let builder = axum::http::Request::post(POLL_PATH).header(TABLE_ID_HEADER, table_id.to_string());
+        let client = cluster.deployment.connect_to_node(1, Some(1));
+        cluster.runtime.block_on(client.send(builder.body(encode(&request).into()).unwrap())).unwrap().status()
+    };
+    assert_eq!((poll_with_table_id(TableId([99; 16])), cluster.fetch_head(1)), (StatusCode::BAD_REQUEST, Some(1)));
+    let table_id = cluster.deployment.deployment.table_id;
+    assert_eq!((poll_with_table_id(table_id), cluster.fetch_head(1)), (StatusCode::OK, None));
 }
 
 #[test]
