@@ -18,8 +18,12 @@ Downloads take one of three slots in turn. A later slot opens only when the earl
 time limit, and both limits grow fourfold with each slot. Other mirrors wait for a publisher's download in the same way. A
 download ends as soon as another has delivered the version.
 
+With 0.3 s as the stall limit for publishers too, the mirror still downloaded 2.1 times the request on a busy host, so theirs
+is 1 s.
+
 ## Cost
 
+A publisher that hangs just after its head reply delays that version by 1 s.
 Without a publisher, a liar that sends slowly delays a batch by 2 s, and two by 10 s, instead of 0.3 s.
 
 ## Test

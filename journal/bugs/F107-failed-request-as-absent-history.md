@@ -18,6 +18,9 @@ A gap counts as lost only once every other replica, with a table that reaches th
 That is stored, so a later start does not wait for a dead replica. History requests go ahead once all were asked, and name
 the gap.
 
+The first version also took a reply that added nothing for an empty one. That happens when the Raft log delivers the same batches
+meanwhile, and the reproduction showed it. A search now starts again if the gaps have changed.
+
 ## Cost
 
 A replica with a new gap is not ready while another is unreachable. After the upgrade that includes an old gap, once. Edits

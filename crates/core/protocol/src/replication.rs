@@ -31,6 +31,8 @@ pub const RECOVERY_PATH: &str = "/v1/replication/recovery";
 pub const ACKNOWLEDGED_VERSION_HEADER: &str = "tpir-acknowledged-version";
 /// Carries [`HeadReply::acknowledgment`], encoded like a message, in hexadecimal.
 pub const ACKNOWLEDGMENT_HEADER: &str = "tpir-acknowledgment";
+/// Is present if [`HeadReply::detects_copies`].
+pub const DETECTS_COPIES_HEADER: &str = "tpir-detects-copies";
 
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
 pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
@@ -89,6 +91,10 @@ pub struct HeadReply {
     /// The source's newest one. Unverified.
     #[serde(skip)]
     pub acknowledgment: Option<Acknowledgment>,
+    /// The source counts a copied high-water mark as a lost disk. Release 0.2.0 does not. Release 0.3.0 does, which only
+    /// its `acknowledgment` shows.
+    #[serde(skip)]
+    pub detects_copies: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

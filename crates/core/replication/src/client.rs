@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 use tpir_protocol::replication::{
-    ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DRAFT_PATH, DraftRequest, EVIDENCE_PATH, EncodedVersion,
-    EvidenceReply, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH,
-    VERSIONS_PATH, VersionsRequest,
+    ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DETECTS_COPIES_HEADER, DRAFT_PATH, DraftRequest, EVIDENCE_PATH,
+    EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES,
+    SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{DecodeError, decode, encode};
 use tpir_store::{SnapshotImport, StagedTable, Store, StoreError};
@@ -220,7 +220,8 @@ impl SourceClient {
         let (headers, body) = timeout(HEAD_TIMEOUT, exchange).await??;
         let acknowledgment =
             headers.get(ACKNOWLEDGMENT_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
-        let reply = HeadReply { acknowledgment, ..decode(&body)? };
+        let detects_copies = acknowledgment.is_some() || headers.contains_key(DETECTS_COPIES_HEADER);
+        let reply = HeadReply { acknowledgment, detects_copies, ..decode(&body)? };
         *self.token.lock() = Some(reply.token);
         Ok(reply)
     }

@@ -19,8 +19,9 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tpir_pir::{OPERATOR_COUNT, OperatorId};
 use tpir_protocol::replication::{
-    ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DRAFT_PATH, DraftOrder, DraftRequest, EVIDENCE_PATH,
-    EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DETECTS_COPIES_HEADER, DRAFT_PATH, DraftOrder, DraftRequest,
+    EVIDENCE_PATH, EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, SNAPSHOT_PATH, VERSIONS_PATH,
+    VersionsRequest,
 };
 use tpir_protocol::{decode, encode};
 use tpir_server_runtime::PeerIdentity;
@@ -187,8 +188,8 @@ async fn serve_head(
     let draft_order = *source.0.draft_order.lock();
     let (position, acknowledgment) = (store.get_position(), store.get_acknowledgment());
     let header = acknowledgment.map(|acknowledgment| (ACKNOWLEDGMENT_HEADER, hex::encode(encode(&acknowledgment))));
-    let reply = HeadReply { position, status, draft_order, token: clock.issue_token(), acknowledgment };
-    Ok((AppendHeaders(header), encode(&reply)))
+    let reply = HeadReply { position, status, draft_order, token: clock.issue_token(), ..HeadReply::default() };
+    Ok((AppendHeaders(header), [(DETECTS_COPIES_HEADER, "true")], encode(&reply)))
 }
 
 /// Completes when `store` has a newer version or acknowledgment than the sender of `request`.

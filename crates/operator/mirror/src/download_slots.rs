@@ -11,8 +11,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 const SLOT_COUNT: usize = 3;
-/// For the first slot. Both limits of each further one are [`LIMIT_FACTOR`] times those of the one before.
-const STALL_TIMEOUT: Duration = Duration::from_millis(300);
+/// The limits of each slot are this many times those of the one before.
 const LIMIT_FACTOR: u32 = 4;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// More than the pings and head replies on the same connection.
@@ -20,8 +19,14 @@ const MIN_PROGRESS_BYTES: u64 = 4096;
 
 pub(crate) struct DownloadSlots {
     slots: [Slot; SLOT_COUNT],
-    /// The longest that a download in the first slot delays the next one.
-    max_duration: Duration,
+    limits: DownloadLimits,
+}
+
+/// When the download in the first slot is overdue, and no longer delays the next one.
+#[derive(Clone, Copy)]
+pub(crate) struct DownloadLimits {
+    pub stall_timeout: Duration,
+    pub max_duration: Duration,
 }
 
 /// Holds one of the slots, or none if all were overdue.
@@ -41,8 +46,8 @@ struct Progress {
 }
 
 impl DownloadSlots {
-    pub fn new(max_duration: Duration) -> Self {
-        Self { slots: Default::default(), max_duration }
+    pub fn new(limits: DownloadLimits) -> Self {
+        Self { slots: Default::default(), limits }
     }
 
     /// Takes the first slot, or a later one once the downloads in all earlier ones have been overdue.
@@ -73,8 +78,9 @@ impl DownloadSlots {
     /// Returns `None` if the slot has no download.
     fn is_overdue(&self, slot_index: usize) -> Option<bool> {
         let Progress { started_at, advanced_at } = (*self.slots[slot_index].download.lock())?;
+        let DownloadLimits { stall_timeout, max_duration } = self.limits;
         let factor = LIMIT_FACTOR.pow(slot_index as u32);
-        Some(advanced_at.elapsed() > factor * STALL_TIMEOUT || started_at.elapsed() > factor * self.max_duration)
+        Some(advanced_at.elapsed() > factor * stall_timeout || started_at.elapsed() > factor * max_duration)
     }
 }
 
@@ -121,7 +127,8 @@ mod tests {
 
     /// Returns when each download starts, in tenths of a second. Each takes `seconds` at its rate in `byte_rates`.
     async fn list_start_times<const N: usize>(byte_rates: [u64; N], seconds: u64) -> Vec<u128> {
-        let (slots, started_at) = (DownloadSlots::new(Duration::from_secs(4)), Instant::now());
+        let limits = DownloadLimits { stall_timeout: Duration::from_millis(300), max_duration: Duration::from_secs(4) };
+        let (slots, started_at) = (DownloadSlots::new(limits), Instant::now());
         let download = async |byte_rate: u64| {
             let guard = slots.acquire_slot().await;
             let start_time = started_at.elapsed().as_millis() / 100;

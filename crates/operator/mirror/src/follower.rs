@@ -16,15 +16,19 @@ use tpir_replication::{
 use tpir_server_runtime::{Node, PeerIdentity};
 use tpir_transport::HttpClient;
 
-use crate::download_slots::DownloadSlots;
+use crate::download_slots::{DownloadLimits, DownloadSlots};
 use crate::metrics::Metrics;
 use crate::replica::{ClaimContext, Replica, SourceId};
 
 /// Another mirror is asked only for versions that no publisher has delivered within this time.
 const PEER_DELAY: Duration = Duration::from_millis(250);
-/// How long a download of versions that progresses keeps the next source from sending them too.
-const PUBLISHER_DOWNLOAD_TIME: Duration = Duration::from_secs(8);
-const PEER_DOWNLOAD_TIME: Duration = Duration::from_secs(2);
+/// A publisher may take a while to read a large version.
+const PUBLISHER_LIMITS: DownloadLimits =
+    DownloadLimits { stall_timeout: Duration::from_secs(1), max_duration: Duration::from_secs(8) };
+const PEER_LIMITS: DownloadLimits =
+    DownloadLimits { stall_timeout: Duration::from_millis(300), max_duration: Duration::from_secs(2) };
+/// Ends any request to a source.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Before a snapshot, a source with a longer log gets this long to deliver the missing versions.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
@@ -56,20 +60,22 @@ pub(crate) fn spawn_followers(
         replica,
         drafts,
         metrics,
-        publisher_slots: DownloadSlots::new(PUBLISHER_DOWNLOAD_TIME),
-        peer_slots: DownloadSlots::new(PEER_DOWNLOAD_TIME),
+        publisher_slots: DownloadSlots::new(PUBLISHER_LIMITS),
+        peer_slots: DownloadSlots::new(PEER_LIMITS),
         locks: PullLocks::default(),
         snapshot_demands: Default::default(),
     });
     let followers = sources.into_iter().enumerate().map(|(index, (identity, http))| {
         let source = SourceId { index, identity };
+        let http = http.with_stall_timeout(STALL_TIMEOUT);
         Follower {
             shared: shared.clone(),
             source,
             client: SourceClient::new(http.clone()),
             http,
-            versions_tolerance: get_initial_tolerance(source),
+            versions_tolerance: get_initial_versions_tolerance(source),
             snapshot_demand: None,
+            detects_copies: false,
         }
     });
     let mut tasks: JoinSet<()> = followers.map(Follower::run).collect();
@@ -103,6 +109,8 @@ struct Follower {
     http: HttpClient,
     versions_tolerance: Tolerance,
     snapshot_demand: Option<SnapshotDemand>,
+    /// From the source's previous reply.
+    detects_copies: bool,
 }
 
 /// The source has said that only a snapshot leads to `version`. Smaller progress does not withdraw the demand, since
@@ -138,7 +146,12 @@ impl Follower {
         let context = replica.create_claim_context(self.source);
         let needs_status = context.is_some();
         let store = &replica.store;
-        let reply = self.client.poll_head(store.get_position(), store.get_acknowledged_version(), needs_status).await;
+        // A leader that was restored unawares would take the receipts of restored mirrors for proof that nothing was lost.
+        // The receipt's token is void in any other process than the one that sent the previous reply.
+        let may_send_receipt = self.detects_copies || !self.source.is_publisher() || replica.is_disk_intact();
+        let position = store.get_position().filter(|_| may_send_receipt);
+        let reply = self.client.poll_head(position, store.get_acknowledged_version(), needs_status).await;
+        self.detects_copies = reply.as_ref().map_or(self.detects_copies, |reply| reply.detects_copies);
         record_reply(&replica, context, reply.as_ref().ok()).await?;
         let reply = reply?;
         replica.record_source_reply();
@@ -148,8 +161,8 @@ impl Follower {
             sleep(PEER_DELAY).await;
         }
         let Some(position) = reply.position.filter(|position| !self.has_version(position.version)) else {
-            self.versions_tolerance = get_initial_tolerance(self.source);
-            if needs_status {
+            self.versions_tolerance = get_initial_versions_tolerance(self.source);
+            if needs_status || !may_send_receipt {
                 sleep(RETRY_DELAY).await;
             }
             return Ok(());
@@ -297,6 +310,11 @@ async fn poll_claims(replica: &Arc<Replica>, client: &SourceClient, source: Sour
         let Some(context) = replica.create_claim_context(source) else { return Ok(()) };
         record_reply(replica, Some(context), client.get_head().await.ok().as_ref()).await?;
     }
+}
+
+/// A slow publisher keeps no other source from sending the same versions, so only [`STALL_TIMEOUT`] limits it.
+fn get_initial_versions_tolerance(source: SourceId) -> Tolerance {
+    if source.is_publisher() { Tolerance::UNLIMITED } else { Tolerance::UNTRUSTED }
 }
 
 fn get_initial_tolerance(source: SourceId) -> Tolerance {

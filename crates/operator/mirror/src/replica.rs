@@ -168,14 +168,16 @@ impl Replica {
         }
         catch_up.claims.record_reply(source.index, self.store.get_acknowledged_version(), context.is_counted);
         let acknowledged_version = catch_up.claims.get_acknowledged_version();
-        catch_up
-            .withdrawal
-            .record_acknowledgment(acknowledged_version, view.map_or(0, |view| view.get_position().version));
+        let stored_version = view.map_or(0, |view| view.get_position().version);
+        catch_up.withdrawal.record_acknowledgment(acknowledged_version, stored_version);
         if !context.is_counted {
             return;
         }
+        // Otherwise the leader and this mirror may both be copies.
+        let may_confirm = reply.detects_copies
+            || self.store.is_high_water_mark_complete() && !catch_up.claims.is_rolled_back(stored_version);
         match (source.identity, reply.position) {
-            (PeerIdentity::Owner, Some(position)) if reply.status.is_confirmed_leader => {
+            (PeerIdentity::Owner, Some(position)) if reply.status.is_confirmed_leader && may_confirm => {
                 catch_up.claims.record_confirmed_leader(position)
             }
             (PeerIdentity::Operator(operator), Some(position)) if reply.status.is_disk_intact => {

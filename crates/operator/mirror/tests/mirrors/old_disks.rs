@@ -4,12 +4,13 @@ use std::time::{Duration, Instant};
 
 use axum::extract::Request;
 use axum::http::StatusCode;
-use axum::middleware::map_request;
+use axum::middleware::{map_request, map_response};
+use axum::response::Response;
 use tpir_fixtures::deployment::OWNER;
 use tpir_fixtures::wait_until;
 use tpir_protocol::encode;
 use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollRequest, Shard, TABLE_ID_HEADER};
-use tpir_protocol::replication::{SNAPSHOT_PATH, VERSIONS_PATH};
+use tpir_protocol::replication::{DETECTS_COPIES_HEADER, SNAPSHOT_PATH, VERSIONS_PATH};
 use tpir_replication::Position;
 use tpir_table::TableId;
 
@@ -99,6 +100,26 @@ fn mirrors_restored_with_their_marks_count_as_lost_although_nothing_newer_is_rea
     cluster.stop_node(OWNER);
     start_stale_mirrors(&mut cluster);
     cluster.wait_for_heads(STALE_MIRRORS);
+}
+
+#[test]
+fn restored_mirrors_do_not_support_a_leader_of_release_0_2_0() {
+    let mut cluster = create_stale_quorum(2, Restore::Files);
+    let restored_store = tpir_fixtures::table::open_store(&cluster.get_data_directory("backup-1")).unwrap();
+    let source = create_source(&restored_store, true);
+    let remove_header = async |mut response: Response| {
+        response.headers_mut().remove(DETECTS_COPIES_HEADER);
+        response
+    };
+    cluster.start_server(OWNER, source.build_router().layer(map_response(remove_header)));
+    start_stale_mirrors(&mut cluster);
+    assert!([6, 7].into_iter().all(|index| cluster.wait_for_first_head(index) == 1));
+    assert_no_heads(&cluster, &[1, 2, 3]);
+    assert_eq!(source.get_receipt_versions()[..5], [None; 5]);
+    wait_until("the intact mirrors send receipts", || source.get_receipt_versions()[5..] == [Some(1); 2]);
+
+    cluster.start_publisher(true);
+    assert!([1, 2, 3].into_iter().all(|index| cluster.wait_for_first_head(index) == 3));
 }
 
 #[test]

@@ -152,6 +152,10 @@ async fn search_replicas(replica: &Replica, gaps: &Gaps) -> Result<bool> {
         }
         has_every_answer &= outcome == Outcome::Absent;
     }
+    // A reply also adds nothing if the Raft log has delivered the same batches meanwhile.
+    if list_gaps(replica).await?.as_ref() != Some(gaps) {
+        return Ok(true);
+    }
     run_with_view(replica, History::record_gap_versions).await?;
     let ranges = Vec::from_iter(gaps.iterate_ranges());
     *replica.table.history.requested_ranges.lock() = ranges.clone();
