@@ -1,15 +1,19 @@
 // The Node.js transport against local servers that break the rules of HTTP/2.
 
 import assert from "node:assert/strict";
+import dns from "node:dns/promises";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { createSecureServer } from "node:http2";
-import type { AddressInfo, Server, Socket } from "node:net";
+import { syncBuiltinESMExports } from "node:module";
+import net, { type AddressInfo, type Server, type Socket } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { before, describe, type TestContext, test } from "node:test";
 import { createServer, type TLSSocket } from "node:tls";
+import { connectSocket, raceConnections } from "../src/workers/dial.js";
 import { Http2Transport } from "../src/workers/http2-transport.js";
+import { RejectionError } from "../src/workers/transport.js";
 import { type Certificate, createCertificate, waitUntil } from "./support/server.js";
 
 const [DATA, HEADERS, PRIORITY, SETTINGS, GOAWAY, WINDOW_UPDATE, ALTSVC, ORIGIN] = [0, 1, 2, 4, 7, 8, 10, 12];
@@ -102,6 +106,57 @@ describe("the Node.js transport", () => {
     const server = createFrameServer(() => sockets.pop()?.resetAndDestroy());
     const { postBody, sockets } = await connectTransport(context, server);
     for (let index = 0; index < 100; index++) await assert.rejects(postBody());
+  });
+
+  test("tells a reset during the handshake from an orderly close", async (context) => {
+    for (const isReset of [true, false]) {
+      const server = net.createServer((socket) =>
+        socket.on("error", () => {}).once("data", () => (isReset ? socket.resetAndDestroy() : socket.end())),
+      );
+      const reply = (await connectTransport(context, server)).postBody();
+      await assert.rejects(reply, (error) => error instanceof RejectionError === isReset);
+    }
+  });
+
+  test("keeps a slow connection attempt while it tries the next address", async (context) => {
+    const sockets = { slow: new net.Socket(), unreachable: new net.Socket() };
+    context.mock.method(net, "connect", ({ host }: { host: keyof typeof sockets }) => {
+      if (host === "unreachable") {
+        setImmediate(() => sockets.unreachable.destroy(new Error("ENETUNREACH")));
+        setTimeout(() => sockets.slow.emit("connect"), 50);
+      }
+      return sockets[host];
+    });
+    syncBuiltinESMExports();
+    context.after(() => {
+      context.mock.restoreAll();
+      syncBuiltinESMExports();
+    });
+    assert.equal(await raceConnections(["slow", "unreachable"], 1, new AbortController().signal), sockets.slow);
+    assert.ok(!sockets.slow.destroyed);
+  });
+
+  test("resolves a name while the system's resolver waits for dead ones, and leaves it a thread", async (context) => {
+    const server = net.createServer((socket) => socket.destroy());
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    const controller = new AbortController();
+    const timeout = once(controller.signal, "abort").then(() => assert.fail("the name servers do not reply"));
+    const lookup = context.mock.method(dns, "lookup", () => timeout);
+    const resolveName = async (host: string) => (host === "live.invalid" ? ["127.0.0.1"] : timeout);
+    context.mock.method(dns.Resolver.prototype, "resolve4", resolveName);
+    context.mock.method(dns.Resolver.prototype, "resolve6", async () => []);
+    syncBuiltinESMExports();
+    context.after(() => {
+      controller.abort();
+      server.close();
+      context.mock.restoreAll();
+      syncBuiltinESMExports();
+    });
+    const { port } = server.address() as AddressInfo;
+    for (const host of ["first.invalid", "second.invalid"])
+      connectSocket(host, port, controller.signal).catch(() => {});
+    (await connectSocket("live.invalid", port, controller.signal)).destroy();
+    assert.equal(lookup.mock.callCount(), 1);
   });
 
   test("never sends a request that is cancelled during the handshake or behind the stream limit", async (context) => {

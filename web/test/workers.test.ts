@@ -94,6 +94,15 @@ describe("the Node.js client's workers", () => {
     assert.ok(openCount >= 5);
   });
 
+  test("refuse a lookup, and still close, while the floor's store hangs", { timeout: 30_000 }, async () => {
+    for (const hangsAtLoad of [true, false]) {
+      const raiseVersion = async (version: bigint) => (hangsAtLoad || version ? new Promise<bigint>(() => {}) : 0n);
+      const client = await createClient(config, { floorStore: { raiseVersion }, timeoutMs: 3000 });
+      await assert.rejects(client.get("binary", ACCEPTS_LATE_RESULT), { code: "floor_storage" });
+      await client.close();
+    }
+  });
+
   test("are replaced after a failure, and the client keeps its floor", async (context) => {
     const client = await createClient(config, { floorStore: null });
     context.after(() => client.close());

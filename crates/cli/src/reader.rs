@@ -12,6 +12,8 @@ use tpir_client::{Client, ClientConfig, ClientFactory, ClientOptions, OUTDATED_C
 use crate::exit_code;
 use crate::runtime::block_on_threads;
 
+const CLOSE_INTERVAL: Duration = Duration::from_millis(250);
+
 #[derive(clap::Args)]
 pub struct ReaderArguments {
     /// The client configuration, such as DIR/client.toml.
@@ -41,9 +43,10 @@ pub fn run_reader<T: Send>(
         let (report_thread, is_config_outdated) = block_on_threads(1, async move {
             let started_at = Instant::now();
             let output = request(&client).await;
-            // Closing cancels the outstanding requests. If some never finish, close on a whole second from the start,
+            // Closing cancels the outstanding requests. If some never finish, close a whole number of intervals from the start,
             // so that the time of cancellation does not show when the result verified.
-            let close_deadline = started_at + Duration::from_secs(started_at.elapsed().as_secs() + 1);
+            let close_deadline =
+                started_at + CLOSE_INTERVAL * (started_at.elapsed().div_duration_f64(CLOSE_INTERVAL) as u32 + 1);
             let report_thread = scope.spawn(|| report_output(output));
             _ = timeout_at(close_deadline, client.wait_until_idle()).await;
             Ok((report_thread, client.is_config_outdated()))

@@ -11,7 +11,7 @@ const CLOSE_INTERVAL_MS = 250;
 export class ActivityTracker {
   readonly #timeoutMs: number;
   readonly #closesConnections: boolean;
-  /** Lookups, searches and writes to the store. */
+  /** Lookups, searches and preparations. */
   #taskCount = 0;
   /** These may outlive their tasks. */
   #requestCount = 0;

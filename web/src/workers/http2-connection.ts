@@ -4,8 +4,9 @@ import { X509Certificate } from "node:crypto";
 import { type ClientHttp2Session, connect, type IncomingHttpHeaders, type IncomingHttpStatusHeader } from "node:http2";
 import { Duplex } from "node:stream";
 import { checkServerIdentity, connect as connectTls, type TLSSocket } from "node:tls";
+import { connectSocket } from "./dial.js";
 import { FrameFilter } from "./frame-filter.js";
-import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, type Trust } from "./transport.js";
+import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, RejectionError, type Trust } from "./transport.js";
 
 /** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-transport` crate. */
 const SERVER_NAME = "tpir.invalid";
@@ -18,7 +19,9 @@ const CONTROL_ALLOWANCE_BYTES = 64 << 10;
 export class Http2Connection {
   /** The server's, once the handshake has shown it. */
   publicKey: Uint8Array | undefined;
-  readonly #socket: TLSSocket;
+  /** Aborted once the connection has been destroyed. */
+  readonly #lifetime = new AbortController();
+  #socket: TLSSocket | undefined;
   readonly #filter = new FrameFilter();
   /** No request is queued before the server has authenticated, so a cancelled one is never sent. */
   readonly #pendingSession: Promise<ClientHttp2Session>;
@@ -32,36 +35,14 @@ export class Http2Connection {
     readonly ca: string,
     trust: Trust,
   ) {
-    const url = new URL(`https://${endpoint}`);
-    const socket = connectTls({
-      host: url.hostname.replace(/^\[(.*)\]$/, "$1"),
-      port: Number(url.port || 443),
-      ca,
-      servername: SERVER_NAME,
-      minVersion: "TLSv1.3",
-      ALPNProtocols: ["h2"],
-      rejectUnauthorized: true,
-      checkServerIdentity: (name, certificate) => {
-        this.publicKey = new X509Certificate(certificate.raw).publicKey.export({ type: "spki", format: "der" });
-        if (trust.isKeyRevoked(this.publicKey)) return new Error("the server's certificate is revoked");
-        return checkServerIdentity(name, certificate);
-      },
+    this.#pendingSession = this.#connect(trust).catch((error: unknown) => {
+      this.destroy();
+      throw error;
     });
-    this.#socket = socket.setNoDelay(true).setTimeout(IDLE_TIMEOUT_MS, () => this.destroy());
-    this.#pendingSession = new Promise<void>((resolve, reject) => {
-      socket.once("secureConnect", resolve).on("error", reject);
-      socket.once("close", () => reject(new Error("the connection closed during its handshake")));
-    }).then(() => this.#startSession(url));
-    // Replies that precede the end of the connection are read first.
-    const handleEnd = (): void => {
-      this.#isRetired = true;
-      setImmediate(() => this.destroy());
-    };
-    socket.once("end", handleEnd).once("close", handleEnd);
   }
 
   isOpen(): boolean {
-    return !this.#socket.destroyed;
+    return !this.#lifetime.signal.aborted;
   }
 
   acceptsRequests(): boolean {
@@ -72,7 +53,13 @@ export class Http2Connection {
     this.#requestCount++;
     // After a timeout the connection may be half open, so later requests use a new one.
     signal.addEventListener("abort", () => (this.#session ? this.#retire() : this.destroy()));
-    const session = await this.#pendingSession;
+    const session = await new Promise<ClientHttp2Session>((resolve, reject) => {
+      this.#pendingSession.then(resolve, reject);
+      signal.addEventListener("abort", () => reject(signal.reason));
+    }).catch((error: unknown) => {
+      this.#endRequest();
+      throw error;
+    });
     this.#filter.allowanceBytes += CONTROL_ALLOWANCE_BYTES + 2 * request.maxReplyBytes;
     let stream: ReturnType<ClientHttp2Session["request"]>;
     try {
@@ -96,12 +83,47 @@ export class Http2Connection {
   }
 
   destroy(): void {
+    this.#lifetime.abort();
     this.#session?.destroy();
-    this.#socket.destroy();
+    this.#socket?.destroy();
   }
 
-  #startSession(url: URL): ClientHttp2Session {
-    const socket = this.#socket;
+  async #connect(trust: Trust): Promise<ClientHttp2Session> {
+    const url = new URL(`https://${this.endpoint}`);
+    const host = url.hostname.replace(/^\[(.*)\]$/, "$1");
+    const socket = connectTls({
+      socket: await connectSocket(host, Number(url.port || 443), this.#lifetime.signal),
+      ca: this.ca,
+      servername: SERVER_NAME,
+      minVersion: "TLSv1.3",
+      ALPNProtocols: ["h2"],
+      rejectUnauthorized: true,
+      checkServerIdentity: (name, certificate) => {
+        this.publicKey = new X509Certificate(certificate.raw).publicKey.export({ type: "spki", format: "der" });
+        if (trust.isKeyRevoked(this.publicKey)) return new Error("the server's certificate is revoked");
+        return checkServerIdentity(name, certificate);
+      },
+    });
+    this.#socket = socket.setTimeout(IDLE_TIMEOUT_MS, () => this.destroy());
+    // Replies that precede the end of the connection are read first.
+    const handleEnd = (): void => {
+      this.#isRetired = true;
+      setImmediate(() => this.destroy());
+    };
+    socket.once("end", handleEnd).once("close", handleEnd);
+    await new Promise<void>((resolve, reject) => {
+      // Node.js also gives this code, without a system call, to an orderly close during the handshake.
+      socket.on("error", (error: NodeJS.ErrnoException) =>
+        reject(error.code === "ECONNRESET" && error.syscall ? new RejectionError() : error),
+      );
+      socket.once("secureConnect", resolve);
+      socket.once("close", () => reject(new Error("the connection closed during its handshake")));
+      if (!this.isOpen()) socket.destroy();
+    });
+    return this.#startSession(url, socket);
+  }
+
+  #startSession(url: URL, socket: TLSSocket): ClientHttp2Session {
     if (socket.destroyed) throw new Error("the connection closed after its handshake");
     const filteredSocket = new Duplex({
       read() {},

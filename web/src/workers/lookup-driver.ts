@@ -5,7 +5,7 @@ import { createRefusalError } from "../rpc.js";
 import type { ClientConfig, Operation } from "../types.js";
 import { ActivityTracker } from "./activity-tracker.js";
 import type { JobOutcome } from "./decoder-queue.js";
-import type { StoredState } from "./stored-state.js";
+import { limitStorageTime, type StoredState } from "./stored-state.js";
 import { clampTimeout } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
 
@@ -56,7 +56,7 @@ export class LookupDriver {
     let events: Promise<ExchangeEvent>[] = [];
     try {
       // The next lookup reports an error.
-      const isLoaded = await this.#storedState.loadState().then(
+      const isLoaded = await this.#loadState().then(
         () => true,
         () => false,
       );
@@ -72,7 +72,7 @@ export class LookupDriver {
   async runOperation<T>(operation: OperationHandle<T>): Promise<JobOutcome<T>> {
     let endTask = this.#activity.beginTask();
     try {
-      await this.#storedState.loadState();
+      await this.#loadState();
       return await this.#runPlanner(operation, async (output) => {
         // No close waits for late work.
         endTask();
@@ -93,6 +93,10 @@ export class LookupDriver {
     this.#isClosed = true;
     this.#transport.close?.();
     for (const controller of this.#abortControllers.values()) controller.abort();
+  }
+
+  #loadState(): Promise<void> {
+    return limitStorageTime(this.#storedState.loadState(), performance.now() + this.#session.getTimeoutMs());
   }
 
   async #runPlanner<T>(
@@ -128,7 +132,7 @@ export class LookupDriver {
             });
             break;
           case "persistFloor":
-            await this.#storedState.persistFloor(step.version);
+            await limitStorageTime(this.#storedState.persistFloor(step.version), planner.getDeadlineMs());
             break;
           case "refuse":
             throw createRefusalError(step.refusal);
@@ -155,7 +159,7 @@ export class LookupDriver {
     const event = exchange.finish(body, performance.now());
     // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
     const saving = this.#storedState.startSavingRootRecord();
-    saving?.catch(() => {}).then(this.#activity.beginTask());
+    if (saving) this.#activity.trackRequest(saving).catch(() => {});
     if (this.#session.getTrustRevision() > 0) this.#applyTrust();
     return event;
   }

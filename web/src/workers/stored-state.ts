@@ -2,6 +2,10 @@
 
 import type { Session } from "../../wasm/tpir_wasm.js";
 import { type FloorStore, RefusalError, type RootRecord } from "../types.js";
+import { clampTimeout } from "./timers.js";
+
+/** A store gets the time until the operation's deadline, and at least this long. */
+const MIN_STORAGE_TIMEOUT_MS = 2000;
 
 /** What a client must keep if its worker fails, with or without a store. */
 export interface SessionState {
@@ -94,4 +98,17 @@ export class StoredState {
 
 function createRefusal(error: unknown): RefusalError {
   return new RefusalError("floor_storage", `cannot persist the version floor: ${error}`);
+}
+
+/** Refuses the operation if `access` to the store has not ended at `deadlineMs`. */
+export async function limitStorageTime(access: Promise<void>, deadlineMs: number): Promise<void> {
+  const timeoutMs = Math.ceil(Math.max(deadlineMs - performance.now(), MIN_STORAGE_TIMEOUT_MS));
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const timeout = new Promise<never>((_, reject) => {
+    timer = setTimeout(
+      () => reject(createRefusal(`the store timed out after ${timeoutMs} ms`)),
+      clampTimeout(timeoutMs),
+    );
+  });
+  await Promise.race([access, timeout]).finally(() => clearTimeout(timer));
 }

@@ -6,6 +6,9 @@ import { clampTimeout } from "./timers.js";
 /** `ADVICE_HEADER` in the `tpir-protocol` crate. */
 export const ADVICE_HEADER = "tpir-advice";
 
+/** The server reset the connection during its handshake, as an overloaded one does. */
+export class RejectionError extends Error {}
+
 export interface OperatorReply {
   /** The value of {@link ADVICE_HEADER}. */
   advice: string | undefined;
@@ -66,7 +69,8 @@ export async function sendRequest(
       handleChunk?.(chunk.length);
     }
     return body.subarray(0, length);
-  } catch {
+  } catch (error) {
+    if (error instanceof RejectionError) exchange.recordRejection(performance.now());
     controller.abort();
     return undefined;
   } finally {

@@ -56,6 +56,12 @@ impl Exchange {
         Ok(())
     }
 
+    #[wasm_bindgen(js_name = recordRejection)]
+    pub fn record_rejection(&self, now_ms: f64) -> Result<(), JsError> {
+        self.0.record_rejection(parse_milliseconds(now_ms)?);
+        Ok(())
+    }
+
     #[wasm_bindgen(js_name = getDeadlineMs)]
     pub fn get_deadline_ms(&self) -> f64 {
         convert_to_milliseconds(self.0.get_deadline())

@@ -80,6 +80,11 @@ impl Planner {
         self.unsent_exchange.take().map(Exchange).ok_or_else(|| JsError::new("the latest step is not `send`"))
     }
 
+    #[wasm_bindgen(js_name = getDeadlineMs)]
+    pub fn get_deadline_ms(&self) -> f64 {
+        convert_to_milliseconds(self.inner.get_deadline())
+    }
+
     /// Consumes `event`.
     #[wasm_bindgen(js_name = handleEvent)]
     pub fn handle_event(&mut self, event: ExchangeEvent) {

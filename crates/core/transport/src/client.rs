@@ -1,9 +1,13 @@
 //! An HTTP/2 client for one server.
 
 use std::fmt;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -15,7 +19,7 @@ use crate::connection::{Connection, Link, MAX_HTTP2_FRAME_BYTES, RequestData, ru
 use crate::error::format_error_chain;
 use crate::stall::{ReplyTimer, UploadProgress};
 use crate::tls::ANONYMOUS_SERVER_NAME;
-use crate::{FrameStream, NetError, ReplyBody, TlsClientConfig, Traffic, read_body, read_frames};
+use crate::{BoxError, FrameStream, NetError, ReplyBody, TlsClientConfig, Traffic, read_body, read_frames};
 
 /// Requests fail at once for this long after a failed connection attempt, so a dead server costs little CPU.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
@@ -46,7 +50,7 @@ enum ConnectionState {
     Unused,
     Connecting,
     Open(Connection),
-    Failed { error: NetError, failed_at: Instant },
+    Failed { error: NetError, failed_at: Instant, was_reset: bool },
 }
 
 impl HttpClient {
@@ -111,6 +115,11 @@ impl HttpClient {
             ConnectionState::Open(connection) => connection.accepts_requests(),
             ConnectionState::Unused | ConnectionState::Failed { .. } => false,
         }
+    }
+
+    /// Returns whether the server accepted the latest connection and reset it during the TLS handshake.
+    pub fn was_handshake_reset(&self) -> bool {
+        matches!(*self.shared.state.lock(), ConnectionState::Failed { was_reset: true, .. })
     }
 
     /// Opens the connection now, unless it is open.
@@ -195,7 +204,7 @@ impl HttpClient {
                 {
                     return Ok(action(connection));
                 }
-                if let ConnectionState::Failed { error, failed_at } = &*state
+                if let ConnectionState::Failed { error, failed_at, .. } = &*state
                     && (has_waited || failed_at.elapsed() < RECONNECT_DELAY)
                 {
                     return Err(error.clone());
@@ -214,9 +223,16 @@ impl HttpClient {
     fn start_connection(&self) {
         let link = self.shared.link.clone();
         let mut attempt = ConnectionAttempt(Arc::downgrade(&self.shared));
+        let process_id = std::process::id();
         tokio::spawn(async move {
-            if let Err(error) = run_connection(&link, |connection| attempt.set_result(Ok(connection))).await {
-                attempt.set_result(Err(&format_error_chain(&*error)));
+            let result = {
+                let mut connection = pin!(run_connection(&link, |connection| attempt.set_result(Ok(connection))));
+                // The child of a `fork` would encrypt with the parent's keys and sequence numbers.
+                let is_owner = || std::process::id() == process_id;
+                poll_fn(|context| if is_owner() { connection.as_mut().poll(context) } else { Poll::Pending }).await
+            };
+            if let Err(error) = result {
+                attempt.set_result(Err(error));
             }
         });
     }
@@ -226,12 +242,14 @@ impl HttpClient {
 struct ConnectionAttempt(Weak<Shared>);
 
 impl ConnectionAttempt {
-    fn set_result(&mut self, result: Result<Connection, &str>) {
+    fn set_result(&mut self, result: Result<Connection, BoxError>) {
         let Some(client) = std::mem::take(&mut self.0).upgrade() else { return };
         *client.state.lock() = match result {
             Ok(connection) => ConnectionState::Open(connection),
-            Err(reason) => ConnectionState::Failed {
-                error: NetError::Connect { address: client.link.address.clone(), reason: reason.into() },
+            Err(error) => ConnectionState::Failed {
+                was_reset: (error.downcast_ref::<io::Error>())
+                    .is_some_and(|error| matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)),
+                error: NetError::Connect { address: client.link.address.clone(), reason: format_error_chain(&*error) },
                 failed_at: Instant::now(),
             },
         };
@@ -241,7 +259,7 @@ impl ConnectionAttempt {
 
 impl Drop for ConnectionAttempt {
     fn drop(&mut self) {
-        self.set_result(Err("the runtime stopped"));
+        self.set_result(Err("the runtime stopped".into()));
     }
 }
 

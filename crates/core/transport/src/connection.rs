@@ -17,7 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 
-use crate::dial::connect_socket;
+use crate::dial::{connect_any_address, resolve_address};
 use crate::stall::UploadProgress;
 use crate::traffic::{Traffic, count_traffic};
 use crate::{BoxError, BufferedSocket, NetError, ReplyBody, SocketDriver, TlsClientConfig, hash_certificate_key};
@@ -30,7 +30,9 @@ const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// Applies until the server's settings arrive. RFC 9113 recommends that servers allow at least this many.
 const INITIAL_MAX_STREAM_COUNT: usize = 100;
-/// Covers name resolution and the TCP and TLS handshakes.
+/// A resolver waits 5 s by default for each name server that is down, and has up to three.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Covers the TCP and TLS handshakes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is pinged if it receives nothing for this long after a request has started or was seen open.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -92,6 +94,8 @@ struct Activity {
     /// The number of [`StreamSlot`]s.
     stream_count: AtomicUsize,
     slot_released: Notify,
+    /// Notified when the server breaks the protocol in a way that h2 accepts.
+    violated: Notify,
 }
 
 /// Counts one request against the server's limit on streams.
@@ -166,7 +170,15 @@ impl Connection {
             let (mut response, mut stream) = { sender }.send_request(request, false)?;
             stream.reserve_capacity(body.bytes.len().min(1));
             let mut request = OpenRequest { stream, unsent_body: Some(body), is_answered: false };
-            let response = poll_fn(|context| request.poll_response(&mut response, context)).await?;
+            let response = poll_fn(|context| {
+                // h2 queues these without a limit, and no server of this system sends one.
+                if let Poll::Ready(Some(Ok(_))) = response.poll_informational(context) {
+                    slot.0.violated.notify_one();
+                    return Poll::Ready(Err(NetError::Transport("the server sent an informational response".into())));
+                }
+                request.poll_response(&mut response, context).map_err(NetError::from)
+            });
+            let response = response.await?;
             Ok(response.map(|stream| ReplyBody { stream, _slot: slot, timer: None }))
         }
     }
@@ -204,10 +216,12 @@ impl Drop for Connection {
 /// Connects, passes the handle to `on_open` and runs the connection until it closes. Returns an error only if
 /// `on_open` has not been called; a later one fails every open request instead.
 pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)) -> Result<(), BoxError> {
+    let candidates =
+        timeout(RESOLUTION_TIMEOUT, resolve_address(&link.address, link.socket_addresses.as_deref())).await;
+    let candidates = candidates.map_err(|_| format!("name resolution timed out after {RESOLUTION_TIMEOUT:?}"))??;
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     let describe_timeout = |_| format!("timed out after {CONNECT_TIMEOUT:?}");
-    let socket = connect_socket(&link.address, link.socket_addresses.as_deref());
-    let stream = timeout_at(deadline, socket).await.map_err(describe_timeout)??;
+    let stream = timeout_at(deadline, connect_any_address(candidates)).await.map_err(describe_timeout)??;
     let (socket, driver) = BufferedSocket::new(stream)?;
     let run_protocols = pin!(async {
         let socket = count_traffic(count_traffic(socket, link.traffic.clone()), link.shared_traffic.clone());
@@ -235,6 +249,7 @@ pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)
         on_open(Connection { sender, activity: activity.clone() });
         tokio::select! {
             biased;
+            () = activity.violated.notified() => {}
             _ = &mut connection => {}
             Some(()) = OptionFuture::from(revocation.as_ref().map(|(set, key)| set.wait_until_revoked(key))) => {}
             () = wait_until_unusable(ping_pong, &activity, &driver, link.is_slow) => {}

@@ -13,16 +13,18 @@ use tokio::net::TcpStream;
 
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
-/// Connects to a random address of the host, so that one DNS name spreads new clients over several servers.
 /// `socket_addresses` replaces the resolution of `address`.
-pub(crate) async fn connect_socket(address: &str, socket_addresses: Option<&[SocketAddr]>) -> io::Result<TcpStream> {
-    let candidates = match socket_addresses {
+pub(crate) async fn resolve_address(
+    address: &str,
+    socket_addresses: Option<&[SocketAddr]>,
+) -> io::Result<Vec<SocketAddr>> {
+    Ok(match socket_addresses {
         Some(socket_addresses) => socket_addresses.to_vec(),
         None => tokio::net::lookup_host(address).await?.collect(),
-    };
-    connect_any_address(candidates).await
+    })
 }
 
+/// Connects to a random one of `candidates`, so that one DNS name spreads new clients over several servers.
 pub(crate) async fn connect_any_address(mut candidates: Vec<SocketAddr>) -> io::Result<TcpStream> {
     // The thread-local generator would give every child of a forking server the same order.
     candidates.shuffle(&mut StdRng::try_from_rng(&mut SysRng).map_err(io::Error::other)?);

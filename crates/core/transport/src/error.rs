@@ -13,6 +13,9 @@ pub enum NetError {
     /// No connection was established, so the request was not sent.
     #[error("cannot connect to {address}: {reason}")]
     Connect { address: String, reason: String },
+    /// Like `Connect`, if the server reset the connection during the handshake. Only a reader's transport tells them apart.
+    #[error("{address} reset the connection during its handshake, as an overloaded server does")]
+    Rejected { address: String },
     /// The connection or stream failed. The server may have processed the request.
     #[error("transport failed: {0}")]
     Transport(String),

@@ -19,6 +19,8 @@ use crate::egress::{Egress, EgressSample, SampledSocket};
 use crate::tcp_info::{TcpInfo, read_tcp_info};
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// A connection yields after reading this much, so that a peer's flood of frames cannot occupy the thread.
+const MAX_READ_BYTES_PER_POLL: u64 = 256 << 10;
 const MAX_POOLED_BUFFER_COUNT: usize = 16;
 /// A write of up to this size, such as an acknowledgment, is often followed by a message from another task.
 const MAX_DEFERRED_BYTES: usize = 512;
@@ -61,6 +63,8 @@ struct SocketState {
     stream: TcpStream,
     write_buffer: PooledBuffer,
     received_bytes: u64,
+    /// The value of `received_bytes` when the previous poll of the connection ended.
+    yielded_at_bytes: u64,
     egress_share: Option<EgressShare>,
 }
 
@@ -120,6 +124,7 @@ impl BufferedSocket {
             stream,
             write_buffer: PooledBuffer::default(),
             received_bytes: 0,
+            yielded_at_bytes: 0,
             egress_share: None,
         }));
         Ok((Self { shared: shared.clone(), read_buffer: PooledBuffer::default() }, SocketDriver(shared)))
@@ -134,6 +139,7 @@ impl SocketDriver {
         std::future::poll_fn(|context| {
             let result = connection.as_mut().poll(context);
             let mut shared = self.0.lock();
+            shared.yielded_at_bytes = shared.received_bytes;
             let is_small = (1..=MAX_DEFERRED_BYTES).contains(&shared.write_buffer.get_remaining().len());
             has_yielded = is_small && !has_yielded && result.is_pending();
             if has_yielded {
@@ -175,7 +181,11 @@ impl AsyncRead for BufferedSocket {
         let Self { shared, read_buffer } = self.get_mut();
         let mut result = Poll::Ready(Ok(()));
         if read_buffer.get_remaining().is_empty() {
-            let SocketState { stream, received_bytes, .. } = &mut *shared.lock();
+            let SocketState { stream, received_bytes, yielded_at_bytes, .. } = &mut *shared.lock();
+            if *received_bytes - *yielded_at_bytes >= MAX_READ_BYTES_PER_POLL {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             result = tokio_util::io::poll_read_buf(Pin::new(stream), context, read_buffer.acquire_storage())
                 .map_ok(|byte_count| *received_bytes += byte_count as u64);
         }

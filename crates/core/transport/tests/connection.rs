@@ -120,3 +120,16 @@ async fn missed_ping_retires_the_connection_but_does_not_fail_its_request() {
     let _requests = serve_requests(connection);
     result.await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn informational_response_ends_the_connection() {
+    let (client, mut connection) = connect(&Builder::new()).await;
+    let server = tokio::spawn(async move {
+        let (_request, mut responder) = connection.accept().await.unwrap().unwrap();
+        responder.send_informational(Response::builder().status(103).body(()).unwrap()).unwrap();
+        while let Some(Ok(_)) = connection.accept().await {}
+    });
+    let error = timeout(Duration::from_secs(30), client.get("/", 0)).await.unwrap().unwrap_err();
+    assert!(error.to_string().contains("informational"), "{error}");
+    timeout(Duration::from_secs(30), server).await.unwrap().unwrap();
+}

@@ -23,6 +23,8 @@ use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason}
 const DECODING_TIMEOUT: Duration = Duration::from_millis(20);
 /// Replaces [`DECODING_TIMEOUT`] under [`ClientOptions::accepts_late_results`].
 const DECODING_MARGIN: Duration = Duration::from_millis(1);
+/// The floor is stored within the lookup's timeout, or within this time if less remains.
+const MIN_STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Progress is first checked after this long, and then at intervals of an eighth of the request's age.
 const FIRST_PROGRESS_CHECK_DELAY: Duration = Duration::from_millis(160);
 const MAX_PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -207,16 +209,24 @@ impl Client {
                     }
                 }
                 PlannerStep::PersistFloor(version) => {
+                    let duration = planner.get_deadline().saturating_sub(self.get_time()).max(MIN_STORAGE_TIMEOUT);
+                    let result = timeout(duration, self.persist_floor(version)).await;
+                    let result = result.unwrap_or_else(|_| Err(format!("the update timed out after {duration:.1?}")));
                     let attempt_count = planner.get_attempt_count();
-                    let refuse = |message| Refusal::new(RefusalReason::FloorStorage(message), attempt_count);
-                    self.shared.save_root_record().await.map_err(refuse)?;
-                    let Some(floor_file) = &self.floor_file else { continue };
-                    self.reader.floor.raise(floor_file.raise_version(version).await.map_err(refuse)?);
+                    result.map_err(|message| Refusal::new(RefusalReason::FloorStorage(message), attempt_count))?;
                 }
                 PlannerStep::Refuse(refusal) => return Err(refusal),
                 step => return Ok(step),
             }
         }
+    }
+
+    async fn persist_floor(&self, version: u64) -> Result<(), String> {
+        self.shared.save_root_record().await?;
+        if let Some(floor_file) = &self.floor_file {
+            self.reader.floor.raise(floor_file.raise_version(version).await?);
+        }
+        Ok(())
     }
 
     /// Waits until no request is outstanding. A lookup returns on five answers and leaves any other request running.
@@ -229,6 +239,9 @@ impl Shared {
     async fn run_exchange(self: Arc<Self>, mut exchange: Exchange, event_sender: mpsc::UnboundedSender<ExchangeEvent>) {
         self.update_transport();
         let result = self.await_reply(&mut exchange).await;
+        if let Err(NetError::Rejected { .. }) = result {
+            exchange.record_rejection(self.clock_origin.elapsed());
+        }
         let Request { operator, endpoint, path, .. } = exchange.get_request();
         let result = result.inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
         // The receiver is gone once the lookup has ended; the session still uses the reply's status.

@@ -1,20 +1,27 @@
 //! Delivery of requests to operators.
 
+use std::process;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
+use tokio::runtime::{self, Handle};
+use tokio::time::sleep;
 use tpir_pir::OperatorId;
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::lookup::MAX_ENDPOINT_COUNT;
 use tpir_transport::{HttpClient, NetError, Revocations, TlsClientConfig, Traffic, read_body};
 
 use crate::Trust;
+use crate::sans_io::Request;
 
 /// A connection that has been unused for this long closes when the client next contacts its operator.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A connection that fails sooner keeps its client, which limits the rate of new attempts.
+const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(1);
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A reply with a 2xx status.
 #[derive(Clone, Debug)]
@@ -69,7 +76,7 @@ pub trait Transport: Send + Sync {
     fn update_trust(&self, trust: &Trust);
 }
 
-/// HTTP/2 over TLS, with one lazily opened connection per endpoint in use.
+/// HTTP/2 over TLS, with one lazily opened connection per endpoint in use, for each process and runtime.
 pub struct HttpTransport {
     /// Locked before `connections`. The TLS settings are those of its operators.
     trust: RwLock<(Trust, Arc<[TlsClientConfig]>)>,
@@ -81,7 +88,38 @@ pub struct HttpTransport {
 
 struct Connection {
     client: HttpClient,
+    /// A connection makes progress only while its runtime runs, and only one process may use its keys.
+    owner: (u32, runtime::Id),
+    created_at: Instant,
     used_at: Instant,
+}
+
+impl Connection {
+    fn is_usable_for(&self, endpoint: &str, owner: (u32, runtime::Id)) -> bool {
+        self.owner == owner && self.client.address() == endpoint
+    }
+
+    /// A successor gets a client of its own, so that its bytes are no progress for the requests that remain here.
+    fn needs_successor(&self) -> bool {
+        self.created_at.elapsed() >= MIN_REPLACEMENT_AGE
+            && self.client.count_received_bytes() > 0
+            && !self.client.is_connected()
+    }
+}
+
+fn get_current_owner() -> (u32, runtime::Id) {
+    (process::id(), Handle::current().id())
+}
+
+/// Returns once `client` has received nothing for `timeout`.
+async fn wait_for_silence(client: &HttpClient, timeout: Duration) -> NetError {
+    let (mut received_bytes, mut silence) = (client.count_received_bytes(), Duration::ZERO);
+    while silence < timeout {
+        sleep(PROGRESS_CHECK_INTERVAL).await;
+        let previous_bytes = std::mem::replace(&mut received_bytes, client.count_received_bytes());
+        silence = if previous_bytes == received_bytes { silence + PROGRESS_CHECK_INTERVAL } else { Duration::ZERO };
+    }
+    NetError::Transport(format!("the connection has received nothing for {silence:?}"))
 }
 
 impl HttpTransport {
@@ -99,18 +137,21 @@ impl HttpTransport {
         let (_, tls_configs) = &*self.trust.read();
         // Least recently used first. The bound matters when a liar keeps advertising new addresses.
         let mut connections = self.connections[operator.index()].lock();
-        let client = match connections.iter().position(|connection| connection.client.address() == endpoint) {
-            Some(index) => connections.remove(index).client,
-            None => {
-                let tls = tls_configs[operator.index()].clone().with_revocations(&self.revocations);
-                HttpClient::for_slow_link(endpoint, &tls, self.traffic.clone())
-            }
-        };
+        let owner = get_current_owner();
+        let index = connections.iter().position(|connection| connection.is_usable_for(endpoint, owner));
+        let connection =
+            index.map(|index| connections.remove(index)).filter(|connection| !connection.needs_successor());
+        let connection = connection.unwrap_or_else(|| {
+            let tls = tls_configs[operator.index()].clone().with_revocations(&self.revocations);
+            let client = HttpClient::for_slow_link(endpoint, &tls, self.traffic.clone());
+            Connection { client, owner, created_at: now, used_at: now }
+        });
+        let client = connection.client.clone();
         connections.retain(|connection| now.duration_since(connection.used_at) < IDLE_TIMEOUT);
         if connections.len() == MAX_ENDPOINT_COUNT {
             connections.remove(0);
         }
-        connections.push(Connection { client: client.clone(), used_at: now });
+        connections.push(Connection { used_at: now, ..connection });
         client
     }
 }
@@ -125,14 +166,25 @@ impl Transport for HttpTransport {
         max_reply_bytes: usize,
     ) -> BoxFuture<'a, Result<TransportReply, NetError>> {
         Box::pin(async move {
+            let (client, idle_timeout) =
+                (self.get_http_client(operator, endpoint), Request::compute_idle_timeout(body.len()));
             let request = http::Request::post(path).body(body)?;
-            TransportReply::fetch(&self.get_http_client(operator, endpoint), request, max_reply_bytes).await
+            let result = tokio::select! {
+                biased;
+                result = TransportReply::fetch(&client, request, max_reply_bytes) => result,
+                error = wait_for_silence(&client, idle_timeout) => Err(error),
+            };
+            result.map_err(|error| match error {
+                NetError::Connect { address, .. } if client.was_handshake_reset() => NetError::Rejected { address },
+                error => error,
+            })
         })
     }
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
         let connections = self.connections[operator.index()].lock();
-        let connection = connections.iter().find(|connection| connection.client.address() == endpoint);
+        let owner = get_current_owner();
+        let connection = connections.iter().find(|connection| connection.is_usable_for(endpoint, owner));
         connection.map_or(0, |connection| connection.client.count_received_bytes())
     }
 

@@ -74,15 +74,10 @@ impl Attempt {
         likely_quorum.into_iter().chain(Quorum::all()).find(|&quorum| self.verify_quorum(query, quorum))
     }
 
-    /// Returns whether the answer of `operator` verifies in place of a member of `verified_quorum`.
-    pub(super) fn has_correct_answer(
-        &mut self,
-        query: &mut SecretQuery,
-        verified_quorum: Quorum,
-        operator: OperatorId,
-    ) -> bool {
-        let members = verified_quorum.members().into_iter().skip(1).chain([operator]).collect();
-        Quorum::new(members).is_some_and(|quorum| self.verify_quorum(query, quorum))
+    /// Returns every quorum of the answers so far that does not verify.
+    pub(super) fn list_rejected_quorums(&mut self, query: &mut SecretQuery) -> Vec<Quorum> {
+        Quorum::all().for_each(|quorum| _ = self.verify_quorum(query, quorum));
+        self.rejected_quorums.clone()
     }
 
     fn verify_quorum(&mut self, query: &mut SecretQuery, quorum: Quorum) -> bool {

@@ -1,4 +1,4 @@
-//! The lookups of one session that wait for five operators to serve a version.
+//! The lookups of one session that wait for five operators to serve a version, or for its metadata.
 //!
 //! A gateway collects thousands of them in a few seconds. They share their polling, and then query a few at a time,
 //! since together they would overload the operators that have just caught up.
@@ -8,6 +8,9 @@ use std::time::Duration;
 
 /// The least wait before a lookup repeats a round.
 pub(super) const MIN_BACKOFF: Duration = Duration::from_millis(25);
+
+/// A lookup that is this old before its first query joins the backlog, whatever it has waited for.
+pub(super) const MIN_BACKLOG_AGE: Duration = Duration::from_millis(500);
 
 /// A scan answers about this many queries in the time of one.
 const MAX_PERMIT_COUNT: usize = 128;

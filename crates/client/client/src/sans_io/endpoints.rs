@@ -35,6 +35,8 @@ pub enum EndpointPolicy {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Health {
     Serving,
+    /// Lacks a version that three operators have.
+    Lagging,
     Draining,
     Failed,
 }
@@ -83,13 +85,19 @@ impl EndpointPool {
         let sticky_index = (self.sticky_endpoint.as_ref())
             .filter(|(_, expires_at)| self.policy != EndpointPolicy::Spread && now < *expires_at)
             .and_then(|(address, _)| self.find_index(address))
-            .filter(|&index| is_usable(&self.entries[index]));
-        let index = sticky_index.unwrap_or_else(|| {
-            let index = self
-                .draw_index(rng, |entry| if is_usable(entry) { entry.weight.into() } else { 0 })
-                .or_else(|| self.draw_index(rng, |entry| is_usable(entry).into()))
+            .filter(|&index| is_serving(&self.entries[index]));
+        let index = sticky_index.filter(|&index| is_usable(&self.entries[index])).unwrap_or_else(|| {
+            let draw_among = |rng: &mut StdRng, is_eligible: &dyn Fn(&Entry) -> bool| {
+                self.draw_index(rng, |entry| if is_eligible(entry) { entry.weight.into() } else { 0 })
+                    .or_else(|| self.draw_index(rng, |entry| is_eligible(entry).into()))
+            };
+            let index = draw_among(rng, &|entry| is_usable(entry) && !entry.awaits_first_reply())
+                .or_else(|| draw_among(rng, &is_usable))
                 .unwrap_or_else(|| self.find_fallback_index());
-            self.sticky_endpoint = Some((self.entries[index].address.clone(), now + STICKY_DURATION));
+            // The endpoint of a resend replaces the current one only if it replies first.
+            if sticky_index.is_none() {
+                self.sticky_endpoint = Some((self.entries[index].address.clone(), now + STICKY_DURATION));
+            }
             index
         });
         self.entries[index].waiting_since.get_or_insert(now);
@@ -122,6 +130,11 @@ impl EndpointPool {
         self.entries.len()
     }
 
+    /// Returns whether some endpoint has not failed since `since`.
+    pub(super) fn has_untried_endpoint(&self, since: Duration) -> bool {
+        self.entries.iter().any(|entry| entry.health != Health::Failed || entry.health_updated_at < since)
+    }
+
     pub(super) fn has_live_endpoint(&self) -> bool {
         self.entries.iter().any(|entry| entry.health != Health::Failed)
     }
@@ -134,6 +147,11 @@ impl EndpointPool {
         entry.waiting_since = None;
         if let Some(health) = health.filter(|_| sent_at >= entry.health_requested_at) {
             (entry.health, entry.health_requested_at, entry.health_updated_at) = (health, sent_at, now);
+        }
+        let sticky_index = self.sticky_endpoint.as_ref().and_then(|(address, _)| self.find_index(address));
+        let waiting_since = sticky_index.and_then(|index| self.entries[index].waiting_since);
+        if health == Some(Health::Serving) && waiting_since.is_some_and(|since| since < sent_at) {
+            self.sticky_endpoint = Some((self.entries[index].address.clone(), now + STICKY_DURATION));
         }
     }
 
@@ -190,6 +208,10 @@ impl Entry {
 
     fn is_healthy(&self, worst_health: Health, now: Duration) -> bool {
         self.health <= worst_health || now >= self.health_updated_at + AVOIDANCE_DURATION
+    }
+
+    fn awaits_first_reply(&self) -> bool {
+        self.waiting_since.is_some() && self.health_updated_at.is_zero()
     }
 
     fn is_stalled(&self, progress_time: Duration) -> bool {

@@ -54,6 +54,11 @@ impl Exchange {
         self.session.handle_advice(&self.request.context, header, now);
     }
 
+    /// See [`Session::handle_rejection`].
+    pub fn record_rejection(&self, now: Duration) {
+        self.session.handle_rejection(&self.request.context, now);
+    }
+
     pub fn get_deadline(&self) -> Duration {
         (self.progress_at + self.request.idle_timeout).min(self.started_at.saturating_add(self.request.timeout))
     }

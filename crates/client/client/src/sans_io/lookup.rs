@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tpir_pir::Quorum;
 use tpir_table::{MatrixId, VerifiedManifest};
 
 use super::attempt::Attempt;
@@ -110,6 +111,11 @@ enum Phase {
     BackingOff {
         until: Duration,
         needs_heads: bool,
+    },
+    /// The only attempt is a fallback in which `quorum` has verified.
+    CollectingEvidence {
+        quorum: Quorum,
+        until: Duration,
     },
     Verified(VerifiedResult),
     /// The driver is finding the record.
@@ -259,7 +265,7 @@ impl Lookup {
 
     fn advance_phase(&mut self, phase: Phase, now: Duration) -> Result<Transition, RefusalReason> {
         let phase = self.discard_untrusted_work(phase);
-        if phase.get_result().is_none() && !matches!(phase, Phase::Refused(_)) {
+        if phase.get_result().is_none() && !matches!(phase, Phase::CollectingEvidence { .. } | Phase::Refused(_)) {
             if let Some(next_phase) = self.verify_attempts(now)? {
                 return Ok((next_phase, None));
             }
@@ -278,6 +284,7 @@ impl Lookup {
             Phase::AwaitingHeads(round) => self.await_heads(round, now)?,
             Phase::AwaitingMetadata(manifest) => self.await_metadata(manifest, now)?,
             Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
+            Phase::CollectingEvidence { quorum, until } => self.collect_evidence(quorum, until.min(self.deadline), now),
             Phase::Verified(result) => {
                 let step = Step::Verified(self.query.get_row(&result.manifest, self.attempt_count));
                 (Phase::Decoding(result), Some(step))

@@ -74,6 +74,10 @@ impl MetadataCache {
         self.0.front()
     }
 
+    pub(super) fn list_snapshots(&self) -> impl Iterator<Item = &Snapshot> {
+        self.0.iter()
+    }
+
     pub(super) fn retain(&mut self, is_kept: impl FnMut(&Snapshot) -> bool) {
         self.0.retain(is_kept);
     }

@@ -11,6 +11,7 @@ mod attempt;
 mod backlog;
 mod config;
 mod endpoints;
+mod evidence;
 mod exchange;
 mod fetched_row;
 mod floor;

@@ -45,7 +45,11 @@ struct Activity {
     failures: (u32, Duration),
     /// Whether the latest request got no reply at all, as opposed to a malformed one or one of a server that is starting.
     is_disconnected: bool,
+    /// When the operator last reset a connection during its handshake, which is how a server sheds it.
+    rejected_at: Option<Duration>,
     advice: Option<(Advice, Duration)>,
+    /// When the latest of the requests whose replies carried advice was sent.
+    advice_requested_at: Duration,
     avoided_until: Duration,
     avoidance_duration: Duration,
 }
@@ -63,6 +67,10 @@ impl Operators {
 
     pub(super) fn get_endpoints(&mut self, operator: OperatorId) -> &mut EndpointPool {
         &mut self.operators[operator.index()].endpoints
+    }
+
+    pub(super) fn get_endpoint_pool(&self, operator: OperatorId) -> &EndpointPool {
+        &self.operators[operator.index()].endpoints
     }
 
     pub(super) fn has_several_endpoints(&self, operator: OperatorId) -> bool {
@@ -93,8 +101,23 @@ impl Operators {
         OperatorSet::ALL.filter(|operator| self.get_activity(operator).is_disconnected)
     }
 
-    pub(super) fn record_advice(&mut self, operator: OperatorId, advice: Advice, now: Duration) {
-        self.get_activity_mut(operator).advice = Some((advice, now));
+    pub(super) fn record_rejection(&mut self, operator: OperatorId, now: Duration) {
+        self.get_activity_mut(operator).rejected_at = Some(now);
+    }
+
+    pub(super) fn list_rejecting(&self, since: Duration) -> OperatorSet {
+        self.list_disconnected().filter(|operator| self.get_activity(operator).rejected_at >= Some(since))
+    }
+
+    pub(super) fn record_advice(&mut self, context: &RequestContext, advice: Advice, now: Duration) {
+        let activity = self.get_activity_mut(context.operator);
+        activity.advice = Some((advice, now));
+        activity.advice_requested_at = activity.advice_requested_at.max(context.sent_at);
+    }
+
+    /// Returns the operators that have given advice in reply to a request sent at or after `since`.
+    pub(super) fn list_advising_since(&self, since: Duration) -> OperatorSet {
+        OperatorSet::ALL.filter(|operator| self.get_activity(operator).advice_requested_at >= since)
     }
 
     /// `health` is `None` if the reply says nothing about its endpoint.

@@ -87,6 +87,8 @@ enum LookupState {
 impl Reader {
     /// With a `pin`, the lookup reads that version, and the caller repeats its group if the version expires.
     pub fn start_lookup(&self, key: &[u8], min_version: u64, pin: Option<VersionPin>, now: Duration) -> Planner {
+        // Only a pinned group may read the internal keys, which are not UTF-8. The empty key is refused as invalid.
+        let key = if pin.is_some() || str::from_utf8(key).is_ok() { key } else { &[] };
         let lookup = self.create_lookup(key, min_version, now);
         let lookup = if let Some(pin) = pin { lookup.with_pin(pin) } else { lookup };
         self.create_planner(RoundKind::Record, vec![(lookup, LookupState::Running)])

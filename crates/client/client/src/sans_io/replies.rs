@@ -27,6 +27,7 @@ impl Session {
             _ if matches!(context.kind, RequestKind::Root | RequestKind::Report) => None,
             (Reply::Failed, _) => Some(Health::Failed),
             (_, Some(status)) if status.is_draining => Some(Health::Draining),
+            (_, Some(status)) if state.is_left_behind(status, &context.kind, now) => Some(Health::Lagging),
             (_, Some(_)) => Some(Health::Serving),
             (_, None) => None,
         };
@@ -47,7 +48,13 @@ impl Session {
 
     /// Records the [`tpir_protocol::advice::ADVICE_HEADER`] of a reply. Call it before [`Self::handle_reply`].
     pub fn handle_advice(&self, context: &RequestContext, header: &str, now: Duration) {
-        self.lock().operators.record_advice(context.operator, Advice::parse_header(header), now);
+        self.lock().operators.record_advice(context, Advice::parse_header(header), now);
+    }
+
+    /// Records that the server accepted the request's connection and reset it during the handshake, as an overloaded one
+    /// does. Call it before [`Self::handle_reply`].
+    pub fn handle_rejection(&self, context: &RequestContext, now: Duration) {
+        self.lock().operators.record_rejection(context.operator, now);
     }
 
     /// Records that part of the reply to a request has arrived. A lookup then waits longer before it repeats requests.
@@ -57,6 +64,13 @@ impl Session {
 }
 
 impl SessionState {
+    /// Every feed stalls while the publisher is down, and then no other replica is better.
+    fn is_left_behind(&self, status: &ServerStatus, kind: &RequestKind, now: Duration) -> bool {
+        status.range.as_ref().is_some_and(|range| range.is_feed_stalled)
+            && resolve_range(status.clone(), kind)
+                .is_some_and(|range| self.statuses.is_published(range.newest_version.saturating_add(1), now))
+    }
+
     /// Returns `None` if `body` is malformed or does not match the request.
     fn process_body(&mut self, context: &RequestContext, body: &Bytes) -> Option<(Reply, Option<ServerStatus>)> {
         match &context.kind {

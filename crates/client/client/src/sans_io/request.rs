@@ -75,6 +75,11 @@ pub(super) enum Reply {
 }
 
 impl Request {
+    pub(crate) fn compute_idle_timeout(body_bytes: usize) -> Duration {
+        MIN_IDLE_TIMEOUT
+            .max(Duration::from_secs_f64((OPERATOR_COUNT * body_bytes) as f64 / MIN_UPLOAD_BYTES_PER_SECOND))
+    }
+
     pub(super) fn new(context: RequestContext, body: Bytes) -> Self {
         let (path, max_reply_bytes) = match context.kind {
             RequestKind::Head => (HEAD_PATH, MAX_HEAD_REPLY_BYTES),
@@ -84,8 +89,7 @@ impl Request {
             RequestKind::Query { answer_bytes, .. } => (QUERY_PATH, MAX_ENVELOPE_BYTES + answer_bytes),
         };
         let (operator, endpoint) = (context.operator, context.endpoint.clone());
-        let upload_seconds = (OPERATOR_COUNT * body.len()) as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
-        let idle_timeout = MIN_IDLE_TIMEOUT.max(Duration::from_secs_f64(upload_seconds));
+        let idle_timeout = Self::compute_idle_timeout(body.len());
         Self { operator, endpoint, path, body, max_reply_bytes, idle_timeout, timeout: idle_timeout, context }
     }
 }

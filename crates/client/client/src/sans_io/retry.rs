@@ -10,16 +10,25 @@ use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 
 use super::attempt::{Attempt, Plan};
 use super::backlog::MIN_BACKOFF;
+use super::endpoints::Health;
+use super::operators::Operators;
 use super::round::{MIN_LATE_MARGIN, Round};
 use super::session::SessionState;
 use super::statuses::MAX_STATUS_AGE;
 use crate::RefusalReason;
 
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Bounds the rounds, over about 1.5 s, in which three operators are starting or have further endpoints to try.
+/// Bounds the rounds, over about 1.5 s, in which three operators reply but are not serving.
 const MAX_UNAVAILABLE_ROUND_COUNT: u32 = 6;
-/// Older advice sheds no lookup, so that a client learns soon that an overload has ended.
+/// The same if those operators do not even accept a connection, over about 0.4 s.
+const MAX_DISCONNECTED_ROUND_COUNT: u32 = 4;
+/// Older advice sheds no lookup.
 const MAX_SHEDDING_ADVICE_AGE: Duration = Duration::from_secs(1);
+/// A browser cannot tell a server that sheds its connection from a dead one. While no operator replies, it tries at most
+/// this many further URLs of each.
+const MAX_BLIND_FAILOVER_COUNT: usize = 4;
+/// A lookup waits for operators to repeat their advice for this multiple of the head latency, and for two backoffs.
+const ADVICE_LATENCY_FACTOR: u32 = 3;
 /// A failure that precedes a lookup by longer does not refuse it, since the operator may have returned.
 const MAX_FAILURE_AGE: Duration = Duration::from_millis(100);
 /// Of 256 lookups, this many still try a quorum while operators report fallbacks, and this many include suspects.
@@ -31,6 +40,8 @@ pub(super) enum Decision {
     Query(Plan),
     /// Heads to all seven must show first which operators are left. They are sent at this time.
     Probe(Duration),
+    /// Advice from before the lookup would shed it, and may be outdated.
+    AwaitAdvice,
     Shed,
 }
 
@@ -40,11 +51,18 @@ pub(super) struct RetryPolicy {
     sample_number: u8,
     /// Operators count as down only if they have failed since this time.
     min_failure_time: Duration,
+    started_at: Duration,
+    /// When the lookup stops waiting for operators to repeat their advice.
+    advice_deadline: Option<Duration>,
+    /// The failed rounds after which the lookup had further endpoints to try, and the others.
+    failover_count: usize,
     unavailable_round_count: u32,
     quorum_failure_count: usize,
     /// Operators that have failed, been late or contradicted their claims in this lookup.
     pub(super) excluded: OperatorSet,
     overloaded: OperatorSet,
+    /// Operators that have advised against this lookup's priority, and are still overloaded.
+    shedding: OperatorSet,
     /// The members of a quorum whose answers did not verify.
     pub(super) unverified: OperatorSet,
     has_version_refusal: bool,
@@ -57,7 +75,8 @@ impl RetryPolicy {
     pub(super) fn new(rng: &mut StdRng, now: Duration) -> Self {
         let min_failure_time = now.saturating_sub(MAX_FAILURE_AGE);
         // A `min_priority` of 1 only says that the operator is overloaded.
-        Self { priority: rng.random::<u8>().max(1), sample_number: rng.random(), min_failure_time, ..Self::default() }
+        let priority = rng.random::<u8>().max(1);
+        Self { priority, sample_number: rng.random(), min_failure_time, started_at: now, ..Self::default() }
     }
 
     /// A lookup is shed, and sends nothing, if three operators shed it or are down. Two liars alone cannot shed it.
@@ -71,9 +90,19 @@ impl RetryPolicy {
         let operators = &session.operators;
         let lacks_quorum = |busy: OperatorSet, down| !busy.is_empty() && (busy | down).len() > MAX_FAULT_COUNT;
         let shedding = operators.list_shedding(self.priority, MAX_STATUS_AGE, now);
+        // Recent advice stands unless its operator now sheds nothing. A second chance would admit more than servers expect.
         let recently_shedding = operators.list_shedding(self.priority, MAX_SHEDDING_ADVICE_AGE, now);
-        if lacks_quorum(recently_shedding | self.overloaded, operators.list_down(self.min_failure_time, now)) {
+        self.shedding = self.shedding & operators.list_overloaded(now) | recently_shedding;
+        let down = operators.list_down(self.min_failure_time, now);
+        if lacks_quorum(self.shedding & operators.list_advising_since(self.started_at) | self.overloaded, down) {
             return Decision::Shed;
+        }
+        if lacks_quorum(self.shedding | self.overloaded, down) {
+            let timeout =
+                2 * MIN_BACKOFF + operators.estimate_head_latency().unwrap_or_default() * ADVICE_LATENCY_FACTOR;
+            if now < *self.advice_deadline.get_or_insert(now + timeout) {
+                return Decision::AwaitAdvice;
+            }
         }
         if lacks_quorum(shedding | self.overloaded, operators.list_unreachable())
             && !mem::replace(&mut self.has_probed_for_admission, true)
@@ -177,30 +206,58 @@ impl RetryPolicy {
         now: Duration,
     ) -> Result<bool, RefusalReason> {
         if now >= round.compute_stall_deadline(&session.operators) {
-            session.mark_pending_endpoints_failed(round, now);
+            session.mark_endpoints(round, round.list_pending(), Health::Failed, now);
         }
         let (failed, operators) = (round.list_failed(), &session.operators);
         if failed.len() <= MAX_FAULT_COUNT {
             return Ok(false);
         }
+        let since = self.min_failure_time;
+        let advising = operators.list_overloaded(now) - failed;
+        let healthy = (OperatorSet::ALL - failed - advising).filter(|id| operators.is_active_since(id, since));
+        // Beside a healthy operator, three may be two liars and one lost handshake.
+        let shedding_count = (advising | operators.list_rejecting(since)).len();
+        let is_shed = shedding_count > MAX_FAULT_COUNT + usize::from(!healthy.is_empty());
+        if !is_shed && self.try_failover(failed, !healthy.is_empty(), operators) {
+            return Ok(true);
+        }
         self.unavailable_round_count += 1;
         // Overloaded servers close new connections, so every further round from a new reader adds to their load.
         let disconnected = operators.list_disconnected();
-        let is_overloaded = !(operators.list_overloaded(now) - failed).is_empty();
-        let is_shut_out =
-            is_overloaded || operators.list_known().is_empty() && (failed & disconnected).len() >= QUORUM_SIZE;
-        let lacks_endpoints = (operators.list_down(self.min_failure_time, now) & disconnected).len() > MAX_FAULT_COUNT;
-        // With two operators down, one lost handshake at a third must not end the lookup.
+        let is_shut_out = is_shed
+            || (operators.list_known() - advising).is_empty()
+                && (failed & disconnected | advising).len() >= QUORUM_SIZE;
+        let lacks_endpoints = (operators.list_down(since, now) & disconnected).len() > MAX_FAULT_COUNT;
         let max_round_count = match (is_shut_out, lacks_endpoints) {
             (true, true) => 1,
-            (true, false) | (false, true) => 2,
+            (true, false) => 2,
+            (false, true) => MAX_DISCONNECTED_ROUND_COUNT,
             (false, false) => MAX_UNAVAILABLE_ROUND_COUNT,
         };
-        if self.unavailable_round_count >= max_round_count {
-            // The round has ended at its third failure, so it may not include every unreachable operator.
-            return Err(RefusalReason::Unavailable((failed | operators.list_unreachable()).iter().collect()));
+        if self.unavailable_round_count < max_round_count {
+            return Ok(true);
         }
-        Ok(true)
+        // The round has ended at its third failure, so it may not include every unreachable operator.
+        let unavailable = (failed | operators.list_unreachable()).iter().collect();
+        Err(if shedding_count > MAX_FAULT_COUNT {
+            RefusalReason::Overloaded
+        } else {
+            RefusalReason::Unavailable(unavailable)
+        })
+    }
+
+    /// Returns whether other endpoints of the `failed` operators can still complete a quorum, and counts the round if so.
+    fn try_failover(&mut self, failed: OperatorSet, has_healthy_operator: bool, operators: &Operators) -> bool {
+        let can_fail_over = |operator| {
+            let pool = operators.get_endpoint_pool(operator);
+            let is_blind = pool.is_for_browser() && !has_healthy_operator;
+            // An endpoint that fails only some kinds of request would otherwise count as untried for ever.
+            let max_count = pool.count_endpoints().min(if is_blind { MAX_BLIND_FAILOVER_COUNT } else { usize::MAX });
+            self.failover_count < max_count && pool.has_untried_endpoint(self.min_failure_time)
+        };
+        let can_continue = (failed - (failed - operators.excluded).filter(can_fail_over)).len() <= MAX_FAULT_COUNT;
+        self.failover_count += usize::from(can_continue);
+        can_continue
     }
 
     /// Returns a random delay of up to a third of `lookup_age`, so that a lookup that waits for a version ends soon after

@@ -7,15 +7,16 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, Quorum};
+use tpir_pir::{OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE, Quorum};
 use tpir_protocol::deployment::ClientConfig;
 use tpir_protocol::lookup::{DirectoryContent, HeadRequest, MetadataUpdate, Report};
 use tpir_protocol::{decode, encode};
 use tpir_table::{Hash, MatrixId, MatrixMetadata, PerMatrix, VerifiedManifest};
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, MIN_BACKOFF};
 use super::config::{InvalidConfig, create_endpoint_pools};
 use super::endpoints::{EndpointPolicy, Health};
+use super::evidence::Evidence;
 use super::manifests::ManifestCache;
 use super::metadata_cache::{MetadataCache, Snapshot};
 use super::operator_list::OperatorList;
@@ -48,6 +49,8 @@ pub(super) struct SessionState {
     /// The quorum that verified in the latest full query. It only orders the decoding of the next one.
     pub(super) verified_quorum: Option<Quorum>,
     pub(super) backlog: Backlog,
+    pub(super) evidence: Evidence,
+    advice_refreshed_at: Option<Duration>,
     attempt_count: u64,
     next_refresh_at: Duration,
     last_round_id: u64,
@@ -58,6 +61,8 @@ pub(super) struct MatrixKnowledge {
     pub(super) cache: MetadataCache,
     /// The latest metadata request, while it is outstanding.
     pub(super) download: Option<Round>,
+    /// Until this time the next download belongs to a lookup that can use only one version.
+    pub(super) download_reserved_until: Duration,
     /// The latest chosen version whose metadata was cached, and the time of that choice.
     pub(super) previous_choice: Option<(Snapshot, Duration)>,
 }
@@ -76,6 +81,8 @@ impl Session {
             operators,
             verified_quorum: None,
             backlog: Backlog::default(),
+            evidence: Evidence::default(),
+            advice_refreshed_at: None,
             attempt_count: 0,
             next_refresh_at: Duration::ZERO,
             last_round_id: 0,
@@ -190,16 +197,40 @@ impl SessionState {
         requests
     }
 
-    pub(super) fn mark_pending_endpoints_failed(&mut self, round: &Round, now: Duration) {
-        for operator in round.list_pending().iter() {
-            let Some(member) = round.get_member(operator) else { continue };
-            self.operators.get_endpoints(operator).record_reply(
-                &member.endpoint,
-                Some(Health::Failed),
-                member.sent_at,
-                now,
-            );
+    /// Returns heads to the overloaded operators, unless the session has sent some since `since` or a moment ago. No lookup waits
+    /// for the replies, and all share their advice.
+    pub(super) fn refresh_advice(&mut self, since: Duration, rng: &mut StdRng, now: Duration) -> Vec<Request> {
+        if self.advice_refreshed_at.is_some_and(|time| since <= time || now < time + MIN_BACKOFF) {
+            return Vec::new();
         }
+        self.advice_refreshed_at = Some(now);
+        let (round_id, operators) = (self.allocate_round_id(), self.operators.list_overloaded(now));
+        self.create_head_requests(operators, round_id, |_| None, rng, now)
+    }
+
+    /// Sets the health of the endpoints at which `round` last asked `operators`.
+    pub(super) fn mark_endpoints(&mut self, round: &Round, operators: OperatorSet, health: Health, now: Duration) {
+        for operator in operators.iter() {
+            let Some(member) = round.get_member(operator) else { continue };
+            self.operators.get_endpoints(operator).record_reply(&member.endpoint, Some(health), member.sent_at, now);
+        }
+    }
+
+    /// Makes the next heads try other replicas of the members of `round` that lack `version` although others have it.
+    pub(super) fn mark_lagging_endpoints(&mut self, round: &Round, version: u64, now: Duration) {
+        let is_behind = |id| self.statuses.get_range(id, now).is_some_and(|range| range.newest_version < version);
+        let lagging = round.list_successes().filter(|id| is_behind(id) && self.statuses.is_published(version, now));
+        self.mark_endpoints(round, lagging, Health::Lagging, now);
+    }
+
+    /// Returns the cached snapshot of the oldest version above `chosen_version` that as many operators serve.
+    pub(super) fn find_newer_snapshot(&self, matrix: MatrixId, chosen_version: u64, now: Duration) -> Option<Snapshot> {
+        let min_support = self.statuses.count_support(chosen_version, now).max(QUORUM_SIZE);
+        let snapshots = self.matrices[matrix].cache.list_snapshots().filter(|snapshot| {
+            let version = snapshot.manifest.version;
+            version > chosen_version && self.statuses.count_support(version, now) >= min_support
+        });
+        snapshots.min_by_key(|snapshot| snapshot.manifest.version).cloned()
     }
 
     /// Returns the snapshot of the chosen `manifest` if its metadata is cached, and remembers it as the fallback.

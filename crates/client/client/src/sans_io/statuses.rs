@@ -88,6 +88,12 @@ impl Statuses {
             && newest_versions.filter(|&newest| newest <= version).count() > MAX_FAULT_COUNT
     }
 
+    /// Returns whether three operators, so one honest one, claim `version` or a newer one.
+    pub(super) fn is_published(&self, version: u64, now: Duration) -> bool {
+        let has_version = |operator| self.get_range(operator, now).is_some_and(|range| range.newest_version >= version);
+        OperatorSet::ALL.filter(has_version).len() > MAX_FAULT_COUNT
+    }
+
     /// Returns the number of operators that claim to serve `version`.
     pub(super) fn count_support(&self, version: u64, now: Duration) -> usize {
         OperatorId::all().filter(|&operator| self.is_served_by(operator, version, now)).count()

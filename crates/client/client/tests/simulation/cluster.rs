@@ -125,7 +125,7 @@ impl Cluster {
             }
             gate_fraction.0 = state.gate_fractions.get(&reader_id).copied();
             if gate_fraction.0.is_none() {
-                return Response::CONNECTION_REFUSED.with_delay(pause + ROUND_TRIP);
+                return Response::REJECTED.with_delay(pause + ROUND_TRIP);
             }
         }
 

@@ -56,11 +56,15 @@ pub struct Response {
     pub delay: Duration,
     pub body: Option<Vec<u8>>,
     pub advice: Option<Advice>,
+    /// Whether the server resets the connection during its handshake.
+    pub is_rejected: bool,
 }
 
 impl Response {
-    pub const CONNECTION_REFUSED: Self = Self { delay: Duration::from_millis(1), body: None, advice: None };
-    pub const SILENCE: Self = Self { delay: Duration::MAX, body: None, advice: None };
+    pub const CONNECTION_REFUSED: Self =
+        Self { delay: Duration::from_millis(1), body: None, advice: None, is_rejected: false };
+    pub const REJECTED: Self = Self { is_rejected: true, ..Self::CONNECTION_REFUSED };
+    pub const SILENCE: Self = Self { delay: Duration::MAX, ..Self::CONNECTION_REFUSED };
 
     pub fn with_delay(self, delay: Duration) -> Self {
         Self { delay, ..self }
@@ -95,7 +99,7 @@ pub enum Reader {
 enum Action {
     Start { key: String, reader: Reader },
     Wake,
-    Deliver(Session, RequestContext, Option<Bytes>, Option<Advice>),
+    Deliver(Session, RequestContext, Option<Bytes>, Option<Advice>, bool),
 }
 
 struct RunningLookup {
@@ -230,7 +234,10 @@ impl<'a> Simulation<'a> {
                         RunningLookup { lookup, session, reader, key, started_at: now, wake_at: None },
                     );
                 }
-                Action::Deliver(session, context, body, advice) => {
+                Action::Deliver(session, context, body, advice, is_rejected) => {
+                    if is_rejected {
+                        session.handle_rejection(&context, now);
+                    }
                     advice.inspect(|advice| session.handle_advice(&context, &advice.to_string(), now));
                     let event = session.handle_reply(context, body, now);
                     self.lookups.entry(lookup_id).and_modify(|running| running.lookup.handle_event(event));
@@ -294,9 +301,13 @@ impl<'a> Simulation<'a> {
             body,
             new_reader_id,
         };
-        let Response { delay, body, advice } = (self.respond)(&sent);
+        let Response { delay, body, advice, is_rejected } = (self.respond)(&sent);
         let body = body.filter(|body| delay <= timeout && body.len() <= max_reply_bytes).map(Bytes::from);
-        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(session, context, body, advice));
+        self.schedule_action(
+            self.now + delay.min(timeout),
+            lookup_id,
+            Action::Deliver(session, context, body, advice, is_rejected),
+        );
         self.requests.push(sent);
     }
 }

@@ -10,6 +10,7 @@ mod transport;
 
 mod availability;
 mod endpoints;
+mod failover;
 #[cfg(feature = "native")]
 mod floor_sharing;
 mod liars;
@@ -24,6 +25,7 @@ mod preparation;
 mod privacy;
 #[cfg(feature = "native")]
 mod progress;
+mod recovery;
 mod root;
 #[cfg(feature = "native")]
 mod root_storage;

@@ -154,3 +154,31 @@ async fn sample_row_holds_the_same_record_for_every_key() {
         assert_eq!(outcome.record(), Some(&tpir_table::Record::new("sample", [0; 28])));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn internal_keys_are_refused_without_traffic() {
+    let transport = SimulatedTransport::new(respond_honestly);
+    let client = create_client(transport.clone(), None);
+    for key in [&b"\xFF"[..], b"\xFFa", b"\xFEa"] {
+        assert_eq!(client.get(key).await.unwrap_err().reason, RefusalReason::InvalidKey);
+        assert_eq!(client.fetch_row(key, 0).await.unwrap_err().reason, RefusalReason::InvalidKey);
+    }
+    assert!(transport.sent_requests.lock().is_empty());
+}
+
+#[tokio::test]
+async fn floor_lock_of_a_stopped_process_refuses_a_lookup_at_its_own_timeout() {
+    let directory = tempfile::tempdir().unwrap();
+    let lock = File::create(directory.path().join("floor.lock")).unwrap();
+    lock.lock().unwrap();
+    let (floor_file, lookup_timeout) = (Some(directory.path().join("floor")), Duration::from_secs(5));
+    let client = SimulatedTransport::new(respond_honestly).create_client(ClientOptions {
+        floor_file,
+        lookup_timeout,
+        ..ClientOptions::default()
+    });
+    // The storage's own timeout is 30 s.
+    let result = timeout(Duration::from_secs(20), client.get("key-1")).await;
+    drop(lock);
+    assert!(matches!(result.unwrap().unwrap_err().reason, RefusalReason::FloorStorage(_)));
+}

@@ -10,7 +10,7 @@ use crate::sans_io::attempt::{Attempt, Plan};
 use crate::sans_io::metadata_cache::Snapshot;
 use crate::sans_io::request::Request;
 use crate::sans_io::retry::Decision;
-use crate::sans_io::round::{Action, Purpose, Round};
+use crate::sans_io::round::{Action, MIN_LATE_MARGIN, Purpose, Round};
 
 impl Lookup {
     /// Returns the next phase if some attempt has a quorum that verifies.
@@ -34,8 +34,13 @@ impl Lookup {
             let attempt = self.attempts.swap_remove(index);
             let (manifest, latency) =
                 (attempt.snapshot.manifest.clone(), now.saturating_sub(attempt.round.started_at()));
-            if let Plan::Full { .. } = attempt.plan {
-                self.report_suspects(attempt, quorum, now);
+            if let Plan::Full { is_fallback } = attempt.plan {
+                self.session.lock().verified_quorum = Some(quorum);
+                if is_fallback {
+                    let until = now + MIN_LATE_MARGIN.max(latency / 2);
+                    self.attempts = vec![attempt];
+                    return Ok(Some(Phase::CollectingEvidence { quorum, until }));
+                }
             }
             return Ok(Some(self.accept_content(manifest, latency, now)));
         }
@@ -43,16 +48,24 @@ impl Lookup {
         Ok(None)
     }
 
-    /// Tells the members of `verified_quorum` which members of the quorum that did not verify are still not cleared.
-    /// Like verification, this depends only on the errors in the answers.
-    fn report_suspects(&mut self, mut attempt: Attempt, verified_quorum: Quorum, now: Duration) {
-        let suspects = (self.retry_policy.unverified - verified_quorum.into())
-            .filter(|operator| !attempt.has_correct_answer(&mut self.query, verified_quorum, operator));
-        let mut session = self.session.lock();
-        session.verified_quorum = Some(verified_quorum);
-        if !suspects.is_empty() {
-            self.outbox.extend(session.create_reports(verified_quorum.into(), suspects, &mut self.rng, now));
+    /// Waits briefly for the other answers of a fallback, and tells the members of `verified_quorum` who has lied.
+    pub(super) fn collect_evidence(&mut self, verified_quorum: Quorum, until: Duration, now: Duration) -> Transition {
+        let Some(mut attempt) = self.attempts.pop() else { return self.restart_above_floor() };
+        let silent = attempt.round.list_pending() - self.session.lock().operators.list_usable(now);
+        if now < until && attempt.round.list_pending() != silent {
+            self.attempts.push(attempt);
+            return (Phase::CollectingEvidence { quorum: verified_quorum, until }, Some(Step::WaitUntil(until)));
         }
+        let mut quorums = attempt.list_rejected_quorums(&mut self.query);
+        quorums.extend(Quorum::new(self.retry_policy.unverified).filter(|quorum| !quorums.contains(quorum)));
+        let mut session = self.session.lock();
+        session.evidence.record_failures(&quorums, now);
+        let liars = session.evidence.list_liars(attempt.round.list_failed() | silent) & self.retry_policy.unverified;
+        if !liars.is_empty() {
+            self.outbox.extend(session.create_reports(verified_quorum.into(), liars, &mut self.rng, now));
+        }
+        drop(session);
+        (self.accept_content(attempt.snapshot.manifest, now.saturating_sub(attempt.round.started_at()), now), None)
     }
 
     pub(super) fn start_attempt(&mut self, snapshot: Snapshot, now: Duration) -> Phase {
@@ -62,6 +75,13 @@ impl Lookup {
         let plan = match decision {
             Decision::Query(plan) => plan,
             Decision::Probe(until) => return Phase::BackingOff { until, needs_heads: true },
+            Decision::AwaitAdvice => {
+                self.outbox.extend(self.session.lock().refresh_advice(self.started_at, &mut self.rng, now));
+                return Phase::BackingOff {
+                    until: now + MIN_LATE_MARGIN.max(self.get_age(now) / 4),
+                    needs_heads: false,
+                };
+            }
             Decision::Shed if self.attempts.is_empty() => return Phase::Refused(RefusalReason::Overloaded),
             // An earlier attempt that is only late can still complete the lookup.
             Decision::Shed => return self.start_backoff(false, now),

@@ -8,8 +8,8 @@ use tpir_table::{MatrixId, VerifiedManifest};
 
 use super::{Lookup, Phase, Step, Transition};
 use crate::RefusalReason;
-use crate::sans_io::backlog::BacklogState;
-use crate::sans_io::round::{Action, Round};
+use crate::sans_io::backlog::{BacklogState, MIN_BACKLOG_AGE};
+use crate::sans_io::round::{Action, MIN_LATE_MARGIN, Round};
 use crate::sans_io::version_choice::Preference;
 use crate::sans_io::version_pin::VersionPin;
 
@@ -100,6 +100,8 @@ impl Lookup {
             }
             self.backlog_state = BacklogState::Waiting;
             self.reserve_floor(now);
+            let min_version = self.get_min_version();
+            self.session.lock().mark_lagging_endpoints(&round, min_version, now);
         }
         let needs_heads = self.retry_policy.record_failed_round(&round, &mut self.session.lock(), now)?;
         Ok((self.start_backoff(needs_heads, now), None))
@@ -116,7 +118,13 @@ impl Lookup {
             return Ok(self.restart_above_floor());
         }
         let mut session = self.session.lock();
-        let mut snapshot = session.select_snapshot(self.matrix, &manifest, now);
+        // After a failure only the chosen candidate will do: see `version_choice`.
+        let is_first_choice = self.attempt_count == 0
+            && self.pin.as_ref().is_none_or(|pin| !pin.is_renewed() && pin.get_manifest().is_none());
+        let mut snapshot = session
+            .select_snapshot(self.matrix, &manifest, now)
+            .or_else(|| is_first_choice.then(|| session.find_newer_snapshot(self.matrix, manifest.version, now))?);
+        let recheck_time = self.compute_recheck_time(now);
         if snapshot.is_none() {
             // The metadata that arrived was another version's.
             self.metadata_round.take_if(|round| !round.list_successes().is_empty());
@@ -131,12 +139,24 @@ impl Lookup {
                 self.candidates.reject_version(&manifest);
                 return Ok((self.start_backoff(true, now), None));
             }
-            let (round, rng) = (&mut self.metadata_round, &mut self.rng);
-            self.outbox.extend(session.create_metadata_request(round, self.matrix, Some(&manifest), timeout, rng, now));
+            if !is_first_choice || now >= session.matrices[self.matrix].download_reserved_until {
+                let (round, rng) = (&mut self.metadata_round, &mut self.rng);
+                let request = session.create_metadata_request(round, self.matrix, Some(&manifest), timeout, rng, now);
+                self.outbox.extend(request);
+            }
+            // Younger lookups poll more often, and would otherwise start every download.
+            if !is_first_choice && self.metadata_round.as_ref().is_none_or(|round| round.list_pending().is_empty()) {
+                let reserved_until = &mut session.matrices[self.matrix].download_reserved_until;
+                *reserved_until = (recheck_time + MIN_LATE_MARGIN).max(*reserved_until);
+            }
             // The previous choice may be the version that a pinned group has just given up.
             if self.attempt_count == 0 && self.pin.is_none() {
                 snapshot = session.find_fallback(self.matrix, manifest.version, min_version, now);
             }
+        }
+        let has_waited = self.attempt_count == 0 && self.get_age(now) >= MIN_BACKLOG_AGE;
+        if has_waited && matches!(self.backlog_state, BacklogState::Outside) {
+            self.backlog_state = BacklogState::Waiting;
         }
         let snapshot =
             snapshot.filter(|_| !session.awaits_descriptors() && session.backlog.try_release(&mut self.backlog_state));
@@ -147,7 +167,7 @@ impl Lookup {
                 (self.accept_content(snapshot.manifest, Duration::ZERO, now), None)
             }
             Some(snapshot) => (self.start_attempt(snapshot, now), None),
-            None => (Phase::AwaitingMetadata(manifest), Some(Step::WaitUntil(self.compute_recheck_time(now)))),
+            None => (Phase::AwaitingMetadata(manifest), Some(Step::WaitUntil(recheck_time))),
         })
     }
 

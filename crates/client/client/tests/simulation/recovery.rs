@@ -1,0 +1,139 @@
+//! Outdated advice, waits for metadata, and the naming of liars. Each rule also has a test of key independence.
+
+use std::time::Duration;
+
+use tpir_client::RefusalReason;
+use tpir_pir::OperatorSet;
+use tpir_protocol::advice::Advice;
+use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, REPORT_PATH, Report};
+
+use crate::driver::{Reader, Response, START_TIME, SentRequest, Simulation};
+use crate::operator::{QUERY_LATENCY, alter_answer, respond_honestly};
+use crate::privacy::assert_key_independence;
+
+const LIE_DURATION: Duration = Duration::from_secs(2);
+
+fn is_lying(request: &SentRequest) -> bool {
+    request.time < START_TIME + LIE_DURATION
+}
+
+fn respond_with_false_advice(request: &SentRequest) -> Response {
+    let min_priority = if is_lying(request) { u8::MAX } else { 0 };
+    Response { advice: Some(Advice { min_priority, ..Advice::default() }), ..respond_honestly(request) }
+}
+
+#[test]
+fn lookup_is_shed_only_by_advice_from_after_its_start_and_lookups_share_their_heads() {
+    let mut simulation = Simulation::new(1, respond_with_false_advice);
+    let completions = simulation.run_lookups(3000, Duration::from_millis(1));
+    let refusals = Vec::from_iter(completions.iter().filter(|completion| completion.result.is_err()));
+    assert!(refusals.len() > 1800, "{}", refusals.len());
+    for completion in refusals {
+        assert_eq!(completion.result.as_ref().unwrap_err().reason, RefusalReason::Overloaded);
+        assert!(completion.started_at < START_TIME + LIE_DURATION, "{completion:?}");
+        assert!(completion.latency < Duration::from_millis(100), "{completion:?}");
+    }
+    let head_count = simulation.count_requests(HEAD_PATH);
+    assert!(head_count < 1000, "{head_count}");
+    assert_key_independence(|| Simulation::new(1, respond_with_false_advice), Reader::Same, 50);
+}
+
+fn respond_with_late_metadata(request: &SentRequest) -> Response {
+    let response = respond_honestly(request);
+    let is_withheld = request.path == METADATA_PATH && is_lying(request);
+    if is_withheld { response.with_delay(START_TIME + LIE_DURATION - request.time) } else { response }
+}
+
+#[test]
+fn lookups_that_have_waited_for_metadata_query_a_few_at_a_time() {
+    let mut simulation = Simulation::new(1, respond_with_late_metadata);
+    assert!(simulation.run_lookups(1400, Duration::from_millis(1)).iter().all(|completion| completion.result.is_ok()));
+    let queries = Vec::from_iter(simulation.requests.iter().filter(|request| request.is_query()));
+    assert!(queries.windows(5 * 200).all(|burst| burst[burst.len() - 1].time - burst[0].time >= QUERY_LATENCY));
+    assert_key_independence(|| Simulation::new(1, respond_with_late_metadata), Reader::Same, 50);
+}
+
+/// The directory changes twice in each round trip.
+fn respond_over_long_link(request: &SentRequest) -> Response {
+    respond_honestly(request).with_delay(Duration::from_millis(400))
+}
+
+#[cfg(feature = "native")]
+#[tokio::test(start_paused = true)]
+async fn concurrent_searches_do_not_starve_while_the_index_changes_faster_than_it_downloads() {
+    use crate::operator::Server;
+    use crate::table::Table;
+    use crate::transport::SimulatedTransport;
+
+    let transport = SimulatedTransport::new(|request| {
+        let server = Server { table: Table::Untitled, ..Server::default() };
+        server.handle_request(request).with_delay(Duration::from_millis(400))
+    });
+    let client = transport.create_client(Default::default());
+    let run_search = async |index: u32| {
+        tokio::time::sleep(Duration::from_millis(100) * index).await;
+        let started_at = transport.get_age();
+        client.fetch_search("term").await.unwrap();
+        transport.get_age() - started_at
+    };
+    let max_latency = futures::future::join_all((0..200).map(run_search)).await.into_iter().max().unwrap();
+    assert!(max_latency < Duration::from_secs(4), "{max_latency:?}");
+}
+
+#[test]
+fn newer_metadata_is_chosen_in_the_same_way_for_every_key() {
+    assert_key_independence(|| Simulation::new(1, respond_over_long_link), Reader::Warm, 60);
+}
+
+/// Operator 1 is the nearest, and corrupts only its answers to quorum queries.
+fn respond_with_quorum_liar(request: &SentRequest) -> Response {
+    let response = respond_honestly(request);
+    let delay = response.delay + Duration::from_millis(2) * request.operator.get().into();
+    let is_corrupted = request.operator.get() == 1 && !request.is_full_query();
+    alter_answer(request, response, |answer| answer[0] ^= u8::from(is_corrupted)).with_delay(delay)
+}
+
+fn list_reported_operators(simulation: &Simulation) -> Vec<u8> {
+    let reports = simulation.requests.iter().filter(|request| request.path == REPORT_PATH);
+    let suspects = reports.flat_map(|request| tpir_protocol::decode::<Report>(&request.body).unwrap().suspects);
+    OperatorSet::from_iter(suspects).iter().map(|operator| operator.get()).collect()
+}
+
+#[test]
+fn liar_that_corrupts_only_quorum_answers_is_named_and_no_honest_operator_is() {
+    let mut simulation = Simulation::new(1, respond_with_quorum_liar);
+    simulation.run_lookups(400, Duration::from_millis(10));
+    assert_eq!(list_reported_operators(&simulation), [1]);
+    assert_key_independence(|| Simulation::new(1, respond_with_quorum_liar), Reader::Same, 200);
+}
+
+#[test]
+fn liars_whose_errors_cancel_get_no_honest_operator_named() {
+    // Operators 1 and 2 have another ratio of weights in each quorum, so some pair of errors cancels in each.
+    for planes in 1..8_usize {
+        let mut simulation = Simulation::new(1, |request| {
+            alter_answer(request, respond_honestly(request), |answer| match request.operator.get() {
+                1 => answer[0] ^= 1,
+                2 if !request.is_full_query() => answer[1] ^= 1,
+                2 => (0..3).for_each(|plane| answer[64 * plane] ^= (planes >> plane) as u8 & 1),
+                _ => {}
+            })
+        });
+        simulation.repeat_lookup("key-1", Reader::Cold, 40, Duration::from_millis(10));
+        assert!(list_reported_operators(&simulation).iter().all(|&id| id <= 2), "planes {planes}");
+    }
+}
+
+#[test]
+fn new_reader_names_a_liar_that_is_the_slowest_also_beside_a_dead_operator() {
+    for is_other_down in [false, true] {
+        let mut simulation = Simulation::new(1, |request| match request.operator.get() {
+            1 if request.is_query() => alter_answer(request, respond_honestly(request), |answer| answer[0] ^= 1)
+                .with_delay(QUERY_LATENCY + Duration::from_millis(10)),
+            2 if is_other_down => Response::CONNECTION_REFUSED,
+            _ => respond_honestly(request),
+        });
+        simulation.repeat_lookup("key-1", Reader::Cold, 10, Duration::from_millis(10));
+        assert_eq!(list_reported_operators(&simulation), [1]);
+    }
+}
