@@ -84,6 +84,11 @@ export class LookupDriver {
     }
   }
 
+  /** Another process or tab would overtake every result that waits for a lengthened deadline. */
+  isFloorContended(): boolean {
+    return this.#session.isFloorContended(performance.now());
+  }
+
   waitForCloseTime(): Promise<void> {
     return this.#activity.waitForCloseTime();
   }

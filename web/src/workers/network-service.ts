@@ -118,7 +118,7 @@ export class NetworkService {
       runDecoderStep: (step) => {
         if (step.kind !== "findRecord") throw new Error(`a lookup has no step ${step.kind}`);
         const id = { operationId: settings.operationId, jobId: ++this.#lastJobId };
-        return this.#runJob(settings, {
+        return this.#runJob(clientId, settings, {
           delayMs: (settings.acceptsLateResult ? 0 : RECORD_TIMEOUT_MS) + step.decodingDelayMs,
           costMs: RECORD_COST_MS + step.decodingDelayMs / 2,
           prepare: () => this.#decoder.callMethod("prepareDecoder", step.row),
@@ -135,7 +135,7 @@ export class NetworkService {
       const jobId = ++this.#lastJobId;
       // On this thread, because the decoder may be busy with a late job. The workload is the same for every term.
       roundDelayMs ??= measureRoundDelayMs();
-      return this.#runJob(settings, {
+      return this.#runJob(clientId, settings, {
         delayMs: roundDelayMs,
         costMs: roundDelayMs * SEARCH_COST_FRACTION,
         prepare: () => this.#decoder.callMethod("prepareSearch", jobId, publicPage),
@@ -177,8 +177,9 @@ export class NetworkService {
     return output;
   }
 
-  #runJob<T>(settings: OperationSettings, job: Omit<Job<T>, "allowanceMs">): Promise<JobOutcome<T>> {
-    const stallAllowanceMs = this.#platform.stallMonitor?.estimateAllowanceMs(job.delayMs) ?? 0;
+  #runJob<T>(clientId: number, settings: OperationSettings, job: Omit<Job<T>, "allowanceMs">): Promise<JobOutcome<T>> {
+    const stallMonitor = this.#drivers.get(clientId)?.isFloorContended() ? undefined : this.#platform.stallMonitor;
+    const stallAllowanceMs = stallMonitor?.estimateAllowanceMs(job.delayMs) ?? 0;
     return this.#decoderQueue.runJob({ ...job, allowanceMs: stallAllowanceMs + (settings.decodingAllowanceMs ?? 0) });
   }
 

@@ -37,6 +37,11 @@ impl Session {
         self.0.floor.raise(version);
     }
 
+    #[wasm_bindgen(js_name = isFloorContended)]
+    pub fn is_floor_contended(&self, now_ms: f64) -> Result<bool, JsError> {
+        Ok(self.0.floor.is_contended(parse_milliseconds(now_ms)?))
+    }
+
     #[wasm_bindgen(js_name = getTimeoutMs)]
     pub fn get_timeout_ms(&self) -> f64 {
         convert_to_milliseconds(self.0.timeout)

@@ -180,7 +180,10 @@ impl Client {
         prepare: impl FnOnce() -> P + Send + 'static,
         work: impl FnOnce(P) -> T + Send + 'static,
     ) -> Option<T> {
-        let timeout = extend_timeout(timeout, self.shared.stall_monitor.estimate_stall_duration());
+        let is_contended = self.reader.floor.is_contended(self.get_time());
+        let stall_duration =
+            if is_contended { Duration::ZERO } else { self.shared.stall_monitor.estimate_stall_duration() };
+        let timeout = extend_timeout(timeout, stall_duration);
         run_before_deadline(timeout, prepare, work).await
     }
 

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 /// A reservation lapses unless it is renewed, so an operation that its owner has stopped polling blocks no other.
 const MIN_RESERVATION_DURATION: Duration = Duration::from_millis(250);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
+/// The floor counts as contended for this long after another client of its storage has overtaken a lookup.
+const CONTENTION_DURATION: Duration = Duration::from_secs(5);
 
 /// One logical client's version floor. No lookup that shares it returns a lower version. Clones share the value.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +22,9 @@ struct FloorState {
     version: u64,
     /// Excludes the versions that only other clients of the same storage have returned.
     returned_version: u64,
+    /// The highest version that this client has begun to store.
+    stored_version: u64,
+    contended_until: Duration,
     /// The number of unfinished lookups at each version.
     lookup_counts: BTreeMap<u64, usize>,
     /// The lowest version that each reserving operation may return, and when its reservation lapses. Oldest first.
@@ -66,6 +71,25 @@ impl Floor {
         state.version
     }
 
+    pub(super) fn record_storage(&self, version: u64) {
+        let mut state = self.0.lock();
+        state.stored_version = state.stored_version.max(version);
+    }
+
+    /// Records that the floor has passed the version of a lookup.
+    pub(super) fn record_overtaking(&self, now: Duration) {
+        let mut state = self.0.lock();
+        if state.version > state.stored_version {
+            state.contended_until = now + CONTENTION_DURATION;
+        }
+    }
+
+    /// Returns whether another client of the same storage has recently overtaken a lookup. That client waits for no
+    /// reservation, so it would overtake every result that waits for one, or for a lengthened deadline.
+    pub fn is_contended(&self, now: Duration) -> bool {
+        now < self.0.lock().contended_until
+    }
+
     pub(super) fn get_returned_version(&self) -> u64 {
         self.0.lock().returned_version
     }
@@ -86,7 +110,9 @@ impl Floor {
     pub(super) fn would_overtake_reservation(&self, version: u64, end_id: u64, now: Duration) -> bool {
         let state = self.0.lock();
         let mut reservations = state.reservations.range(..end_id).map(|(_, reservation)| reservation);
-        state.version < version && reservations.any(|&(reserved, lapses_at)| reserved < version && now < lapses_at)
+        now >= state.contended_until
+            && state.version < version
+            && reservations.any(|&(reserved, lapses_at)| reserved < version && now < lapses_at)
     }
 
     pub(crate) fn register_lookup(&self, version: u64) -> Registration {

@@ -90,6 +90,8 @@ pub struct Lookup {
     attempts: Vec<Attempt>,
     attempt_count: u32,
     registration: Option<Registration>,
+    /// Whether five operators have failed to serve a version for this lookup.
+    awaits_lagging_operator: bool,
     /// Present once the floor may starve this lookup.
     reservation: Option<Reservation>,
     /// Whether five operators replied to the latest head round without a usable common version.
@@ -187,6 +189,7 @@ impl Lookup {
             attempts: Vec::new(),
             attempt_count: 0,
             registration: None,
+            awaits_lagging_operator: false,
             reservation: None,
             lacks_common_version: false,
             backlog_state: BacklogState::Outside,
@@ -299,6 +302,7 @@ impl Lookup {
                 (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
             }
             Phase::Holding { result, .. } => {
+                self.floor.record_storage(result.manifest.version);
                 let step = Step::PersistFloor(result.manifest.version);
                 (Phase::Persisting(result), Some(step))
             }
@@ -343,9 +347,15 @@ impl Lookup {
     }
 
     fn record_overtaking(&mut self, now: Duration) {
+        self.floor.record_overtaking(now);
         if self.get_age(now) >= MIN_STARVATION_AGE {
             self.reserve_floor(now);
         }
+    }
+
+    fn record_version_failure(&mut self, now: Duration) {
+        self.awaits_lagging_operator = self.pin.is_none();
+        self.reserve_floor(now);
     }
 
     fn reserve_floor(&mut self, now: Duration) {

@@ -211,7 +211,7 @@ impl Planner {
         let (is_search, returned_version) =
             (!matches!(self.round_kind, RoundKind::Record), self.reader.floor.get_returned_version());
         match final_version {
-            Some(version) if is_search && version < returned_version => {
+            Some(version) if is_search && version < returned_version && !self.reader.floor.is_contended(now) => {
                 let reason = self.pin.select_expiry_refusal(self.reader.timeout, now);
                 refusals.push(Refusal::new(reason, self.get_attempt_count()));
             }

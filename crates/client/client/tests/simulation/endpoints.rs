@@ -154,3 +154,16 @@ fn browser_resends_a_late_query_on_its_connection_and_a_failed_one_to_another_re
         assert_eq!(count_endpoints(&simulation), expected_endpoint_count);
     }
 }
+
+/// This asserts a known limit: a client cannot tell who owns an address before it has connected.
+#[test]
+fn client_still_contacts_any_address_that_an_operator_advertises() {
+    let address = "another-party.invalid:1";
+    let mut simulation = Simulation::new(1, |request| {
+        Server { endpoints: vec![Endpoint { address: address.into(), weight: 1 }], ..Server::default() }
+            .handle_request(request)
+    })
+    .with_policy(EndpointPolicy::Spread);
+    simulation.run_lookups(2, Duration::from_secs(1));
+    assert!(simulation.requests.iter().any(|request| request.endpoint == address));
+}

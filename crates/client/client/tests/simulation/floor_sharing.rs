@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tpir_client::{Client, ClientOptions};
 use tpir_table::MatrixId;
 
-use crate::driver::SentRequest;
+use crate::driver::{Response, SentRequest};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
 use crate::table::{Table, format_title};
 use crate::transport::SimulatedTransport;
@@ -53,15 +54,10 @@ async fn lookup_that_another_process_overtakes_while_its_row_is_parsed_is_repeat
     assert!(suspended_lookup.await.unwrap().version() >= later_version);
 }
 
-/// A search's queries take four times as long as the interval between versions.
 #[tokio::test(start_paused = true)]
 async fn searches_beside_faster_lookups_return_in_order_and_do_not_restart() {
     const SEARCH_COUNT: usize = 4;
-    let transport = SimulatedTransport::new(|request| {
-        let response = Server { table: Table::Titled, ..Server::default() }.handle_request(request);
-        let is_slow = get_query_matrix(request) == Some(MatrixId::Index);
-        if is_slow { response.with_delay(Duration::from_millis(800)) } else { response }
-    });
+    let transport = SimulatedTransport::new(respond_with_slow_searches);
     let (client, versions) = (transport.create_client(ClientOptions::default()), RefCell::new(Vec::new()));
     let list_search_versions = || {
         let requests = transport.sent_requests.lock();
@@ -125,4 +121,57 @@ async fn deadline_grows_equally_for_every_key_after_repeated_suspensions_but_not
             assert_eq!((transport.get_age() - ROUND_TRIP - latency).as_millis(), expected_delay_ms, "{key}");
         }
     }
+}
+
+/// Index queries take four times as long as the interval between versions.
+fn respond_with_slow_searches(request: &SentRequest) -> Response {
+    let response = Server { table: Table::Titled, ..Server::default() }.handle_request(request);
+    let is_slow = get_query_matrix(request) == Some(MatrixId::Index);
+    if is_slow { response.with_delay(Duration::from_millis(800)) } else { response }
+}
+
+/// Runs `task` with a client and its transport, while another client of its floor file makes lookups. Returns the
+/// output and that client's floor.
+async fn run_beside_other_process<T>(task: impl AsyncFnOnce(Client, Arc<SimulatedTransport>) -> T) -> (T, u64) {
+    let directory = tempfile::tempdir().unwrap();
+    let [transport, other_transport] = [(); 2].map(|()| SimulatedTransport::new(respond_with_slow_searches));
+    let [client, other_client] = [&transport, &other_transport]
+        .map(|transport| transport.create_client(create_options(directory.path().join("floor"))));
+    let run_lookups = async {
+        loop {
+            other_client.get("key-1").await.unwrap();
+        }
+    };
+    tokio::select! { output = task(client, transport) => (output, other_client.get_floor()), never = run_lookups => never }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_do_not_wait_for_searches_while_another_process_overtakes_them() {
+    let run_operations = async |client: Client, _| {
+        let run_searches = async {
+            loop {
+                client.search(&format_title(0)).await.unwrap();
+            }
+        };
+        let run_lookups = async {
+            for _ in 0..20 {
+                client.get("key-1").await.unwrap();
+            }
+        };
+        tokio::select! { () = run_searches => {}, () = run_lookups => {} }
+    };
+    let started_at = Instant::now();
+    run_beside_other_process(run_operations).await;
+    assert!(started_at.elapsed() < Duration::from_secs(8), "{:?}", started_at.elapsed());
+}
+
+/// This asserts a known bug: a search cannot make another process wait.
+#[tokio::test(start_paused = true)]
+async fn search_still_returns_below_a_concurrent_lookup_of_another_process() {
+    let run_search = async |client: Client, transport: Arc<SimulatedTransport>| {
+        client.search(&format_title(0)).await.unwrap();
+        transport.sent_requests.lock().iter().rev().find_map(SentRequest::decode_query).unwrap().version
+    };
+    let (search_version, other_floor) = run_beside_other_process(run_search).await;
+    assert!(search_version < other_floor);
 }

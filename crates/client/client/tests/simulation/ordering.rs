@@ -101,3 +101,12 @@ fn liars_that_keep_raising_the_floor_above_a_lagging_operator_time_out_no_lookup
         }
     }
 }
+
+/// This asserts a known bug: a result that has waited until its own timeout overtakes the lookups that it waited for.
+#[test]
+fn liars_still_time_out_lookups_if_an_operator_lags_by_most_of_the_timeout() {
+    let mut simulation =
+        Simulation::new(2, |request| respond_with_intermittent_liars(Duration::from_secs(28), request));
+    let completions = simulation.run_lookups(200, Duration::from_millis(250));
+    assert!(completions.iter().any(|completion| completion.result.is_err()));
+}

@@ -147,7 +147,7 @@ impl Lookup {
         // Liars whose errors cancel in a quorum may have raised the floor to a version that only such a quorum serves.
         self.retry_policy.unverified = OperatorSet::default();
         self.candidates.reject_version(&attempt.snapshot.manifest);
-        self.reserve_floor(now);
+        self.record_version_failure(now);
         Ok(self.start_backoff(needs_heads, now))
     }
 

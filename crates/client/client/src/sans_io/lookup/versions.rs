@@ -37,9 +37,10 @@ impl Lookup {
                     && !self.needs_all_heads
                     && self.attempt_count == 0
                     && self.pin.as_ref().is_some_and(|pin| !pin.is_renewed());
-                let preference = match self.reservation {
-                    Some(_) => Preference::Oldest,
-                    None => Preference::MostClaims { excluded: self.retry_policy.excluded },
+                let preference = if self.awaits_lagging_operator && !self.floor.is_contended(now) {
+                    Preference::Oldest
+                } else {
+                    Preference::MostClaims { excluded: self.retry_policy.excluded }
                 };
                 let session = &mut *self.session.lock();
                 let manifest = self.candidates.choose_version(
@@ -99,7 +100,7 @@ impl Lookup {
                 return Ok((phase, None));
             }
             self.backlog_state = BacklogState::Waiting;
-            self.reserve_floor(now);
+            self.record_version_failure(now);
             let min_version = self.get_min_version();
             self.session.lock().mark_lagging_endpoints(&round, min_version, now);
         }
