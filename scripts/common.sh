@@ -53,3 +53,12 @@ prepare_rust_build() {
 build_test_targets() {
   cargo build --workspace --lib --bins --tests --examples
 }
+
+# Builds the release at the given commit, and prints the path of its executable.
+build_release() {
+  local source_directory="$CARGO_TARGET_DIR/release-$1"
+  mkdir -p "$source_directory" &&
+    git archive "$1" | tar -x -C "$source_directory" &&
+    (cd "$source_directory" && CARGO_TARGET_DIR=target cargo build --release -p tpir) &&
+    echo "$source_directory/target/release/tpir"
+}

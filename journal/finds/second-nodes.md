@@ -6,9 +6,9 @@ All on the unchanged 0.3.0 programs with default options, unless a find says oth
 - Kind: hang (relayouts), unbounded traffic. Promises: R5, E21, E22, E23, S9. One ordinary partition.
 - Steps: cut the leader off from the other replicas while one edit is in progress (the usual case at 8 edits/s). The mirrors still reach it. The majority
   elects a leader and takes edits. Run `tpir table relayout`.
-- Got: exit 3 after 129 s, "operators [1..7] have not loaded the new layout". Each mirror downloaded and deleted the whole draft 41 to 53 times. It lasts
+- Got: exit 3 after 129 s, "operators [1..7] have not loaded the new layout". Each mirror downloaded and deleted the whole draft 22 to 127 times. It lasts
   as long as the partition, so automatic relayouts, and with them the indexing of deferred records, fail too. The old leader reports `is_leader: true` throughout.
-  Repeats: 2 of 2. Control (the old leader is killed after the same partition): one download, exit 0 after 18 s.
+  Repeats: 3 of 3. Control (the old leader is killed after the same partition): one download, exit 0 after 18 s.
   With a table of 300 records and 8 edits/s, the switch can win the race instead: in 1 of 3 relayouts, five mirrors had lost the draft by then and took snapshots, and five
   operators' scan servers dropped their matrices and reloaded (E21: "refuses no query").
 - Cause: the old leader's session never ends: `commit_proposal` (publisher/src/leader/sequencer.rs) waits without a timeout, and `run_terms` waits for a new vote
@@ -67,7 +67,7 @@ All on the unchanged 0.3.0 programs with default options, unless a find says oth
 ## F107. A replica with a new disk is ready without the history after a 3 s network fault
 - Kind: false readiness, which the runbook says can lose the history. Promises: O19, O10, E18. Another cause than F22: the disk is empty and the table is current.
 - Steps: replace a follower's disk by the runbook. While it copies the history, reset its connections to the other replicas for 3 s.
-- Got: `/readyz` 200 while it lacks 47 of 60 requests; the runbook's `curl --retry` would go on to the next disk. Control (no fault): ready only with all 60.
+- Got: `/readyz` 200 while it lacks 47 of 60 requests; the runbook's `curl --retry` would go on to the next disk. Repeats: 2 of 2. Control (no fault): ready only with all 60.
   The loss itself was not run; it needs the remaining complete copies to be replaced or lost before the copy ends. A production copy has up to 100 GB.
 - Cause: `copy_batches` and `copy_archive` (publisher/src/history/backfill.rs) return `false` both for "no replica has it" and for a failed request, and `maintain_history` then sets `is_synchronized`.
 - Fix: count a gap as unavailable only after enough replicas have replied that they lack it.
@@ -78,8 +78,54 @@ All on the unchanged 0.3.0 programs with default options, unless a find says oth
 - Steps: every publisher and mirror disk is lost; the scan servers, which have none, keep running. Create a new deployment from the export and the operators' existing descriptors.
   Start the mirrors and publishers, then restart each scan server with the new `deployment.toml`.
 - Got: edits are acknowledged, but 0 of 7 mirrors are ready and every lookup is `unavailable`, with every node on the new deployment. The mirror logs no reason. It lasts until the
-  new table passes the old one's version number, or each mirror is restarted once more. Control (scan servers stopped first): found.
+  new table passes the old one's version number, or each mirror is restarted once more. Repeats: 2 of 2. Control (scan servers stopped first): found.
 - Cause: `serve_poll` (mirror/src/feed/poll.rs) calls `record_scan_server_version` with a bare number, and `PollRequest` has no table id. `HeadClaims::held_version` never falls.
   By the code, one poll of a forgotten scan server of another table also silences a mirror that was ready.
 - Fix: send the signed manifest, or the table id, in the poll, and count only a verified version of this table; log what a mirror waits for.
 - Script: `old_scan_server_blocks_new_deployment.py` (60 s).
+
+## F109. A leader that cannot commit, because its large packets to the other replicas are dropped, keeps leading
+- Kind: hang of all edits. Promises: R4, R5. One network fault (a path MTU black hole). Related to F26 and F27, whose suggested fixes do not cover it.
+- Steps: drop the leader's packets of over 1,400 bytes to the other replicas. `tpir put` a value of 4 KB.
+- Got: no edit in 90 s. The leader reports 3 connected replicas and 7 mirrors, and `tpir status --editor-config` exits with 0. The other two replicas could form a majority.
+  Repeats: 2 of 2. Control (all those packets are dropped, a larger fault): acknowledged after 2 s.
+- Cause: heartbeats have their own connections (publisher/src/raft/network.rs), and neither `transfer_leadership_if_impaired` (leader/connectivity.rs) nor `count_connected_replicas` looks at commit progress.
+- Fix: treat a proposal that makes no progress for some seconds as an impairment, and transfer or step down. That also ends the session in F101.
+- Script: `leader_that_cannot_commit_keeps_leading.py` (root, nft; 100 s).
+
+## F110. A leader whose reads of the segment files hang stays ready and keeps the leadership
+- Kind: hang of all edits. Promise: R5 ("15 s if only some files hang"). The same kind as F32, for reads.
+- Steps: block the leader's `pread` of `*.segment` (a preloaded library). `tpir put`.
+- Got: no edit in 60 s; `/readyz` 200; `tpir status --editor-config` exits with 0. Repeats: 2 of 2. Control (its writes to `log.redb` hang instead): acknowledged after 4 s.
+- Cause: `DiskMonitor` (publisher/src/raft/disk_monitor.rs) tracks only writes and its probe file. The handlers' reads and `build_batch` have no deadline.
+- Fix: track reads too (the credential read, planning, or the scrub), or let the leader watch its own progress on queued requests.
+- Script: `leader_read_hang_undetected.py` (cc; 70 s).
+
+## What held
+`random_faults.py` records the clients' requests and checks them. Four runs (1 or 2 shards, 1 or 2 scan replicas, 3 publishers): 356 faults, 11,749 edit requests, 12,681 lookups,
+2,356 searches, 1,347 API reads, 1,361 history reads, 145 relayout requests, and no violation. Faults: kill, SIGTERM, pauses of up to 35 s, isolation, one-way cuts, replaced and restored
+disks, damaged segments, all publishers at once; in one run, SIGKILL at random fsync, rename and unlink calls. A fifth run is not counted: its checker misread `value_base64`.
+
+| Promises | Checked |
+|---|---|
+| B2, C7, C8, E1, E21 | Every lookup equals the acknowledged writes at its version; the final export equals them all |
+| B3, B4, C9, C11, S2 | No lookup or search over 60 s old; no version falls for a floor file; hits have a title of that period |
+| B5, C13, O7, R9 | No refusal with at most two faulty operators (not checked in the run with crash points) |
+| E2, E4, E6, E18 | Repeats return the first version; reads are current; accepted preconditions held; each history is complete, with no gap |
+| R1, R4 to R6, R13 | Every node ready within 60 s of a fault; no exit or panic; at most 4.4 s without an acknowledgment |
+
+Limits of that record: no liars, imports or reverts; clients are new `tpir` processes; a 412 is not checked for being justified; privacy (B1) is not checked; data is on tmpfs and power loss is SIGKILL only.
+
+- 1,964 starts of a mirror or replica with one damaged file (bits, pages, truncation): each reached listening, except that a mark file that has grown is refused with a clear error.
+- 22 odd tables on 3 shards (empty, one record, empty values, 1 MiB of zeros, equal titles) through deletions and relayouts: right answers, no crash or reload.
+- The lead "a snapshot's `row_lengths` from a liar": by the code, `verify_received_row` rejects padded rows.
+- The lead "the probe names honest endpoints": not seen in 14 rounds with two operators up to 45 s behind.
+- A mirror 1,500 versions behind took no needless snapshot after a replica's disk was replaced.
+
+## Leads
+- Two mirrors that reach only each other do not count as isolated, so new readers got the old version for 30 s (seen once; within the 60 s). Probably the cause of "warm readers 29 s behind".
+- One lookup timed out after 30 s during an import of 160 MB into a small table, and a scan server reloaded. The host's load average was 80, so this is not attributed. The log keeps only 32 MiB, about 1 s at the full pace.
+- If the owner's network fails during large requests, the 8 unacknowledged versions can exceed that log, and all seven mirrors would need a snapshot (read only).
+- Silent connections can hold the 256 handshakes that are reserved for nodes for 10 s each (`Server::admit_connection`; read only).
+- `/v1/reserve` on a small table grows it to `max_table_bytes` in one version (read only; not run, for its memory).
+- Not tried: the GPU (K30), five replicas, swapped indices, a draft that fills a disk, an override that is dropped, `raft.redb` above 128 MiB (F104's entries of up to 96 MiB would do it).

@@ -1,7 +1,7 @@
 # Finds at 338c9c1: editors', owner's and operators' tools
 
-By an independent model tester, on the unchanged programs. "Fix" is a suggestion. `local_cluster.py`, `deployment_fixture.py` and `scale_cluster.py` are copies from
-`reproductions/editing`, `operations` and `scale`. Each script showed its bug in every run (at least 2), and its control exits with 0.
+By an independent model tester, on the unchanged programs. "Fix" is a suggestion. `local_cluster.py` and `deployment_fixture.py` are copies from
+`reproductions/editing` and `reproductions/operations`. Each script showed its bug in every run (at least 2), and its control exits with 0.
 
 ## F141. `tpir revert revert:ID` also undoes an earlier revert of that id, and republishes the bad rows
 - Kind: wrong. Promise: E20. Plain use. F9 needs two credentials; this needs one.
@@ -98,3 +98,23 @@ By an independent model tester, on the unchanged programs. "Fix" is a suggestion
 - Got: "added 6000 of 10000 records" with no record in its prefix. The corrected import exits 3 after 3,500 rows, with the advice to delete records. Control (the translator reverts): exit 0.
 - Cause: leader/batch.rs `plan_edits` charges only the caller's quota, also for `is_revert`. Fix: charge a revert's usage to the editor whose edits it undoes.
 - Script: owners_revert_keeps_quota_usage.py
+
+## What held
+- Five publishers under puts, conditional puts, repeated idempotency keys, lookups, slow exports, imports, reverts and relayouts, with a checker of my own that compared
+  exports, lookups and each key's history with the acknowledged edits. Faults: kills, pauses, all publishers at once, replaced disks, restores from copies of running nodes (also
+  over the existing files), signing-key and root rotation, renewal and revocation. One run of 4 minutes: 1,388 edits, 144 imports, 99 reverts, 47 relayouts, no violation.
+- The same load during an upgrade from 0.2.0 with kills, pauses and lost disks: 778 edits, no violation. The run ended before every node was upgraded.
+- Export and import in CSV, TSV and JSON Lines of 60 random tables with awkward keys, titles, keywords and values: exact, with no format option.
+- A model of corrections and reverts over 400 keys and 110 random steps, with failovers and lost disks, once with a history of 300 KB: no difference. It avoids the triggers of F1 to F4.
+- Migration from 0.1.0, the return to it after four mirrors had restarted, and a second migration, with and without an edit between.
+- A relayout at 8.3 value edits a second with one scan server paused: 250,000 x 1 KB for 90 s, and 1M x 300 B for 110 and 215 s. The 80 MiB limit was not reached. Edits paused
+  for 4.5 to 5.9 s, on three cores. (F151 is unused.)
+
+## Leads that I had no time for
+- The relayout's index limit at 2M x 4 KB, where an operator may take about half an hour to load, or with edits of titles.
+- Recovery, rotation and migration at size; the start time with a large `history.redb`; the archive's size with 2 million keys (F148).
+- From the code: an import's default relayout request replaces the owner's `--row-bytes` job, or clears its `--allow-missing-operators` (session/relayout_slot.rs).
+- From the code: one credential's 64 open streams refuse every import, revert and `editor list`, and `editor revoke` does not close them.
+- From the code: `TpirTableDamaged` misses damage that a start finds after over an hour of downtime, or at two starts in a row. No alert covers a full publisher disk.
+- From the code: `editor add` does not fsync the token's file. An export names no table or version, so `--keep-edits-after` cannot check its argument.
+- Real systemd units; the other alerts; partitions under the load above.

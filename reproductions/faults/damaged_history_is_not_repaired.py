@@ -53,6 +53,11 @@ def run_revert_on_damaged_history(is_control: bool) -> tuple[bool, str]:
         log_bytes = (leader.directory / "node.log").stat().st_size
         started_s = time.monotonic()
         result = run_revert()
+        if result.returncode == 0:
+            return (
+                False,
+                f"tpir revert exited with 0 after {time.monotonic() - started_s:.0f} s; the leader is ready: {leader.is_ready()}",
+            )
         summary = (
             f"tpir revert exited with {result.returncode} after {time.monotonic() - started_s:.0f} s: {(result.stdout + result.stderr).strip()}; "
             f"/v1/history replies {cluster.send_api_request(leader, '/v1/history', {'key': 'dose'})[0]}; "

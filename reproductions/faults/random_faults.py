@@ -191,7 +191,7 @@ class Run:
     def inject_fault(self, node: Node, generator: random.Random) -> None:
         kinds = ["kill", "kill", "terminate", "pause", "isolate", "cut_links", "kill_twice"]
         kind = generator.choice(kinds + (["replace_disk", "damage", "restore"] if node.role != "scan" else []))
-        duration_s, data_directory = generator.choice([0, 0.3, 2, 5, 12]), node.directory / "data"
+        duration_s, data_directory = generator.choice([0, 0.3, 2, 5, 12, 35]), node.directory / "data"
         backup_directory = node.directory / "backup"
         self.events["fault"].append({"start": get_time(), "node": node.name, "kind": kind, "duration_s": duration_s})
         if kind == "pause":

@@ -37,9 +37,13 @@ def run_restore(deployment):
     deployment.start_deployment()
     put_checked(deployment, "first")
     time.sleep(1)
-    stop_all_nodes(deployment)
+    deployment.stop_nodes(*deployment.publishers)
     deployment.start_nodes(*deployment.publishers, binary=PUBLISHER_BINARY)
-    start_operators(deployment, OPERATOR_IDS)
+    # Beside publishers of 0.2.0, an upgraded mirror becomes intact only through five other mirrors.
+    for operator_id in OPERATOR_IDS:
+        deployment.stop_nodes(f"mirror-{operator_id}", f"scan-{operator_id}")
+        start_operators(deployment, [operator_id])
+        deployment.wait_for_readiness(f"mirror-{operator_id}")
     put_checked(deployment, "old")
     deployment.wait_for_readiness(*deployment.processes)
     time.sleep(1)
@@ -62,9 +66,14 @@ def run_restore(deployment):
     start_operators(deployment, (4, 5))
     wait_until(lambda: deployment.put_record("last", "value", timeout_seconds=10), 40)
     time.sleep(3)
-    record = deployment.get_record("dose", binary=TPIR)
-    return record is not None and record[1] != "new", (
-        f"'new' was acknowledged in version {version}; another edit got version {other_version}; final lookup: {record}"
+    early_record = deployment.get_record("dose", binary=TPIR)
+    deployment.stop_nodes(*deployment.publishers)
+    deployment.start_nodes(*deployment.publishers, binary=TPIR)
+    wait_until(lambda: deployment.put_record("upgraded", "value", timeout_seconds=10), 40)
+    record = wait_until(lambda: deployment.get_record("dose", binary=TPIR), 30)
+    return (early_record is not None and early_record[1] != "new") or record is None or record[1] != "new", (
+        f"'new' was acknowledged in version {version}; another edit got version {other_version}; lookups before and after the "
+        f"upgrade of the publishers: {early_record}, {record}"
     )
 
 

@@ -30,17 +30,18 @@ def run_damage(is_control):
         with open(next(cluster.get_data_directory("mirror-1").glob("table-*/log.redb")), "r+b") as log_file:
             content = log_file.read()
             for offset in [] if is_control else range(PAGE_BYTES, len(content), PAGE_BYTES):
-                if content[offset : offset + 4] == bytes([LEAF_PAGE_TYPE, 0, 1, 0]):
+                # The second byte is padding: 0, or 255 in a build with debug assertions.
+                if content[offset : offset + 4] in (bytes([LEAF_PAGE_TYPE, padding, 1, 0]) for padding in (0, 255)):
                     log_file.seek(offset + 4)
                     log_file.write(b"\xff" * 4)
         cluster.stop_nodes("scan-1-r0-s0")
         cluster.start_nodes("scan-1-r0-s0")
         time.sleep(10)
         if cluster.is_running("mirror-1"):
-            return (
-                False,
-                f"the mirror runs; it counts {cluster.read_metric('mirror-1', 'tpir_mirror_damaged_tables')} damaged tables",
-            )
+            damage_count = cluster.read_metric("mirror-1", "tpir_mirror_damaged_tables")
+            require_condition(is_control or damage_count, "the mirror read no damaged page")
+            cluster.wait_until_ready("mirror-1", "scan-1-r0-s0")
+            return False, f"the mirror runs and is ready; it counts {damage_count} damaged tables"
         panic_text = " ".join(cluster.read_log("mirror-1").partition("panicked at ")[2].splitlines()[:2])
         return True, f"the mirror ended with status {cluster.processes['mirror-1'].returncode}: {panic_text[-200:]}"
 

@@ -29,7 +29,8 @@ pub struct Arguments {
     /// JSON Lines file of the records that the table holds before the trace [default: the publisher's listing]
     #[arg(long, value_name = "FILE", conflicts_with = "rates")]
     table: Option<PathBuf>,
-    /// Write every operation to this file for `tpir check`; a name ending in .gz is compressed
+    /// Write every operation to this file for `tpir check`; a name ending in .gz is compressed [default: a temporary
+    /// file, only after a violation]
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
     #[command(flatten)]
@@ -66,5 +67,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if let Some(path) = &arguments.history {
         history.save(path)?;
     }
-    arguments.report.print_report(&mut [history])
+    let mut histories = [history];
+    let exit_code = arguments.report.print_report(&mut histories)?;
+    if exit_code != ExitCode::SUCCESS && arguments.history.is_none() {
+        let file = tempfile::Builder::new().prefix("tpir-bench-").suffix(".jsonl.gz").tempfile()?;
+        let path = file.into_temp_path().keep()?;
+        histories[0].save(&path)?;
+        eprintln!("the history, which violates a promise, is in {}", path.display());
+    }
+    Ok(exit_code)
 }

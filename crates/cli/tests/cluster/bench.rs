@@ -95,8 +95,13 @@ fn imported_records_are_never_edited_and_a_trace_is_checked_against_its_table_fi
     assert_eq!([&report["checked"], &report["cold"]["lookups"], &report["edits"]["acknowledged"]], [3, 2, 2]);
 
     fixture.write_file("table.jsonl", table.replace("first", "other"));
-    let output = fixture.assert_exit_code(&format!("{replay} --json"), 1);
+    let output =
+        fixture.create_command(&format!("{replay} --json")).env("TMPDIR", fixture.get_path(".")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
     assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["wrong"], 1);
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    let history_path = stderr.trim_end().rsplit_once(" is in ").unwrap().1;
+    assert_eq!(fixture.assert_exit_code(&format!("check {history_path} --json"), 1).stdout, output.stdout);
     fixture.write_file("trace.jsonl", trace.replace(", \"value\": \"second\"", ""));
     fixture.assert_usage_error(&replay, "trace.jsonl, line 2");
 }

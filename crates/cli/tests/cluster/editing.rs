@@ -193,6 +193,7 @@ fn finish_title_import(fixture: &Fixture, word: &str, mut import: ChildGuard) ->
     assert!(status.success(), "{messages}");
     wait_until("a search finds a new title", || {
         let output = fixture.create_command("search number1234 --json --config client.toml").output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
         String::from_utf8_lossy(&output.stdout).contains(&format!("\"{word}-1234\""))
     });
     messages

@@ -178,6 +178,8 @@ impl Drop for Fixture {
     fn drop(&mut self) {
         let Ok(cluster) = Cluster::open(self.directory.path()) else { return };
         if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("the cluster's files and logs are kept in {}", self.directory.path().display());
             for process in &cluster.processes {
                 let log = fs::read_to_string(process.get_log_file()).unwrap_or_default();
                 let lines: Vec<_> = log.lines().collect();

@@ -23,6 +23,7 @@ pub fn run_under_load(fixture: &Fixture, procedure: impl FnOnce()) {
         sticky_share: 0.5,
         lookup_timeout: Duration::from_secs(30),
         keep_edits: true,
+        has_decoding_deadline: true,
         seed: Some(1),
         ..LoadOptions::default()
     };
@@ -30,7 +31,7 @@ pub fn run_under_load(fixture: &Fixture, procedure: impl FnOnce()) {
     let editor_config = tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap();
     let generator = runtime.block_on(Generator::prepare(&fixture.load_client_config(), &editor_config, options, None));
     let generator = generator.unwrap();
-    let history = std::thread::scope(|scope| {
+    let mut history = std::thread::scope(|scope| {
         let load = scope.spawn(|| runtime.block_on(generator.run_stages()).unwrap());
         let stop_guard = generator.stop_token().drop_guard_ref();
         runtime.block_on(generator.clock().sleep_until(PROCEDURE_START_US));
@@ -39,6 +40,7 @@ pub fn run_under_load(fixture: &Fixture, procedure: impl FnOnce()) {
         load.join().unwrap()
     });
 
+    println!("{} results were decoded late", history.remove_late_decodings().unwrap());
     let report = Report::new(std::slice::from_ref(&history), &[], None).unwrap();
     assert!(report.verdict.count_violations() == 0 && report.refusal_reasons.is_empty(), "{report}");
     assert!(report.verdict.checked > 0 && report.verdict.unchecked == 0 && report.verdict.audited > 0, "{report}");

@@ -186,7 +186,7 @@ fn truncated_or_extended_encodings_are_errors() {
 
 #[test]
 #[ignore = "needs the data sets in TPIR_TEST_DATA_DIRECTORY"]
-fn labelled_searches_find_a_fitting_guide() {
+fn real_data_labelled_searches_find_a_fitting_guide() {
     let data_directory = PathBuf::from(std::env::var("TPIR_TEST_DATA_DIRECTORY").unwrap());
     let index = MemoryIndex::build(&read_records(&data_directory.join("medquad_guides.jsonl")));
     for (file_name, min_percentage) in [("development.jsonl", 90), ("tuning.jsonl", 85)] {

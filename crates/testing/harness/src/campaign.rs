@@ -135,10 +135,11 @@ fn print_totals(results: &[RunResult]) {
     let loss_count = failover_times_us.len();
     println!("edits resumed after {loss_count} leader losses: {}", Percentiles::from_microseconds(failover_times_us));
     println!(
-        "{} edits acknowledged, {} searches answered, {} lookups refused",
+        "{} edits acknowledged, {} searches answered, {} lookups refused, and {} more because they were decoded late",
         results.iter().map(|result| result.acknowledged_count).sum::<usize>(),
         results.iter().map(|result| result.search_count).sum::<usize>(),
-        results.iter().map(|result| result.refused_count).sum::<usize>()
+        results.iter().map(|result| result.refused_count).sum::<usize>(),
+        results.iter().map(|result| result.late_decoding_count).sum::<usize>()
     );
     let QueryCounts { quorum, resent, full, repeated } =
         results.iter().fold(QueryCounts::default(), |total, result| total + result.query_counts);

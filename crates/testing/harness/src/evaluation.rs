@@ -25,6 +25,8 @@ pub struct RunResult {
     pub max_start_delay_us: u64,
     pub query_counts: QueryCounts,
     pub refused_count: usize,
+    /// The generator's lookups that [`History::remove_late_decodings`] has excused.
+    pub late_decoding_count: usize,
     pub acknowledged_count: usize,
     /// The searches among the answers.
     pub search_count: usize,
@@ -109,6 +111,7 @@ pub fn evaluate_history(history: &History, timeline: &Timeline, quorum_changes: 
         refused_count: lookups.len() - answers().count(),
         acknowledged_count: acknowledged().count(),
         search_count: 0,
+        late_decoding_count: 0,
         failover_times_us: failover_times_us.collect(),
     })
 }

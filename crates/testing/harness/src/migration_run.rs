@@ -74,6 +74,7 @@ pub async fn run_migration(
         vec![Interval { start_us: 0, end_us: outage_us }, Interval { start_us: recovered_us, end_us: u64::MAX }];
     history.lookups.extend(read_used_keys(cluster, &history).await?);
     history.save(&history_file)?;
+    history.remove_late_decodings()?;
     evaluate_history(&history, &[], &[])
 }
 
@@ -107,8 +108,7 @@ async fn stop_old_load(load: Child, history_file: &Path) -> Result<History> {
 async fn read_used_keys(cluster: &TestCluster, history: &History) -> Result<Vec<Lookup>> {
     let newest_lookup = history.lookups.iter().max_by_key(|lookup| lookup.get_version());
     let client = newest_lookup.context("the old release made no lookup")?.client;
-    let options =
-        ClientOptions { lookup_timeout: LATENCY_LIMIT, accepts_late_results: true, ..ClientOptions::default() };
+    let options = ClientOptions { lookup_timeout: LATENCY_LIMIT, ..ClientOptions::default() };
     let reader = &cluster.create_reader(options)?;
     let min_version = history.edits.iter().filter_map(|edit| edit.outcome.get_version()).max().unwrap_or(0);
     let read_key = |key: String| async move {

@@ -114,7 +114,8 @@ async fn check_overload(
 }
 
 async fn run_load(cluster: &TestCluster, rates: Vec<f64>, duration: Duration) -> Result<Report> {
-    let options = LoadOptions { rates, duration, warmup: Duration::ZERO, ..LoadOptions::default() };
+    let options =
+        LoadOptions { rates, duration, warmup: Duration::ZERO, has_decoding_deadline: true, ..LoadOptions::default() };
     let history = cluster.prepare_generator(options).await?.run_stages().await?;
     let report = Report::new(&[history], &[], Some(Duration::from_secs(1)))?;
     ensure!(report.verdict.count_violations() == 0, "{}", report.verdict);

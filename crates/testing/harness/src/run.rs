@@ -9,13 +9,12 @@ use tokio::time::sleep;
 use tpir_bench::history::{Interval, Lookup};
 use tpir_bench::load::{Clock, Generator, LoadOptions, ScheduledLookup};
 use tpir_client::ClientOptions;
-use tpir_editor::ApiClient;
 
 use crate::cluster::{LATENCY_LIMIT, TestCluster};
 use crate::evaluation::{EDIT_TIMEOUT, RunResult, describe_failures, evaluate_history, list_available_intervals};
 use crate::fault::import::audit_imported_records;
 use crate::fault::{Fault, Injector, clock, power_loss};
-use crate::history_audit::audit_edit_history;
+use crate::history_audit::{audit_edit_history, record_history_loss};
 use crate::migration_run::run_migration;
 use crate::scenario::Episode;
 use crate::schedule::Schedule;
@@ -54,7 +53,9 @@ pub async fn run_schedule(
     cluster.log.write_line("harness", format_args!("seed {}, {:?}", schedule.seed, schedule.shape));
     let (migration_result, episodes) = match &schedule.episodes[..] {
         [first, others @ ..] if first.scenario.is_migration() => {
-            (Some(run_migration(&cluster, schedule, first, executables.first, rate).await?), others)
+            let result = run_migration(&cluster, schedule, first, executables.first, rate).await?;
+            record_history_loss(&cluster).await?;
+            (Some(result), others)
         }
         episodes => {
             cluster.start(&schedule.late_operators).await?;
@@ -62,7 +63,6 @@ pub async fn run_schedule(
         }
     };
     let load_options = create_load_options(schedule, rate);
-    // These readers keep the hard deadlines for key-dependent work, which the generator's clients waive.
     let reader_options = ClientOptions { lookup_timeout: load_options.lookup_timeout, ..ClientOptions::default() };
     let generator = cluster.prepare_generator(load_options).await?;
 
@@ -78,8 +78,8 @@ pub async fn run_schedule(
         episodes
     );
     let mut history = history?;
-    let allows_gaps = schedule.episodes.iter().any(Episode::damages_publisher_majority);
-    let differences = audit_edit_history(&ApiClient::new(&cluster.editor_config)?, &history, allows_gaps).await;
+    let late_decoding_count = history.remove_late_decodings();
+    let differences = audit_edit_history(&cluster, &history).await;
     let import_audit = audit_imported_records(&cluster).await;
     cluster.stop().await?;
 
@@ -96,6 +96,10 @@ pub async fn run_schedule(
     });
     if let Some(migration_result) = migration_result {
         result.add_migration(migration_result);
+    }
+    match late_decoding_count {
+        Ok(count) => result.late_decoding_count = count,
+        Err(error) => result.errors.push(error.to_string()),
     }
     result.search_count = search_count;
     result.errors.extend(describe_failures("searches had wrong hits", searches.errors.iter()));
@@ -119,6 +123,7 @@ fn create_load_options(schedule: &Schedule, rate: f64) -> LoadOptions {
         edits_per_hour: schedule.edits_per_second * 3600.0,
         insert_share: schedule.insert_share,
         keep_edits: true,
+        has_decoding_deadline: true,
         lookup_timeout: LATENCY_LIMIT + schedule.episodes.iter().map(Episode::get_max_lag).max().unwrap_or_default(),
         edit_timeout: EDIT_TIMEOUT,
         threads: NonZeroUsize::new((rate / LOOKUPS_PER_THREAD_SECOND).ceil() as usize),
@@ -141,6 +146,9 @@ async fn run_episodes<'a>(
         cluster
             .log
             .write_line("harness", format_args!("episode {scenario:?}; publisher-{} leads", injector.leader_index));
+        if episode.damages_publisher_majority() {
+            *cluster.max_gap_end_version.lock() = u64::MAX;
+        }
         let start_us = clock.get_time_us();
         let result = async {
             futures::future::try_join_all(faults.iter().map(|fault| fault.run_fault(&injector))).await?;
@@ -157,6 +165,9 @@ async fn run_episodes<'a>(
         timeline.push((episode, Interval { start_us, end_us: clock.get_time_us() }));
         result.with_context(|| format!("episode {scenario:?} at {:.1} s", start_us as f64 / 1e6))?;
         cluster.log.write_line("harness", "recovered");
+        if episode.damages_publisher_majority() {
+            record_history_loss(cluster).await?;
+        }
         sleep(EPISODE_GAP).await;
     }
     cluster.wait_until_recovered().await.map(drop)

@@ -26,9 +26,9 @@ const TABLES: [(usize, usize, bool); 9] = [
 ];
 /// Shard count and replica count.
 const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 2)];
-/// Seeds up to this one draw only the first [`FIXED_SCENARIO_COUNT`] scenarios, so that they keep their schedules.
-const MAX_FIXED_SEED: u64 = 100;
-const FIXED_SCENARIO_COUNT: usize = 49;
+/// The last seed of each range of seeds, and the number of scenarios that it draws from. A new scenario therefore changes
+/// none of their schedules.
+const CATALOGUES: [(u64, usize); 2] = [(100, 49), (125, 54)];
 
 #[derive(Debug, PartialEq)]
 pub struct Schedule {
@@ -77,8 +77,14 @@ impl Schedule {
 
 /// Returns the scenarios with which a schedule of `seed` may start, and those that it may add.
 fn select_catalogue(seed: u64) -> (&'static [Scenario], &'static [Scenario]) {
-    let (fixed, later) = Scenario::value_variants().split_at(FIXED_SCENARIO_COUNT);
-    if seed <= MAX_FIXED_SEED { (fixed, fixed) } else { (later, Scenario::value_variants()) }
+    let (scenarios, mut previous_count) = (Scenario::value_variants(), 0);
+    for (max_seed, scenario_count) in CATALOGUES {
+        if seed <= max_seed {
+            return (&scenarios[previous_count..scenario_count], &scenarios[..scenario_count]);
+        }
+        previous_count = scenario_count;
+    }
+    (scenarios, scenarios)
 }
 
 fn choose_shape(rng: &mut SeededRng) -> Shape {
@@ -90,6 +96,8 @@ fn choose_shape(rng: &mut SeededRng) -> Shape {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
+
+    use tpir_bench::history::Digest;
 
     use super::*;
     use crate::liar::Lie;
@@ -114,6 +122,12 @@ mod tests {
             |seed: usize| Vec::from_iter(schedules[seed - 1].episodes.iter().map(|episode| episode.scenario));
         assert_eq!(list_scenarios(1), [DamagedLeader, Combined, PoisonedVersions, Lag]);
         assert_eq!(list_scenarios(64), [MatrixBitFlip, MatrixBitFlip, ForcedRecovery, Combined, Lag]);
+    }
+
+    #[test]
+    fn seeds_up_to_125_keep_their_schedules() {
+        let description = format!("{:?}", &generate_campaign()[..125]);
+        assert_eq!(format!("{:?}", Digest::from_value(description.as_bytes())), "79adb467585560b0");
     }
 
     #[test]

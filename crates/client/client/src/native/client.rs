@@ -99,6 +99,11 @@ impl Client {
         Self { reader: Reader { floor: Floor::default(), ..self.reader.clone() }, floor_file: None, ..self.clone() }
     }
 
+    /// Returns [`ClientOptions::accepts_late_results`].
+    pub fn accepts_late_results(&self) -> bool {
+        self.accepts_late_results
+    }
+
     /// Returns the version below which this client returns no result.
     pub fn get_floor(&self) -> u64 {
         self.reader.floor.get()

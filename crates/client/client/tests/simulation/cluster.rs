@@ -18,7 +18,6 @@ pub const SCANS_PER_SECOND: f64 = 500.0;
 pub const FAULT_TIME: Duration = Duration::from_secs(3);
 pub const STALL_DURATION: Duration = Duration::from_secs(2);
 const PASS_DURATION: Duration = Duration::from_millis(80);
-const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -60,6 +59,10 @@ pub struct Cluster {
     pub fault: Fault,
     /// Without it the servers only refuse queries at their hard limit, each by its own queue.
     pub sheds_early: bool,
+    /// Bounds the difference between two servers' wall clocks.
+    pub max_clock_offset: Duration,
+    /// Bounds the difference between the times at which a new reader's connections arrive.
+    pub max_arrival_jitter: Duration,
     /// The scans that started after [`FAULT_TIME`].
     pub scan_count: u64,
     servers: HashMap<String, ScanServer>,
@@ -70,7 +73,17 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(fault: Fault) -> Self {
         let (servers, clock_origin, rng) = (HashMap::new(), Instant::now(), StdRng::seed_from_u64(2));
-        Self { fault, sheds_early: true, scan_count: 0, servers, clock_origin, rng }
+        let (max_clock_offset, max_arrival_jitter) = (Duration::from_millis(5), Duration::ZERO);
+        Self {
+            fault,
+            sheds_early: true,
+            max_clock_offset,
+            max_arrival_jitter,
+            scan_count: 0,
+            servers,
+            clock_origin,
+            rng,
+        }
     }
 
     pub fn handle_request(&mut self, request: &SentRequest) -> Response {
@@ -110,16 +123,23 @@ impl Cluster {
     }
 
     fn serve_request(&mut self, request: &SentRequest, pause: Duration) -> Response {
-        let Self { servers, rng, clock_origin, sheds_early, .. } = self;
-        let state = servers.entry(request.endpoint.clone()).or_insert_with(|| ScanServer::new(*clock_origin, rng));
+        let Self { servers, rng, clock_origin, sheds_early, max_clock_offset, max_arrival_jitter, .. } = self;
+        let state = servers
+            .entry(request.endpoint.clone())
+            .or_insert_with(|| ScanServer::new(*clock_origin, rng.random_range(Duration::ZERO..*max_clock_offset)));
         let now = state.updated_at.max(request.time + pause);
         let instant = *clock_origin + now;
         state.advance_time(now, *clock_origin);
         let mut gate_fraction = GateFraction(None);
         if let Some(reader_id) = request.new_reader_id.filter(|_| *sheds_early) {
+            let mut choose_jitter = || match max_arrival_jitter.is_zero() {
+                true => Duration::ZERO,
+                false => rng.random_range(Duration::ZERO..*max_arrival_jitter),
+            };
             if !state.gate_fractions.contains_key(&reader_id)
-                && let Some(fraction) =
-                    state.controller.admit_connection(SystemTime::UNIX_EPOCH + now + state.clock_offset, instant)
+                && let Some(fraction) = state
+                    .controller
+                    .admit_connection(SystemTime::UNIX_EPOCH + now + state.clock_offset + choose_jitter(), instant)
             {
                 state.gate_fractions.insert(reader_id, fraction);
             }
@@ -149,10 +169,10 @@ impl Cluster {
 }
 
 impl ScanServer {
-    fn new(clock_origin: Instant, rng: &mut StdRng) -> Self {
+    fn new(clock_origin: Instant, clock_offset: Duration) -> Self {
         Self {
             controller: LoadController::new(LoadController::DEFAULT_MAX_DELAY, clock_origin),
-            clock_offset: rng.random_range(Duration::ZERO..MAX_CLOCK_OFFSET),
+            clock_offset,
             busy_until: Duration::ZERO,
             queries: BinaryHeap::new(),
             pending_scan_count: 0,

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, RequestContext, Session, Step};
 use tpir_client::{ClientConfig, EndpointPolicy, FetchedRow, Outcome, Refusal};
-use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_pir::{OperatorId, QUORUM_SIZE};
 use tpir_protocol::advice::Advice;
 use tpir_protocol::lookup::{QUERY_PATH, QueryKind, QueryRequest};
 use tpir_table::synthetic::generate_key;
@@ -247,16 +247,22 @@ impl<'a> Simulation<'a> {
             }
             let first_request_index = self.requests.len();
             completions.extend(self.poll_lookup(lookup_id));
-            // An attempt omits the operators that a root document has removed.
-            let is_unchanged = self.session.get_trust_revision() == 0 || {
-                let configured_hashes = self.config.operators.iter().map(|operator| operator.compute_hash());
-                configured_hashes.eq(self.session.get_trust().root.operator_hashes.iter().copied())
-            };
-            if is_unchanged {
-                assert_attempts_are_complete(&self.requests[first_request_index..]);
-            }
+            assert_attempts_are_complete(&self.requests[first_request_index..], &self.list_removed_operators());
         }
         completions
+    }
+
+    /// Returns the operators in use whose descriptors the newest root document does not list.
+    fn list_removed_operators(&self) -> Vec<OperatorId> {
+        if self.session.get_trust_revision() == 0 {
+            return Vec::new();
+        }
+        let trust = self.session.get_trust();
+        let removed = trust
+            .operators
+            .iter()
+            .filter(|operator| trust.root.operator_hashes.get(operator.id.index()) != Some(&operator.compute_hash()));
+        removed.map(|operator| operator.id).collect()
     }
 
     fn poll_lookup(&mut self, lookup_id: usize) -> Option<Completion> {
@@ -312,13 +318,16 @@ impl<'a> Simulation<'a> {
     }
 }
 
-/// Checks the requests of one poll: a quorum query reaches five operators, and a full query all seven.
-fn assert_attempts_are_complete(requests: &[SentRequest]) {
+/// Checks the requests of one poll: a quorum query reaches five operators, and a full query all seven but `removed` ones.
+fn assert_attempts_are_complete(requests: &[SentRequest], removed: &[OperatorId]) {
     let queries: Vec<_> = requests.iter().filter(|request| request.is_query() && !request.is_resend()).collect();
-    let mut queries = &queries[..];
-    while let Some(first) = queries.first() {
-        let attempt = queries.split_off(..if first.is_full_query() { OPERATOR_COUNT } else { QUORUM_SIZE }).unwrap();
-        assert!(attempt.is_sorted_by(|left, right| left.operator < right.operator));
+    for attempt in queries.chunk_by(|left, right| left.operator < right.operator) {
+        let is_queried = |id| attempt.iter().any(|request| request.operator == id);
+        if attempt[0].is_full_query() {
+            assert_eq!(OperatorId::all().find(|id| !removed.contains(id) && !is_queried(*id)), None);
+        } else {
+            assert_eq!(attempt.len(), QUORUM_SIZE);
+        }
         let queries = attempt.iter().filter_map(|request| request.decode_query());
         assert_eq!(
             queries.map(|query| (query.priority, query.manifest_hash, query.kind)).collect::<HashSet<_>>().len(),

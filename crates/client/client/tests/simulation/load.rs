@@ -169,6 +169,18 @@ fn overload_keeps_the_goodput_and_the_latency() {
 }
 
 #[test]
+fn overload_keeps_the_goodput_from_its_start_despite_clock_offsets_and_jitter() {
+    for (reader, load) in [1.2, 3.0].into_iter().flat_map(|load| [(Reader::Warm, load), (Reader::Cold, load)]) {
+        let mut cluster = Cluster::new(Fault::None);
+        (cluster.max_clock_offset, cluster.max_arrival_jitter) = (Duration::from_millis(10), Duration::from_millis(20));
+        let stages = [(0.25 * PEAK_RATE, FAULT_TIME.as_secs_f64()), (load * PEAK_RATE, 6.0)];
+        let answers = Run::execute_stages(cluster, 1, reader, &stages).select_interval(0, 3).drop_refusals();
+        let goodput = answers.completions.len() as f64 / 3.0 / PEAK_RATE;
+        assert!(goodput >= 0.85, "{reader:?}, load {load}: goodput {goodput}");
+    }
+}
+
+#[test]
 fn flash_crowd_of_forty_times_the_rate_keeps_most_of_the_goodput() {
     for reader in [Reader::Warm, Reader::Cold] {
         let (goodput, p99_ms) = run_overload(Cluster::new(Fault::None), 1, reader, 10.0);

@@ -109,11 +109,24 @@ impl Simulation {
 
 #[test]
 fn overload_keeps_the_goodput_and_the_delay_and_shedding_ends_with_it() {
+    assert_overload_is_controlled(None);
+}
+
+/// An expected failure: a saturated link's delay reaches 1.6 s.
+#[test]
+#[should_panic(expected = "Link, gate false, lag 300, load 3")]
+fn overload_is_controlled_if_feedback_is_slower_than_the_round_trip() {
+    assert_overload_is_controlled(Some(Duration::from_millis(20)));
+}
+
+/// Without `base_round_trip`, the round trip is the cause of the clients' lag.
+fn assert_overload_is_controlled(base_round_trip: Option<Duration>) {
     let mut failures = Vec::new();
     for bottleneck in [Bottleneck::Scan, Bottleneck::Link] {
         for (uses_gate, lag_ms) in [(false, 0), (false, 300), (true, 150), (true, 900)] {
             for load in [1.2, 3.0] {
                 let mut simulation = Simulation::new(bottleneck, uses_gate, lag_ms);
+                simulation.base_round_trip = base_round_trip.unwrap_or(simulation.base_round_trip);
                 assert_eq!(simulation.run_load(0.8, 2000).shed_count, 0);
                 simulation.run_load(load, 10_000);
                 let overload = simulation.run_load(load, 10_000);
@@ -124,7 +137,7 @@ fn overload_keeps_the_goodput_and_the_delay_and_shedding_ends_with_it() {
                 println!("{summary}");
                 let (min_answer_count, max_delay_ms) = match bottleneck {
                     Bottleneck::Scan => (18_000, 400 + lag_ms as u128 / 3),
-                    Bottleneck::Link => (17_000, 700 + lag_ms as u128 / 3),
+                    Bottleneck::Link => (17_000, (700 + lag_ms as u128 / 3).min(800)),
                 };
                 let is_served =
                     overload.answer_count >= min_answer_count && overload.max_delay.as_millis() <= max_delay_ms;
@@ -139,12 +152,16 @@ fn overload_keeps_the_goodput_and_the_delay_and_shedding_ends_with_it() {
 
 #[test]
 fn clients_that_are_merely_farther_away_are_shed_briefly_if_new_and_otherwise_never() {
-    for (uses_gate, max_shedding_ms) in [(false, 0), (true, 8000)] {
-        let mut simulation = Simulation::new(Bottleneck::Scan, uses_gate, 300);
-        simulation.run_load(0.5, 2000);
-        simulation.base_round_trip = Duration::from_millis(500);
-        simulation.run_load(0.5, max_shedding_ms);
-        assert_eq!(simulation.run_load(0.5, 5000).shed_count, 0);
+    for (uses_gate, max_shedding_ms) in [(false, 0), (true, 7000)] {
+        let default_round_trip = Simulation::new(Bottleneck::Scan, uses_gate, 300).base_round_trip;
+        for (first_round_trip, later_ms) in [(default_round_trip, 500), (Duration::from_millis(20), 400)] {
+            let mut simulation = Simulation::new(Bottleneck::Scan, uses_gate, 300);
+            simulation.base_round_trip = first_round_trip;
+            simulation.run_load(0.5, 2000);
+            simulation.base_round_trip = Duration::from_millis(later_ms);
+            simulation.run_load(0.5, max_shedding_ms);
+            assert_eq!(simulation.run_load(0.5, 5000).shed_count, 0, "gate {uses_gate}, from {first_round_trip:?}");
+        }
     }
 }
 

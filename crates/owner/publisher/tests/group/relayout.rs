@@ -1,10 +1,11 @@
 //! Relayouts, with stand-ins for the scan servers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
+use serde_json::{Value, json};
 use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_protocol::edit::Operation;
 use tpir_protocol::feed::{POLL_PATH, PollReply, PollRequest, Shard};
@@ -123,6 +124,13 @@ fn too_many_deferred_titles_in_the_tail_fail_the_relayout_of_a_large_table() {
 fn edits_during_the_build_are_merged_into_the_draft() {
     let fixture = start_large_table();
     start_scan_servers(&fixture, 7);
+    let parse_records = || {
+        let records = export_records(&fixture)
+            .into_iter()
+            .map(|line| serde_json::from_str::<Value>(&line).unwrap()["record"].take());
+        BTreeMap::from_iter(records.map(|record| (record["key"].as_str().unwrap().to_owned(), record)))
+    };
+    let mut expected_records = parse_records();
     let get_phase = || get_status(&fixture).job.unwrap().phase;
     let is_during_build = |attempt_index: &usize| {
         wait_until("no job runs", || get_status(&fixture).job.is_none_or(|job| !job.phase.is_running()));
@@ -130,14 +138,29 @@ fn edits_during_the_build_are_merged_into_the_draft() {
         wait_until("the build has read a row", || get_phase() != RelayoutPhase::Building { percent: 0 });
         fixture.apply_edits(vec![Operation::delete(attempt_index.to_string())], None).unwrap();
         defer_titles(&fixture, &attempt_index.to_string());
-        matches!(get_phase(), RelayoutPhase::Building { .. })
-            && matches!(wait_for_phase(&fixture, |phase| !phase.is_running()).phase, RelayoutPhase::Completed { .. })
+        let phase = get_phase();
+        match wait_for_phase(&fixture, |phase| !phase.is_running()).phase {
+            RelayoutPhase::Completed { .. } => matches!(phase, RelayoutPhase::Building { .. }),
+            // The phase stays at 99% until the draft is distributed, so the edits may have missed the merge.
+            RelayoutPhase::Failed { error, .. } if error.contains("too many records or titles") => {
+                assert!(!matches!(phase, RelayoutPhase::Building { percent: ..99 }), "{phase:?}: {error}");
+                false
+            }
+            last_phase => panic!("{last_phase:?}"),
+        }
     };
     let attempt_count = 1 + (0..10).find(is_during_build).expect("no relayout took in the edits of its build");
     let version = wait_for_switch(&fixture);
     (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
-    assert_eq!(export_records(&fixture).len(), RECORD_COUNT + 50_000 + attempt_count * 1200);
-    assert_eq!(fixture.read_value(&(attempt_count - 1).to_string()), None);
+    for attempt_index in 0..attempt_count {
+        expected_records.remove(&attempt_index.to_string());
+        for key in (0..1201).map(|index| format!("{attempt_index}-{index}")) {
+            expected_records.insert(key.clone(), json!({ "key": key, "title": "Asthma", "value_base64": "" }));
+        }
+    }
+    let records = parse_records();
+    assert_eq!(records.iter().zip(&expected_records).find(|(actual, expected)| actual != expected), None);
+    assert_eq!(records.len(), expected_records.len());
     assert_eq!(fixture.run_request(fixture.client.get_table_info()).unwrap().unindexed_record_count, 0);
 }
 

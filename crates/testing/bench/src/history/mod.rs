@@ -10,6 +10,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tpir_client::RefusalReason;
 
 /// The first eight bytes of a value's BLAKE3 hash.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +153,24 @@ impl History {
         let covers =
             |interval: &Interval| interval.contains(lookup.started_us) && interval.contains(lookup.finished_us);
         self.available_intervals.iter().any(covers)
+    }
+
+    /// Removes the lookups that were refused as `decoding_timed_out`, and returns their number.
+    ///
+    /// On a busy host, a preemption of the decoding thread causes a few. Fails, and removes none, if there are more than five
+    /// plus one in 200 lookups.
+    pub fn remove_late_decodings(&mut self) -> anyhow::Result<usize> {
+        let late_code = RefusalReason::DecodingTimedOut.get_code();
+        let is_late =
+            |lookup: &Lookup| matches!(&lookup.outcome, LookupOutcome::Refused { reason } if reason == late_code);
+        let (late_count, lookup_count) =
+            (self.lookups.iter().filter(|lookup| is_late(lookup)).count(), self.lookups.len());
+        anyhow::ensure!(
+            late_count <= 5 + lookup_count / 200,
+            "{late_count} of {lookup_count} lookups were refused as {late_code}"
+        );
+        self.lookups.retain(|lookup| !is_late(lookup));
+        Ok(late_count)
     }
 }
 

@@ -47,8 +47,7 @@ impl Connector {
         if let Some(wrap_transport) = &self.wrapper {
             transport = wrap_transport(transport);
         }
-        // Thousands of readers share these cores, which would miss deadlines that one reader's device meets.
-        let (lookup_timeout, accepts_late_results) = (self.options.lookup_timeout, true);
+        let (lookup_timeout, accepts_late_results) = (self.options.lookup_timeout, !self.options.has_decoding_deadline);
         let options = ClientOptions { endpoint_policy, lookup_timeout, accepts_late_results, ..options };
         Ok(self.factory.create_client(transport, options)?)
     }
@@ -68,16 +67,24 @@ impl ScheduledLookup {
     pub async fn run_lookup(self, client: &Client, clock: Clock) -> Lookup {
         let started_us = clock.get_time_us();
         let result = client.get(&self.key).await;
-        self.create_result(result, started_us, clock)
+        self.create_result(client, result, started_us, clock)
     }
 
     /// Describes a lookup that has just ended.
-    pub(super) fn create_result(self, result: Result<Outcome, Refusal>, started_us: u64, clock: Clock) -> Lookup {
+    pub(super) fn create_result(
+        self,
+        client: &Client,
+        result: Result<Outcome, Refusal>,
+        started_us: u64,
+        clock: Clock,
+    ) -> Lookup {
         let mut finished_us = clock.get_time_us();
         let (attempt_count, outcome) = match result {
             Ok(answer) => {
-                // A default client returns this much later than the generator's, which accept late results.
-                finished_us += Client::LATE_RESULT_SAVING.as_micros() as u64;
+                if client.accepts_late_results() {
+                    // A default client returns this much later.
+                    finished_us += Client::LATE_RESULT_SAVING.as_micros() as u64;
+                }
                 let content = answer.record().map(|record| Digest::from_value(&record.value));
                 (answer.attempt_count(), LookupOutcome::Answered { version: answer.version(), content })
             }

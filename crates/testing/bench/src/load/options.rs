@@ -69,6 +69,9 @@ pub struct LoadOptions {
     /// Time after which a lookup is refused
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_positive_seconds)]
     pub lookup_timeout: Duration,
+    /// Refuse results that are decoded late, as a default client does. Thousands of readers on shared cores can miss that deadline
+    #[arg(long = "decoding-deadline")]
+    pub has_decoding_deadline: bool,
     /// Time after which an edit's outcome is unknown
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_positive_seconds)]
     pub edit_timeout: Duration,

@@ -47,13 +47,13 @@ pub(super) async fn run_visit(mut lookup: ScheduledLookup, title: &str, client: 
     let first_hit = match client.search(title).await {
         Ok(results) => results.hits.into_iter().next().filter(|hit| split_words(&hit.title) == split_words(title)),
         Err(SearchError::Index(_)) => None,
-        Err(SearchError::Refused(refusal)) => return lookup.create_result(Err(refusal), started_us, clock),
+        Err(SearchError::Refused(refusal)) => return lookup.create_result(client, Err(refusal), started_us, clock),
     };
     if let Some(hit) = &first_hit {
         lookup.key = String::from_utf8_lossy(&hit.key).into();
     }
     let result = client.get(&lookup.key).await;
-    let mut lookup = lookup.create_result(result, started_us, clock);
+    let mut lookup = lookup.create_result(client, result, started_us, clock);
     if let LookupOutcome::Answered { content, .. } = &mut lookup.outcome {
         *content = content.filter(|_| first_hit.is_some());
     }

@@ -84,6 +84,8 @@ pub struct TestCluster {
     pub editor_config: EditorConfig,
     /// What the imports and reverts so far must have left in the table.
     pub imported_records: Mutex<Records>,
+    /// No fault explains a gap in the edit history that includes this version or a later one.
+    pub max_gap_end_version: Mutex<u64>,
     /// Runs commands, and the nodes that have been upgraded.
     pub executable: PathBuf,
 }
@@ -139,6 +141,7 @@ impl TestCluster {
             client_factory: ClientFactory::new(&client_config)?,
             client_config,
             imported_records: Mutex::default(),
+            max_gap_end_version: Mutex::default(),
             editor_config: load_config(&directory.join(EDITOR_CONFIG))?,
             executable: executable.into(),
             ports,
@@ -173,7 +176,7 @@ impl TestCluster {
         Ok(generator)
     }
 
-    /// Returns a new client that is subject to the injected faults. Unlike the generator's, it keeps `options` as given.
+    /// Returns a new client that is subject to the injected faults.
     pub fn create_reader(&self, options: ClientOptions) -> Result<Client> {
         let transport = Arc::new(self.client_factory.create_transport(Arc::default()));
         Ok(self.client_factory.create_client(self.client_routes.create_wrapper()(transport), options)?)

@@ -1,9 +1,10 @@
 //! Imports and reverts through the real commands, which are killed and repeated. The generator uses none of their keys.
 
 use std::fs;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
@@ -34,6 +35,8 @@ struct Feed<'a> {
     parameters: ImportParameters,
     prefix: String,
     rng: SeededRng,
+    /// Outlasts the repetition of the command, which would hide a gap that only one run reports.
+    gap_error: OnceLock<String>,
 }
 
 /// Adds records with one import and changes them with a second. Fails unless the table then has exactly the second
@@ -88,7 +91,7 @@ pub async fn audit_imported_records(cluster: &TestCluster) -> Result<()> {
     }
     let expected = cluster.imported_records.lock();
     match expected.keys().chain(actual.keys()).find(|&key| expected.get(key) != actual.get(key)) {
-        Some(key) => anyhow::bail!("the imported {key} is {:?}, expected {:?}", actual.get(key), expected.get(key)),
+        Some(key) => bail!("the imported {key} is {:?}, expected {:?}", actual.get(key), expected.get(key)),
         None => Ok(()),
     }
 }
@@ -96,7 +99,7 @@ pub async fn audit_imported_records(cluster: &TestCluster) -> Result<()> {
 impl<'a> Feed<'a> {
     fn new(cluster: &'a TestCluster, parameters: ImportParameters) -> Self {
         let prefix = format!("{KEY_PREFIX}{:x}/", parameters.seed);
-        Self { cluster, parameters, prefix, rng: SeededRng::seed_from_u64(parameters.seed) }
+        Self { cluster, parameters, prefix, rng: SeededRng::seed_from_u64(parameters.seed), gap_error: OnceLock::new() }
     }
 
     fn log_step(&self, step: Step) {
@@ -129,17 +132,25 @@ impl<'a> Feed<'a> {
 
     async fn run_until_success(&self, arguments: &[&str]) -> Result<u64> {
         let report: Value = serde_json::from_str(&retry_step(|| self.run_editor_command(arguments)).await?)?;
+        if let Some(error) = self.gap_error.get() {
+            bail!("{error}");
+        }
         report["version"].as_u64().with_context(|| format!("{report} has no version"))
     }
 
     /// As the runbook advises after a loss of history, repeats a refused import with the [`GAP_OPTION`] that it names.
+    /// Records an error if no fault explains that gap.
     async fn run_editor_command(&self, arguments: &[&str]) -> Result<String> {
         let result = self.run_logged_command(arguments).await;
         let message = result.as_ref().err().map(ToString::to_string).unwrap_or_default();
-        match message.split_whitespace().skip_while(|&word| word != GAP_OPTION).nth(1) {
-            Some(version) => self.run_logged_command(&[arguments, &[GAP_OPTION, version]].concat()).await,
-            None => result,
+        let Some(version) = message.split_whitespace().skip_while(|&word| word != GAP_OPTION).nth(1) else {
+            return result;
+        };
+        let max_version = *self.cluster.max_gap_end_version.lock();
+        if version.parse::<u64>()? > max_version {
+            self.gap_error.get_or_init(|| format!("no fault explains a gap after version {max_version}: {message}"));
         }
+        self.run_logged_command(&[arguments, &[GAP_OPTION, version]].concat()).await
     }
 
     async fn run_logged_command(&self, arguments: &[&str]) -> Result<String> {

@@ -125,6 +125,12 @@ fn three_rolled_back_mirror_hosts_stay_fresh_while_one_newer_copy_replies() {
 }
 
 #[test]
+#[ignore = "visits millions of states"]
+fn four_rolled_back_mirror_hosts_stay_fresh_while_one_newer_copy_replies() {
+    create_slow_download_model(0).assert_holds();
+}
+
+#[test]
 fn files_restored_with_their_marks_count_as_lost_disks() {
     let faults = Faults { mirror_copies: 3, publisher_copies: 1, ..NO_FAULTS };
     create_model(Faults { mirror_copies: 3, ..NO_FAULTS }, 2).assert_holds();
@@ -176,7 +182,7 @@ fn edits_resume_after_lost_and_old_publisher_disks_with_seven_operators_but_not_
 fn liars_that_withhold_signed_versions_do_not_block_restarted_mirrors() {
     let faults = Faults { mirror_restarts: 1, failovers: 1, ..NO_FAULTS };
     let acknowledgments = Acknowledgments::FromLiar;
-    let model = Replication { acknowledgments, ..create_liveness_model(Liveness::Lookups, faults, 3) };
+    let model = Replication { acknowledgments, ..create_liveness_model(Liveness::Lookups, faults, 4) };
     model.assert_holds();
     for weakening in [Weakening::AcknowledgmentWithoutReceipts, Weakening::ManifestCountsAsAcknowledgment] {
         Replication { weakening: Some(weakening), ..model }.assert_violates(LOOKUPS_RESUME);
