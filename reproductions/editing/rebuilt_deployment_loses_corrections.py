@@ -36,7 +36,7 @@ def import_after_disk_loss() -> tuple[bool, str]:
                 shutil.rmtree(f"{cluster.directory}/publisher-{index}/data")
             cluster.start_processes()
             return import_feed(cluster)
-    with Cluster(exported_rows) as cluster:
+    with Cluster(exported_rows, extra_arguments=["--from-export"]) as cluster:
         return import_feed(cluster)
 
 
