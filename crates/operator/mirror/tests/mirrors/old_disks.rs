@@ -194,8 +194,8 @@ fn erased_directory_beside_a_complete_mark_counts_as_an_old_one() {
     start_stale_mirrors(&mut cluster);
     wait_until("mirror 1 has copied the old table", || cluster.fetch_metric(1, "tpir_mirror_version") == Some(1));
     assert_no_heads(&cluster, &STALE_MIRRORS);
-    // Only five mirrors run, and no publisher.
+    // Only five mirrors run, and no publisher. The restart makes them forget the claim of mirror 7.
     cluster.stop_node(7);
-    cluster.start_mirror(4);
+    [1, 2, 3, 4, 6].into_iter().for_each(|index| cluster.start_mirror(index));
     assert!([1, 2, 3, 4, 6].into_iter().all(|index| cluster.wait_for_first_head(index) == 3));
 }
