@@ -6,14 +6,17 @@ import { describeInBrowsers, useServedPage } from "./support/deployment.js";
 
 /** A text, and what its link dials, if it may have one. */
 const PHONE_TEXTS: [string, string?][] = [
-  ["Phone: 116 117 (0-24)", "116117"],
-  ["Phone: 0800 123 456 (24 hours)", "0800123456"],
+  ["Phone: 116 117 (0-24)"],
+  ["Phone: 116 117 (all day)", "116117"],
+  ["Phone: 0800 123 456 (24 hours)"],
+  ["Phone: 0800 123 456, open 24 hours", "0800123456"],
   ["Phone: 1 (800) 222-1222.", "18002221222"],
   ["Phone: 0044 (0)20 7946 0000", "00442079460000"],
   ["Phone: +33 1 23 45 67 89", "+33123456789"],
   ["Phone: +7 495 123-45-67", "+74951234567"],
   ["Phone: 01.23.45.67.89", "0123456789"],
-  ["Phone: 112. 2.", "112"],
+  ["Phone: 112. 2."],
+  ["Phone: 112. Wait.", "112"],
   ["1. Phone: 555-1234\n2. Wait", "5551234"],
   ["Helpline: *4141", "*4141"],
   ["Helpline: ***4141**"],

@@ -4,16 +4,19 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { describeInBrowsers, useServedPage } from "./support/deployment.js";
+import { generateContext } from "./support/generated-contexts.js";
 import { type Direction, generateLayout, type Part } from "./support/generated-layouts.js";
 import { findOccurrences, type Glyph, isOnSameLine, listGlyphs, readDrawnText } from "./support/glyphs.js";
 
 const LAYOUTS = Array.from({ length: Number(process.env.LAYOUT_SEED_COUNT ?? 36) }, (_, seed) => generateLayout(seed));
+const CONTEXTS = Array.from({ length: LAYOUTS.length / 3 }, (_, seed) => generateContext(seed));
+const MIN_FONT_SIZE_PX = 11;
 
 /** Right-to-left lines. Braces enclose each value. */
 const EXAMPLE_LINES = [
   'עד גיל {12} – {250} מ"ג',
   'עד גיל {12}- {250} מ"ג',
-  'עד גיל {12} {250} מ"ג',
+  'עד גיל {12} {25} מ"ג',
   "اليوم {1} : {2} قرص",
   "الجرعة {2} : {500 mg} فقط",
   "اليوم {1} {Panadol 500 mg} فقط",
@@ -41,7 +44,25 @@ const DRAWN_TEXTS = {
   "field-name": ['{"dose_2_5": "daily"}', "dose2_5daily"],
 };
 
+/** By key: a source, and the cells of its table, row by row. A source with two readings has none. */
+const TABLE_CELLS = {
+  "aligning-tabs": ["Medication\tAM\tPM\nASA\t\t5\t6\nParacetamol\t7\t8", "Medication,AM,PM,ASA,5,6,Paracetamol,7,8"],
+  "empty-cells": ["Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7", "Drug,AM,PM,Simvastatin,,5,Ramipril,7,"],
+  "two-readings": ["Medication\tAM\tPM\nASA\t\t5", ""],
+  "equal-gaps": ["Drug  AM  PM\nASA 100  5  6", "Drug,AM,PM,ASA 100,5,6"],
+  "right-aligned": ["Drug   Morning   Evening\nASA                    5", "Drug,Morning,Evening,ASA,,5"],
+  "wide-characters": ["药物名称    早    晚\nASA         5", "药物名称,早,晚,ASA,5,"],
+};
+
 const RECORDS = [
+  ...CONTEXTS.flatMap(({ lines, schedule, prose, phones }, seed) => [
+    { key: `lines/${seed}`, value: lines.map(({ text }) => text).join("\n\n") },
+    { key: `schedule/${seed}`, value: schedule.text },
+    { key: `prose/${seed}`, value: prose.text },
+    { key: `phones/${seed}`, value: phones.map(({ text }) => text).join("\n\n") },
+  ]),
+  ...Object.entries(TABLE_CELLS).map(([key, [value]]) => ({ key, value })),
+  { key: "one-or-two-numbers", value: 'עד גיל 12 250 מ"ג' },
   ...LAYOUTS.map(({ key, title, value }) => ({ key, title, value })),
   ...EXAMPLE_LINES.map((line, index) => ({ key: `example/${index}`, value: line.replaceAll(/[{}]/g, "") })),
   ...Object.entries(DRAWN_TEXTS).map(([key, [value]]) => ({ key, value })),
@@ -153,6 +174,85 @@ describe("the layout of a guide", () => {
           const parts = line.split(/[{}]/).map((text, partIndex) => ({ text, isValue: partIndex % 2 === 1 }));
           assertLineOrder(await readGlyphs(`example/${index}`), parts, "rtl", "example");
         }
+      });
+
+      test("draws a generated value whole, whatever words surround it", async () => {
+        for (const [seed, { lines }] of CONTEXTS.entries()) {
+          const glyphs = await readGlyphs(`lines/${seed}`);
+          for (const { text, expectedValue } of lines) {
+            assert.equal(
+              readDrawnText(glyphs, findGlyphs(glyphs, expectedValue)),
+              expectedValue.replaceAll(" ", ""),
+              text,
+            );
+          }
+        }
+      });
+
+      test("shows the order of digit groups that may be two numbers with an arrow", async () => {
+        const glyphs = await readGlyphs("one-or-two-numbers");
+        const digits = findGlyphs(glyphs, "12 250");
+        assert.equal(readDrawnText(glyphs, digits), "12250");
+        const { x, content } = await getReader().page.$eval("#guide-text .value-arrow", (arrow) => ({
+          x: arrow.getBoundingClientRect().x,
+          content: getComputedStyle(arrow, "::before").content,
+        }));
+        assert.deepEqual([content, digits.filter((digit) => digit.x < x).length], ['"→"', 2]);
+        await getReader().checkAppearance("value-arrow");
+      });
+
+      test("keeps each generated dose under its heading beside a column without one", async () => {
+        for (const [seed, { schedule }] of CONTEXTS.entries()) {
+          for (const width of schedule.text.includes("\t") ? [800] : [800, 360]) {
+            assertGrid(await readGlyphs(`schedule/${seed}`, width), schedule.rows, "ltr", schedule.text);
+          }
+        }
+        await getReader().checkAppearance("aligned-source");
+      });
+
+      test("is a table only if the source has one reading", async () => {
+        for (const [key, [, expectedCells]] of Object.entries(TABLE_CELLS)) {
+          await readGlyphs(key);
+          assert.equal((await getReader().listTexts("#guide-text :is(th, td)")).join(), expectedCells, key);
+        }
+      });
+
+      test("keeps generated prose with stray white space readable on a phone", async () => {
+        for (const [seed, { prose }] of CONTEXTS.entries()) {
+          const glyphs = await readGlyphs(`prose/${seed}`, 360);
+          assert.ok(
+            glyphs.every(({ isVisible }) => isVisible),
+            prose.text,
+          );
+          const fontSizes = await getReader().page.$$eval("#guide-text *", (elements) =>
+            elements.map((element) => Number.parseFloat(getComputedStyle(element).fontSize)),
+          );
+          assert.ok(Math.min(...fontSizes) >= MIN_FONT_SIZE_PX, prose.text);
+          if (!prose.hasAlignment) assert.deepEqual(await getReader().listTexts("#guide-text strong"), ["today"]);
+        }
+      });
+
+      test("links a generated phone number exactly or not at all", async () => {
+        let linkCount = 0;
+        for (const [seed, { phones }] of CONTEXTS.entries()) {
+          await getReader().openKey(`phones/${seed}`);
+          const urlsByParagraph = await getReader().page.$$eval("#guide-text p", (paragraphs) =>
+            paragraphs.map((paragraph) =>
+              Array.from(paragraph.querySelectorAll("a"), (link) => {
+                link.click();
+                const url = document.getElementById("link-url")?.textContent;
+                document.getElementById("link-cancel")?.click();
+                return url;
+              }),
+            ),
+          );
+          assert.equal(urlsByParagraph.length, phones.length);
+          for (const [index, { text, digits }] of phones.entries()) {
+            for (const url of urlsByParagraph[index] ?? []) assert.equal(url, `tel:${digits}`, text);
+          }
+          linkCount += urlsByParagraph.flat().length;
+        }
+        assert.ok(linkCount >= CONTEXTS.length);
       });
 
       test("gives a line or a cell without letters the direction of its text", async () => {

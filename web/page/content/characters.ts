@@ -5,8 +5,8 @@ const LINE_SEPARATOR_PATTERN = /\r\n?|[\v\f\u0085\u2028\u2029]/g;
 const CONTROL_PATTERN = /[^\P{Cc}\t\n]/gu;
 /** Captures the digit before invisible characters that more digits follow. */
 const INVISIBLE_INFIX_PATTERN = /(\p{N})[\p{Default_Ignorable_Code_Point}\u200a\ufff9-\ufffc]+(?=[.,٫]?\p{N})/gu;
-/** Text from a PDF file can have a soft hyphen for each hyphen or minus sign. */
-const SOFT_HYPHEN_PATTERN = /(\p{N})\u00ad|\u00ad(?=\p{N})/gu;
+/** Text from a PDF file can have a soft hyphen for each hyphen or minus sign. Only one inside a word stays invisible. */
+const SOFT_HYPHEN_PATTERN = /(^|[^\p{L}\p{M}])\u00ad|\u00ad(?!\p{L})/gu;
 const REPLACEMENT_CHARACTER = "\ufffd";
 
 export function normalizeLineSeparators(text: string): string {

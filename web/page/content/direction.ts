@@ -13,6 +13,8 @@ const RTL_PATTERN = new RegExp(`[${RTL_RANGES}${RTL_MARKS}]`, "u");
 const STRONG_CHARACTER_PATTERN = new RegExp(`[\\p{L}\\u200e${RTL_MARKS}]`, "u");
 const UNMARKED_CHARACTER_PATTERN = new RegExp(`[^\\u200e${RTL_MARKS}]`, "g");
 const EMBEDDED_TEXT_PATTERN = new RegExp(`[^${EMBEDDING_CONTROLS}]+`, "g");
+/** The end of a number that a space, or an operator between spaces, separates from the next one. */
+const SPACED_NUMBER_PATTERN = /[\d٠-٩۰-۹]\s\S?\s?\p{N}/u;
 
 interface Marker {
   offset: number;
@@ -49,7 +51,9 @@ export function isolateValues(block: Element): void {
     for (let marker = markers[markerIndex]; marker; marker = markers[++markerIndex]) {
       const offset = marker.offset - nodeStart;
       if (offset > node.length) break;
-      fragment.append(node.data.slice(copiedLength, offset), createElement("span", { className: marker.className }));
+      const element = createElement("span", { className: marker.className });
+      if (marker.className === "value-arrow") element.setAttribute("aria-hidden", "true");
+      fragment.append(node.data.slice(copiedLength, offset), element);
       copiedLength = offset;
     }
     fragment.append(node.data.slice(copiedLength));
@@ -67,8 +71,11 @@ function listMarkers(line: string, lineOffset: number, isRightToLeftContext: boo
   const valueMarkers = ranges.flatMap(({ start, end }, index) => {
     // An isolate is neutral. In a left-to-right line, Latin words must still separate the right-to-left ones.
     const strength = !isRightToLeftLine && /\p{L}/u.test(line.slice(start, end)) ? " strong" : "";
+    // `12 250` may also be two numbers, which a reader would take from the right. An arrow shows the stored order.
+    const arrowIndex = isRightToLeftLine ? line.slice(start, end).search(SPACED_NUMBER_PATTERN) : -1;
     const markers = [
       { offset: lineOffset + start, className: `value-start${strength}` },
+      ...(arrowIndex < 0 ? [] : [{ offset: lineOffset + start + arrowIndex + 1, className: "value-arrow" }]),
       { offset: lineOffset + end, className: `value-end${strength}` },
     ];
     // With one space between them, `3` and `500 mg` would read as one number.

@@ -94,6 +94,8 @@ class Renderer {
   /** The start of each link that will be shown as one. */
   readonly #linkOffsets = new Set<number | undefined>();
   #isInsideLink = false;
+  /** The end of the paragraph, heading or cell that is being rendered. */
+  #inlineEndOffset = 0;
 
   constructor(source: string, outline: Outline) {
     this.#source = source;
@@ -143,7 +145,8 @@ class Renderer {
   /** Returns the source if dropping the delimiters would join digits, as in `1[2](https://example.org)`. */
   #renderInlineContent(parent: Parents, depth: number): (Node | string)[] {
     const start = parent.children[0]?.position?.start.offset ?? 0;
-    const source = this.#source.slice(start, parent.children.at(-1)?.position?.end.offset ?? 0);
+    this.#inlineEndOffset = parent.children.at(-1)?.position?.end.offset ?? 0;
+    const source = this.#source.slice(start, this.#inlineEndOffset);
     const content = this.renderChildren(parent, depth);
     const text = content.map((node) => (typeof node === "string" ? node : node.textContent)).join("");
     // An escaped separator is still a separator.
@@ -173,11 +176,10 @@ class Renderer {
     const precedesImage =
       this.#linkOffsets.has(end) && /(?:^|[^\\])!$/.test(this.#source.slice(Math.max(0, end - 2), end));
     const precedingText = this.#source.slice(Math.max(0, start - MAX_LABEL_LENGTH), start);
-    // Emphasis may divide a number, and a bar ends a table's cell.
+    // Emphasis may divide a number.
     const followingText = this.#source
-      .slice(end, end + MAX_LABEL_LENGTH)
-      .replace(/[*_]/g, "")
-      .replace(/\|.*/s, "");
+      .slice(end, Math.min(end + MAX_LABEL_LENGTH, this.#inlineEndOffset))
+      .replace(/[*_]/g, "");
     const fragment = document.createDocumentFragment();
     fragment.append(...linkPhoneNumbers(precedesImage ? value.slice(0, -1) : value, precedingText, followingText));
     return fragment;

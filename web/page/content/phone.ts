@@ -17,13 +17,14 @@ const OTHER_LABEL_PATTERN = /fax[^\p{N}\n]*$|\bon.call(?: us)?(?: on| at)?\P{L}*
 /** Digit groups with one separator between them, or a star code. Only an area code or a trunk prefix can be in brackets. */
 const NUMBER_PATTERN =
   /(?:\*|\(\+?\p{Nd}{1,5}\) ?-?|(?:\+ ?)?(?:\p{Nd}{1,4}[- ]?\(\p{Nd}{1,5}\)[- ]?(?=\p{Nd}))?)\p{Nd}+(?:[- .\u00a0\u2011]\p{Nd}+)*/gu;
-/** A number must end its clause, so that neither a unit nor more digits can follow it. A note in brackets may. */
-const CLAUSE_END_PATTERN =
-  /^(?: *(?:$|\n(?:\d+[.)] |(?! *-?\p{Nd}))|[,;،](?:\s|$)|\.(?:$|\s)|\)(?! ?\p{Nd}))| +(?:\((?:\P{Nd}|\p{Nd}{1,2}(?:[-–/:.]\p{Nd}{1,2})*(?: ?\p{L}|[-–/]\p{Nd}{1,2}\)))|or |(?:to|for|if) \p{L}))/u;
+/**
+ * Punctuation or the end of the line must follow a number, because a word could belong to its last digit group. After
+ * that, digits or a word in capitals could continue it, as in `555. 123. 4567` and `1-800-273 (TALK)`.
+ */
+const CLAUSE_END_PATTERN = /^ *(?:$|(?:[\n()]|[.,;،](?!\S))(?![^\p{L}\p{N}]*(?:\p{N}|\p{Lu}{2})))/u;
 /** Opening hours, at the end of the digit groups or in their place. */
 const HOURS_PATTERN =
   /(?:^|\s)(?:\d{1,2}(?:\.\d\d)?-\d{1,2}(?:\.\d\d)?|\d{1,2}\.\d\d|(?:[01]\d|2[0-4])[03]0-(?:[01]\d|2[0-4])[03]0)$/;
-const LIST_SEPARATOR_PATTERN = /^(?:[,;،]| or) $/;
 /** A shorter number, such as 911, needs a colon after its label. */
 const MIN_FULL_NUMBER_LENGTH = 7;
 /** More digits are two numbers. The first limit is for a number without a country code. */
@@ -48,16 +49,14 @@ export function linkPhoneNumbers(text: string, precedingText: string, followingT
     if (!digits || !CLAUSE_END_PATTERN.test(text.slice(end, end + MAX_LABEL_LENGTH) + followingText)) continue;
     const context =
       index < MAX_LABEL_LENGTH ? precedingText + text.slice(0, index) : text.slice(index - MAX_LABEL_LENGTH, index);
-    const gap = text.slice(copiedLength, index);
     const isFullNumber = digits.length >= MIN_FULL_NUMBER_LENGTH;
-    const continuesList = isFullNumber && copiedLength > 0 && LIST_SEPARATOR_PATTERN.test(gap);
     const isLabelled = hasPhoneLabel(context) && (isFullNumber || /[:：][*_\s]*$/.test(context));
     // Three asterisks are strong emphasis and the star of a code.
     const lacksStar = context.endsWith("***");
-    const link = (isLabelled || continuesList) && !lacksStar && createLink(`tel:${digits}`, [number]);
+    const link = isLabelled && !lacksStar && createLink(`tel:${digits}`, [number]);
     if (!link) continue;
     link.className = "phone";
-    parts.push(gap, link);
+    parts.push(text.slice(copiedLength, index), link);
     copiedLength = end;
   }
   return [...parts, text.slice(copiedLength)];

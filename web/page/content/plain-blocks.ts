@@ -1,6 +1,8 @@
 // Separates the parts of a text whose white space has a meaning, which the Markdown parser would discard: fenced code,
 // and columns that tabs, bars or runs of spaces separate.
 
+import { splitCells } from "./cells.js";
+
 export type Block = { kind: "markdown" | "code"; text: string } | { kind: "columns"; lines: string[] };
 
 /** A longer line with runs of spaces is prose. */
@@ -40,7 +42,7 @@ function findColumns(lines: string[], kind: "markdown" | "code"): Block[] {
   };
   for (const { start, end } of listRowRanges(lines, kind === "markdown")) {
     const rows = lines.slice(start, end).filter((line) => line.trim());
-    if (rows.length < 2) continue;
+    if (rows.length < 2 || isProse(rows)) continue;
     addText(start);
     blocks.push({ kind: "columns", lines: rows });
     copiedCount = end;
@@ -71,6 +73,13 @@ function listRowRanges(lines: string[], skipsMarkdownTables: boolean): { start: 
     } else ranges.push(range);
   }
   return ranges;
+}
+
+/** Returns whether `lines` are no table, and have no white space that is wide enough to align a cell. */
+function isProse(lines: string[]): boolean {
+  return (
+    !lines.some((line) => /\t|\s{3}/.test(line.trimEnd()) || DELIMITER_ROW_PATTERN.test(line)) && !splitCells(lines)
+  );
 }
 
 function isRow(line: string): boolean {

@@ -1,5 +1,6 @@
 // Finds the values of a line with right-to-left text. A value is one quantity with its sign and Latin unit, or one run
 // of Latin words. It is drawn from left to right, and the values of a line follow each other in the line's direction.
+// Only the characters of a value decide where it ends. The one exception is a colon between spaces: see `isRatio`.
 
 /** The blocks of the right-to-left scripts, without the digits and separators of Arabic numbers. */
 export const RTL_RANGES =
@@ -18,8 +19,8 @@ export interface ValueRange {
 const CONTEXT_LENGTH = 30;
 const LATIN_UNITS = "(?:[mµμnk]?g|mcg|[mµμd]?l|m?iu|u|units?|m?mol|meq|mmhg|[cm]m|tab(?:let)?s?|°[cf]?|%)";
 const RTL_UNITS =
-  '(?:ملغ|مغ|ملج|مجم|مل|میلی|غرام|جرام|گرم|مي?كرو|قرص|أقراص|حب[ةا]|كبسول|وحد|واحد|מ["״\'׳]|מק["״]|גרם|טבלי|כדור|יח)';
-/** The number after one of these is an age or a position, so it is not the first part of the next number. */
+  '(?:ملغم?|مغ|ملجم?|مجم|مل|میلی|غرام|جرام|گرم|قرص|أقراص|حب(?:ة|ات)|(?:كبسول|وحد)(?:ة|ات)|מק?["״][גל]|גרם|טבלי(?:ה|ות)|כדור(?:ים)?|יחידות)';
+/** The number after one of these is an age or a position. */
 const RTL_LABELS = "(?:يوم|[أا]سبوع|شهر|عمر|سن|مرحلة|روز|هفته|ماه|גיל|יום|שבוע|חודש|שלב)";
 /** The article and the prepositions that Arabic and Hebrew attach to a word. */
 const RTL_PREFIXES = "(?:و?[بل]?(?:ال|ل)?|[ובלמה]{1,2})";
@@ -28,10 +29,13 @@ const SEGMENT_PATTERN = new RegExp(`[^${RTL_RANGES}${EMBEDDING_CONTROLS}]+`, "gu
 const ENDS_WITH_RTL_PATTERN = new RegExp(`[${RTL_RANGES}]$`, "u");
 const STARTS_WITH_RTL_PATTERN = new RegExp(`^[${RTL_RANGES}]`, "u");
 const RTL_QUANTITY_PATTERN = new RegExp(`\\p{N} ?[${RTL_RANGES}"']+$`, "u");
-const LABEL_PATTERN = new RegExp(`(?:^|\\P{L})${RTL_PREFIXES}${RTL_LABELS}:?\\s?$`, "u");
+const LABEL_PATTERN = new RegExp(`(?:^|\\P{L})${RTL_PREFIXES}${RTL_LABELS}\\s?\\p{N}+\\s:$`, "u");
 const UNIT_PATTERN = new RegExp(`^${LATIN_UNITS}(?!\\p{L})`, "iu");
 const ENDS_WITH_QUANTITY_PATTERN = new RegExp(`\\p{N}\\s?${LATIN_UNITS}(?:/\\p{L}+)*$`, "iu");
-const STARTS_WITH_DOSE_PATTERN = new RegExp(`^[\\p{N}.,٫٬]+\\s?(?:${LATIN_UNITS}(?!\\p{L})|${RTL_UNITS})`, "iu");
+const STARTS_WITH_DOSE_PATTERN = new RegExp(
+  `^[\\p{N}.,٫٬]+\\s?(?:${LATIN_UNITS}|${RTL_UNITS})(?![\\p{L}\\p{M}])`,
+  "iu",
+);
 const STARTS_WITH_NUMBER_PATTERN = /^[\p{Pd}+−±]?[.,٫]?\p{N}/u;
 /** A group of thousands, or the fraction of a mixed number. */
 const NUMBER_CONTINUATION_PATTERN = /^(?:\p{Nd}{3}(?!\p{Nd})|\p{Nd}[/⁄]\p{Nd}(?!\p{Nd})|[¼-¾⅐-⅞])/u;
@@ -40,7 +44,7 @@ const PHONE_NUMBER_PATTERN =
   /(^|[^\p{N}.,:٫])((?:\+|\(?[0٠۰])\p{Nd}(?:[-)]? ?\(?\p{Nd}){6,13}|(?:\p{Nd} )?\(?\p{Nd}{3}\)? \p{Nd}{3}[- ]\p{Nd}{4}|\p{Nd}{2}(?: \p{Nd}{2}){3,4})/gu;
 const GROUPING_SPACE_PATTERN = /(\p{Nd})[\u00a0\u2007\u2009\u202f](?=\p{Nd})/gu;
 /** Brackets, column separators, and the operators and dashes that can stand between two values. */
-const DELIMITER_PATTERN = /[()[\]{}\t|¦│،←⇐⟵•]|\s{2,}|=>?|(?:\p{Pd}+>?|−)(?=\s|$)/gu;
+const DELIMITER_PATTERN = /[()[\]{}\t|¦│⇥،←⇐⟵•]|\s{2,}|=>?|(?:\p{Pd}+>?|−)(?=\s|$)/gu;
 /** Captures the symbols before the first word or bracket, the words, and the symbols after them. */
 const VALUE_PARTS_PATTERN = /^([^\p{L}\p{N}([{]*)(.*[\p{L}\p{M}\p{N})\]}])(.*)$/u;
 
@@ -79,15 +83,13 @@ function splitAtDelimiters(line: string, segment: string, offset: number): Value
 function splitAtSpaces(line: string, clause: ValueRange): ValueRange[] {
   const ranges: ValueRange[] = [];
   let [start, bracketDepth, hasLetters, hasDigits] = [clause.start, 0, false, false];
-  let followsLabel = false;
   for (const { 0: word, index } of line.slice(clause.start, clause.end).matchAll(/\S+/g)) {
     const wordStart = clause.start + index;
     const before = getTextBefore(line, wordStart).trimEnd();
     const after = line.slice(wordStart, wordStart + CONTEXT_LENGTH);
-    if (!hasLetters && !hasDigits) followsLabel = LABEL_PATTERN.test(before);
-    else if (bracketDepth === 0 && isValueBoundary(before, after, hasLetters, followsLabel)) {
+    if ((hasLetters || hasDigits) && bracketDepth === 0 && isValueBoundary(before, after, hasLetters)) {
       ranges.push({ start, end: wordStart - 1 });
-      [start, hasLetters, hasDigits, followsLabel] = [wordStart - 1, false, false, false];
+      [start, hasLetters, hasDigits] = [wordStart - 1, false, false];
     }
     bracketDepth += word.split(/[([{]/).length - word.split(/[)\]}]/).length;
     hasLetters ||= /\p{L}/u.test(word);
@@ -96,17 +98,21 @@ function splitAtSpaces(line: string, clause: ValueRange): ValueRange[] {
   return [...ranges, { start, end: clause.end }];
 }
 
-/** Decides for the space between `before` and `after`. The other parameters describe the value that precedes it. */
-function isValueBoundary(before: string, after: string, hasLetters: boolean, followsLabel: boolean): boolean {
-  if (followsLabel && !hasLetters) return !UNIT_PATTERN.test(after) && !/^[0٠۰]\p{Nd}\p{Nd}/u.test(after);
-  // A ratio has no unit.
-  if (/\p{N}\s:$/u.test(before) && /^\p{N}/u.test(after)) return STARTS_WITH_DOSE_PATTERN.test(after);
+/** Decides for the space between `before` and `after`. `hasLetters` describes the value that precedes it. */
+function isValueBoundary(before: string, after: string, hasLetters: boolean): boolean {
+  if (/\p{N}\s:$/u.test(before) && /^\p{N}/u.test(after)) return !isRatio(before, after);
   if (/[.,;:!?]$/.test(before)) return !hasLetters || !/^\p{L}/u.test(after);
-  if (!hasLetters && /\p{N}$/u.test(before) && /^[([{]/.test(after)) return true;
+  if (!hasLetters && /\p{N}$/u.test(before) && /^(?:[([{]|\p{Lu}\p{Ll}{2})/u.test(after))
+    return !UNIT_PATTERN.test(after);
   if (!STARTS_WITH_NUMBER_PATTERN.test(after)) return false;
   if (/\p{N}\p{Pd}$/u.test(before) || ENDS_WITH_QUANTITY_PATTERN.test(before)) return true;
   const lastNumber = /(?:^|[^\p{L}\p{N}])(\p{N}+(?:[.,٫]\p{N}+)*)$/u.exec(before)?.[1];
   return lastNumber !== undefined && !(/^\p{Nd}{1,3}$/u.test(lastNumber) && NUMBER_CONTINUATION_PATTERN.test(after));
+}
+
+/** `before` ends with a number and a colon. A ratio has no unit, and does not start with the number of a day or an age. */
+function isRatio(before: string, after: string): boolean {
+  return !LABEL_PATTERN.test(before) && !STARTS_WITH_DOSE_PATTERN.test(after);
 }
 
 /** Removes the punctuation and operators around a value. Returns `undefined` if `range` has no letter or digit. */

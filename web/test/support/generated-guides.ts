@@ -1,6 +1,6 @@
 // Seeded guides that put values of many forms in many contexts.
 
-import { createHash } from "node:crypto";
+import { createItemPicker } from "./random.js";
 
 export interface GeneratedGuide {
   key: string;
@@ -45,9 +45,7 @@ const BLOCK_TEMPLATES = [
 ];
 
 export function generateGuide(seed: number): GeneratedGuide {
-  let drawCount = 0;
-  const pickItem = <T>(items: T[]): T =>
-    items[createHash("sha256").update(`${seed}/${drawCount++}`).digest().readUInt32LE() % items.length] as T;
+  const pickItem = createItemPicker(String(seed));
   const expectedValues: string[] = [];
   /** After a word, a detached dash or plus is not part of the value. `page-layout.test.ts` checks its position. */
   const generateValue = (_: string, offset: number, template: string): string => {

@@ -1,6 +1,6 @@
 // Seeded lines and tables, in both directions and in every format, with the positions that their source implies.
 
-import { createHash } from "node:crypto";
+import { createItemPicker } from "./random.js";
 
 export type Direction = "ltr" | "rtl";
 
@@ -68,9 +68,8 @@ const TABLE_FORMATS: ((rows: string[][]) => string[])[] = [
 ];
 
 export function generateLayout(seed: number): GeneratedLayout {
-  let [drawCount, numberCount] = [0, 0];
-  const pickItem = <T>(items: T[]): T =>
-    items[createHash("sha256").update(`layout/${seed}/${drawCount++}`).digest().readUInt32LE() % items.length] as T;
+  const pickItem = createItemPicker(`layout/${seed}`);
+  let numberCount = 0;
   const script = (["latin", "arabic", "hebrew", "arabic"] as const)[seed % 4] ?? "latin";
   const words = WORDS[script];
   const generateValue = (forms: string[]): string => {

@@ -1,0 +1,96 @@
+// Seeded guides in which the context of a value, a cell or a phone number suggests a reading that its source lacks.
+
+import { createItemPicker } from "./random.js";
+
+/** Words for "per day", "per week", "by age" and "maximum". */
+const PRECEDING_WORDS = ["ליום", "ביום:", "לשבוע", "לפי גיל:", "في اليوم", "في الشهر:", "حسب العمر", "در روز", "מרבי"];
+/** Words that start like a unit. */
+const FOLLOWING_WORDS = ["יחד", "יחסית", "כדורגל", "ملائم", "مغلي", "وحده", "مجموع"];
+const SPACED_VALUES = [
+  "1 # mg",
+  "12 # IU",
+  "2 #",
+  "1 # 000",
+  "# 1/2",
+  "# / 90",
+  "2 x # mg",
+  "2 × #",
+  "# + 5",
+  "# puffs",
+];
+const HYPHENATED_VALUES = ["1 - #", "- # °C", "-.#", "-#", "5-#", "# O-", "# (Rh-)", "# +/-"];
+const PROSE_WORDS = ["take", "one", "tablet", "with", "water", "before", "breakfast", "and", "never", "two"];
+const PHONE_GROUPS = [
+  ["116", "117"],
+  ["555", "123", "4567"],
+  ["1", "800", "222", "1222"],
+  ["03", "1234567"],
+];
+const PHONE_SEPARATORS = [" ", "-", ".", ". ", ", ", " - ", "\n", "\u00ad", "/"];
+const PHONE_SUFFIXES = [
+  "",
+  ".",
+  " (free)",
+  ", or write",
+  " 10 to midnight",
+  " 10 or later",
+  ", 90210-1234",
+  "; 01.01.2027",
+];
+
+export interface GeneratedContext {
+  /** Each line has one value, which must be drawn as `expectedValue` from left to right. */
+  lines: { text: string; expectedValue: string }[];
+  /** Each row has one empty cell, and a last cell without a heading. */
+  schedule: { text: string; rows: string[][] };
+  /** Lines with stray white space. `hasAlignment` says that it is wider than two spaces. */
+  prose: { text: string; hasAlignment: boolean };
+  /** Paragraphs, each with the only digits that its link may dial. */
+  phones: { text: string; digits: string }[];
+}
+
+export function generateContext(seed: number): GeneratedContext {
+  const pickItem = createItemPicker(`context/${seed}`);
+  let numberCount = 0;
+  const generateValue = (forms: string[]): string => pickItem(forms).replace("#", String(311 + numberCount++));
+
+  const lines = Array.from({ length: 6 }).flatMap(() => {
+    const spaced = generateValue(SPACED_VALUES);
+    const ratio = generateValue(["1 : #", "# : 2"]);
+    const hyphenated = generateValue(HYPHENATED_VALUES);
+    return [
+      { text: `${pickItem(PRECEDING_WORDS)} ${spaced} ${pickItem(FOLLOWING_WORDS)}`, expectedValue: spaced },
+      { text: `אדרנלין ${ratio} ${pickItem(FOLLOWING_WORDS)}`, expectedValue: ratio },
+      { text: `Give ${hyphenated.replaceAll("-", "\u00ad")} only`, expectedValue: hyphenated },
+    ];
+  });
+
+  const header = [pickItem(["Drug", "Medication"]), "Morning", "Evening"];
+  const bodyRows = [pickItem(["Simvastatin", "ASA"]), pickItem(["Ramipril", "Iron"])].map((drug, index) => {
+    const doses = [generateValue(["# mg"]), ""];
+    return [drug, ...(index === 0 ? doses.toReversed() : doses), index === 0 ? "with food" : "fasting"];
+  });
+  const rows = [header, ...bodyRows];
+  const columnWidth = pickItem([13, 20, 30]);
+  const formatRow = (row: string[]): string =>
+    seed % 2 === 0 ? row.join("\t") : row.map((cell) => cell.padEnd(columnWidth)).join("");
+
+  const gap = ["  ", "   ", "\t"][seed % 3] ?? "";
+  const generateClause = (): string =>
+    Array.from({ length: pickItem([3, 5, 7]) }, () => pickItem(PROSE_WORDS)).join(" ");
+  const proseLines = [2, 3].map((clauseCount) => Array.from({ length: clauseCount }, generateClause).join(`,${gap}`));
+
+  const phones = Array.from({ length: 30 }, () => {
+    const groups = pickItem(PHONE_GROUPS);
+    const letters = pickItem(["", "", "", " (TALK)", "-TALK"]);
+    const text = `Phone: ${groups.join(pickItem(PHONE_SEPARATORS))}${letters}${pickItem(PHONE_SUFFIXES)}`;
+    return { text, digits: groups.join("") + (letters && "8255") };
+  });
+
+  return {
+    lines,
+    schedule: { text: rows.map(formatRow).join("\n"), rows },
+    prose: { text: `${proseLines.join("\n")} **today**`, hasAlignment: gap !== "  " },
+    phones,
+  };
+}
