@@ -58,7 +58,7 @@ pub fn migrate_table(
     own_manifest.iter().chain(&store.get_high_water_mark()).try_for_each(check_manifest)?;
 
     let records = RecordSource { chunk_count: source.get_row_count(), read_chunk: &|index| source.read_records(index) };
-    let plan = TablePlan::new(&records, &[], options.row_bytes, &config.data_directory)?;
+    let plan = TablePlan::new(&records, &[], options.row_bytes.into(), &config.data_directory)?;
     let mut builder = store.create_table_builder()?;
     let succession = Succession::new(&source, &mut builder)?;
     let table = plan.write_table(builder, |matrices| {

@@ -1,6 +1,6 @@
 //! `tpir editor`: managing editor credentials.
 
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -137,9 +137,17 @@ async fn add_editor(
 
     let text = toml::to_string(&deployment.to_editor_config(token))?;
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(output_file);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
+    let directory = output_file.parent().filter(|path| !path.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .and_then(|()| File::open(directory)?.sync_all())
         .with_context(|| format!("cannot write {}", output_file.display()))?;
-    let reply = client.update_credential(&request).await.inspect_err(|_| drop(std::fs::remove_file(output_file)))?;
+    let reply = match client.update_credential(&request).await {
+        Err(error @ ApiError::Unavailable(_)) => {
+            let message = format!("kept {}, since its token may have replaced that of {name}", output_file.display());
+            return Err(anyhow::Error::new(error).context(message));
+        }
+        result => result.inspect_err(|_| drop(std::fs::remove_file(output_file)))?,
+    };
     println!("added {name} in version {}; wrote {}", reply.version, output_file.display());
     Ok(())
 }

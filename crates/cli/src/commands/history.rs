@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Serialize;
 use serde_json::json;
@@ -114,16 +114,31 @@ impl<T: Serialize> EditList<T> {
     }
 }
 
-/// Returns the record that `key` had before its first edit in `version`.
-pub(super) async fn read_previous_record(client: &ApiClient, key: String, version: u64) -> Result<UserRecord> {
+/// Returns the record that `key` had before an edit in `version`. `edit_number` counts those from 1, and is needed if there
+/// are several.
+pub(super) async fn read_previous_record(
+    client: &ApiClient,
+    key: String,
+    version: u64,
+    edit_number: Option<u32>,
+) -> Result<UserRecord> {
     let request = HistoryRequest { key, before_version: Some(version.saturating_add(1)) };
-    let edit = client.read_history(&request).await?.edits.into_iter().rfind(|edit| edit.origin.version == version);
-    let edit = edit.with_context(|| format!("the history has no edit of {:?} in version {version}", request.key))?;
+    let edits = client.read_history(&request).await?.edits.into_iter().rev();
+    let edits = Vec::from_iter(edits.filter(|edit| edit.origin.version == version));
+    ensure!(!edits.is_empty(), "the history has no edit of {:?} in version {version}", request.key);
+    let lines = String::from_iter((1..).zip(&edits).map(|(number, edit)| format!("\n{number}: {}", format_edit(edit))));
+    let message = format!(
+        "version {version} has {} edits of {:?}; select one with --edit-number{lines}",
+        edits.len(),
+        request.key
+    );
+    let index = edit_number.or((edits.len() == 1).then_some(1)).map(|number| number as usize - 1);
+    let edit = index.and_then(|index| edits.into_iter().nth(index)).context(message)?;
     edit.previous.with_context(|| format!("{:?} was absent before version {version}", request.key))
 }
 
 async fn print_previous_value(client: &ApiClient, key: String, version: u64) -> Result<()> {
-    let record = read_previous_record(client, key, version).await?;
+    let record = read_previous_record(client, key, version, Some(1)).await?;
     io::stdout().write_all(&record.value).and_then(|()| io::stdout().flush()).context("cannot write to standard output")
 }
 

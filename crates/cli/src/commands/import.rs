@@ -11,11 +11,13 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tpir_editor::{
     ApiClient, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
+    check_capacity,
 };
-use tpir_protocol::history::create_import_id;
+use tpir_protocol::edit::TableInfo;
+use tpir_protocol::history::{create_import_id, validate_import_id};
 
 use self::corrections::CorrectionArguments;
-use self::indexing::index_deferred_titles;
+use self::indexing::{WrittenRecords, index_deferred_titles};
 use crate::editing::{EditorArguments, NoteArguments, Refusal, ScopeArguments, run_editor_task, start_progress};
 
 /// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
@@ -91,14 +93,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     eprintln!("{}: {}", path.display(), file.describe_mapping());
     run_editor_task(async {
         let client = arguments.editor.create_client()?.with_note(arguments.note.to_note())?;
-        let import_id = match &arguments.import_id {
-            Some(import_id) => import_id.clone(),
-            None => create_import_id(client.get_table_info().await?.version, rand::random()),
-        };
+        // An invalid id is reported even if the publisher is unreachable.
+        arguments.import_id.as_deref().map(validate_import_id).transpose().map_err(anyhow::Error::msg)?;
+        let table = client.get_table_info().await?;
+        let import_id = arguments.import_id.clone().unwrap_or_else(|| create_import_id(table.version, rand::random()));
         let client = client.with_import_id(&import_id)?;
         let client = client.with_listing_scope(arguments.scope.to_scope()?);
         let client = if arguments.allow_history_expiry { client.with_history_expiry_allowed() } else { client };
-        let mut plan = plan_import(&client, &file, &arguments).await?;
+        let mut plan = plan_import(&client, &file, &table, &arguments).await?;
         let mut details = Details::default();
         let existing_count = plan.counts.count_existing_records();
         let scope = arguments.scope.to_scope()?;
@@ -113,7 +115,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             details.add_keys(&plan);
         }
         let (mut counts, mut version) = (plan.counts, plan.base_version);
-        if !arguments.dry_run {
+        if arguments.dry_run {
+            check_capacity(&client, &file, &plan, arguments.max_value_bytes).await?;
+        } else {
             if plan.has_writes() {
                 eprintln!("import id {import_id}");
                 details.report.insert("import_id".into(), import_id.as_str().into());
@@ -133,7 +137,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             progress.finish_and_clear();
             details.add_edits("later_edits", "keep", &outcome.concurrent_edits);
             counts = plan.counts;
-            version = index_deferred_titles(&client, &file, &mut plan, &outcome)
+            let written = WrittenRecords {
+                version: outcome.version,
+                has_deferred: outcome.has_deferred_titles,
+                unchanged_count: counts.unchanged,
+            };
+            version = index_deferred_titles(&client, &table, written)
                 .await
                 .context("every record is written, but searches miss some until the next relayout")?;
         }
@@ -141,8 +150,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     })
 }
 
-async fn plan_import(client: &ApiClient, file: &TableFile, arguments: &Arguments) -> Result<ImportPlan> {
-    let table = client.get_table_info().await?;
+async fn plan_import(
+    client: &ApiClient,
+    file: &TableFile,
+    table: &TableInfo,
+    arguments: &Arguments,
+) -> Result<ImportPlan> {
     let table_limit = u32::try_from(table.max_value_bytes)?;
     let progress = start_progress("Validating", Some(file.get_byte_count()?));
     let scanned_file = ScannedFile::new(file, table_limit.max(arguments.max_value_bytes.unwrap_or(0)), |offset| {

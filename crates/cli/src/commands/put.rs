@@ -28,6 +28,9 @@ pub struct Arguments {
     #[arg(long, value_name = "VERSION")]
     #[arg(conflicts_with_all = ["file", "value", "title", "no_title", "keywords", "no_keywords", "rank"])]
     as_before: Option<u64>,
+    /// With --as-before, which of several edits of the key in that version to undo. The oldest is 1.
+    #[arg(long, value_name = "NUMBER", requires = "as_before", value_parser = clap::value_parser!(u32).range(1..))]
+    edit_number: Option<u32>,
     /// The searchable title. Without it, an existing record keeps its title.
     #[arg(long)]
     title: Option<String>,
@@ -58,7 +61,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         (arguments.if_absent.then_some(Precondition::Absent), arguments.allow_wider_rows);
     if let Some(version) = arguments.as_before {
         return arguments.operation.apply_operation_from(async |client| {
-            let record = read_previous_record(client, arguments.key, version).await?;
+            let record = read_previous_record(client, arguments.key, version, arguments.edit_number).await?;
             Ok(Operation { precondition, allow_wider_rows, ..create_exact_put(record) })
         });
     }

@@ -7,7 +7,7 @@ use serde_json::json;
 use tpir_protocol::history::{EditNote, RevertReply, RevertRequest};
 
 use super::import::WRITE_TIMEOUT;
-use super::import::indexing::run_relayout;
+use super::import::indexing::{WrittenRecords, index_deferred_titles};
 use crate::editing::{EditorArguments, NoteArguments, run_editor_task, start_progress};
 use crate::history_format::format_later_edits;
 
@@ -69,7 +69,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     run_editor_task(async {
         let client = editor.create_client()?;
         // Fails after the default timeout if the publisher is unreachable.
-        let unindexed_count = client.get_table_info().await?.unindexed_record_count;
+        let table = client.get_table_info().await?;
         let (client, progress) =
             (client.with_timeout(WRITE_TIMEOUT), start_progress("Reverting", after_version.is_none().then_some(1)));
         let mut total = RevertReply::default();
@@ -90,13 +90,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             request.cursor = Some(cursor);
         }
         progress.finish_and_clear();
-        if !dry_run && client.get_table_info().await?.unindexed_record_count > unindexed_count {
-            match run_relayout(&client, total.version).await? {
-                Ok(version) => total.version = version,
-                Err(reason) => {
-                    eprintln!("warning: searches miss some restored records until the next relayout: {reason}")
-                }
-            }
+        if !dry_run {
+            let has_deferred = client.get_table_info().await?.unindexed_record_count != table.unindexed_record_count;
+            let written = WrittenRecords { version: total.version, has_deferred, unchanged_count: total.unchanged };
+            total.version = index_deferred_titles(&client, &table, written)
+                .await
+                .context("every record is reverted, but searches miss some until the next relayout")?;
         }
         print_summary(&editor, total, dry_run)
     })

@@ -44,6 +44,9 @@ pub struct TableSource {
     /// A CSV, TSV or JSON Lines file with the records.
     #[arg(long, value_name = "FILE", conflicts_with = "synthetic")]
     pub import: Option<PathBuf>,
+    /// The file is an export of another table. Later imports then treat its records as possibly corrected.
+    #[arg(long, requires = "import")]
+    from_export: bool,
     /// Generate COUNT records of BYTES bytes, with the keys key-0, key-1 and so on. Example: 1000000x1024.
     #[arg(long, value_name = "COUNTxBYTES", value_parser = parse_synthetic_size)]
     pub synthetic: Option<SyntheticSize>,
@@ -110,7 +113,12 @@ fn run_create(config: &Path, editor_configs: &[PathBuf], source: &TableSource) -
 
 impl TableSource {
     pub fn create_table(&self, config: &Config, editor_tokens: Vec<String>) -> Result<Manifest> {
-        let options = TableOptions { max_value_bytes: self.max_value_bytes, row_bytes: self.row_bytes, editor_tokens };
+        let options = TableOptions {
+            max_value_bytes: self.max_value_bytes,
+            row_bytes: self.row_bytes,
+            editor_tokens,
+            has_lost_history: self.from_export,
+        };
         let Some(path) = &self.import else {
             let SyntheticSize { record_count, value_bytes } = self.synthetic.unwrap_or_default();
             let size = tpir_table::MatrixSize::from_uniform_records(record_count.into(), 0, value_bytes);

@@ -161,7 +161,7 @@ fn an_import_keeps_a_correction_that_follows_its_comparison() {
 
     fixture.write_file("later.csv", "id,text\nb,later\n");
     run_editor(&fixture, "import later.csv");
-    runtime.block_on(tpir_editor::index_written_records(&client, &file, &mut plan, drop)).unwrap();
+    runtime.block_on(tpir_editor::index_deferred_records(&client, plan.base_version, 0, drop)).unwrap();
     assert_eq!(export_records(&fixture)["b"]["value"], "later");
 }
 
@@ -294,4 +294,24 @@ fn a_restore_undoes_the_fields_that_a_later_edit_only_carried_over() {
     assert_eq!(export_records(&fixture), expected);
     assert_eq!(list_keys(&report["repeated_edits"]), ["a", "dose"]);
     fixture.assert_exit_code("import table.csv --config editor.toml", 3);
+}
+
+#[test]
+fn a_table_that_was_created_from_an_export_has_a_gap() {
+    let fixture = Fixture::new();
+    fixture.write_file("backup.csv", TABLE.replace("500", "650"));
+    fixture.start_cluster("--import backup.csv --from-export");
+    fixture.write_file("feed.csv", TABLE);
+    let stderr = String::from_utf8(fixture.assert_exit_code("import feed.csv --config editor.toml", 3).stderr).unwrap();
+    assert!(stderr.contains("conflict \"dose\"") && stderr.contains("--accept-gaps-before 2"), "{stderr}");
+    assert_eq!(run_editor(&fixture, "import feed.csv --accept-gaps-before 2")["changed"], 1);
+}
+
+#[test]
+fn a_new_token_is_kept_if_it_may_have_replaced_the_old_one() {
+    let fixture = start_fixture();
+    fixture.stop_processes(Signal::KILL, |process| process.name.starts_with("mirror"));
+    fixture.assert_exit_code("editor add pharmacy --output new.toml --config publisher-0/config.toml", 3);
+    fixture.start_cluster("");
+    fixture.run_command("put dose --value 650mg --config new.toml");
 }

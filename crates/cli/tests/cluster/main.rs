@@ -25,6 +25,7 @@ mod retirement;
 mod reverts;
 mod revocation;
 mod root_readers;
+mod row_width;
 mod runbook;
 mod scan;
 mod scan_client;

@@ -2,8 +2,11 @@
 
 use std::process::Stdio;
 
+use rustix::process::Signal;
 use serde_json::Value;
+use tpir_editor::ApiClient;
 use tpir_fixtures::wait_until;
+use tpir_protocol::edit::{EditRequest, Operation};
 
 use crate::corrections::{
     TABLE, delete_history_files, export_records, list_keys, run_editor, run_pharmacy, set_history_limit, start_fixture,
@@ -169,4 +172,56 @@ fn a_credential_with_prefixes_restores_only_a_rank_that_it_removed() {
 
     run_pharmacy(&fixture, "put es/a --value uno --rank 0");
     fixture.assert_exit_code(&format!("revert --editor pharmacy --after-version {version} --config es.toml"), 3);
+}
+
+#[test]
+fn a_revert_by_another_credential_returns_the_quota() {
+    let fixture = start_fixture();
+    fixture.run_command("editor add es --prefix es/ --output es.toml --config publisher-0/config.toml");
+    fixture.run_command("put es/a --value uno --config es.toml");
+    run_editor(&fixture, "revert --editor es --after-version 1");
+    let quota = fixture.run_command("editor quota es --config publisher-0/config.toml");
+    assert!(quota.starts_with(b"added 0 of"), "{}", String::from_utf8_lossy(&quota));
+}
+
+#[test]
+fn a_revert_makes_its_records_searchable_without_a_relayout() {
+    let fixture = Fixture::new();
+    let rows = String::from_iter((0..2100).map(|index| format!("key-{index},Guide {index},text\n")));
+    fixture.write_file("table.csv", format!("id,name,text\nasthma,Asthma,text\ndose,Dosage,5 mg\n{rows}"));
+    fixture.start_cluster("--import table.csv");
+    fixture.write_file("few.csv", "id,name,text\ndose,Dosage,5 mg\n");
+    run_editor(&fixture, "import few.csv --delete-missing --max-delete-percent 100 --import-id bad");
+    // The first revert defers the titles and is killed. A relayout needs the stopped nodes.
+    fixture.stop_processes(Signal::KILL, |process| process.name.starts_with("scan-7"));
+    let revert = ChildGuard(fixture.create_command("revert bad --config editor.toml").spawn().unwrap());
+    wait_until("the records are restored", || export_records(&fixture).len() == 2102);
+    drop(revert);
+    fixture.stop_processes(Signal::KILL, |process| process.name == "mirror-7");
+
+    fixture.get_value("asthma", run_editor(&fixture, "revert bad")["version"].as_u64().unwrap());
+    wait_until("searches find the restored title", || {
+        let output = fixture.create_command("search asthma --json --config client.toml").output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["hits"][0]["key"] == "asthma"
+    });
+}
+
+#[test]
+fn put_as_before_needs_a_number_for_one_of_several_edits_in_a_version() {
+    let fixture = start_fixture();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let put_value = async |index: u32| {
+        let operations = vec![Operation::put_value("dose", index.to_string().into())];
+        client.apply_edits(&EditRequest { operations }, None).await.unwrap()
+    };
+    runtime.block_on(futures::future::join_all((0..50).map(put_value)));
+    let edits = run_editor(&fixture, "history dose")["edits"].as_array().unwrap().clone();
+    let edits =
+        edits.chunk_by(|left, right| left["version"] == right["version"]).find(|edits| edits.len() > 1).unwrap();
+    let command = format!("put dose --as-before {}", edits[0]["version"]);
+    fixture.assert_usage_error(&format!("{command} --config editor.toml"), "--edit-number");
+    run_editor(&fixture, &format!("{command} --edit-number {}", edits.len()));
+    run_editor(&fixture, "delete dose");
+    assert_eq!(run_editor(&fixture, "history dose")["edits"][0]["previous"], edits[0]["previous"]);
 }

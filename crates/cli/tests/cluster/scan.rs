@@ -52,7 +52,10 @@ async fn every_operator_proves_old_and_new_versions_after_rows_are_added_and_wid
     let mut snapshots = Vec::new();
     for (record_count, max_value_bytes) in [(0, None), (1_200_000, None), (0, Some(15_000))] {
         let total_bytes = record_count * SYNTHETIC_VALUE_BYTES as u64;
-        editor.reserve_capacity(ReserveRequest { record_count, total_bytes, max_value_bytes }).await.unwrap();
+        editor
+            .reserve_capacity(ReserveRequest { record_count, total_bytes, max_value_bytes, ..Default::default() })
+            .await
+            .unwrap();
         let value = generate_value(snapshots.len() as u64, max_value_bytes.unwrap_or(1) as usize);
         let version = put_values(&editor, ["edited".into()], &value).await;
         snapshots.push((client.fetch_snapshot(version).await, value));

@@ -16,6 +16,8 @@ pub const STATUS_PATH: &str = "/v1/status";
 pub const EDITS_PATH: &str = "/v1/edits";
 /// `POST` [`ReserveRequest`]: [`EditReply`].
 pub const RESERVE_PATH: &str = "/v1/reserve";
+/// `POST` [`IndexRequest`]: [`EditReply`].
+pub const INDEX_PATH: &str = "/v1/index";
 /// `POST` [`ReadRequest`]: [`ReadReply`]. The key travels in the body so that it never enters a URL.
 pub const READ_PATH: &str = "/v1/read";
 /// `GET`, or `POST` [`crate::scope::ListingRequest`]: JSON Lines of [`StreamLine`]`<`[`KeyEntry`]`>`.
@@ -288,6 +290,13 @@ pub struct EditReply {
     pub version: u64,
 }
 
+/// Adds deferred records to the search index without a relayout. It changes no record, and ignores absent keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IndexRequest {
+    pub keys: Vec<String>,
+}
+
 /// Grows the table ahead of a bulk insert.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -299,6 +308,15 @@ pub struct ReserveRequest {
     /// Raises the table's limit on a value. A lower number has no effect.
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     pub max_value_bytes: Option<u32>,
+    /// The size of the largest of them after compression, which is checked like a put of it.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub largest_record_bytes: Option<u32>,
+    /// See [`Operation::allow_wider_rows`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_wider_rows: bool,
+    /// Only checks the request.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub dry_run: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

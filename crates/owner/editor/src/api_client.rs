@@ -11,6 +11,7 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, Request, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 use tpir_protocol::deployment::{Deployment, EditorConfig};
 use tpir_protocol::edit::{
     self, AnnotatedEditRequest, CredentialRequest, EditReply, EditRequest, EditorList, ErrorCode, ErrorReply, KeyEntry,
@@ -35,7 +36,10 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_REPLY_BYTES: usize = 64 << 20;
-const READ_ONLY_PATHS: [&str; 6] = [
+/// The upload of a larger body may outlast the timeout.
+const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
+const READ_ONLY_PATHS: [&str; 7] = [
+    PROVENANCE_PATH,
     edit::READ_PATH,
     edit::KEYS_PATH,
     edit::EXPORT_PATH,
@@ -102,9 +106,13 @@ impl ApiClient {
         }
     }
 
-    /// Sets the limit on one call, retries included. The default is 30 s.
+    /// Sets the limit on one call, retries included. A transfer that keeps moving may take longer. The default is 30 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    pub(crate) fn with_default_timeout(self) -> Self {
+        self.with_timeout(DEFAULT_TIMEOUT)
     }
 
     /// Makes the history record this client's edits as one import.
@@ -150,6 +158,10 @@ impl ApiClient {
 
     pub async fn reserve_capacity(&self, request: ReserveRequest) -> Result<EditReply, ApiError> {
         self.post(edit::RESERVE_PATH, &request, None).await
+    }
+
+    pub async fn index_records(&self, keys: &[String]) -> Result<EditReply, ApiError> {
+        self.post(edit::INDEX_PATH, &edit::IndexRequest { keys: keys.to_vec() }, None).await
     }
 
     /// Reads the newest record with `key`. The publisher sees the key.
@@ -255,64 +267,78 @@ impl ApiClient {
         body: Bytes,
         read_reply: fn(ReplyBody) -> F,
     ) -> Result<T, ApiError> {
-        let (mut last_failure, mut is_awaiting_leader) = (None, true);
-        let attempts = async {
-            let mut retry_delay = MIN_RETRY_DELAY;
-            let is_edit = method == Method::POST && !READ_ONLY_PATHS.contains(&path);
-            let mut may_be_applied = false;
-            loop {
-                is_awaiting_leader = true;
-                let leader = tokio::time::timeout(LEADER_TIMEOUT, self.leader_tracker.wait_for_leader(None)).await;
-                let leader = leader.map_err(|_| ApiError::Unavailable(self.leader_tracker.describe_replicas()))?;
-                is_awaiting_leader = false;
-                let builder = Request::builder().method(&method).uri(path);
-                let mut request = builder.body(body.clone()).map_err(NetError::from)?;
-                request.headers_mut().clone_from(headers);
-                let replica = &self.replicas[leader.replica_index];
-                last_failure.get_or_insert_with(|| format!("the leader at {} has not replied", replica.address()));
-                let mut was_sent = true;
-                let attempt = async {
-                    let response = replica.send(request).await;
-                    was_sent = !matches!(response, Err(NetError::Connect { .. }));
-                    read_reply(check_status(response?).await?).await
-                };
-                let result = tokio::select! {
-                    biased;
-                    result = attempt => result,
-                    () = self.leader_tracker.wait_until_replaced(leader) => {
-                        may_be_applied = is_edit;
-                        continue;
+        let is_edit = method == Method::POST && !READ_ONLY_PATHS.contains(&path);
+        let (mut deadline, mut may_extend_deadline) = (Instant::now() + self.timeout, true);
+        let (mut last_failure, mut retry_delay, mut may_be_applied) = (None, MIN_RETRY_DELAY, false);
+        let create_timeout_error =
+            |reason| ApiError::Unavailable(format!("timed out after {:?}: {reason}", self.timeout));
+        loop {
+            let leader_deadline = deadline.min(Instant::now() + LEADER_TIMEOUT);
+            let Ok(leader) = timeout_at(leader_deadline, self.leader_tracker.wait_for_leader(None)).await else {
+                if leader_deadline < deadline {
+                    return Err(ApiError::Unavailable(self.leader_tracker.describe_replicas()));
+                }
+                // A replica that has stopped shows only as a broken connection in the failure of the last attempt.
+                let last_failure = last_failure.filter(|_| self.leader_tracker.has_reachable_leader());
+                return Err(create_timeout_error(
+                    last_failure.unwrap_or_else(|| self.leader_tracker.describe_replicas()),
+                ));
+            };
+            let builder = Request::builder().method(&method).uri(path);
+            let mut request = builder.body(body.clone()).map_err(NetError::from)?;
+            request.headers_mut().clone_from(headers);
+            let replica = self.replicas[leader.replica_index].with_stall_timeout(self.timeout);
+            let (mut was_sent, mut is_transfer) = (true, body.len() > MAX_SMALL_BODY_BYTES);
+            let attempt = async {
+                let response = replica.send(request);
+                let response = if is_transfer { response.await } else { timeout_at(deadline, response).await.ok()? };
+                if matches!(response, Err(NetError::Stalled { .. })) {
+                    return None;
+                }
+                was_sent = !matches!(response, Err(NetError::Connect { .. }));
+                is_transfer |= response.as_ref().is_ok_and(|response| response.status().is_success());
+                Some(async { read_reply(check_status(response?).await?).await }.await)
+            };
+            let result = tokio::select! {
+                biased;
+                result = attempt => result,
+                () = self.leader_tracker.wait_until_replaced(leader) => {
+                    // The time of a long transfer does not count against its repetition.
+                    if is_transfer && std::mem::take(&mut may_extend_deadline) {
+                        deadline = Instant::now() + self.timeout;
                     }
-                };
-                last_failure = Some(match result {
-                    Err(ApiError::Rejected(reply)) if reply.code.is_retryable() => {
-                        may_be_applied |= is_edit && reply.code == ErrorCode::OutcomeUnknown;
-                        reply.message
-                    }
-                    // The publisher checks the credential before it looks up the idempotency key.
-                    Err(ApiError::Rejected(reply)) if may_be_applied && reply.code == ErrorCode::Unauthorized => {
-                        return Err(ApiError::Unavailable(format!(
-                            "an earlier attempt may have been applied: {reply}"
-                        )));
-                    }
-                    Err(ApiError::Unavailable(reason)) => {
-                        may_be_applied |= is_edit && was_sent;
-                        reason
-                    }
-                    outcome => return outcome,
-                });
-                self.leader_tracker.forget_leader(leader);
-                tokio::time::sleep(retry_delay).await;
-                retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+                    may_be_applied = is_edit;
+                    continue;
+                }
+            };
+            let Some(result) = result else {
+                let reason =
+                    last_failure.unwrap_or_else(|| format!("the leader at {} has not replied", replica.address()));
+                return Err(create_timeout_error(reason));
+            };
+            let reason = match result {
+                Err(ApiError::Rejected(reply)) if reply.code.is_retryable() => {
+                    may_be_applied |= is_edit && reply.code == ErrorCode::OutcomeUnknown;
+                    reply.message
+                }
+                // The publisher checks the credential before it looks up the idempotency key.
+                Err(ApiError::Rejected(reply)) if may_be_applied && reply.code == ErrorCode::Unauthorized => {
+                    return Err(ApiError::Unavailable(format!("an earlier attempt may have been applied: {reply}")));
+                }
+                Err(ApiError::Unavailable(reason)) => {
+                    may_be_applied |= is_edit && was_sent;
+                    reason
+                }
+                outcome => return outcome,
+            };
+            if Instant::now() >= deadline {
+                return Err(create_timeout_error(reason));
             }
-        };
-        tokio::time::timeout(self.timeout, attempts).await.unwrap_or_else(|_| {
-            // A replica that has stopped shows only as a broken connection in the failure of the last attempt.
-            let last_failure =
-                last_failure.filter(|_| !is_awaiting_leader || self.leader_tracker.has_reachable_leader());
-            let reason = last_failure.unwrap_or_else(|| self.leader_tracker.describe_replicas());
-            Err(ApiError::Unavailable(format!("timed out after {:?}: {reason}", self.timeout)))
-        })
+            last_failure = Some(reason);
+            self.leader_tracker.forget_leader(leader);
+            tokio::time::sleep(retry_delay).await;
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+        }
     }
 }
 

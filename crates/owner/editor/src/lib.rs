@@ -2,13 +2,15 @@
 
 mod api_client;
 mod import;
+mod indexing;
 mod replacement_file;
 mod table_file;
 
 pub use api_client::{ApiClient, ApiError, RecordStream};
 pub use import::{
     ChangedKeys, Corrections, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits, ScannedFile,
-    apply_import, create_exact_put, index_written_records,
+    apply_import, check_capacity, create_exact_put,
 };
+pub use indexing::index_deferred_records;
 pub use replacement_file::ReplacementFile;
 pub use table_file::{FileFormat, Quoting, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};

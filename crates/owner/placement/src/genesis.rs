@@ -36,7 +36,8 @@ pub fn plan_matrix(
         geometry = match place_items(items, Layout::new(row_count, row_block_count)) {
             Ok(layout) => return Ok(MatrixLayout { geometry, size, directory: layout.build_directory(seed) }),
             Err(Overflow::ProbesExhausted(_)) if row_bytes.is_none() => {
-                let wider_block_count = Dimensions { row_count, row_block_count }.widen_rows()?.row_block_count;
+                let wider_block_count =
+                    Dimensions { row_count, row_block_count, is_width_fixed: false }.widen_rows()?.row_block_count;
                 Geometry::from_min_row_count(size.estimate_row_count(wider_block_count), wider_block_count)
             }
             // Steps start at 0.5% and lengthen, since the estimate is either close or far off.

@@ -29,11 +29,17 @@ const RESERVE_HEADROOM: f64 = 0.03;
 pub(crate) struct Dimensions {
     pub row_count: u32,
     pub row_block_count: u32,
+    /// See [`Layout::is_width_fixed`].
+    pub is_width_fixed: bool,
 }
 
 impl Dimensions {
     pub fn from_layout(layout: &Layout) -> Self {
-        Self { row_count: layout.row_count(), row_block_count: layout.row_block_count }
+        Self {
+            row_count: layout.row_count(),
+            row_block_count: layout.row_block_count,
+            is_width_fixed: layout.is_width_fixed,
+        }
     }
 
     /// Returns the dimensions that `layout` needs before a request adds `added_bytes` and brings it to `size`.
@@ -55,14 +61,15 @@ impl Dimensions {
 
     /// Returns the dimensions at which a later addition of `added_bytes`, which brings the table to `size`, is cheap.
     pub fn choose_for_reservation(self, size: MatrixSize, added_bytes: u64) -> Result<Self, PlacementError> {
+        let row_block_count = self.row_block_count.max(size.compute_min_block_count());
         if !is_bulk_addition(size, added_bytes) {
             return Ok(self);
         }
         let headroom = 1.0 + RESERVE_HEADROOM * added_bytes as f64 / size.record_bytes as f64;
         let count_rows = |block_count| (headroom * f64::from(size.estimate_row_count(block_count))) as u32;
-        let row_block_count = self.row_block_count.max(size.compute_min_block_count());
         let balanced = Self { row_block_count, ..self }.grow_capacity(size, count_rows(row_block_count))?;
         let max_block_count = (MAX_RESERVE_WIDTH_RATIO * f64::from(choose_ideal_block_count(size)?)) as u32;
+        let max_block_count = if self.is_width_fixed { 0 } else { max_block_count };
         let sufficient_block_count =
             (balanced.row_block_count..=max_block_count).find(|&block_count| count_rows(block_count) <= self.row_count);
         Ok(sufficient_block_count.map_or(balanced, |row_block_count| Self { row_block_count, ..self }))
@@ -79,11 +86,11 @@ impl Dimensions {
         let row_block_count = choose_ideal_block_count(size)?.clamp(self.row_block_count, max_block_count);
         let [old_estimate, new_estimate] = [self.row_block_count, row_block_count]
             .map(|block_count| f64::from(size.estimate_row_count(block_count).max(1)));
-        if old_estimate < MIN_WIDENING_GAIN * new_estimate {
+        if self.is_width_fixed || old_estimate < MIN_WIDENING_GAIN * new_estimate {
             return Self { row_count: equivalent_row_count, ..self }.fit_limits();
         }
         let row_count = (f64::from(equivalent_row_count) * new_estimate / old_estimate).ceil() as u32;
-        Self { row_count: row_count.max(self.row_count), row_block_count }.fit_limits()
+        Self { row_count: row_count.max(self.row_count), row_block_count, ..self }.fit_limits()
     }
 
     /// Returns the dimensions to try after every probe of an item was rejected.
@@ -97,7 +104,7 @@ impl Dimensions {
         let block_count = u64::from(self.row_count) * u64::from(self.row_block_count);
         let row_block_count = block_count.div_ceil(row_count.into()).try_into().unwrap_or(u32::MAX);
         Geometry::from_min_row_count(row_count, row_block_count).validate().map_err(|_| PlacementError::TableFull)?;
-        Ok(Self { row_count, row_block_count })
+        Ok(Self { row_count, row_block_count, ..self })
     }
 }
 

@@ -18,6 +18,8 @@ const SATURATION_SAMPLE_ROW_COUNT: u32 = 2048;
 #[derive(Clone)]
 pub(crate) struct Layout {
     pub row_block_count: u32,
+    /// Growth adds rows, and widens them only for a record that does not fit.
+    pub is_width_fixed: bool,
     row_count: u32,
     pages: Vec<Arc<[Arc<Row>; ROWS_PER_PAGE]>>,
 }
@@ -25,7 +27,7 @@ pub(crate) struct Layout {
 impl Layout {
     /// Creates an empty layout whose rows accept every signature.
     pub fn new(row_count: u32, row_block_count: u32) -> Self {
-        let mut layout = Self { row_block_count, row_count: 0, pages: Vec::new() };
+        let mut layout = Self { row_block_count, is_width_fixed: false, row_count: 0, pages: Vec::new() };
         layout.set_row_count(row_count);
         layout
     }

@@ -13,6 +13,6 @@ mod row;
 
 pub use error::PlacementError;
 pub use genesis::{MatrixLayout, plan_matrix};
-pub use plan::{Edit, Plan, PreparedRequest, RowReader};
+pub use plan::{Edit, Plan, PreparedRequest, Reservation, RowReader};
 pub use planner::Planner;
 pub use row::Item;

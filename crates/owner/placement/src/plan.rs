@@ -31,6 +31,16 @@ pub enum Edit {
     Delete(Vec<u8>),
 }
 
+/// Records that are still to be added.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reservation {
+    pub record_count: u64,
+    /// The total size of their keys and payloads.
+    pub content_bytes: u64,
+    /// 0 if unknown.
+    pub largest_record_bytes: u32,
+}
+
 /// Collects requests into one [`MatrixChange`]. It never changes its [`Planner`]; see [`Planner::apply`].
 #[derive(Clone)]
 pub struct Plan<'a> {
@@ -61,6 +71,11 @@ impl PreparedRequest {
     /// The size that the request would lead to. The largest record is the largest that the plan's requests write.
     pub fn get_size(&self) -> MatrixSize {
         self.size
+    }
+
+    /// The size of the records that the request writes, without those that it moves.
+    pub fn count_written_bytes(&self) -> usize {
+        self.writes.iter().flat_map(|(_, write)| &write.record).map(StoredRecord::encoded_bytes).sum()
     }
 
     /// An upper bound on the size of the rows that the request rewrites.
@@ -115,6 +130,11 @@ impl<'a> Plan<'a> {
     /// The size of the stored records as of the requests added so far.
     pub fn get_record_bytes(&self) -> u64 {
         self.size.record_bytes
+    }
+
+    /// See [`PreparedRequest::get_size`].
+    pub fn get_size(&self) -> MatrixSize {
+        self.size
     }
 
     /// An upper bound on the number of rows that the version rewrites.
@@ -179,17 +199,35 @@ impl<'a> Plan<'a> {
         self.public_page = Some(public_page);
     }
 
-    /// Takes one bounded step towards capacity for `record_count` more records, whose keys and payloads total
-    /// `content_bytes`. Returns whether the capacity is reached; if not, call it again in the next version.
-    pub fn reserve(&mut self, record_count: u64, content_bytes: u64) -> Result<bool, PlacementError> {
+    /// Makes growth add rows instead of widening them.
+    pub fn fix_row_width(&mut self) {
+        self.layout.is_width_fixed = true;
+    }
+
+    /// Returns the size that `reservation` provides for, and the geometry that [`Self::reserve`] aims at.
+    pub fn preview_reservation(&self, reservation: Reservation) -> Result<(MatrixSize, Geometry), PlacementError> {
+        let (size, target) = self.choose_reservation_target(reservation)?;
+        Ok((size, Geometry::from_min_row_count(target.row_count, target.row_block_count)))
+    }
+
+    fn choose_reservation_target(&self, reservation: Reservation) -> Result<(MatrixSize, Dimensions), PlacementError> {
+        let Reservation { record_count, content_bytes, largest_record_bytes } = reservation;
         let added_bytes = record_count.saturating_mul(RECORD_HEADER_BYTES as u64).saturating_add(content_bytes);
         let record_count = self.size.record_count.saturating_add(record_count);
         let record_bytes = self.size.record_bytes.saturating_add(added_bytes);
         let mean_record_bytes = (record_bytes / record_count.max(1)).min(MAX_VALUE_BYTES.into()) as u32;
-        let largest_record_bytes = self.size.largest_record_bytes.max(mean_record_bytes);
+        let largest_record_bytes = self.size.largest_record_bytes.max(mean_record_bytes).max(largest_record_bytes);
         let size = MatrixSize { record_count, record_bytes, largest_record_bytes, ..self.size };
-        let target = Dimensions::from_layout(&self.layout).choose_for_reservation(size, added_bytes)?;
+        let mut target = Dimensions::from_layout(&self.layout).choose_for_reservation(size, added_bytes)?;
+        let largest = MatrixSize { largest_record_bytes: reservation.largest_record_bytes, ..size };
+        target.row_block_count = target.row_block_count.max(largest.compute_min_block_count());
+        Ok((size, target))
+    }
 
+    /// Takes one bounded step towards the capacity for `reservation`. Returns whether that is reached; if not, call it
+    /// again in the next version.
+    pub fn reserve(&mut self, reservation: Reservation) -> Result<bool, PlacementError> {
+        let (_, target) = self.choose_reservation_target(reservation)?;
         // Rows are added before they are widened, since a narrow row is cheaper to rewrite.
         let max_row_count = self.layout.row_count() + count_addable_rows(&self.layout, self.size, RESERVE_STEP_BYTES);
         let mut rebalancer = Rebalancer::new(self.layout.clone(), MAX_SATURATION);
@@ -197,7 +235,7 @@ impl<'a> Plan<'a> {
         let step = if is_reached {
             target
         } else {
-            Dimensions { row_count: max_row_count, row_block_count: self.layout.row_block_count }
+            Dimensions { row_count: max_row_count, ..Dimensions::from_layout(&self.layout) }
         };
         rebalancer = self.place_from_dimensions(&rebalancer, &[], self.size, step)?;
         self.adopt_layout(rebalancer);

@@ -37,6 +37,10 @@ fn delete_index(index: u64) -> Edit {
     Edit::Delete(synthetic::generate_key(index).into_bytes())
 }
 
+fn create_reservation(record_count: u64, content_bytes: u64) -> tpir_placement::Reservation {
+    tpir_placement::Reservation { record_count, content_bytes, largest_record_bytes: 0 }
+}
+
 #[test]
 fn genesis_places_every_size_distribution() {
     let mut rng = StdRng::seed_from_u64(1);
@@ -103,7 +107,7 @@ fn a_rejected_request_leaves_the_plan_unchanged() {
         plan.add_request([Edit::Put(first.clone())]).unwrap();
         let result = plan.add_request([delete_index(1), Edit::Put(second), Edit::Put(oversized)]);
         assert!(matches!(result, Err(PlacementError::Invalid(_))));
-        assert!(matches!(plan.reserve(u64::MAX, u64::MAX), Err(PlacementError::TableFull)));
+        assert!(matches!(plan.reserve(create_reservation(u64::MAX, u64::MAX)), Err(PlacementError::TableFull)));
         assert_eq!(plan.get_record(&first.key).unwrap().as_ref(), Some(&first));
     });
     assert_content(&table, [first].iter());
@@ -155,7 +159,8 @@ fn reserve_grows_in_bounded_steps_and_the_reserved_records_fit() {
     let mut table = MemoryTable::create(existing, None);
     let (mut is_reached, mut step_count) = (false, 0);
     while !is_reached {
-        let row_count = table.commit_plan(|plan| is_reached = plan.reserve(10_000, 10_000 * 1033).unwrap());
+        let row_count =
+            table.commit_plan(|plan| is_reached = plan.reserve(create_reservation(10_000, 10_000 * 1033)).unwrap());
         assert!(row_count * table.state.manifest().geometry.row_bytes() < 16 << 20);
         step_count += 1;
     }
@@ -193,7 +198,7 @@ fn a_slightly_larger_mean_size_causes_no_growth() {
     let records = Sizes::Equal(1184).generate_records(10_000..30_000, &mut StdRng::seed_from_u64(8));
     let mut table = MemoryTable::create(&records, Some(9600));
     let geometry = table.state.manifest().geometry;
-    table.commit_plan(|plan| assert!(plan.reserve(1, 2000).unwrap()));
+    table.commit_plan(|plan| assert!(plan.reserve(create_reservation(1, 2000)).unwrap()));
     table.commit_edits([Edit::Put(create_record(0, vec![1; 2000]))]);
     assert_eq!(table.state.manifest().geometry, geometry);
 }
@@ -203,7 +208,7 @@ fn a_small_reservation_moves_no_record() {
     let records = Sizes::Equal(200).generate_records(0..100_000, &mut StdRng::seed_from_u64(9));
     let mut table = MemoryTable::create(&records, None);
     let matrix_bytes = table.state.manifest().geometry.matrix_bytes();
-    assert_eq!(table.commit_plan(|plan| assert!(plan.reserve(6000, 6000 * 210).unwrap())), 0);
+    assert_eq!(table.commit_plan(|plan| assert!(plan.reserve(create_reservation(6000, 6000 * 210)).unwrap())), 0);
     assert!(table.state.manifest().geometry.matrix_bytes() > matrix_bytes);
 }
 

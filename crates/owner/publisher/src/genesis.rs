@@ -2,8 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 use tpir_protocol::deployment::Deployment;
+use tpir_protocol::replication::RequestBatch;
 use tpir_store::Store;
-use tpir_table::{DEFAULT_MAX_VALUE_BYTES, LayoutId, MAX_VALUE_BYTES, Manifest, Record};
+use tpir_table::{
+    DEFAULT_MAX_VALUE_BYTES, GENESIS_VERSION, LayoutId, MAX_VALUE_BYTES, Manifest, Record, RequestRecord, ZERO_HASH,
+    chain_requests,
+};
 
 use crate::build::{RecordSource, TablePlan};
 use crate::config::Config;
@@ -18,6 +22,8 @@ pub struct TableOptions {
     pub row_bytes: Option<u32>,
     /// The credentials that are valid from the start.
     pub editor_tokens: Vec<String>,
+    /// The records come from another table, whose history counts as lost.
+    pub has_lost_history: bool,
 }
 
 /// Builds and signs a new table in the empty data directory of one replica. The other replicas copy it. Blocks.
@@ -56,13 +62,24 @@ pub fn create_table(
         Ok(vec![read_valid_record(index).with_context(|| format!("invalid record at index {index}"))?])
     };
     let source = RecordSource { chunk_count: record_count + 1, read_chunk: &read_chunk };
-    let plan = TablePlan::new(&source, &[], options.row_bytes, &config.data_directory)?;
+    let plan = TablePlan::new(&source, &[], options.row_bytes.into(), &config.data_directory)?;
     config.edits.check_table_bytes(plan.get_geometries().records.matrix_bytes())?;
     let max_value_bytes =
         options.max_value_bytes.unwrap_or(plan.get_largest_value_bytes().max(DEFAULT_MAX_VALUE_BYTES));
-    let table = plan.write_table(store.create_table_builder()?, |matrices| {
-        let layout_id = LayoutId(rand::random());
-        Ok(signer.sign(Manifest::create_genesis(deployment.table_id, layout_id, max_value_bytes, matrices))?)
+    let (mut builder, mut request_count, mut requests_hash) = (store.create_table_builder()?, 0, ZERO_HASH);
+    if options.has_lost_history {
+        // A request without a batch in the history is a gap.
+        let requests = vec![RequestRecord { id: rand::random(), body_hash: ZERO_HASH }];
+        (request_count, requests_hash) = (1, chain_requests(ZERO_HASH, GENESIS_VERSION, &requests));
+        builder.push_request_batch(
+            1,
+            &RequestBatch { version: GENESIS_VERSION, previous_requests_hash: ZERO_HASH, requests },
+        )?;
+    }
+    let table = plan.write_table(builder, |matrices| {
+        let genesis =
+            Manifest::create_genesis(deployment.table_id, LayoutId(rand::random()), max_value_bytes, matrices);
+        Ok(signer.sign(Manifest { request_count, requests_hash, ..genesis })?)
     })?;
     let manifest = Manifest::clone(table.get_manifest());
     store.install(table)?;

@@ -13,7 +13,8 @@ use crate::credentials::{parse_credential_key, parse_grant};
 
 /// The record of the index matrix that counts the records added with `defer_index`. A relayout drops it.
 const UNINDEXED_COUNT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFF];
-/// An empty record of the index matrix. It is present if the owner chose the row width of the records matrix.
+/// A record of the index matrix with the row width that the owner chose for the records matrix, as a little-endian `u32`.
+/// Releases up to 0.3.0 left its value empty.
 pub const MANUAL_WIDTH_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFE];
 
 /// Keeps the indexer of the last public page, which rarely changes. Clones share it.

@@ -78,6 +78,11 @@ impl Quota {
         Record::new(create_quota_key(editor), FORMAT.encode(&self))
     }
 
+    /// Disregards the limits.
+    pub fn add_usage(self, change: Usage) -> Self {
+        Self { usage: self.usage + change, ..self }
+    }
+
     /// Fails if `change` grows a figure beyond its limit. An editor above its quota can still shrink the table.
     pub fn charge_usage(self, change: Usage, editor: &str) -> Result<Self, ErrorReply> {
         let usage = self.usage + change;

@@ -6,16 +6,18 @@ use std::collections::HashMap;
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, RowReader};
+use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, Reservation, RowReader};
 use tpir_search::{IndexEdit, Indexer, RecordChange, Vocabulary, is_searchable, update_index};
 use tpir_store::View;
 use tpir_table::{Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError};
 
-use crate::index::{create_unindexed_count_record, read_unindexed_count};
+use crate::index::{MANUAL_WIDTH_KEY, create_unindexed_count_record, read_unindexed_count};
 use crate::search_rules::{is_rules_key, read_rules};
 
 /// The limit on the rows that a [`RowCache`] keeps of each matrix.
 const MAX_CACHED_BYTES: usize = 128 << 20;
+/// A title of this length is in about 30 lists of the search index.
+const ORDINARY_TITLE_BYTES: usize = 64;
 
 /// The rows that one version has read. Planning reads each changed row four times, and every read from the store
 /// applies the row's pending patches again.
@@ -195,6 +197,12 @@ impl<'a> VersionPlan<'a> {
         Ok(PreparedEdits { records, index: None, changes, deferred_count, affects_rules })
     }
 
+    /// Returns edits that only add the stored `records` to the search index, in case they were deferred.
+    pub fn prepare_indexing(&self, records: Vec<Record>) -> Result<PreparedEdits, PlanError> {
+        let changes = records.into_iter().filter(is_searchable).map(|record| (None, Some(record))).collect();
+        Ok(PreparedEdits { changes, ..self.prepare_edits(Vec::new())? })
+    }
+
     /// Places the index changes of `edits` now instead of later, and returns the size of the rows that they rewrite.
     pub fn prepare_index(&self, edits: &mut PreparedEdits) -> Result<usize, PlanError> {
         if edits.changes.is_empty() {
@@ -218,8 +226,9 @@ impl<'a> VersionPlan<'a> {
         }
     }
 
+    /// See [`count_index_changes`].
     pub fn count_pending_index_changes(&self) -> usize {
-        self.pending_changes.len()
+        count_index_changes(&self.pending_changes)
     }
 
     /// Applies the pending changes to the search index.
@@ -232,9 +241,17 @@ impl<'a> VersionPlan<'a> {
         Ok(())
     }
 
+    /// Keeps a row width that the owner chose while the records matrix grows.
+    pub fn keep_manual_width(&mut self) -> Result<(), PlanError> {
+        if self.get_record(MatrixId::Index, &MANUAL_WIDTH_KEY)?.is_some() {
+            self.plans.records.fix_row_width();
+        }
+        Ok(())
+    }
+
     /// See [`Plan::reserve`].
-    pub fn reserve_records(&mut self, record_count: u64, stored_bytes: u64) -> Result<bool, PlanError> {
-        Ok(self.plans.records.reserve(record_count, stored_bytes)?)
+    pub fn reserve_records(&mut self, reservation: Reservation) -> Result<bool, PlanError> {
+        Ok(self.plans.records.reserve(reservation)?)
     }
 
     pub fn finish(mut self, requests: Vec<RequestRecord>) -> Result<TableChange, PlanError> {
@@ -276,6 +293,26 @@ impl<'a> VersionPlan<'a> {
         let edits: Vec<Edit> = edits.into_par_iter().map(encode_edit).collect::<Result<_, _>>()?;
         Ok(self.plans.index.prepare_request(edits)?)
     }
+}
+
+impl PreparedEdits {
+    /// The size of the lists that [`VersionPlan::prepare_index`] has placed.
+    pub fn count_written_index_bytes(&self) -> usize {
+        self.index.as_ref().map_or(0, PreparedRequest::count_written_bytes)
+    }
+
+    /// See [`count_index_changes`].
+    pub fn count_index_changes(&self) -> usize {
+        count_index_changes(&self.changes)
+    }
+}
+
+/// A record with a long title or many keywords counts as several changes, since it is in as many more lists.
+fn count_index_changes(changes: &[RecordPair]) -> usize {
+    let count_text_bytes =
+        |record: &Record| record.title.iter().chain(&record.hints.keywords).map(String::len).sum::<usize>();
+    let count_changes = |(old, new): &RecordPair| old.iter().chain(new).map(count_text_bytes).max().unwrap_or(0);
+    changes.iter().map(|pair| count_changes(pair).div_ceil(ORDINARY_TITLE_BYTES).max(1)).sum()
 }
 
 impl From<TableError> for PlanError {

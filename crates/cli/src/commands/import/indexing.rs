@@ -1,41 +1,49 @@
-//! The last step of `tpir import`: making the titles that it has deferred searchable.
+//! The last step of an import or revert: making the titles that it has deferred searchable.
 
 use anyhow::Result;
-use tpir_editor::{ApiClient, ImportOutcome, ImportPlan, TableFile, index_written_records};
+use tpir_editor::{ApiClient, index_deferred_records};
+use tpir_protocol::edit::TableInfo;
 use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 
 use crate::commands::relayout::{MAX_ATTEMPT_COUNT, MissingOperators, follow_job};
 use crate::editing::start_progress;
 
-/// Returns a version in which searches find the records that the import has written.
-pub(super) async fn index_deferred_titles(
-    client: &ApiClient,
-    file: &TableFile,
-    plan: &mut ImportPlan,
-    outcome: &ImportOutcome,
-) -> Result<u64> {
+/// What a command has done.
+pub struct WrittenRecords {
+    /// Contains every write.
+    pub version: u64,
+    pub has_deferred: bool,
+    /// The records that needed no write, perhaps because an interrupted run wrote them.
+    pub unchanged_count: u64,
+}
+
+/// Returns a version in which searches find the `written` records. `old_table` is the table before the command.
+pub async fn index_deferred_titles(client: &ApiClient, old_table: &TableInfo, written: WrittenRecords) -> Result<u64> {
     let unindexed_count = client.get_table_info().await?.unindexed_record_count;
     if unindexed_count == 0 {
-        return Ok(outcome.version);
+        return Ok(written.version);
     }
-    // The unindexed records may be those of an interrupted run of this import.
-    if outcome.has_deferred_titles || plan.counts.unchanged >= unindexed_count {
-        match run_relayout(client, outcome.version).await? {
-            Ok(version) => return Ok(version),
-            Err(reason) => eprintln!("warning: {reason}"),
-        }
+    // The records that were deferred before may be those of an interrupted run of this command.
+    let earlier_count =
+        Some(old_table.unindexed_record_count).filter(|&count| count <= written.unchanged_count).unwrap_or(0);
+    if !written.has_deferred && earlier_count == 0 {
+        eprintln!(
+            "warning: until the next relayout, searches may miss up to {unindexed_count} records of other imports"
+        );
+        return Ok(written.version);
     }
-    if outcome.has_deferred_titles {
-        eprintln!("indexing the titles without a relayout, which is slower");
-        let progress = start_progress("Indexing", Some(plan.counts.added + plan.counts.changed));
-        return index_written_records(client, file, plan, |count| progress.inc(count)).await;
+    match run_relayout(client, written.version).await? {
+        Ok(version) => return Ok(version),
+        Err(reason) => eprintln!("warning: {reason}"),
     }
-    eprintln!("warning: until the next relayout, searches may miss up to {unindexed_count} records of other imports");
-    Ok(outcome.version)
+    eprintln!("indexing the titles without a relayout, which is slower");
+    let progress = start_progress("Indexing", None);
+    let version = index_deferred_records(client, old_table.version, earlier_count, |count| progress.inc(count)).await?;
+    Ok(version.max(written.version))
 }
 
 /// Returns a version whose index has the records of `written_version`, or the reason why no relayout produced one.
-pub async fn run_relayout(client: &ApiClient, written_version: u64) -> Result<Result<u64, String>> {
+async fn run_relayout(client: &ApiClient, written_version: u64) -> Result<Result<u64, String>> {
     let mut table = client.get_table_info().await?;
     for _ in 0..MAX_ATTEMPT_COUNT {
         if !table.can_relayout {

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use tpir_protocol::edit::{
     Action, AnnotatedEditRequest, CredentialRequest, EditReply, ErrorCode, ErrorReply, IDEMPOTENCY_KEY_HEADER,
-    MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation, Precondition,
+    IndexRequest, MAX_IDEMPOTENCY_KEY_BYTES, MAX_OPERATION_COUNT, Operation, Precondition,
 };
 use tpir_protocol::history::{ALLOW_HISTORY_EXPIRY_HEADER, EditNote, IMPORT_ID_HEADER, validate_import_id};
 use tpir_store::View;
@@ -37,6 +37,18 @@ pub async fn reserve_capacity(
     request: HttpRequest,
 ) -> ApiResult<Json<EditReply>> {
     submit_change(caller, request, |reservation| Ok(Request::new(Change::Reserve(reservation)))).await
+}
+
+pub async fn index_records(Extension(caller): Extension<Caller>, request: HttpRequest) -> ApiResult<Json<EditReply>> {
+    let convert = |IndexRequest { keys }| {
+        if keys.len() > MAX_OPERATION_COUNT {
+            let message = format!("the request has {} keys; the limit is {MAX_OPERATION_COUNT}", keys.len());
+            return Err(ErrorReply::new(ErrorCode::TooLarge, message));
+        }
+        keys.iter().try_for_each(|key| validate_key(key.as_bytes())).map_err(convert_table_error)?;
+        Ok(Request::new(Change::Index(keys.into_iter().collect())))
+    };
+    submit_change(caller, request, convert).await
 }
 
 pub async fn update_credential(

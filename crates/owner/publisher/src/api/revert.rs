@@ -47,11 +47,10 @@ pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> Ap
 
 async fn apply_page(caller: &Caller, page: RevertPage, note: &EditNote) -> Result<RevertReply, ErrorReply> {
     let RevertPage { operations, revert_id, target_editor, mut reply, .. } = page;
-    let is_own_revert = target_editor.as_ref() == caller.credential.as_ref().map(|credential| &credential.name);
     let (planned_version, mut skipped_keys) = (reply.version, Vec::new());
     let mut parts = Vec::from_iter(operations.chunks(MAX_OPERATION_COUNT));
     while let Some(part) = parts.pop() {
-        match apply_operations(caller, part.to_vec(), &revert_id, is_own_revert, note.clone()).await {
+        match apply_operations(caller, part.to_vec(), &revert_id, target_editor.clone(), note.clone()).await {
             Ok((version, skipped_indices)) => {
                 reply.version = version;
                 skipped_keys.extend(skipped_indices.into_iter().map(|index| part[index].key.clone()));
@@ -92,7 +91,7 @@ async fn apply_operations(
     caller: &Caller,
     operations: Vec<Operation>,
     revert_id: &str,
-    is_own_revert: bool,
+    reverted_editor: Option<String>,
     EditNote { author, reason }: EditNote,
 ) -> Result<(u64, Vec<usize>), ErrorReply> {
     let mut request = convert_edits(AnnotatedEditRequest { operations, author, reason })?;
@@ -100,5 +99,5 @@ async fn apply_operations(
     let request =
         run_blocking(move || compress_records(&mut request.change, &store.get_view()?).map(|()| request)).await?;
     let (credential, import_id) = (caller.credential.clone(), Some(revert_id.into()));
-    submit_request(caller, Request { credential, import_id, is_revert: true, is_own_revert, ..request }).await
+    submit_request(caller, Request { credential, import_id, is_revert: true, reverted_editor, ..request }).await
 }

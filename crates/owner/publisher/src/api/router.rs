@@ -25,6 +25,7 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
     Router::new()
         .route(edit::EDITS_PATH, post(edits::apply_edits))
         .route(edit::RESERVE_PATH, post(edits::reserve_capacity))
+        .route(edit::INDEX_PATH, post(edits::index_records))
         .route(edit::EDITORS_PATH, post(edits::update_credential).get(scans::list_editors))
         .route(RELAYOUT_PATH, post(relayout::start_relayout).get(relayout::get_relayout_status))
         .route(SEARCH_RULES_PATH, post(search_rules::set_search_rules).get(search_rules::get_search_rules))

@@ -104,8 +104,11 @@ async fn stream_user_records<T: Serialize + 'static>(
     let (sender, mut receiver) = mpsc::channel(1);
     tokio::spawn(async move {
         let _permit = permit;
-        if let Err(error) = send_lines(view, chunks, convert, sender).await {
-            tracing::debug!(%error, "a listing or export ended early");
+        tokio::select! {
+            result = send_lines(view, chunks, convert, sender.clone()) => if let Err(error) = result {
+                tracing::debug!(%error, "a listing or export ended early");
+            },
+            () = sender.closed() => {}
         }
     });
     let body = stream::poll_fn(move |context| receiver.poll_recv(context)).map(anyhow::Ok);

@@ -12,8 +12,8 @@ use tpir_table::{
     Blob, Dictionary, Geometry, Hash, MatrixId, MatrixMetadata, MatrixSize, decode_row, encode_row, hash_row,
 };
 
-use super::RecordSource;
 use super::spill_file::SpillFile;
+use super::{RecordSource, RowWidth};
 
 /// The limit on the chunks that one task compresses.
 const MAX_TASK_CHUNK_COUNT: usize = 256;
@@ -51,7 +51,7 @@ impl MatrixPlan {
         source: &RecordSource,
         dictionary: Dictionary,
         public_page: Blob,
-        row_bytes: Option<u32>,
+        row_width: RowWidth,
         spill_directory: &Path,
     ) -> Result<Self> {
         let (seed, spill_file): (Hash, _) = (rand::random(), SpillFile::create(spill_directory)?);
@@ -63,7 +63,11 @@ impl MatrixPlan {
         let records: Vec<SpilledRecord> = tasks.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
 
         let items = Vec::from_iter(records.iter().map(|record| record.item));
-        let MatrixLayout { geometry, size, directory } = plan_matrix(matrix, seed, &items, row_bytes)?;
+        let MatrixLayout { geometry, size, directory } =
+            match plan_matrix(matrix, seed, &items, row_width.get_manual_bytes()) {
+                Err(_) if matches!(row_width, RowWidth::Inherited(_)) => plan_matrix(matrix, seed, &items, None)?,
+                layout => layout?,
+            };
         let mut records: Vec<_> =
             records.into_par_iter().map(|record| (directory.locate_variable_time(&record.key), record)).collect();
         records.par_sort_unstable_by(|left, right| (left.0, &left.1.key).cmp(&(right.0, &right.1.key)));

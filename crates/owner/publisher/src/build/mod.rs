@@ -40,13 +40,37 @@ pub struct TablePlan {
     largest_value_bytes: u32,
 }
 
+#[derive(Clone, Copy)]
+pub enum RowWidth {
+    Automatic,
+    /// The build fails if the records need more bytes.
+    Exact(u32),
+    /// Chosen for an earlier layout. Rows are wider while the records need that.
+    Inherited(u32),
+}
+
+impl From<Option<u32>> for RowWidth {
+    fn from(row_bytes: Option<u32>) -> Self {
+        row_bytes.map_or(Self::Automatic, Self::Exact)
+    }
+}
+
+impl RowWidth {
+    fn get_manual_bytes(self) -> Option<u32> {
+        match self {
+            Self::Automatic => None,
+            Self::Exact(bytes) | Self::Inherited(bytes) => Some(bytes),
+        }
+    }
+}
+
 impl TablePlan {
-    /// `row_bytes` overrides the automatic row width of the records matrix. The compressed records wait in an unlinked
+    /// `row_width` is that of the records matrix. The compressed records wait in an unlinked
     /// file in `spill_directory`. Each of `scopes` is the key prefixes of a credential.
     pub fn new(
         source: &RecordSource,
         scopes: &[Vec<String>],
-        row_bytes: Option<u32>,
+        row_width: RowWidth,
         spill_directory: &Path,
     ) -> Result<Self> {
         let (sample, record_count) = sample_records(source)?;
@@ -66,15 +90,17 @@ impl TablePlan {
         };
         let source = RecordSource { chunk_count: source.chunk_count, read_chunk: &read_chunk };
         let records =
-            MatrixPlan::new(MatrixId::Records, &source, dictionary, Blob::default(), row_bytes, spill_directory)?;
+            MatrixPlan::new(MatrixId::Records, &source, dictionary, Blob::default(), row_width, spill_directory)?;
 
         let (public_page, mut index_records) = index_builder.finalize_index();
         let dictionary = train_index_dictionary(&index_records);
-        index_records.extend(row_bytes.map(|_| Record::new(MANUAL_WIDTH_KEY, [])));
+        index_records
+            .extend(row_width.get_manual_bytes().map(|bytes| Record::new(MANUAL_WIDTH_KEY, bytes.to_le_bytes())));
         let read_chunk = |record_index: usize| Ok(vec![index_records[record_index].clone()]);
         let source = RecordSource { chunk_count: index_records.len(), read_chunk: &read_chunk };
         let public_page = Blob::pack(&public_page)?;
-        let index = MatrixPlan::new(MatrixId::Index, &source, dictionary, public_page, None, spill_directory)?;
+        let index =
+            MatrixPlan::new(MatrixId::Index, &source, dictionary, public_page, RowWidth::Automatic, spill_directory)?;
         Ok(Self { matrices: PerMatrix { records, index }, largest_value_bytes: largest_value_bytes.into_inner() })
     }
 

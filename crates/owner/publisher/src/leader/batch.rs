@@ -1,7 +1,7 @@
 //! Planning one version from the queued requests. Blocks.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Add;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tokio::sync::oneshot;
-use tpir_placement::{Edit, PlacementError};
+use tpir_placement::{Edit, PlacementError, Reservation};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_record_hash};
 use tpir_protocol::scope::KeyScope;
 use tpir_search::is_searchable;
@@ -28,7 +28,7 @@ use crate::quota::{Quota, Usage, create_quota_key};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
 use crate::session::{Change, ConditionalEdit, EditAction, Outcome, Request, RequestClass, RequestQueue};
-use crate::version_plan::{PlanError, RecordEdit, RowCache, VersionPlan};
+use crate::version_plan::{PlanError, PreparedEdits, RecordEdit, RowCache, VersionPlan};
 
 /// The limit on the rows that hold the keys of one request, times the row width. Every node holds a version's rows in
 /// memory.
@@ -37,6 +37,8 @@ const MAX_REQUEST_ROW_BYTES: usize = 256 << 20;
 const MAX_REQUEST_INDEX_BYTES: usize = 64 << 20;
 /// The interactive requests of a version update the index together. Each change rewrites up to about 30 lists.
 const MAX_PENDING_INDEX_CHANGE_COUNT: usize = 256;
+/// Exceeds what a stored record has besides its value.
+const MAX_METADATA_BYTES: u32 = 2 << 10;
 /// A version takes no more requests of a class after this time, since bytes do not measure the cost of placement.
 const MAX_PLANNING_TIME: Duration = Duration::from_millis(200);
 
@@ -100,7 +102,8 @@ pub fn build_batch(
     ensure!(view.get_position() == head, "the store no longer has version {}", head.version);
     let rows = RowCache::new(&view);
     let indexer = table.indexers.load_indexer(&view)?;
-    let plan = VersionPlan::new(&rows, &planners, &indexer);
+    let mut plan = VersionPlan::new(&rows, &planners, &indexer);
+    plan.keep_manual_width()?;
     let mut builder = BatchBuilder {
         view: &view,
         settings,
@@ -221,7 +224,10 @@ impl BatchBuilder<'_> {
                 let editor = request.credential.as_ref().map(|credential| credential.name.clone());
                 *reservation = limit_reservation(*reservation, &scope, &self.view.get_manifest().matrices.records);
                 if !request.is_partly_applied {
-                    self.check_reservation(*reservation)?;
+                    self.check_reservation(*reservation, &scope)?;
+                    if reservation.dry_run {
+                        return Ok(Decision::Duplicate { version: self.view.get_position().version });
+                    }
                     self.scoped_history_bytes += self.check_history_share(editor.as_deref(), &scope, &[], false)?;
                 }
                 let decision = self.add_reservation(*reservation)?;
@@ -229,6 +235,9 @@ impl BatchBuilder<'_> {
                     self.history.add_request(Attribution { editor, import_id: None }, Default::default(), Vec::new());
                 }
                 decision
+            }
+            Change::Index(keys) => {
+                self.index_records(keys, &scope, request.credential.as_ref().map(|credential| credential.name.clone()))?
             }
             Change::SetQuota { editor, max_record_count, max_bytes } => {
                 self.set_quota(editor, *max_record_count, *max_bytes)?
@@ -290,7 +299,8 @@ impl BatchBuilder<'_> {
             request.import_id.as_ref().filter(|_| !request.is_revert && !request.allow_history_expiry);
         let import_bytes = limited_import_id.map(|id| self.earlier_history.count_import_bytes(id, editor.as_deref()));
         let import_bytes = import_bytes.transpose().map_err(RequestError::Internal)?;
-        let mut result = self.plan_edits(edits, class, scope, editor.as_deref(), import_bytes, request.is_own_revert);
+        let mut result =
+            self.plan_edits(edits, class, scope, editor.as_deref(), import_bytes, request.reverted_editor.as_deref());
         if let Err(RequestError::Rejected(ErrorReply { operation_index: Some(index), .. })) = &mut result {
             // The reply counts the skipped operations too.
             skipped_indices.iter().for_each(|&skipped_index| *index += usize::from(skipped_index <= *index));
@@ -311,14 +321,15 @@ impl BatchBuilder<'_> {
         scope: &KeyScope,
         editor: Option<&str>,
         import_bytes: Option<u64>,
-        is_own_revert: bool,
+        reverted_editor: Option<&str>,
     ) -> Result<Vec<Entry>, RequestError> {
-        self.check_row_bytes(&conditional_edits)?;
+        self.check_row_bytes(conditional_edits.iter().map(ConditionalEdit::get_key))?;
         let is_confirmed = |edit: &ConditionalEdit| edit.allow_wider_rows && scope.is_unrestricted();
         let confirmations = Vec::from_iter(conditional_edits.iter().map(is_confirmed));
         let edits = conditional_edits.into_par_iter().with_min_len(16).enumerate();
         let replaced_bytes = ReplacedBytes::default();
-        let rank_scope = if is_own_revert { &KeyScope::default() } else { scope };
+        // A credential may put back a rank that it has replaced.
+        let rank_scope = if reverted_editor == editor { &KeyScope::default() } else { scope };
         let edits: Vec<_> = edits
             .map(|(operation_index, edit)| self.resolve_edit(edit, operation_index, rank_scope, &replaced_bytes))
             .collect();
@@ -330,13 +341,17 @@ impl BatchBuilder<'_> {
         if let Some(import_bytes) = import_bytes {
             self.history_settings.check_import_bytes(import_bytes + self.history.estimate_bytes_with(&entries))?;
         }
-        let unconfirmed_puts = edits.iter().enumerate().filter_map(|(index, edit)| match &edit.edit {
-            Edit::Put(stored) if !confirmations[index] => Some((stored.encoded_bytes(), index)),
-            _ => None,
+        let puts = edits.iter().enumerate().filter_map(|(index, edit)| match &edit.edit {
+            Edit::Put(stored) => Some((stored.encoded_bytes(), index)),
+            Edit::Delete(_) => None,
         });
-        let largest_unconfirmed_put = unconfirmed_puts.max();
+        let largest_unconfirmed_put = puts.clone().filter(|&(_, index)| !confirmations[index]).max();
+        let largest_put = puts.max();
+        let usage = usages.into_iter().fold(Usage::default(), Add::add);
         if let Some(editor) = editor.filter(|_| !scope.is_unrestricted()) {
-            edits.extend(self.charge_quota(editor, usages.into_iter().fold(Usage::default(), Add::add))?);
+            edits.extend(self.charge_quota(editor, usage)?);
+        } else if let Some(editor) = reverted_editor {
+            edits.extend(self.refund_quota(editor, usage)?);
         }
 
         let mut prepared = self.plan.prepare_edits(edits)?;
@@ -345,21 +360,25 @@ impl BatchBuilder<'_> {
         if new_size.record_bytes > old_plan.get_record_bytes() {
             self.check_table_bytes(new_size.record_bytes)?;
         }
+        let growth =
+            Growth { old_geometry: old_plan.get_geometry(), new_geometry: prepared.records.get_geometry(), new_size };
+        // Deletions are always accepted.
+        if let Some((_, operation_index)) = largest_put {
+            growth.check_matrix().map_err(|error| error.with_operation_index(operation_index))?;
+            growth.check_limit(self.settings)?;
+        }
         if let Some((stored_bytes, operation_index)) = largest_unconfirmed_put {
-            let growth = Growth {
-                old_geometry: old_plan.get_geometry(),
-                new_geometry: prepared.records.get_geometry(),
-                new_size,
-            };
             let check_record = if scope.is_unrestricted() { Growth::check_record } else { Growth::check_scoped_record };
             check_record(&growth, stored_bytes).map_err(|error| error.with_operation_index(operation_index))?;
         }
         if class == RequestClass::Bulk {
-            check_rewritten_bytes(
-                "search index rows",
-                self.plan.prepare_index(&mut prepared)?,
-                MAX_REQUEST_INDEX_BYTES,
-            )?;
+            self.check_index_bytes(&mut prepared)?;
+        } else if prepared.count_index_changes() > MAX_PENDING_INDEX_CHANGE_COUNT {
+            self.plan.flush_index_changes()?;
+            self.plan.prepare_index(&mut prepared)?;
+            // As many bytes may move to make room.
+            let byte_count = prepared.count_written_index_bytes();
+            check_rewritten_bytes("search index lists", byte_count, MAX_REQUEST_INDEX_BYTES / 2)?;
         }
         self.plan.commit_edits(prepared);
         self.scoped_history_bytes += history_bytes;
@@ -414,6 +433,37 @@ impl BatchBuilder<'_> {
         Ok(byte_count)
     }
 
+    fn index_records(
+        &mut self,
+        keys: &BTreeSet<String>,
+        scope: &KeyScope,
+        editor: Option<String>,
+    ) -> Result<Decision, RequestError> {
+        let history_bytes = self.check_history_share(editor.as_deref(), scope, &[], false)?;
+        register_scope(&mut self.plan, scope)?;
+        self.check_row_bytes(keys.iter().map(|key| key.as_bytes()))?;
+        let (mut records, read_bytes) = (Vec::new(), ReplacedBytes::default());
+        for key in keys {
+            let Some(record) = self.plan.get_record(MatrixId::Records, key.as_bytes())? else { continue };
+            read_bytes.add_record(&record)?;
+            records.push(record);
+        }
+        let mut prepared = self.plan.prepare_indexing(records)?;
+        self.check_index_bytes(&mut prepared)?;
+        self.plan.commit_edits(prepared);
+        self.scoped_history_bytes += history_bytes;
+        self.history.add_request(Attribution { editor, import_id: None }, Default::default(), Vec::new());
+        Ok(Decision::Applied { skipped_indices: Vec::new() })
+    }
+
+    /// Returns the edit that adds the `usage` of another credential's revert to the quota of `editor`, if it has one.
+    fn refund_quota(&self, editor: &str, usage: Usage) -> Result<Option<RecordEdit>, RequestError> {
+        if self.plan.get_record(MatrixId::Records, &create_quota_key(editor))?.is_none() {
+            return Ok(None);
+        }
+        Ok(Some(create_quota_edit(editor, self.read_quota(editor)?.add_usage(usage))))
+    }
+
     fn read_quota(&self, editor: &str) -> Result<Quota, RequestError> {
         let record = self.plan.get_record(MatrixId::Records, &create_quota_key(editor))?;
         Quota::load(record, self.view.get_manifest()).map_err(RequestError::Internal)
@@ -424,9 +474,7 @@ impl BatchBuilder<'_> {
         if usage == Usage::default() {
             return Ok(None);
         }
-        let record = self.read_quota(editor)?.charge_usage(usage, editor)?.to_record(editor);
-        let edit = Edit::Put(StoredRecord::from_uncompressed(&record));
-        Ok(Some(RecordEdit { edit, old_record: None, new_record: None, defer_index: false }))
+        Ok(Some(create_quota_edit(editor, self.read_quota(editor)?.charge_usage(usage, editor)?)))
     }
 
     fn set_quota(
@@ -448,21 +496,45 @@ impl BatchBuilder<'_> {
     }
 
     /// Runs before the first step only, since the steps themselves raise the row count.
-    fn check_reservation(&self, reservation: ReserveRequest) -> Result<(), ErrorReply> {
+    fn check_reservation(&self, reservation: ReserveRequest, scope: &KeyScope) -> Result<(), RequestError> {
         if let Some(limit) = reservation.max_value_bytes.filter(|&limit| limit > MAX_VALUE_BYTES) {
-            return Err(convert_table_error(TableError::ValueLimitTooLarge(limit)));
+            return Err(convert_table_error(TableError::ValueLimitTooLarge(limit)).into());
         }
         let header_bytes = reservation.record_count.saturating_mul(tpir_table::RECORD_HEADER_BYTES as u64);
         let record_bytes = self.plan.get_records_plan().get_record_bytes();
-        self.check_table_bytes(record_bytes.saturating_add(reservation.total_bytes).saturating_add(header_bytes))
+        self.check_table_bytes(record_bytes.saturating_add(reservation.total_bytes).saturating_add(header_bytes))?;
+
+        let plan = self.plan.get_records_plan();
+        let preview = plan.preview_reservation(self.convert_reservation(reservation));
+        let (new_size, new_geometry) = preview.map_err(PlanError::from)?;
+        let growth = Growth { old_geometry: plan.get_geometry(), new_geometry, new_size };
+        growth.check_matrix()?;
+        growth.check_limit(self.settings)?;
+        if !scope.is_unrestricted() {
+            growth.check_scoped_record(reservation.largest_record_bytes.unwrap_or(0) as usize)?;
+        } else if !reservation.allow_wider_rows {
+            growth.check_reservation()?;
+        }
+        Ok(())
+    }
+
+    /// No record is larger than the value limit allows, so enough of them are needed to hold the reserved bytes.
+    fn convert_reservation(&self, request: ReserveRequest) -> Reservation {
+        let max_value_bytes = self.plan.max_value_bytes.max(request.max_value_bytes.unwrap_or(0));
+        let (max_record_bytes, size) = (max_value_bytes + MAX_METADATA_BYTES, self.plan.get_records_plan().get_size());
+        let min_record_count = size.record_bytes.saturating_add(request.total_bytes) / u64::from(max_record_bytes);
+        Reservation {
+            record_count: request.record_count.max(min_record_count.saturating_sub(size.record_count)),
+            content_bytes: request.total_bytes,
+            largest_record_bytes: request.largest_record_bytes.unwrap_or(0).min(max_record_bytes),
+        }
     }
 
     fn add_reservation(&mut self, reservation: ReserveRequest) -> Result<Decision, RequestError> {
-        let ReserveRequest { record_count, total_bytes, max_value_bytes } = reservation;
-        if !self.plan.reserve_records(record_count, total_bytes)? {
+        if !self.plan.reserve_records(self.convert_reservation(reservation))? {
             return Ok(Decision::Incomplete);
         }
-        self.plan.max_value_bytes = self.plan.max_value_bytes.max(max_value_bytes.unwrap_or(0));
+        self.plan.max_value_bytes = self.plan.max_value_bytes.max(reservation.max_value_bytes.unwrap_or(0));
         Ok(Decision::Applied { skipped_indices: Vec::new() })
     }
 
@@ -470,12 +542,21 @@ impl BatchBuilder<'_> {
         self.settings.check_table_bytes(table_bytes).map_err(|error| ErrorReply::new(ErrorCode::TableFull, error))
     }
 
-    fn check_row_bytes(&self, edits: &[ConditionalEdit]) -> Result<(), ErrorReply> {
+    fn check_index_bytes(&self, edits: &mut PreparedEdits) -> Result<(), RequestError> {
+        Ok(check_rewritten_bytes("search index rows", self.plan.prepare_index(edits)?, MAX_REQUEST_INDEX_BYTES)?)
+    }
+
+    fn check_row_bytes<'b>(&self, keys: impl Iterator<Item = &'b [u8]>) -> Result<(), ErrorReply> {
         let directory = &self.view.get_metadata().records.directory;
-        let rows: HashSet<u32> = edits.iter().map(|edit| directory.locate_variable_time(edit.get_key())).collect();
+        let rows: HashSet<u32> = keys.map(|key| directory.locate_variable_time(key)).collect();
         let row_bytes = rows.len() * self.view.get_manifest().matrices.records.geometry.row_bytes();
         check_rewritten_bytes("rows", row_bytes, MAX_REQUEST_ROW_BYTES)
     }
+}
+
+fn create_quota_edit(editor: &str, quota: Quota) -> RecordEdit {
+    let edit = Edit::Put(StoredRecord::from_uncompressed(&quota.to_record(editor)));
+    RecordEdit { edit, old_record: None, new_record: None, defer_index: false }
 }
 
 fn check_rewritten_bytes(subject: &str, byte_count: usize, max_bytes: usize) -> Result<(), ErrorReply> {

@@ -9,4 +9,5 @@ mod scope_limits;
 mod sequencer;
 
 pub use connectivity::build_router;
+pub use row_width::Growth;
 pub use sequencer::run_terms;

@@ -19,6 +19,7 @@ pub fn check_request(request: &Request, scope: &KeyScope, max_value_bytes: u32) 
         Change::Edits(edits) => edits.iter().enumerate().try_for_each(|(index, edit)| {
             check_key_scope(scope, edit.get_key()).map_err(|error| error.with_operation_index(index))
         }),
+        Change::Index(keys) => keys.iter().try_for_each(|key| check_key_scope(scope, key.as_bytes())),
         Change::Reserve(reservation) if reservation.max_value_bytes > Some(max_value_bytes) => {
             require_unrestricted_scope(scope, "raise max_value_bytes")
         }

@@ -12,8 +12,9 @@ use tpir_table::{MatrixId, TableChange, Transition};
 
 use super::policy::is_worth_switching;
 use super::tail::Tail;
-use crate::build::{RecordSource, TablePlan};
+use crate::build::{RecordSource, RowWidth, TablePlan};
 use crate::index::{MANUAL_WIDTH_KEY, is_index_outdated, read_all_scopes, read_indexed_scopes};
+use crate::leader::Growth;
 use crate::local_table::{LocalTable, Planners, apply_transition, build_planners, read_row_records};
 use crate::raft::Proposal;
 use crate::replica::Replica;
@@ -60,14 +61,14 @@ fn create_thread_pool() -> Result<rayon::ThreadPool> {
     Ok(create_background_pool(BUILD_THREAD_NICENESS)?)
 }
 
-/// Returns `None` for the automatic width. See [`tpir_protocol::relayout::RelayoutRequest::row_bytes`]. Blocks.
-fn choose_row_bytes(requested_bytes: Option<u32>, view: &View) -> Result<Option<u32>> {
+/// See [`tpir_protocol::relayout::RelayoutRequest::row_bytes`]. Blocks.
+fn choose_row_width(requested_bytes: Option<u32>, view: &View) -> Result<RowWidth> {
     if let Some(row_bytes) = requested_bytes {
-        return Ok((row_bytes > 0).then_some(row_bytes));
+        return Ok(if row_bytes > 0 { RowWidth::Exact(row_bytes) } else { RowWidth::Automatic });
     }
-    // Rows may have widened since the owner chose, for a record that would not fit otherwise.
-    let row_bytes = view.get_manifest().matrices.records.geometry.row_bytes() as u32;
-    Ok(view.read_record(MatrixId::Index, &MANUAL_WIDTH_KEY)?.map(|_| row_bytes))
+    let Some(record) = view.read_record(MatrixId::Index, &MANUAL_WIDTH_KEY)? else { return Ok(RowWidth::Automatic) };
+    let current_bytes = view.get_manifest().matrices.records.geometry.row_bytes() as u32;
+    Ok(RowWidth::Inherited(record.value.try_into().map_or(current_bytes, u32::from_le_bytes)))
 }
 
 fn stage_draft(
@@ -87,8 +88,8 @@ fn stage_draft(
         read_row_records(view, row_index)
     };
     let source = RecordSource { chunk_count, read_chunk: &read_chunk };
-    let row_bytes = choose_row_bytes(job.request.row_bytes, view)?;
-    let plan = TablePlan::new(&source, &read_all_scopes(view)?, row_bytes, &replica.config.data_directory)?;
+    let row_width = choose_row_width(job.request.row_bytes, view)?;
+    let plan = TablePlan::new(&source, &read_all_scopes(view)?, row_width, &replica.config.data_directory)?;
     let sizes = plan.get_sizes();
     ensure!(
         sizes.records.record_count == manifest.matrices.records.record_count,
@@ -178,7 +179,14 @@ impl BuiltDraft {
         plan.refreshes_rules = true;
         plan.add_scopes(&read_indexed_scopes(view)?);
         plan.max_value_bytes = view.get_manifest().max_value_bytes;
+        plan.keep_manual_width()?;
+        let old_geometry = plan.get_records_plan().get_geometry();
         plan.write_records(records).context("cannot apply the edits that arrived during the relayout")?;
+        let (new_geometry, new_size) = (plan.get_records_plan().get_geometry(), plan.get_records_plan().get_size());
+        ensure!(
+            Growth { old_geometry, new_geometry, new_size }.check_matrix().is_ok(),
+            "a record that arrived during the relayout is too large for the new rows"
+        );
         let change = plan.finish(Vec::new())?;
         let read_row = |matrix, row_index| rows.read_row(matrix, row_index);
         let transition = self.draft.get_state().prepare_successor(

@@ -1,5 +1,7 @@
 //! A parsed request that changes the table.
 
+use std::collections::BTreeSet;
+
 use tpir_protocol::edit::{ErrorReply, ReserveRequest};
 use tpir_protocol::history::EditNote;
 use tpir_table::RequestRecord;
@@ -22,8 +24,8 @@ pub struct Request {
     pub allow_history_expiry: bool,
     /// The operations whose `if_unedited_since` fails are skipped, and the others applied.
     pub is_revert: bool,
-    /// The operations put back what the same credential replaced, so they may restore a rank.
-    pub is_own_revert: bool,
+    /// The editor whose edits a revert undoes, unless that is the owner.
+    pub reverted_editor: Option<String>,
     /// Found before the request was queued. It counts only if the request is authorized and no duplicate.
     pub rejection: Option<ErrorReply>,
     /// Set once a version holds a step of this request, which is then a reservation.
@@ -34,6 +36,7 @@ pub enum Change {
     /// The keys are distinct.
     Edits(Vec<ConditionalEdit>),
     Reserve(ReserveRequest),
+    Index(BTreeSet<String>),
     /// An absent limit stays as it is.
     SetQuota {
         editor: String,
@@ -71,7 +74,7 @@ impl Request {
             note: EditNote::default(),
             allow_history_expiry: false,
             is_revert: false,
-            is_own_revert: false,
+            reverted_editor: None,
             rejection: None,
             is_partly_applied: false,
         }
@@ -80,7 +83,7 @@ impl Request {
     pub fn get_class(&self) -> RequestClass {
         match &self.change {
             Change::Edits(edits) => RequestClass::from_operation_count(edits.len()),
-            Change::Reserve(_) => RequestClass::Bulk,
+            Change::Reserve(_) | Change::Index(_) => RequestClass::Bulk,
             Change::SetQuota { .. } | Change::Barrier => RequestClass::Interactive,
         }
     }

@@ -151,7 +151,7 @@ fn the_table_grows_and_streams_exactly_the_user_records_of_one_version() {
 fn a_reservation_raises_the_capacity_and_the_value_limit_within_the_size_limit() {
     let fixture = Fixture::start();
     let reserve = |record_count, total_bytes, max_value_bytes| {
-        let request = ReserveRequest { record_count, total_bytes, max_value_bytes };
+        let request = ReserveRequest { record_count, total_bytes, max_value_bytes, ..Default::default() };
         fixture.run_request(fixture.client.reserve_capacity(request)).map_err(|error| error.code)
     };
     assert_eq!(reserve(u64::MAX, u64::MAX, Some(8192)), Err(ErrorCode::TableFull));

@@ -12,6 +12,7 @@ mod history;
 mod history_recovery;
 mod impaired_links;
 mod imports;
+mod large_transfers;
 mod openapi;
 mod preconditions;
 mod recovery;

@@ -23,6 +23,7 @@ fn every_documented_example_succeeds_with_a_reply_that_matches_its_schema() {
         edit::STATUS_PATH,
         edit::EDITS_PATH,
         edit::RESERVE_PATH,
+        edit::INDEX_PATH,
         tpir_protocol::relayout::RELAYOUT_PATH,
         tpir_protocol::search_rules::SEARCH_RULES_PATH,
         edit::READ_PATH,

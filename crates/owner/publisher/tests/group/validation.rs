@@ -116,7 +116,12 @@ fn a_rejected_reservation_leaves_nothing_in_the_version_of_a_concurrent_edit() {
     fixture.publisher_configs.iter_mut().for_each(|config| config.edits.max_table_bytes = u64::MAX);
     let fixture = fixture.start_nodes();
     let expected_info = get_table_info(&fixture);
-    let reservation = ReserveRequest { record_count: 1 << 40, total_bytes: 1 << 50, max_value_bytes: Some(1 << 16) };
+    let reservation = ReserveRequest {
+        record_count: 1 << 40,
+        total_bytes: 1 << 50,
+        max_value_bytes: Some(1 << 16),
+        ..Default::default()
+    };
     fixture.runtime.block_on(join_all((0..50).map(async |index: usize| {
         let edit = EditRequest { operations: vec![create_put("a", &index.to_string())] };
         let client = &fixture.client;
@@ -136,7 +141,12 @@ fn an_interrupted_reservation_keeps_the_value_limit_and_is_not_reported_as_rejec
     let (version, leader) = (fixture.wait_until_all_joined(), fixture.wait_for_leader());
     let expected_limit = get_table_info(&fixture).max_value_bytes;
     // This moves every record several times, in dozens of versions.
-    let request = ReserveRequest { record_count: 1_000_000, total_bytes: 4 << 30, max_value_bytes: Some(64 << 10) };
+    let request = ReserveRequest {
+        record_count: 1_000_000,
+        total_bytes: 4 << 30,
+        max_value_bytes: Some(64 << 10),
+        ..Default::default()
+    };
     let client = fixture.client.clone();
     let reservation = fixture.runtime.spawn(async move { client.reserve_capacity(request).await });
     fixture.wait_for_version(leader, version + 1);
