@@ -50,7 +50,7 @@ async fn every_operator_proves_old_and_new_versions_after_rows_are_added_and_wid
     let (client, editor) = (ScanClient::new(&fixture), create_editor(&fixture));
 
     let mut snapshots = Vec::new();
-    for (record_count, max_value_bytes) in [(0, None), (1_200_000, None), (0, Some(15_000))] {
+    for (record_count, max_value_bytes) in [(0, None), (1_200_000, None), (0, Some(8_000))] {
         let total_bytes = record_count * SYNTHETIC_VALUE_BYTES as u64;
         editor
             .reserve_capacity(ReserveRequest { record_count, total_bytes, max_value_bytes, ..Default::default() })

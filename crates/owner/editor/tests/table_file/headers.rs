@@ -124,3 +124,13 @@ fn a_first_record_that_names_the_key_field_is_refused_if_it_resembles_the_others
         assert_eq!(read_content(".csv", content, &[]).unwrap().len(), 1, "{content}");
     }
 }
+
+#[test]
+fn a_file_that_has_two_readings_and_no_evidence_is_read_by_the_standard() {
+    for (content, option) in
+        [("id,first\nb,second\n", "--field-names=id,text"), ("key,value\na,\"tape\nb, pad 2\"\n", "--quoting=none")]
+    {
+        assert_eq!(read_content(".csv", content, &[]).unwrap().len(), 1);
+        assert_eq!(read_content(".csv", content, &[option]).unwrap().len(), 2);
+    }
+}

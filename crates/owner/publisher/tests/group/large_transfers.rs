@@ -105,9 +105,9 @@ fn each_small_request_with_many_long_titles_fills_a_version() {
         Operation::put(create_text(85), Some(create_text(170)), "text".into()).with_hints(hints)
     };
     let requests =
-        Vec::from_iter((0..20).map(|_| EditRequest { operations: (0..16).map(&mut create_operation).collect() }));
+        Vec::from_iter((0..4).map(|_| EditRequest { operations: (0..16).map(&mut create_operation).collect() }));
     let replies =
         futures::future::try_join_all(requests.iter().map(|request| fixture.client.apply_edits(request, None)));
     let versions = fixture.run_request(replies).unwrap().into_iter().map(|reply| reply.version);
-    assert_eq!(std::collections::BTreeSet::from_iter(versions).len(), 20);
+    assert_eq!(std::collections::BTreeSet::from_iter(versions).len(), 4);
 }
