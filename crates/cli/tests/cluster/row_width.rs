@@ -63,10 +63,12 @@ fn a_chosen_row_width_outlasts_growth_and_a_deleted_large_record() {
     fixture.run_command("import feed.csv --config editor.toml");
     assert_eq!(read_geometry(&fixture).1, 1024);
 
-    fixture.put_value("large", &generate_record(0, 3000).value);
+    // The dictionary is trained on a random sample, and so may compress some of these.
+    let keys = Vec::from_iter((0..16).map(|index| format!("large-{index}")));
+    (1 << 21..).zip(&keys).for_each(|(index, key)| _ = fixture.put_value(key, &generate_record(index, 3000).value));
     fixture.run_command("table relayout --config editor.toml");
     assert!(read_geometry(&fixture).1 > 3000);
-    fixture.run_command("delete large --config editor.toml");
+    keys.iter().for_each(|key| _ = fixture.run_command(&format!("delete {key} --config editor.toml")));
     fixture.run_command("table relayout --config editor.toml");
     assert_eq!(read_geometry(&fixture).1, 1024);
 }
