@@ -15,7 +15,7 @@ The second revert had the id `revert:weekly@EDITOR`, which nothing printed, and 
 ## Fix
 
 A revert prints its id. A name that matches several reverts is refused with their full names, and each can be named with
-`@EDITOR`. The first editor of an id always gets the short stored id, so a resumed revert keeps its id.
+`@EDITOR`.
 
 ## Cost
 

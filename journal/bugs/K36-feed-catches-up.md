@@ -21,8 +21,7 @@ since importing a backup would then expose it to an old feed.
 
 ## Cost
 
-An import reads the key index for all its rows, and a confirmation takes history. It also counts as a later edit when the
-corrector is reverted.
+An import reads the key index for all its rows, and a confirmation takes history.
 
 ## What remains
 

@@ -4,6 +4,8 @@ Promise: E20. A release is imported, reverted, corrected and imported again unde
 the revert is undone. --control gives the corrected import another id.
 """
 
+import re
+
 from local_cluster import IS_CONTROL, Cluster, run_scenario
 
 
@@ -20,8 +22,10 @@ def undo_second_revert() -> tuple[bool, str]:
         ):
             cluster.run_as_editor("admin", "import", cluster.write_feed(rows), "--import-id", import_id)
             _, expected_records = cluster.export_records()
-            cluster.run_as_editor("admin", "revert", import_id)
-        cluster.run_as_editor("admin", "revert", f"revert:{second_id}")
+            result = cluster.run_as_editor("admin", "revert", import_id)
+        # A name that matches both reverts may be refused. The printed one must then work.
+        if cluster.run_as_editor("admin", "revert", f"revert:{second_id}", check=False).returncode != 0:
+            cluster.run_as_editor("admin", "revert", *re.findall(r"revert id (\S+)", result.stderr))
         actual_dose, expected_dose = cluster.look_up_value("dose"), expected_records["dose"]["value"]
         return actual_dose != expected_dose, f"a reader gets {actual_dose!r}; expected {expected_dose!r}"
 

@@ -81,7 +81,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             progress.set_length(page.total_edit_count);
             progress.inc(page.page_edit_count);
             total.version = total.version.max(page.version);
-            total.revert_id = page.revert_id;
+            total.revert_id = total.revert_id.max(page.revert_id);
             total.reverted += page.reverted;
             total.unchanged += page.unchanged;
             total.out_of_scope += page.out_of_scope;
@@ -103,7 +103,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 
 fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) -> Result<()> {
     let RevertReply { version, reverted, unchanged, out_of_scope, mut later_edits, revert_id, .. } = total;
-    let revert_id = Some(revert_id).filter(|id| reverted > 0 && !dry_run && !id.is_empty());
+    let revert_id = Some(revert_id).filter(|id| !dry_run && !id.is_empty());
     if let Some(revert_id) = &revert_id {
         eprintln!("revert id {revert_id}");
     }

@@ -1,8 +1,9 @@
 //! Random puts, deletions, imports, reverts and restores by three credentials, against a model.
 //!
-//! The model shares no code with the product. It runs forward, and keeps the whole state of a key before each edit.
+//! The model shares no code with the product. It compares no hashes and parses no ids.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -13,27 +14,33 @@ use crate::fixture::Fixture;
 
 const EDITORS: [&str; 3] = ["cms", "pharmacy", "safety"];
 const KEY_COUNT: usize = 3;
-const SEED_COUNT: u64 = 6;
+const SEED_COUNT: u64 = 8;
 const STEP_COUNT: usize = 40;
 
 /// The value and the title.
 type Record = Option<[String; 2]>;
 
 #[derive(Clone, Debug, PartialEq)]
+enum Target {
+    Import(&'static str, String),
+    Editor(&'static str, Range<u64>),
+}
+
+#[derive(Clone, Debug)]
 struct Edit {
     version: u64,
     editor: &'static str,
     import_id: Option<String>,
+    /// Present for a revert.
+    target: Option<Target>,
     before: Record,
     after: Record,
 }
 
 #[derive(Debug, Default)]
 struct KeyModel {
-    /// Oldest first. A revert is never among them.
-    standing: Vec<Edit>,
-    /// Every edit, with the edits that stood before and after it.
-    log: Vec<(Edit, [Vec<Edit>; 2])>,
+    /// Oldest first.
+    log: Vec<Edit>,
 }
 
 struct Run<'a> {
@@ -41,30 +48,27 @@ struct Run<'a> {
     rng: StdRng,
     prefix: String,
     keys: BTreeMap<String, KeyModel>,
-    /// Each import and revert, and its editor.
-    import_ids: Vec<(String, &'static str)>,
+    /// Each import, revert and reverted editor, and the arguments that select it.
+    targets: Vec<(Target, String)>,
     export_versions: Vec<u64>,
     /// The version before each step.
     step_versions: Vec<u64>,
     version: u64,
     text_count: usize,
-    /// What the steps of all runs have exercised.
-    outcomes: &'a mut BTreeSet<&'static str>,
+    /// What the steps have exercised.
+    outcomes: BTreeSet<&'static str>,
 }
 
 fn get_field(record: &Record, index: usize) -> Option<&String> {
     record.as_ref().map(|fields| &fields[index])
 }
 
-fn get_result(edits: &[Edit]) -> Record {
-    edits.last().and_then(|edit| edit.after.clone())
-}
-
-/// Gives the id of a revert's first run its number.
-fn format_name(import_id: &str) -> String {
-    match import_id.strip_prefix("revert:") {
-        Some(rest) if !rest.starts_with(char::is_numeric) => format!("revert:1:{rest}"),
-        _ => import_id.into(),
+/// Gives the id of a revert the run number and the editor that it may omit.
+fn format_name(revert_id: &str, target: &Target) -> String {
+    let run_number = revert_id.split(':').nth(1).and_then(|text| text.parse().ok()).unwrap_or(1);
+    match target {
+        Target::Import(editor, import_id) => format!("revert:{run_number}:{import_id}@{editor}"),
+        Target::Editor(..) => format!("revert:{run_number}:@{}", revert_id.split_once('@').unwrap().1),
     }
 }
 
@@ -78,55 +82,70 @@ impl Edit {
     }
 
     fn is_import_of(&self, editor: &str) -> bool {
-        self.editor == editor && self.import_id.is_some()
+        self.editor == editor && self.import_id.is_some() && self.target.is_none()
+    }
+
+    fn is_confirmation(&self) -> bool {
+        self.is_import_of(self.editor) && self.before == self.after
+    }
+
+    fn is_selected_by(&self, target: &Target) -> bool {
+        match target {
+            _ if self.target.as_ref() == Some(target) => false,
+            Target::Import(editor, import_id) => self.editor == *editor && self.import_id.as_ref() == Some(import_id),
+            Target::Editor(editor, versions) => self.editor == *editor && versions.contains(&self.version),
+        }
     }
 }
 
 impl KeyModel {
-    /// `standing` is what a revert leaves, and `None` for another edit.
-    fn add_edit(&mut self, origin: &Edit, after: Record, standing: Option<Vec<Edit>>) {
-        let edit = Edit { before: get_result(&self.standing), after, ..origin.clone() };
-        let standing = standing.unwrap_or_else(|| [&self.standing[..], std::slice::from_ref(&edit)].concat());
-        self.log.push((edit, [std::mem::replace(&mut self.standing, standing.clone()), standing]));
+    fn add_edit(&mut self, origin: &Edit, after: Record) {
+        self.log.push(Edit { before: self.get_record(), after, ..origin.clone() });
     }
 
-    /// Returns the edits that stand once those of a target are undone, as far as no other edit follows them.
-    fn undo_edits(&self, is_target: impl Fn(&Edit) -> bool) -> Vec<Edit> {
-        let mut standing = &self.standing;
-        for (edit, [before, after]) in self.log.iter().rev() {
-            if is_target(edit) && after == standing {
-                standing = before;
-            }
-        }
-        standing.clone()
+    /// Returns the standing reverts of `edit`.
+    fn list_reverts(&self, edit: &Edit) -> Vec<&Edit> {
+        let newer_edits = self.log.iter().filter(|newer| newer.version > edit.version);
+        let reverts = newer_edits.filter(|newer| newer.target.iter().any(|target| edit.is_selected_by(target)));
+        reverts.filter(|revert| self.list_reverts(revert).is_empty()).collect()
+    }
+
+    /// Omits reverts and confirmations.
+    fn list_standing_edits(&self) -> Vec<&Edit> {
+        let edits = self.log.iter().filter(|edit| edit.target.is_none() && !edit.is_confirmation());
+        edits.filter(|edit| self.list_reverts(edit).is_empty()).collect()
+    }
+
+    fn get_record(&self) -> Record {
+        self.list_standing_edits().last()?.after.clone()
     }
 
     /// Returns the edit that the field's content comes from, unless that is an import of `editor`.
     fn find_correction(&self, index: usize, editor: &str) -> Option<&Edit> {
-        let content = get_result(&self.standing);
-        self.standing.iter().rev().find(|edit| {
+        let content = self.get_record();
+        self.list_standing_edits().into_iter().rfind(|edit| {
             edit.changes_field(index)
                 && !edit.is_import_of(editor)
                 && get_field(&edit.after, index) == get_field(&content, index)
         })
     }
 
-    /// Returns whether a reverted edit wrote the value of `record`, after the last change by `editor`'s imports.
-    fn is_reverted_value(&self, record: &Record, editor: &str) -> bool {
-        let own_import = self.standing.iter().rfind(|edit| edit.is_import_of(editor) && edit.changes_field(0));
-        self.log.iter().any(|(edit, [_, after])| {
-            after.last() == Some(edit)
-                && !self.standing.contains(edit)
-                && own_import.is_none_or(|import| import.version < edit.version)
-                && edit.changes_field(0)
-                && get_field(&edit.after, 0) == get_field(record, 0)
-        })
+    /// Returns each edit that wrote the value of `record`, with each of its reverts since `editor`'s imports last
+    /// changed the value.
+    fn list_reverted_edits(&self, record: &Record, editor: &str) -> Vec<(&Edit, &Edit)> {
+        let standing_edits = self.list_standing_edits();
+        let own_import = standing_edits.iter().rfind(|edit| edit.is_import_of(editor) && edit.changes_field(0));
+        let edits =
+            self.log.iter().filter(|edit| edit.changes_field(0) && get_field(&edit.after, 0) == get_field(record, 0));
+        let pairs = edits.flat_map(|edit| self.list_reverts(edit).into_iter().map(move |revert| (edit, revert)));
+        pairs.filter(|(_, revert)| own_import.is_none_or(|import| import.version < revert.version)).collect()
     }
 
     /// Returns the record without the imports after `version`.
     fn restore_record(&self, version: u64) -> Record {
-        let (older, newer) = self.standing.split_at(self.standing.partition_point(|edit| edit.version <= version));
-        let mut record = get_result(older);
+        let edits = self.list_standing_edits();
+        let (older, newer) = edits.split_at(edits.partition_point(|edit| edit.version <= version));
+        let mut record = older.last().and_then(|edit| edit.after.clone());
         for edit in newer.iter().filter(|edit| edit.import_id.is_none()) {
             record = match (record, &edit.after) {
                 (Some(old), Some(new)) => {
@@ -145,7 +164,7 @@ impl Run<'_> {
         let output =
             self.fixture.create_command(&format!("{arguments} --json --config {editor}.toml")).output().unwrap();
         let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-        eprintln!("{editor}: {arguments}\n{stdout}");
+        eprint!("{} {editor}: {arguments}: {stdout}", self.prefix);
         if output.status.code() == Some(3) {
             return Err(stderr);
         }
@@ -166,7 +185,14 @@ impl Run<'_> {
     }
 
     fn create_origin(&self, editor: &'static str, import_id: Option<&str>) -> Edit {
-        Edit { version: self.version, editor, import_id: import_id.map(Into::into), before: None, after: None }
+        Edit {
+            version: self.version,
+            editor,
+            import_id: import_id.map(Into::into),
+            target: None,
+            before: None,
+            after: None,
+        }
     }
 
     fn create_text(&mut self) -> String {
@@ -176,7 +202,7 @@ impl Run<'_> {
 
     /// Gives one field of the record new content, or both if it is absent.
     fn change_record(&mut self, key: &str) -> [String; 2] {
-        let mut fields = get_result(&self.keys[key].standing).unwrap_or_else(|| [(); 2].map(|()| self.create_text()));
+        let mut fields = self.keys[key].get_record().unwrap_or_else(|| [(); 2].map(|()| self.create_text()));
         fields[usize::from(self.rng.random_bool(0.3))] = self.create_text();
         fields
     }
@@ -190,15 +216,16 @@ impl Run<'_> {
         };
         self.run_command(editor, &command).unwrap();
         let origin = self.create_origin(editor, None);
-        self.keys.get_mut(&key).unwrap().add_edit(&origin, record, None);
+        self.keys.get_mut(&key).unwrap().add_edit(&origin, record);
     }
 
     fn run_import(&mut self, editor: &'static str, arguments: &str) -> (Result<Value, String>, Edit) {
-        let (import_id, prefix) = (format!("{}-{}", self.create_text(), self.step_versions[0]), &self.prefix);
+        let name = if self.rng.random_bool(0.2) { "weekly".into() } else { self.create_text() };
+        let (import_id, prefix) = (format!("{name}-{}", self.prefix.trim_end_matches('/')), &self.prefix);
         let options = format!("--prefix {prefix} --delete-missing --max-delete-percent 100 --import-id {import_id}");
         let result = self.run_command(editor, &format!("import {arguments} {options}"));
         if result.as_ref().is_ok_and(|report| report["import_id"].is_string()) {
-            self.import_ids.push((import_id.clone(), editor));
+            self.targets.push((Target::Import(editor, import_id.clone()), format!("{import_id} --editor {editor}")));
         }
         (result, self.create_origin(editor, Some(&import_id)))
     }
@@ -208,8 +235,8 @@ impl Run<'_> {
         for key in Vec::from_iter(self.keys.keys().cloned()) {
             let row = match self.rng.random_range(0..3) {
                 0 => Some(self.change_record(&key)),
-                1 => self.keys[&key].log.choose(&mut self.rng).and_then(|(edit, _)| edit.before.clone()),
-                _ => get_result(&self.keys[&key].standing),
+                1 => self.keys[&key].log.choose(&mut self.rng).and_then(|edit| edit.after.clone()),
+                _ => self.keys[&key].get_record(),
             };
             lines.extend(
                 row.iter().map(|[value, title]| format!("{}\n", json!({"key": key, "value": value, "title": title}))),
@@ -230,31 +257,36 @@ impl Run<'_> {
         };
         let records = self.read_records();
         for (key, model) in &mut self.keys {
-            let (row, old_record) = (&rows[key], get_result(&model.standing));
+            let (row, old_record) = (&rows[key], model.get_record());
             let indices = [0, 1].into_iter().filter(|&index| get_field(row, index) != get_field(&old_record, index));
             let corrections = Vec::from_iter(indices.filter_map(|index| model.find_correction(index, editor)));
             if is_listed(&report, "confirmed_edits", key) {
                 self.outcomes.insert("confirm");
-                model.add_edit(&origin, old_record, None);
+                model.add_edit(&origin, old_record);
             } else if records[key] != *row {
                 self.outcomes.insert("keep");
                 assert!(option != "--overwrite-corrections" && is_listed(&report, "later_edits", key), "{key}");
-                let has_reverted_edit = model.log.len() > model.standing.len();
+                let has_reverted_edit = model.log.iter().any(|edit| edit.target.is_some());
                 assert!(!corrections.is_empty() || has_reverted_edit, "{key} has no correction: {model:?}");
             } else if old_record != *row {
                 let changes_value = get_field(row, 0) != get_field(&old_record, 0);
-                let is_protected = !corrections.is_empty() || (changes_value && model.is_reverted_value(row, editor));
-                if is_protected && option != "--overwrite-corrections" {
+                let reverted_edits = if changes_value { model.list_reverted_edits(row, editor) } else { Vec::new() };
+                if corrections.len() + reverted_edits.len() > 0 && option != "--overwrite-corrections" {
                     self.outcomes.insert("overwrite");
                     assert!(option.is_empty() && is_listed(&report, "overwritten_edits", key), "{key}: {model:?}");
                     for correction in corrections.into_iter().filter(|edit| edit.editor != editor) {
-                        let is_confirmation = |edit: &Edit| {
-                            edit.version > correction.version && edit.is_import_of(editor) && edit.before == edit.after
-                        };
-                        assert!(model.standing.iter().any(is_confirmation), "{key}: {model:?}");
+                        let mut edits =
+                            model.log.iter().filter(|edit| edit.version > correction.version && edit.editor == editor);
+                        assert!(
+                            edits.any(|edit| edit.is_confirmation() && model.list_reverts(edit).is_empty()),
+                            "{key}: {model:?}"
+                        );
+                    }
+                    for (edit, revert) in reverted_edits {
+                        assert!(edit.is_import_of(editor) && revert.editor == editor, "{key}: {model:?}");
                     }
                 }
-                model.add_edit(&origin, row.clone(), None);
+                model.add_edit(&origin, row.clone());
             }
         }
     }
@@ -266,56 +298,70 @@ impl Run<'_> {
         for (key, model) in &mut self.keys {
             let record = model.restore_record(version);
             self.outcomes.extend(is_listed(&report, "repeated_edits", key).then_some("repeat"));
-            if record != get_result(&model.standing) {
-                model.add_edit(&origin, record, None);
+            if record != model.get_record() {
+                model.add_edit(&origin, record);
             }
         }
     }
 
-    fn revert_edits(&mut self, editor: &'static str) {
-        let recent_ids = &self.import_ids[self.import_ids.len().saturating_sub(3)..];
-        let import = recent_ids.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.6)).cloned();
-        let target_editor = import.as_ref().map_or(*EDITORS.choose(&mut self.rng).unwrap(), |import| import.1);
-        let after_version = *self.step_versions.choose(&mut self.rng).unwrap();
-        let selection =
-            import.as_ref().map_or(format!("--after-version {after_version}"), |import| format_name(&import.0));
-        let report = self.run_command(editor, &format!("revert {selection} --editor {target_editor}")).unwrap();
-        let own_suffix = format!(":@{target_editor}:{after_version}");
-        let is_own_id = |id: &String| id.ends_with(&own_suffix) && id.matches("revert:").count() == 1;
-        let is_target = |edit: &Edit| {
-            edit.editor == target_editor
-                && match &import {
-                    Some((import_id, _)) => edit.import_id.as_ref() == Some(import_id),
-                    None => edit.version > after_version && !edit.import_id.as_ref().is_some_and(is_own_id),
-                }
+    /// Prefers recent imports and reverts, and the versions of a recent revert of an editor.
+    fn choose_target(&mut self) -> (Target, String) {
+        let recent_targets = &self.targets[self.targets.len().saturating_sub(4)..];
+        let (editor, after_version) = match recent_targets.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.7)) {
+            Some((Target::Editor(editor, versions), _)) => (*editor, versions.start - 1),
+            Some(target) => return target.clone(),
+            None => (*EDITORS.choose(&mut self.rng).unwrap(), *self.step_versions.choose(&mut self.rng).unwrap()),
         };
-        let origin = self.create_origin(editor, report["revert_id"].as_str());
+        let last_version = self.step_versions.choose(&mut self.rng).filter(|&&version| version > after_version);
+        let before_version = last_version.map(|version| version + 1);
+        let mut arguments = format!("--editor {editor} --after-version {after_version}");
+        arguments.extend(before_version.map(|version| format!(" --before-version {version}")));
+        let target = (Target::Editor(editor, after_version + 1..before_version.unwrap_or(u64::MAX)), arguments);
+        self.targets.push(target.clone());
+        target
+    }
+
+    fn revert_edits(&mut self, editor: &'static str) {
+        let (target, arguments) = self.choose_target();
+        let report = self.run_command(editor, &format!("revert {arguments}")).unwrap();
+        let revert = Edit { target: Some(target.clone()), ..self.create_origin(editor, report["revert_id"].as_str()) };
         for (key, model) in &mut self.keys {
-            let standing = model.undo_edits(is_target);
-            let record = get_result(&standing);
-            if standing.iter().find(|edit| is_target(edit)).is_some_and(|edit| edit.before != record) {
+            let old_record = model.get_record();
+            let is_selected = |edit: &&Edit| edit.is_selected_by(&target);
+            let oldest_edit = model.list_standing_edits().into_iter().find(is_selected).cloned();
+            // Repeating a revert adds nothing to it.
+            let is_new = |edit| model.list_reverts(edit).iter().all(|other| other.target != revert.target);
+            if model.log.iter().filter(is_selected).any(is_new) {
+                model.log.push(revert.clone());
+            }
+            let covers_edit = |newer: &&Edit| {
+                oldest_edit.iter().any(|edit| newer.version > edit.version && newer.after != edit.before)
+            };
+            if model.list_standing_edits().iter().any(covers_edit) {
                 self.outcomes.insert("partial revert");
                 assert!(is_listed(&report, "later_edits", key), "{key}: {model:?}");
             }
-            if record != get_result(&model.standing) {
-                self.outcomes.insert(if standing.len() > model.standing.len() { "undo" } else { "revert" });
-                model.add_edit(&origin, record, Some(standing));
+            if old_record != model.get_record() {
+                self.outcomes.insert(if oldest_edit.is_none() { "undo" } else { "revert" });
             }
         }
-        self.import_ids.extend(origin.import_id.map(|import_id| (import_id, editor)));
+        if let Some(revert_id) = revert.import_id {
+            let arguments = format!("{} --editor {editor}", format_name(&revert_id, &target));
+            self.targets.push((Target::Import(editor, revert_id), arguments));
+        }
     }
 
     fn run_step(&mut self) {
         self.step_versions.push(self.version);
         let editor = *EDITORS.choose(&mut self.rng).unwrap();
-        match self.rng.random_range(0..13) {
+        match self.rng.random_range(0..15) {
             0..3 => self.edit_record(editor),
             3..7 => self.import_feed(editor),
-            7..10 => self.revert_edits(editor),
-            10..12 => self.restore_export(editor),
+            7..12 => self.revert_edits(editor),
+            12..14 => self.restore_export(editor),
             _ => self.export_records(),
         }
-        let expected = self.keys.iter().map(|(key, model)| (key.clone(), get_result(&model.standing)));
+        let expected = self.keys.iter().map(|(key, model)| (key.clone(), model.get_record()));
         let mut records = self.read_records();
         records.retain(|key, _| self.keys.contains_key(key));
         assert_eq!(records, BTreeMap::from_iter(expected));
@@ -343,23 +389,25 @@ fn no_standing_edit_disappears_unlisted_and_no_reverted_edit_returns_unasked() {
     for editor in EDITORS {
         fixture.run_command(&format!("editor add {editor} --output {editor}.toml --config publisher-0/config.toml"));
     }
-    let mut outcomes = BTreeSet::new();
-    for (seed, prefix) in (0..).zip(prefixes) {
+    let run_seed = |seed: u64| {
+        let prefix = format!("seed{seed}/");
         let mut run = Run {
             fixture: &fixture,
             rng: StdRng::seed_from_u64(seed),
             keys: (0..KEY_COUNT).map(|index| (format!("{prefix}{index}"), KeyModel::default())).collect(),
             prefix,
-            import_ids: Vec::new(),
+            targets: Vec::new(),
             export_versions: Vec::new(),
             step_versions: Vec::new(),
             version: 0,
             text_count: 0,
-            outcomes: &mut outcomes,
+            outcomes: BTreeSet::new(),
         };
         run.export_records();
         (0..STEP_COUNT).for_each(|_| run.run_step());
-    }
+        run.outcomes
+    };
+    let outcomes = BTreeSet::from_iter((0..SEED_COUNT).flat_map(run_seed));
     let expected = ["confirm", "conflict", "keep", "overwrite", "partial revert", "repeat", "revert", "undo"];
     assert_eq!(outcomes, BTreeSet::from(expected));
 }

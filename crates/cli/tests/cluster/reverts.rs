@@ -7,6 +7,7 @@ use serde_json::Value;
 use tpir_editor::ApiClient;
 use tpir_fixtures::wait_until;
 use tpir_protocol::edit::{EditRequest, Operation};
+use tpir_protocol::history::{LaterEditsRequest, RevertRequest};
 
 use crate::corrections::{
     TABLE, delete_history_files, export_records, list_keys, run_editor, run_pharmacy, set_history_limit, start_fixture,
@@ -224,4 +225,97 @@ fn put_as_before_needs_a_number_for_one_of_several_edits_in_a_version() {
     run_editor(&fixture, &format!("{command} --edit-number {}", edits.len()));
     run_editor(&fixture, "delete dose");
     assert_eq!(run_editor(&fixture, "history dose")["edits"][0]["previous"], edits[0]["previous"]);
+}
+
+#[test]
+fn a_feed_keeps_a_revert_by_another_credential_that_follows_its_own() {
+    let fixture = start_fixture();
+    for (name, dose) in [("first", "5000"), ("second", "5")] {
+        fixture.write_file(&format!("{name}.csv"), TABLE.replace("500", dose));
+        run_editor(&fixture, &format!("import {name}.csv --import-id {name}"));
+    }
+    run_editor(&fixture, "revert second");
+    run_pharmacy(&fixture, "revert first");
+    let report = run_editor(&fixture, "import first.csv");
+    assert_eq!((&report["changed"], &report["later_edits"][0]["origin"]["editor"]), (&0.into(), &"pharmacy".into()));
+}
+
+#[test]
+fn a_confirmation_hinders_no_revert_and_ends_with_that_of_its_import() {
+    let fixture = start_fixture();
+    run_leaked(&fixture, "put a --value spam");
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    run_editor(&fixture, "export backup.jsonl");
+    assert_eq!(
+        list_keys(&run_editor(&fixture, "import backup.jsonl --import-id backup")["confirmed_edits"]),
+        ["a", "dose"]
+    );
+    assert_eq!(run_editor(&fixture, "revert --editor leaked --after-version 1")["reverted"], 1);
+
+    run_editor(&fixture, "revert backup");
+    fixture.write_file("feed.csv", TABLE.replace("500", "700"));
+    fixture.assert_exit_code("import feed.csv --config editor.toml", 3);
+}
+
+#[test]
+fn reverts_of_an_editor_up_to_different_versions_are_undone_separately() {
+    let fixture = start_fixture();
+    run_leaked(&fixture, "put dose --value bad");
+    let version = run_leaked(&fixture, "put a --value good")["version"].clone();
+    run_editor(&fixture, &format!("revert --editor leaked --after-version 1 --before-version {version}"));
+    let report = run_editor(&fixture, "revert --editor leaked --after-version 1");
+    run_editor(&fixture, &format!("revert {}", report["revert_id"].as_str().unwrap()));
+    let records = export_records(&fixture);
+    assert_eq!(["a", "dose"].map(|key| &records[key]["value"]), ["good", "500 mg"]);
+}
+
+#[test]
+fn a_restore_repeats_no_edit_that_an_import_had_overwritten_before_its_revert() {
+    let fixture = start_fixture();
+    let (version, expected) =
+        (run_editor(&fixture, "export backup.jsonl")["version"].clone(), export_records(&fixture));
+    run_leaked(&fixture, "put dose --value spam");
+    run_leaked(&fixture, "put a --value spam");
+    fixture.write_file("feed.csv", TABLE.replace("one", "bad"));
+    run_editor(&fixture, "import feed.csv --overwrite-corrections");
+    let reports = [(); 2].map(|()| run_editor(&fixture, "revert --editor leaked --after-version 1"));
+    assert_eq!((&reports[0]["reverted"], &reports[0]["version"]), (&0.into(), &reports[1]["version"]));
+    run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version}"));
+    assert_eq!(export_records(&fixture), expected);
+}
+
+#[test]
+fn reverts_give_the_same_records_in_either_order() {
+    let fixture = start_fixture();
+    let expected = export_records(&fixture);
+    run_leaked(&fixture, "put dose --value spam");
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    run_editor(&fixture, "import table.csv --overwrite-corrections --import-id repair");
+    let report = run_editor(&fixture, "revert --editor leaked --after-version 1");
+    for command in ["revert repair".into(), format!("import backup.jsonl --keep-edits-after {version}")] {
+        run_editor(&fixture, &command);
+        assert_eq!(export_records(&fixture), expected, "{command}");
+    }
+    run_editor(&fixture, &format!("revert {}", report["revert_id"].as_str().unwrap()));
+    assert_eq!(export_records(&fixture)["dose"]["value"], "spam");
+}
+
+#[test]
+fn cursors_and_later_edits_keep_the_form_of_release_0_3_0() {
+    let fixture = start_fixture();
+    let rows = String::from_iter((0..4000).map(|index| format!("key-{index},text\n")));
+    fixture.write_file("feed.csv", format!("id,text\n{rows}"));
+    let after_version = run_editor(&fixture, "import feed.csv --import-id bad")["version"].as_u64().unwrap();
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let page = runtime.block_on(client.revert_page(&RevertRequest { import_id: "bad".into(), ..Default::default() }));
+    assert!(page.unwrap().next_cursor.unwrap().split('-').all(|part| part.parse::<u32>().is_ok()));
+
+    run_editor(&fixture, "revert bad");
+    for include_reverts in [false, true] {
+        let request =
+            LaterEditsRequest { keys: vec!["key-0".into()], after_version, include_reverts, ..Default::default() };
+        let reply = runtime.block_on(client.find_later_edits(&request)).unwrap();
+        assert_eq!(reply.later_edits.len(), usize::from(include_reverts));
+    }
 }

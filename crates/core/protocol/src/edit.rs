@@ -352,6 +352,11 @@ impl UserRecord {
     pub fn new(key: String, Record { title, value, hints: SearchHints { keywords, rank }, .. }: Record) -> Self {
         Self { key, title, keywords, rank, value }
     }
+
+    pub fn compute_content_hash(&self) -> HexHash {
+        let hints = SearchHints { keywords: self.keywords.clone(), rank: self.rank };
+        compute_content_hash(self.title.as_deref(), &hints, compute_value_hash(&self.value))
+    }
 }
 
 fn is_zero(rank: &i16) -> bool {

@@ -1,5 +1,7 @@
 //! The JSON messages with which an editor reads the history and reverts an import. See `docs/editing.md`.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::edit::{HexHash, UserRecord};
@@ -26,7 +28,8 @@ pub const OWNER_NAME: &str = "(owner)";
 
 /// The edits of a revert form an import whose id starts with this.
 pub const REVERT_PREFIX: &str = "revert:";
-/// The revert of an editor's edits has the import id `revert:@<editor>:<after_version>`.
+/// The revert of an editor's edits has the import id `revert:@<editor>:<after_version>`, and then any
+/// `-<before_version>`.
 pub const EDITOR_REVERT_PREFIX: &str = "revert:@";
 
 pub const MAX_AUTHOR_BYTES: usize = 128;
@@ -52,8 +55,8 @@ pub fn parse_import_start_version(import_id: &str) -> Option<u64> {
     version.parse().ok().filter(|_| suffix.len() == 12 && suffix.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
-/// Returns the ids that the revert of `editor`'s import may have. The second is used if another editor had `import_id`
-/// first.
+/// Returns the ids that the revert of `editor`'s import may have. The second is used once another editor has
+/// `import_id` too.
 pub fn create_revert_ids(import_id: &str, editor: Option<&str>) -> [String; 2] {
     [format!("{REVERT_PREFIX}{import_id}"), format!("{REVERT_PREFIX}{import_id}@{}", editor.unwrap_or(OWNER_NAME))]
 }
@@ -70,23 +73,32 @@ pub fn split_run_number(import_id: &str) -> (String, Option<u32>) {
     parts.unwrap_or_else(|| (import_id.into(), None))
 }
 
-/// Returns the editor and `after_version` of an id without a run number.
-pub fn parse_editor_revert_id(revert_id: &str) -> Option<(&str, u64)> {
-    let (editor, after_version) = revert_id.strip_prefix(EDITOR_REVERT_PREFIX)?.split_once(':')?;
-    Some((editor, after_version.parse().ok()?))
+/// Returns what follows [`REVERT_PREFIX`] and any run number.
+pub fn get_revert_target(revert_id: &str) -> Option<&str> {
+    let rest = revert_id.strip_prefix(REVERT_PREFIX)?;
+    Some(rest.split_once(':').filter(|(number, _)| number.parse::<u32>().is_ok()).map_or(rest, |(_, target)| target))
+}
+
+/// Returns the editor and the selected versions.
+pub fn parse_editor_revert_id(revert_id: &str) -> Option<(&str, Range<u64>)> {
+    let (editor, versions) = get_revert_target(revert_id)?.strip_prefix('@')?.split_once(':')?;
+    let (after_version, before_version) =
+        versions.split_once('-').map_or((versions, None), |(after, before)| (after, Some(before)));
+    let end = before_version.map_or(Ok(u64::MAX), str::parse).ok()?;
+    Some((editor, after_version.parse::<u64>().ok()?.saturating_add(1)..end))
 }
 
 /// Returns whether the edits with the import id `revert_id` revert a selection that contains `origin`.
-pub(crate) fn is_reverted_by(origin: &EditOrigin, revert_id: &str) -> bool {
-    let (editor, import_id) = (origin.editor.as_deref(), origin.import_id.as_deref());
-    let revert_id = &*split_run_number(revert_id).0;
+pub fn is_reverted_by(origin: &EditOrigin, revert_id: &str) -> bool {
+    let (editor, import_id) = (origin.editor.as_deref().unwrap_or(OWNER_NAME), origin.import_id.as_deref());
+    let target = get_revert_target(revert_id);
     match parse_editor_revert_id(revert_id) {
-        Some((name, after_version)) => {
-            editor.unwrap_or(OWNER_NAME) == name
-                && origin.version > after_version
-                && import_id.is_none_or(|id| split_run_number(id).0 != revert_id)
+        Some((name, versions)) => {
+            editor == name && versions.contains(&origin.version) && import_id.and_then(get_revert_target) != target
         }
-        None => import_id.into_iter().flat_map(|id| create_revert_ids(id, editor)).any(|id| id == revert_id),
+        None => import_id
+            .and_then(|import_id| target?.strip_prefix(import_id))
+            .is_some_and(|suffix| suffix.is_empty() || suffix.strip_prefix('@') == Some(editor)),
     }
 }
 
@@ -310,7 +322,7 @@ pub struct RevertReply {
     /// Records in which a later edit keeps an edit of the target from being undone.
     pub later_edits: Vec<LaterEdit>,
     pub next_cursor: Option<String>,
-    /// The `import_id` with which a revert undoes this one.
+    /// The `import_id` with which a revert undoes this one. Empty if the page needs no edit.
     #[serde(default)]
     pub revert_id: String,
 }
@@ -322,8 +334,7 @@ pub struct LaterEdit {
     pub origin: Option<EditOrigin>,
 }
 
-/// Asks which of `keys` have a standing edit after `after_version`, other than by an import. The revert of an earlier
-/// edit is one.
+/// Asks which of `keys` have a standing edit after `after_version`, other than by an import.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LaterEditsRequest {
@@ -335,6 +346,9 @@ pub struct LaterEditsRequest {
     /// Adds to `keys` those in the caller's scope that an import deleted after `after_version`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_deleted_keys: bool,
+    /// Also counts the reverts that change what the record was in `after_version`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_reverts: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
-//! Which edits of a key still stand. A revert and the edits that it undid cancel each other.
+//! Which edits of a key still stand: an edit, or a revert, stands unless a newer revert that stands selects it.
 //!
-//! Imports, restores and reverts all take their answer from [`RevertTracker`].
+//! Imports, restores and reverts all take their answer from [`RevertTracker`]. A revert has an edit on each key of its
+//! target, even if that changes nothing, so the edits of one key suffice.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,91 +13,150 @@ pub enum EditStatus {
     /// No revert has undone the edit. It is itself a revert only if the edits that it undid are not all known.
     #[default]
     Standing,
-    /// A revert has undone the edit. If the edit is a revert too, what it had undone stands again.
+    /// A revert selects the edit. If the edit is a revert too, what it had undone stands again.
     Reverted,
-    /// The edit returned the record to its state before some [`Self::Reverted`] edits.
+    /// The edit belongs to a revert that stands.
     Revert,
 }
 
-pub trait KeyEdit {
-    type ContentHash: Copy + Eq;
-
-    fn get_origin(&self) -> &EditOrigin;
-
-    /// Identifies the record before and after the edit.
-    fn get_content_hashes(&self) -> [Self::ContentHash; 2];
+/// Takes the edits of one key, newest first. `H` is a content hash.
+#[derive(Default)]
+pub struct RevertTracker<H> {
+    /// Newest first.
+    reverts: Vec<StandingRevert>,
+    /// The records that those wrote, and that no edit since has been found to replace.
+    open_results: Vec<H>,
 }
 
-/// Takes the edits of one key, newest first, and reports the status of each once. That of a revert is reported late.
-pub struct RevertTracker<E: KeyEdit> {
-    /// The reverts that older edits may still belong to. The last is the oldest.
-    open_reverts: Vec<OpenRevert<E>>,
+struct StandingRevert {
+    id: String,
+    /// That of the first edit that it selects. `id` may also match another editor's import, if that has expired.
+    target_editor: Option<Option<String>>,
 }
 
-struct OpenRevert<E: KeyEdit> {
-    revert: E,
-    /// Of the record that undoing the edits found so far gives.
-    content_hash: E::ContentHash,
-    /// The editor of those edits. Editors may share an import id, but a revert concerns only one of them.
-    editor: Option<Option<String>>,
+/// Finds the record that a key has without its reverted edits and the selected ones. Takes its edits, newest first.
+#[derive(Default)]
+pub struct Rollback<H> {
+    pub tracker: RevertTracker<H>,
+    /// Of the record found so far.
+    pub content_hash: H,
+    /// Of the record before the edits so far.
+    previous_hash: H,
+    /// The index of the revert that left the record of `content_hash`. It has accounted for all older reverts, whose
+    /// targets may have expired since.
+    revert_index: Option<usize>,
+    has_seen_revert: bool,
+    is_finished: bool,
 }
 
-impl<E: KeyEdit> Default for RevertTracker<E> {
-    fn default() -> Self {
-        Self { open_reverts: Vec::new() }
-    }
+/// What an edit means to a [`Rollback`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RollbackStep {
+    /// The record is now the one before the edit.
+    Undo,
+    Skip,
+    /// The edit stands, and no older one changes the record.
+    StopAtEdit,
+    /// The same for a newer edit that the history lacks.
+    StopAtGap,
 }
 
-impl<E: KeyEdit> RevertTracker<E> {
-    pub fn add_edit(&mut self, edit: E, mut report: impl FnMut(E, EditStatus)) {
-        self.close_reverts(&edit, &mut report);
-        let [content_hash, _] = edit.get_content_hashes();
-        if let Some(open) = self.open_reverts.last_mut().filter(|open| open.has_undone(&edit)) {
-            (open.content_hash, open.editor) = (content_hash, Some(edit.get_origin().editor.clone()));
-            report(edit, EditStatus::Reverted);
-        } else if edit.get_origin().is_revert() {
-            self.open_reverts.push(OpenRevert { revert: edit, content_hash, editor: None });
+/// A marker only records that an import or revert has seen the record. `before` and `after` are content hashes.
+pub fn is_marker<H: Eq>(origin: &EditOrigin, [before, after]: [H; 2]) -> bool {
+    origin.import_id.is_some() && before == after
+}
+
+impl<H: Copy + Eq> RevertTracker<H> {
+    /// `hashes` are those of the record before and after the edit.
+    pub fn add_edit(&mut self, origin: &EditOrigin, hashes: [H; 2]) -> EditStatus {
+        let status = if let Some(index) = self.find_oldest_revert(origin) {
+            self.reverts[index].target_editor = Some(origin.editor.clone());
+            EditStatus::Reverted
+        } else if let Some(id) = origin.import_id.as_ref().filter(|_| origin.is_revert()) {
+            self.reverts.push(StandingRevert { id: id.clone(), target_editor: None });
+            self.open_results.push(hashes[1]);
+            EditStatus::Revert
+        } else if is_marker(origin, hashes) && self.has_open_revert() {
+            // The record that it has confirmed is undone.
+            EditStatus::Reverted
         } else {
-            report(edit, EditStatus::Standing);
-        }
-    }
-
-    /// Reports the reverts that reach no further back than the edits so far, if `next_edit` precedes those.
-    pub fn close_reverts(&mut self, next_edit: &E, mut report: impl FnMut(E, EditStatus)) {
-        // An earlier revert and its edits may lie between those of an incomplete one.
-        let is_closed = |open: &mut OpenRevert<E>| {
-            !open.has_undone(next_edit) && (open.is_complete() || !next_edit.get_origin().is_revert())
+            EditStatus::Standing
         };
-        while let Some(open) = self.open_reverts.pop_if(is_closed) {
-            open.close(&mut report);
-        }
+        self.close_reverts(hashes[0]);
+        status
     }
 
+    /// Returns the ids of the reverts so far that select `origin`.
+    pub fn list_reverts(&self, origin: &EditOrigin) -> impl Iterator<Item = &str> {
+        self.reverts.iter().filter(|revert| revert.selects_edit(origin)).map(|revert| &*revert.id)
+    }
+
+    /// Returns whether a revert wrote a record from before the edits so far.
     pub fn has_open_revert(&self) -> bool {
-        !self.open_reverts.is_empty()
+        !self.open_results.is_empty()
     }
 
-    /// Reports the remaining reverts. No edit that is added afterwards belongs to them.
-    pub fn finish(&mut self, mut report: impl FnMut(E, EditStatus)) {
-        self.open_reverts.drain(..).rev().for_each(|open| open.close(&mut report));
+    /// The same for the reverts that wrote the record of `content_hash`.
+    pub fn is_open_result(&self, content_hash: H) -> bool {
+        self.open_results.contains(&content_hash)
+    }
+
+    fn find_oldest_revert(&self, origin: &EditOrigin) -> Option<usize> {
+        self.reverts.iter().rposition(|revert| revert.selects_edit(origin))
+    }
+
+    fn close_reverts(&mut self, replaced_hash: H) {
+        self.open_results.retain(|&result| result != replaced_hash);
     }
 }
 
-impl<E: KeyEdit> OpenRevert<E> {
-    fn has_undone(&self, edit: &E) -> bool {
-        let origin = edit.get_origin();
-        edit.get_content_hashes()[1] == self.content_hash
-            && self.editor.as_ref().is_none_or(|editor| *editor == origin.editor)
-            && self.revert.get_origin().import_id.as_ref().is_some_and(|revert_id| is_reverted_by(origin, revert_id))
+impl StandingRevert {
+    fn selects_edit(&self, origin: &EditOrigin) -> bool {
+        self.target_editor.as_ref().is_none_or(|editor| *editor == origin.editor) && is_reverted_by(origin, &self.id)
+    }
+}
+
+impl<H: Copy + Default + Eq> Rollback<H> {
+    pub fn new(current_hash: H) -> Self {
+        Self { content_hash: current_hash, previous_hash: current_hash, ..Self::default() }
     }
 
-    fn is_complete(&self) -> bool {
-        self.content_hash == self.revert.get_content_hashes()[1]
+    /// `hashes` are those of the record before and after the edit. The status disregards `is_selected`.
+    pub fn add_edit(&mut self, origin: &EditOrigin, hashes: [H; 2], is_selected: bool) -> (EditStatus, RollbackStep) {
+        let is_accounted_for = self.revert_index.is_some()
+            && self.tracker.find_oldest_revert(origin) >= self.revert_index
+            // A revert by release 0.3.0 may have stopped short of the edit.
+            && (self.tracker.has_open_revert() || !is_selected);
+        let status = if is_selected && origin.is_revert() && self.tracker.find_oldest_revert(origin).is_none() {
+            self.tracker.close_reverts(hashes[0]);
+            EditStatus::Revert
+        } else {
+            self.tracker.add_edit(origin, hashes)
+        };
+        self.has_seen_revert |= origin.is_revert();
+        let follows_gap = std::mem::replace(&mut self.previous_hash, hashes[0]) != hashes[1];
+        let step = if self.is_finished {
+            RollbackStep::Skip
+        } else if follows_gap {
+            RollbackStep::StopAtGap
+        } else if is_accounted_for || (is_marker(origin, hashes) && !origin.is_revert()) {
+            RollbackStep::Skip
+        } else if is_selected || status == EditStatus::Reverted {
+            (self.content_hash, self.revert_index) = (hashes[0], None);
+            RollbackStep::Undo
+        } else if status == EditStatus::Revert {
+            self.revert_index.get_or_insert(self.tracker.reverts.len() - 1);
+            RollbackStep::Skip
+        } else {
+            RollbackStep::StopAtEdit
+        };
+        self.is_finished |= matches!(step, RollbackStep::StopAtEdit | RollbackStep::StopAtGap);
+        (status, step)
     }
 
-    fn close(self, report: impl FnOnce(E, EditStatus)) {
-        let status = if self.is_complete() { EditStatus::Revert } else { EditStatus::Standing };
-        report(self.revert, status);
+    /// Returns whether an older edit may change the record, although it is not selected.
+    pub fn needs_older_edit(&self) -> bool {
+        self.has_seen_revert && !self.is_finished
     }
 }
 
@@ -104,39 +164,21 @@ impl<E: KeyEdit> OpenRevert<E> {
 mod tests {
     use super::*;
 
-    impl KeyEdit for (EditOrigin, [char; 2]) {
-        type ContentHash = char;
-
-        fn get_origin(&self) -> &EditOrigin {
-            &self.0
-        }
-
-        fn get_content_hashes(&self) -> [char; 2] {
-            self.1
-        }
-    }
-
-    /// `history` has `editor/import id/record before and after` for each edit, from version 1. The result has `s` for
-    /// each standing edit, `x` for a reverted one and `r` for a revert.
-    fn format_statuses(history: &str) -> String {
-        let steps = Vec::from_iter(history.split(' '));
-        let (mut tracker, mut letters) = (RevertTracker::default(), vec!['?'; steps.len()]);
-        let mut report = |(origin, _): (EditOrigin, _), status: EditStatus| {
-            letters[origin.version as usize - 1] = ['s', 'x', 'r'][status as usize];
-        };
-        for (index, step) in steps.into_iter().enumerate().rev() {
+    /// `history` has `editor/import id/record before and after` for each edit, from version 1. Returns the newest first.
+    fn parse_edits(history: &str) -> Vec<(EditOrigin, [char; 2])> {
+        let mut edits = Vec::from_iter((1..).zip(history.split(' ')).map(|(version, step)| {
             let [editor, import_id, records] = Vec::from_iter(step.split('/'))[..] else { panic!("{step}") };
             let import_id = (!import_id.is_empty()).then(|| import_id.into());
-            let origin =
-                EditOrigin { version: index as u64 + 1, editor: Some(editor.into()), import_id, ..Default::default() };
-            tracker.add_edit((origin, Vec::from_iter(records.chars()).try_into().unwrap()), &mut report);
-        }
-        tracker.finish(report);
-        String::from_iter(letters)
+            let origin = EditOrigin { version, editor: Some(editor.into()), import_id, ..Default::default() };
+            (origin, Vec::from_iter(records.chars()).try_into().unwrap())
+        }));
+        edits.reverse();
+        edits
     }
 
     #[test]
-    fn a_revert_cancels_exactly_the_edits_that_it_undid() {
+    fn a_revert_cancels_exactly_the_edits_that_it_selects() {
+        // `s` is a standing edit, `x` a reverted one and `r` a revert.
         for (history, expected) in [
             ("kim//ab cms/w/bc cms/w/cd kim/revert:w/db", "sxxr"),
             ("cms/w/ab kim/revert:w/ba kim/revert:revert:w/ab", "sxr"),
@@ -144,14 +186,42 @@ mod tests {
             ("lee//ab lee//bc kim/revert:@lee:1/cb lee//bd kim/revert:@lee:0/da", "xxrxr"),
             ("kim//ab lee/revert:@kim:0/ba cms/v/ac cms/revert:v/ca cms/revert:@lee:0/ab", "sxxrr"),
             ("kim/w/ab cms/w/bc cms/revert:w/cb", "sxr"),
+            ("kim/w/ab cms/w/bc cms/revert:2:w@kim/cc", "xsr"),
             ("cms/w/ab kim/undo/ba", "ss"),
-            // Release 0.3.0 stopped at the earlier revert.
-            ("lee//ab lee//bc kim/revert:@lee:1/cb lee//bd kim/revert:@lee:0/db", "sxrxr"),
-            // The history lacks an edit.
-            ("cms/w/bc kim/revert:w/ca", "xs"),
-            ("lee//ab lee//cd kim/revert:@lee:0/dc", "sxr"),
+            ("lee//ab cms/w/bb kim/revert:@lee:0/ba", "xxr"),
+            ("lee//ab lee//bc kim/revert:@lee:0-2/cc", "xsr"),
+            ("lee//ab lee/revert:@lee:0/ba lee//ac lee/revert:2:@lee:0/ca", "xrxr"),
         ] {
-            assert_eq!(format_statuses(history), expected, "{history}");
+            let (mut tracker, mut letters) = (RevertTracker::default(), String::new());
+            for (origin, hashes) in parse_edits(history) {
+                letters.insert(0, ['s', 'x', 'r'][tracker.add_edit(&origin, hashes) as usize]);
+            }
+            assert_eq!(letters, expected, "{history}");
+        }
+    }
+
+    #[test]
+    fn a_rollback_ends_at_the_newest_edit_that_stands() {
+        // The edits of `lee` are selected.
+        for (history, expected) in [
+            ("kim//ab lee//bc lee/w/cd", 'b'),
+            ("lee//ab cms/w/bb", 'a'),
+            ("kim//ab lee//bc cms/revert:@kim:0/cc", 'a'),
+            ("kim//ab cms/w/bc lee/revert:@kim:0/cc cms/revert:w/ca", 'b'),
+            ("kim/w/ab lee/revert:w/ba cms/revert:@kim:0/aa", 'a'),
+            // Release 0.3.0 stopped at the earlier revert.
+            ("lee//ab lee//bc kim/revert:@lee:1/cb lee//bd kim/revert:@lee:0/db", 'a'),
+            // The history lacks an edit.
+            ("lee//ab lee//cd", 'c'),
+            ("kim/revert:w/ba lee//ac", 'a'),
+            ("cms/w/ba cms/w/ac kim/revert:w/ca lee//ad", 'a'),
+        ] {
+            let edits = parse_edits(history);
+            let mut rollback = Rollback::new(edits[0].1[1]);
+            for (origin, hashes) in edits {
+                rollback.add_edit(&origin, hashes, origin.editor.as_deref() == Some("lee"));
+            }
+            assert_eq!(rollback.content_hash, expected, "{history}");
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::{MAX_OPERATION_COUNT, UserRecord};
-use tpir_protocol::history::{HistoryRequest, LaterEditsReply, LaterEditsRequest, PastEdit};
+use tpir_protocol::history::{LaterEditsReply, LaterEditsRequest};
 use tpir_protocol::provenance::{ProvenanceReply, ProvenanceRequest};
 
 use crate::{ApiClient, ApiError};
@@ -51,35 +51,6 @@ pub(super) fn read_provenance<'a>(
         Ok(Some((reply, request)))
     };
     Box::pin(stream::try_unfold(ProvenanceRequest { keys, ..request }, read_page))
-}
-
-/// Returns the edits of `key`, newest first, up to the end of the first page with an edit that passes `is_last`.
-pub(super) async fn read_edits_until(
-    client: &ApiClient,
-    key: &str,
-    is_last: impl Fn(&PastEdit) -> bool,
-) -> Result<Vec<PastEdit>, ApiError> {
-    let (mut request, mut edits) = (HistoryRequest { key: key.into(), before_version: None }, Vec::new());
-    loop {
-        let page = client.read_history(&request).await?;
-        request.before_version = page.next_before_version.filter(|_| !page.edits.iter().any(&is_last));
-        edits.extend(page.edits);
-        if request.before_version.is_none() {
-            return Ok(edits);
-        }
-    }
-}
-
-/// Pairs each of `edits`, which are newest first and end in `current`, with the record that it wrote.
-pub(super) fn list_results<'a, 'b>(
-    edits: &'a [PastEdit],
-    current: Option<&'b UserRecord>,
-) -> impl DoubleEndedIterator<Item = (&'a PastEdit, Option<&'b UserRecord>)>
-where
-    'a: 'b,
-{
-    let get_result = move |index: usize| index.checked_sub(1).map_or(current, |newer| edits[newer].previous.as_ref());
-    edits.iter().enumerate().map(move |(index, edit)| (edit, get_result(index)))
 }
 
 /// Returns whether the value, the title, the keywords and the rank differ.

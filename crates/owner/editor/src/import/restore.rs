@@ -4,12 +4,12 @@ use std::collections::HashSet;
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tpir_protocol::edit::UserRecord;
-use tpir_protocol::history::{EditOrigin, LaterEdit, LaterEditsRequest, PastEdit};
+use tpir_protocol::edit::{ReadReply, UserRecord};
+use tpir_protocol::history::{HistoryRequest, LaterEdit, LaterEditsRequest, PastEdit};
 use tpir_protocol::scope::KeyScope;
-use tpir_protocol::standing::{EditStatus, KeyEdit, RevertTracker};
+use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep};
 
-use super::key_history::{CONCURRENT_KEY_COUNT, compare_fields, find_later_edits, list_results, read_edits_until};
+use super::key_history::{CONCURRENT_KEY_COUNT, compare_fields, find_later_edits};
 use super::plan::{EditSource, ImportPlan, PendingEdit};
 use crate::ApiClient;
 
@@ -32,7 +32,12 @@ impl ImportPlan {
         after_version: u64,
     ) -> Result<PreservedEdits> {
         let keys = Vec::from_iter(self.list_edits().chain(&self.unchanged_rows).map(|edit| &*edit.key));
-        let request = LaterEditsRequest { after_version, include_deleted_keys: true, ..Default::default() };
+        let request = LaterEditsRequest {
+            after_version,
+            include_deleted_keys: true,
+            include_reverts: true,
+            ..Default::default()
+        };
         let mut reply = find_later_edits(client, &keys, request).await?;
         if let Some(gap) = reply.gaps.last() {
             bail!(
@@ -64,61 +69,64 @@ impl ImportPlan {
     }
 }
 
-/// An edit and the record that it wrote.
-struct AppliedEdit<'a>(&'a PastEdit, Option<&'a UserRecord>);
+/// The record that an edit wrote, and which fields it changed.
+type SingleEdit = (Option<UserRecord>, [bool; 4]);
 
-impl<'a> KeyEdit for AppliedEdit<'a> {
-    type ContentHash = Option<&'a UserRecord>;
-
-    fn get_origin(&self) -> &EditOrigin {
-        &self.0.origin
+/// Returns the record at `after_version` without its reverted edits, and the standing single edits since, newest first.
+async fn read_standing_edits(
+    client: &ApiClient,
+    key: &str,
+    current: &ReadReply,
+    after_version: u64,
+) -> Result<(Option<UserRecord>, Vec<SingleEdit>)> {
+    let hash_record = |record: &Option<UserRecord>| record.as_ref().map(UserRecord::compute_content_hash);
+    let (mut base, mut result) = (current.record.clone(), current.record.clone());
+    let (mut rollback, mut single_edits, mut has_later_edit) = (Rollback::new(hash_record(&base)), Vec::new(), false);
+    let mut request = HistoryRequest { key: key.into(), before_version: Some(current.version + 1) };
+    while request.before_version.is_some_and(|version| version > after_version || rollback.needs_older_edit()) {
+        let page = client.read_history(&request).await?;
+        request.before_version = page.next_before_version;
+        for PastEdit { origin, previous, content_hash } in page.edits {
+            let (is_later, hashes) = (origin.version > after_version, [hash_record(&previous), content_hash]);
+            let (status, step) = rollback.add_edit(&origin, hashes, is_later && !origin.is_revert());
+            has_later_edit |= is_later && origin.is_outside_imports();
+            if step == RollbackStep::Undo {
+                base = previous.clone();
+            }
+            if is_later && status == EditStatus::Standing && origin.import_id.is_none() {
+                let changes = compare_fields(previous.as_ref(), result.as_ref());
+                single_edits.push((result, changes));
+            }
+            result = previous;
+        }
     }
-
-    fn get_content_hashes(&self) -> [Self::ContentHash; 2] {
-        [self.0.previous.as_ref(), self.1]
-    }
+    ensure!(has_later_edit, "the history of {key:?} expired during the comparison");
+    Ok((base, single_edits))
 }
 
-/// Returns the record as it would be with only the standing edits outside imports. `edits` are newest first.
-fn replay_single_edits(edits: &[PastEdit], current: Option<&UserRecord>) -> Option<UserRecord> {
-    let (mut tracker, mut standing_edits) = (RevertTracker::default(), Vec::new());
-    let mut report = |edit, status| standing_edits.extend((status == EditStatus::Standing).then_some(edit));
-    list_results(edits, current).for_each(|(edit, result)| tracker.add_edit(AppliedEdit(edit, result), &mut report));
-    tracker.finish(report);
-    let mut record = edits.last()?.previous.clone();
-    for AppliedEdit(edit, result) in standing_edits.into_iter().rev().filter(|edit| edit.0.origin.is_outside_imports())
-    {
-        // A revert that stands has undone an edit that the export has.
-        let changes = if edit.origin.is_revert() { [true; 4] } else { compare_fields(edit.previous.as_ref(), result) };
-        record = match (record, result) {
-            // A put carries over the fields that it does not change, and an import may have written those.
-            (Some(old), Some(new)) if changes.contains(&true) => {
-                let [value, title, keywords, rank] = changes.map(|is_changed| if is_changed { new } else { &old });
-                Some(UserRecord {
-                    key: new.key.clone(),
-                    value: value.value.clone(),
-                    title: title.title.clone(),
-                    keywords: keywords.keywords.clone(),
-                    rank: rank.rank,
-                })
-            }
-            _ => result.cloned(),
-        };
+fn repeat_edit(record: Option<UserRecord>, (result, changes): SingleEdit) -> Option<UserRecord> {
+    match (&record, &result) {
+        // A put carries over the fields that it does not change, and an import may have written those.
+        (Some(old), Some(new)) if changes.contains(&true) => {
+            let [value, title, keywords, rank] = changes.map(|is_changed| if is_changed { new } else { old });
+            Some(UserRecord {
+                key: new.key.clone(),
+                value: value.value.clone(),
+                title: title.title.clone(),
+                keywords: keywords.keywords.clone(),
+                rank: rank.rank,
+            })
+        }
+        _ => result,
     }
-    record
 }
 
 /// Returns what repeats the edits of `key` outside imports, unless the record is still what they made it.
 async fn plan_repetition(client: &ApiClient, key: &str, after_version: u64) -> Result<Option<PendingEdit>> {
-    // An edit between the two reads fails the import's precondition.
+    // An edit after this read fails the import's precondition.
     let current = client.read_record(key).await?;
-    let mut edits = read_edits_until(client, key, |edit| edit.origin.version <= after_version).await?;
-    edits.retain(|edit| (after_version + 1..=current.version).contains(&edit.origin.version));
-    ensure!(
-        edits.iter().any(|edit| edit.origin.is_outside_imports()),
-        "the history of {key:?} expired during the comparison"
-    );
-    let record = replay_single_edits(&edits, current.record.as_ref());
+    let (base, single_edits) = read_standing_edits(client, key, &current, after_version).await?;
+    let record = single_edits.into_iter().rfold(base, repeat_edit);
     if record == current.record {
         return Ok(None);
     }

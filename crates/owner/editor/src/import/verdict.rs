@@ -1,7 +1,7 @@
 //! The three-way comparison of a file's row, the record, and the records that its corrections replaced.
 
 use tpir_protocol::edit::{Action, Operation};
-use tpir_protocol::history::{EditOrigin, HistoryGap};
+use tpir_protocol::history::{EditOrigin, HistoryGap, is_reverted_by};
 use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHashes, KeyProvenance, get_retained_count};
 use tpir_protocol::standing::EditStatus::{Reverted, Standing};
 use tpir_table::{Record, SearchHints};
@@ -30,8 +30,8 @@ struct FieldChanges<'a> {
     corrections: Vec<&'a EditDigest>,
     /// A row may be what an omitted correction replaced.
     may_omit_corrections: bool,
-    /// Each reverted change, and its revert.
-    reverted_edits: Vec<(&'a EditDigest, &'a EditOrigin)>,
+    /// Each reverted change, and its revert unless that is omitted.
+    reverted_edits: Vec<(&'a EditDigest, Option<&'a EditOrigin>)>,
     /// A lower bound. 0 if no such import is known.
     own_import_version: u64,
 }
@@ -55,7 +55,7 @@ impl Row {
 }
 
 impl<'a> FieldChanges<'a> {
-    fn new(edits: &'a [EditDigest], field_index: usize, editor: Option<&str>) -> Self {
+    fn new(KeyProvenance { current, edits, .. }: &'a KeyProvenance, field_index: usize, editor: Option<&str>) -> Self {
         let get_field = |record: FieldHashes| record.0[field_index];
         let empty_field = get_field(FieldHashes::new(Some(&Record::default())));
         let is_change = |edit: &&EditDigest| get_field(edit.before) != get_field(edit.after);
@@ -63,7 +63,18 @@ impl<'a> FieldChanges<'a> {
         let is_left_empty = |edit: &EditDigest| {
             field_index > 0 && edit.before == FieldHashes::default() && get_field(edit.after) == empty_field
         };
-        let standing = Vec::from_iter(edits.iter().filter(is_change).filter(|edit| edit.status == Standing));
+        let mut standing = Vec::from_iter(edits.iter().filter(is_change).filter(|edit| edit.status == Standing));
+        // A revert keeps a record that was edited later, and so may keep the field that a reverted edit wrote.
+        let expected = standing.first().map(|edit| edit.after).or(edits.last().map(|edit| edit.before));
+        if expected.map(get_field) != Some(get_field(*current)) {
+            let mut newer_changes = edits.iter().filter(is_change).take_while(|edit| edit.status != Standing);
+            standing.splice(
+                ..0,
+                newer_changes.find(|edit| {
+                    get_field(edit.after) == get_field(*current) && edit.status == Reverted && !edit.origin.is_revert()
+                }),
+            );
+        }
         // The newer changes of the same editor and kind, subtracted from the retained count. At 1, older ones are omitted.
         let count_free_slots = |index: usize| {
             let get_writer = |edit: &'a EditDigest| (&edit.origin.editor, edit.origin.import_id.is_some());
@@ -95,12 +106,18 @@ impl<'a> FieldChanges<'a> {
                 break;
             }
         }
-        let (own_import_position, mut revert) = (standing.get(index).map(|edit| edit.get_position()), None);
-        for edit in edits.iter().take_while(|edit| Some(edit.get_position()) != own_import_position) {
-            if edit.origin.is_revert() {
-                revert = if edit.status == Reverted { revert } else { Some(&edit.origin) };
-            } else if edit.status == Reverted && is_change(&edit) && !is_left_empty(edit) {
-                changes.reverted_edits.push((edit, revert.unwrap_or(&edit.origin)));
+        let own_import_position = standing.get(index).map(|edit| edit.get_position());
+        let is_unseen = |edit: &EditDigest| own_import_position.is_none_or(|position| edit.get_position() < position);
+        let reverts = edits.iter().filter(|edit| edit.origin.is_revert() && edit.status != Reverted);
+        for edit in edits.iter().filter(is_change).filter(|edit| edit.status == Reverted && !edit.origin.is_revert()) {
+            let newer_reverts = reverts.clone().filter(|revert| revert.get_position() < edit.get_position());
+            let revert = newer_reverts
+                .clone()
+                .filter(|revert| revert.origin.import_id.iter().any(|id| is_reverted_by(&edit.origin, id)))
+                .max_by_key(|revert| (is_unseen(revert), revert.origin.editor.as_deref() != editor));
+            // An omitted revert is older than the newest one.
+            if is_unseen(revert.or(newer_reverts.clone().next()).unwrap_or(edit)) && !is_left_empty(edit) {
+                changes.reverted_edits.push((edit, revert.map(|revert| &revert.origin)));
             }
         }
         changes
@@ -118,14 +135,14 @@ fn is_seen_by(editor: Option<&str>, correction: &EditDigest, edits: &[EditDigest
 /// Returns `None` if `row` changes nothing that was corrected. The origin is that of the correction, if it is known.
 pub(super) fn judge_row<'a>(
     row: &Row,
-    KeyProvenance { current, edits, .. }: &'a KeyProvenance,
+    provenance @ KeyProvenance { current, edits, .. }: &'a KeyProvenance,
     editor: Option<&str>,
     gap: Option<HistoryGap>,
 ) -> Option<(Verdict, Option<&'a EditOrigin>)> {
     let (new_record, mut verdicts) = (row.apply_to(*current), Vec::new());
     for index in current.list_different_fields(new_record) {
         let FieldChanges { corrections, may_omit_corrections, reverted_edits, own_import_version } =
-            FieldChanges::new(edits, index, editor);
+            FieldChanges::new(provenance, index, editor);
         let judge_restoration = |replaced: FieldHashes, replacement: FieldHashes| {
             // A deletion corrects the value, not the other fields that it removes.
             let restores_field =
@@ -141,9 +158,11 @@ pub(super) fn judge_row<'a>(
             verdicts.push((verdict, Some(&edit.origin)));
         }
         for (edit, revert) in reverted_edits {
-            let is_own = edit.origin.is_import_of(editor) && revert.editor.as_deref() == editor;
+            let is_own =
+                edit.origin.is_import_of(editor) && revert.is_some_and(|revert| revert.editor.as_deref() == editor);
             let verdict = judge_restoration(edit.after, edit.before);
-            verdicts.extend(verdict.map(|verdict| (if is_own { Verdict::Superseded } else { verdict }, Some(revert))));
+            let verdict = verdict.map(|verdict| if is_own { Verdict::Superseded } else { verdict });
+            verdicts.extend(verdict.map(|verdict| (verdict, revert.or(Some(&edit.origin)))));
         }
         verdicts.extend(gap.filter(|gap| own_import_version < gap.before_version).map(|_| (Verdict::Unknown, None)));
     }
@@ -154,12 +173,12 @@ pub(super) fn judge_row<'a>(
 /// record's corrections wrote.
 pub(super) fn find_confirmed_edit<'a>(
     row: &Row,
-    KeyProvenance { current, edits, .. }: &'a KeyProvenance,
+    provenance @ KeyProvenance { current, edits, .. }: &'a KeyProvenance,
     editor: Option<&str>,
 ) -> Option<&'a EditOrigin> {
     let mut confirmed_edit = None;
     for index in 0..FIELD_COUNT {
-        let mut corrections = FieldChanges::new(edits, index, editor).corrections;
+        let mut corrections = FieldChanges::new(provenance, index, editor).corrections;
         corrections.retain(|edit| !is_seen_by(editor, edit, edits));
         if !corrections.is_empty() && row.fields.0[index] != current.0[index] {
             return None;

@@ -149,10 +149,17 @@ impl HeaderReader<'_, '_> {
 
     /// Returns the delimiter that gives most of the first rows `field_count` cells or more. Fails if several do.
     fn select_data_delimiter(&mut self, field_count: usize) -> Result<Option<u8>> {
+        let lines = self.sample_lines()?;
         let delimiters = Vec::from_iter(DELIMITERS.into_iter().rev().filter(|&delimiter| {
+            // A stray quote makes a row malformed for the very delimiter that its author used.
+            let has_enough_cells = |line: &&Vec<u8>| {
+                let unquoted_bytes = line.split(|&byte| byte == b'"').step_by(2).flatten();
+                unquoted_bytes.filter(|&&byte| byte == delimiter).count() + 1 >= field_count
+            };
             self.delimiter = Some(delimiter);
             let rows = self.sample_rows();
             2 * rows.iter().filter(|row| row.cell_count >= field_count).count() > rows.len()
+                || 2 * lines.iter().filter(has_enough_cells).count() > lines.len()
         }));
         let options = Vec::from_iter(delimiters.iter().map(|&byte| format!("--delimiter {:?}", char::from(byte))));
         ensure!(
@@ -170,6 +177,16 @@ impl HeaderReader<'_, '_> {
         let rows = std::iter::from_fn(|| self.read_nonblank_row().ok()?).take(SAMPLED_ROW_COUNT).collect();
         self.lines.seek(start);
         rows
+    }
+
+    /// Returns the next lines that are not blank. Does not advance.
+    fn sample_lines(&mut self) -> Result<Vec<Vec<u8>>> {
+        let (start, mut lines, mut line) = (self.lines.position(), Vec::new(), Vec::new());
+        while lines.len() < SAMPLED_ROW_COUNT && self.lines.append_line(&mut line)? {
+            lines.extend(Some(std::mem::take(&mut line)).filter(|line| !line.trim_ascii().is_empty()));
+        }
+        self.lines.seek(start);
+        Ok(lines)
     }
 
     fn read_at_line(&mut self, line_number: u64) -> Result<Header> {

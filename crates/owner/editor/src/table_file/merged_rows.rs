@@ -7,8 +7,11 @@ use super::header::Header;
 
 /// Words of more text before a line's first delimiter are prose, unless the row's own first cell is as long.
 const MAX_LIKELY_CELL_BYTES: usize = 80;
+/// The same for a line that is the only evidence of a merge.
+const MAX_LIKELY_WORD_COUNT: usize = 4;
 
-/// Fails if each line of a multi-line `row`, which has `cells`, could be a row.
+/// Fails if most lines of a multi-line `row`, which has `cells`, look like rows, or if all could be rows and one cannot
+/// be prose.
 pub(super) fn reject_merged_rows(row: &str, cells: &[Cell], header: &Header, key_index: usize) -> Result<()> {
     // Stray quotes do not enclose every cell.
     if header.dialect.is_quoting_stated || !row.contains('"') || cells.iter().all(Cell::is_quoted) {
@@ -17,13 +20,13 @@ pub(super) fn reject_merged_rows(row: &str, cells: &[Cell], header: &Header, key
     let (delimiter, field_count) = (char::from(header.dialect.delimiter), header.names.len());
     let mut lines = row.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
     let first_cells = Vec::from_iter(lines.next().unwrap_or_default().split(delimiter));
-    let mut lines = lines.peekable();
-    if lines.peek().is_none() || first_cells.len() < field_count {
+    let lines = Vec::from_iter(lines);
+    if lines.is_empty() || first_cells.len() < field_count {
         return Ok(());
     }
+    // In prose, a space follows a comma or a semicolon.
+    let is_padded = header.dialect.has_padding || header.has_leading_space || !",;".contains(delimiter);
     let is_row = |line: &str| {
-        // In prose, a space follows a comma or a semicolon.
-        let is_padded = header.dialect.has_padding || header.has_leading_space;
         let is_boundary = |&offset: &usize| is_padded || !line[offset + 1..].starts_with(' ');
         let offsets = Vec::from_iter(line.match_indices(delimiter).map(|(offset, _)| offset).filter(is_boundary));
         let first_cell = &line[..offsets.first().copied().unwrap_or(0)];
@@ -33,7 +36,19 @@ pub(super) fn reject_merged_rows(row: &str, cells: &[Cell], header: &Header, key
         (is_likely_cell && offsets.len() + 1 >= field_count)
             || (line_cells.len() >= field_count && is_similar_identifier(line_cells[key_index], first_cells[key_index]))
     };
-    ensure!(!lines.all(is_row), "quotes enclose lines that could be separate rows; {QUOTING_HINT}");
+    // Prose has "1,000", and "first, then".
+    let may_be_prose = |line: &str| {
+        line.split_once(delimiter).is_none_or(|(left, right)| {
+            right.starts_with([' ', '"'])
+                || right.is_empty()
+                || left.split(' ').count() > MAX_LIKELY_WORD_COUNT
+                || (left.ends_with(char::is_numeric) && right.starts_with(char::is_numeric))
+        })
+    };
+    let rows = Vec::from_iter(lines.iter().copied().filter(|line| is_row(line)));
+    let has_second_reading = lines.iter().all(|line| line.split(delimiter).count() >= field_count);
+    let is_merged = 2 * rows.len() > lines.len() || (has_second_reading && !rows.into_iter().all(may_be_prose));
+    ensure!(!is_merged, "quotes enclose lines that could be separate rows; {QUOTING_HINT}");
     Ok(())
 }
 

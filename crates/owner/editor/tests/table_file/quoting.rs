@@ -74,3 +74,27 @@ fn stray_quotes_are_found_below_a_quoted_header_and_beside_long_or_padded_cells(
         assert_eq!(read_content(".csv", content, &[]).unwrap().len(), 1, "{content}");
     }
 }
+
+#[test]
+fn one_line_that_looks_like_prose_hides_no_stray_quotes() {
+    for (extension, content) in [
+        (".csv", "key,value\ngauze,\"Sterile\nsaline,rinse once\niodine, apply twice\ntape,width 2\"\n"),
+        (".csv", "key,value\ngauze,\"Sterile\nsaline,rinse once\nDressings\ntape,width 2\"\n"),
+        (".csv", "key,value\ngauze,\"Sterile\niodine, apply twice\ngel, rub in\ntape,width 2\"\n"),
+        (".tsv", "\"key\"\t\"value\"\npad\t\"Sterile\nstrip\t width 2\"\n"),
+    ] {
+        assert_error(extension, content, &["could be separate rows"]);
+    }
+}
+
+#[test]
+fn a_stray_quote_does_not_select_the_decimal_comma_as_the_delimiter() {
+    let options = ["--field-names=key,value"];
+    for content in
+        ["aspirin;\"Forte\" 0,5 g\nibuprofen;0,4 g\n", "aspirin;\"Forte\" 0,5 g\n", "a;\"Forte 0,5 g\nb;0,4 g\n"]
+    {
+        let error = read_content(".csv", content, &options).unwrap_err();
+        assert!(format!("{error:#}").contains("--delimiter"), "{error:#}");
+    }
+    assert_eq!(read_content(".csv", "\"a\",\"x; y\"\n", &options).unwrap(), [create_record("a", None, "x; y")]);
+}

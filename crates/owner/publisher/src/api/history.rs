@@ -34,7 +34,8 @@ pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) 
 
 pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
     let (body, _permit) = caller.state.read_body(body).await?;
-    let LaterEditsRequest { mut keys, after_version, include_other_imports, include_deleted_keys } = parse_json(&body)?;
+    let LaterEditsRequest { mut keys, after_version, include_other_imports, include_deleted_keys, include_reverts } =
+        parse_json(&body)?;
     let (history, _, scope) = open_history_of_keys(&caller, &keys, after_version).await?;
     let (editor, progress) = (caller.credential.map(|credential| credential.name), history.progress.clone());
     let find_edits = move || {
@@ -43,7 +44,9 @@ pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) 
             keys.extend(deleted_keys.into_iter().filter(|key| scope.contains_key(key.as_bytes())));
         }
         history.find_later_edits(&Vec::from_iter(keys.iter().map(String::as_str)), after_version, |origin| {
-            origin.is_outside_imports() || (include_other_imports && origin.editor != editor)
+            origin.import_id.is_none()
+                || (include_reverts && origin.is_revert())
+                || (include_other_imports && origin.editor != editor)
         })
     };
     reply_with_progress(progress, run_blocking(find_edits)).await

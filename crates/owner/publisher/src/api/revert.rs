@@ -29,8 +29,10 @@ pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> Ap
     request.defer_index &= caller.state.replica.can_relayout();
     let (record_count, page_request) = (view.get_manifest().matrices.records.record_count, request.clone());
     let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
-    let page =
-        run_blocking(move || plan_revert_page(&history, &page_request, &scope, record_count, read_record)).await??;
+    let editor = caller.credential.as_ref().map(|credential| credential.name.clone());
+    let plan_page =
+        move || plan_revert_page(&history, &page_request, editor.as_deref(), &scope, record_count, read_record);
+    let page = run_blocking(plan_page).await??;
     if request.dry_run {
         return Ok(Json(page.reply));
     }
@@ -46,7 +48,7 @@ pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> Ap
 }
 
 async fn apply_page(caller: &Caller, page: RevertPage, note: &EditNote) -> Result<RevertReply, ErrorReply> {
-    let RevertPage { operations, revert_id, target_editor, mut reply, .. } = page;
+    let RevertPage { operations, marked_keys, revert_id, target_editor, mut reply, .. } = page;
     let (planned_version, mut skipped_keys) = (reply.version, Vec::new());
     let mut parts = Vec::from_iter(operations.chunks(MAX_OPERATION_COUNT));
     while let Some(part) = parts.pop() {
@@ -71,9 +73,12 @@ async fn apply_page(caller: &Caller, page: RevertPage, note: &EditNote) -> Resul
     run_blocking(move || {
         let keys = Vec::from_iter(skipped_keys.iter().map(String::as_str));
         let mut origins = history.find_newest_edits(&keys, planned_version)?;
-        reply.reverted -= keys.len() as u64;
         for key in skipped_keys {
-            if reply.later_edits.iter().any(|edit| edit.key == key) {
+            let (is_marked, is_listed) =
+                (marked_keys.contains(&key), reply.later_edits.iter().any(|edit| edit.key == key));
+            reply.reverted -= u64::from(!is_marked);
+            reply.unchanged -= u64::from(is_marked && !is_listed);
+            if is_listed {
                 continue;
             }
             match origins.remove(&key) {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
 use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHash, FieldHashes, retain_needed_digests};
-use tpir_protocol::standing::{EditStatus, KeyEdit};
+use tpir_protocol::standing::EditStatus;
 use tpir_table::Record;
 
 use super::batch::Entry;
@@ -19,7 +19,7 @@ use super::batch::Entry;
 const UNKNOWN_FIELDS: FieldHashes = FieldHashes([FieldHash([0xFF; 8]); FIELD_COUNT]);
 
 /// The first bytes of a hash. Zero for an absent record.
-type ShortHash = [u8; 8];
+pub(super) type ShortHash = [u8; 8];
 
 pub(super) type RecordHashes = (ShortHash, FieldHashes);
 
@@ -28,7 +28,7 @@ pub(super) type RecordHashes = (ShortHash, FieldHashes);
 pub(super) struct Digest {
     pub edit: EditDigest,
     /// Of the record before and after the edit.
-    content_hashes: [ShortHash; 2],
+    pub content_hashes: [ShortHash; 2],
 }
 
 /// Omits the note, which may name a person, and so expires with the history.
@@ -60,6 +60,10 @@ impl Digest {
         *record = (self.content_hashes[0], self.edit.before);
     }
 
+    pub fn get_origin(&self) -> &EditOrigin {
+        &self.edit.origin
+    }
+
     pub fn is_resolved(&self) -> bool {
         self.edit.after != UNKNOWN_FIELDS
     }
@@ -87,18 +91,6 @@ pub(super) fn hash_record(record: Option<&Record>) -> RecordHashes {
 
 fn shorten_hash(hash: Option<HexHash>) -> ShortHash {
     hash.map_or_else(ShortHash::default, |hash| std::array::from_fn(|index| hash.0[index]))
-}
-
-impl KeyEdit for Digest {
-    type ContentHash = ShortHash;
-
-    fn get_origin(&self) -> &EditOrigin {
-        &self.edit.origin
-    }
-
-    fn get_content_hashes(&self) -> [ShortHash; 2] {
-        self.content_hashes
-    }
 }
 
 impl Borrow<EditDigest> for Digest {

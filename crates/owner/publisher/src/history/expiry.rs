@@ -73,7 +73,7 @@ impl<A: Access> Tables<A> {
             Vec::from_iter(parts.flat_map(|part| create_revert_ids(&part.import_id, part.editor.as_deref())));
         let may_cover_batch = |revert_id: &String| {
             let (revert_id, _) = split_run_number(revert_id);
-            parse_editor_revert_id(&revert_id).is_some_and(|(_, after_version)| after_version < header.version)
+            parse_editor_revert_id(&revert_id).is_some_and(|(_, versions)| versions.start <= header.version)
                 || import_revert_ids.contains(&revert_id)
         };
         for revert_id in self.list_revert_ids()?.into_iter().filter(may_cover_batch) {

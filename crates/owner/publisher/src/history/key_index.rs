@@ -1,6 +1,6 @@
 //! Finding the stored edits of given keys. Blocks.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::{ControlFlow, Range};
 
 use anyhow::Result;
@@ -58,6 +58,40 @@ impl HistoryReader {
         Ok(())
     }
 
+    /// Calls `visit` for the entries of each of `keys` before `end_version`, newest first, until it returns false.
+    pub(super) fn visit_older_entries(
+        &self,
+        keys: &[&str],
+        end_version: u64,
+        mut visit: impl FnMut(ChunkId, &EditOrigin, Entry) -> bool,
+    ) -> Result<()> {
+        let mut open_keys = HashMap::<u64, Vec<&str>>::new();
+        keys.iter().for_each(|key| open_keys.entry(compute_fingerprint(key)).or_default().push(key));
+        let end = self.find_chunk_range(&(0..end_version))?.end;
+        let matches = self.search_index(keys, 0, |chunk_id, fingerprint| (chunk_id, fingerprint))?;
+        for matches in matches.chunk_by(|left, right| left.0 == right.0).rev() {
+            let chunk_id = matches[0].0;
+            if chunk_id >= end || !matches.iter().any(|(_, fingerprint)| open_keys.contains_key(fingerprint)) {
+                continue;
+            }
+            self.progress.record_step()?;
+            let Some((header, chunk)) = self.find_header(chunk_id.0)?.zip(self.find_chunk(chunk_id)?) else { continue };
+            let origin = chunk.decode_origin(&header)?;
+            for entry in chunk.decode_entries()? {
+                let fingerprint = compute_fingerprint(&entry.key);
+                let Some(keys) = open_keys.get_mut(&fingerprint) else { continue };
+                let Some(index) = keys.iter().position(|&key| key == entry.key) else { continue };
+                if !visit(chunk_id, &origin, entry) {
+                    keys.swap_remove(index);
+                }
+                if keys.is_empty() {
+                    open_keys.remove(&fingerprint);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns a superset of those of `keys` with a stored edit after `after_version` that passes `is_selected`, which
     /// sees no note. Decompresses nothing, and reads no chunk of an import that does not pass.
     pub(super) fn select_edited_keys<'a>(
@@ -89,6 +123,16 @@ impl HistoryReader {
 
     /// Returns a superset of the chunks that hold one of `keys` from `min_version` on, oldest first.
     fn find_chunk_ids(&self, keys: &[&str], min_version: u64) -> Result<Vec<ChunkId>> {
+        self.search_index(keys, min_version, |chunk_id, _| chunk_id)
+    }
+
+    /// Returns the distinct results of `convert` for those chunks and the fingerprints of their keys, sorted.
+    fn search_index<T: Ord + Send>(
+        &self,
+        keys: &[&str],
+        min_version: u64,
+        convert: impl Fn(ChunkId, u64) -> T + Sync,
+    ) -> Result<Vec<T>> {
         let fingerprints = HashSet::<_>::from_iter(keys.iter().map(|key| compute_fingerprint(key)));
         let mut fingerprint_ranges = vec![(0, u64::MAX)];
         if fingerprints.len() < MIN_SCANNED_KEY_COUNT {
@@ -107,7 +151,9 @@ impl HistoryReader {
                 let range = (partition, first, 0, 0)..=(partition, last, u64::MAX, u32::MAX);
                 for item in self.tables.key_index.range(range)? {
                     let (_, fingerprint, batch, chunk_index) = item?.0.value();
-                    chunk_ids.extend(fingerprints.contains(&fingerprint).then_some((batch, chunk_index)));
+                    chunk_ids.extend(
+                        fingerprints.contains(&fingerprint).then(|| convert((batch, chunk_index), fingerprint)),
+                    );
                 }
             }
             Ok(chunk_ids)

@@ -11,6 +11,7 @@ mod batch;
 mod digest;
 mod expiry;
 mod key_index;
+mod key_revert;
 mod maintenance;
 mod peers;
 mod precondition;

@@ -8,10 +8,10 @@ use tpir_protocol::history::{EditOrigin, LaterEdit, LaterEditsReply};
 use tpir_protocol::provenance::{
     EditFilter, FieldHashes, KeyProvenance, ProvenanceReply, ProvenanceRequest, may_omit_edits,
 };
-use tpir_protocol::standing::{EditStatus, KeyEdit, RevertTracker};
+use tpir_protocol::standing::{EditStatus, RevertTracker, Rollback};
 use tpir_table::Record;
 
-use super::digest::{Digest, RecordHashes, compact_digests, hash_record};
+use super::digest::{Digest, RecordHashes, ShortHash, compact_digests, hash_record};
 use super::reader::HistoryReader;
 
 /// A reply ends with the key that reaches about this size. Each page reads the history of all its request's keys.
@@ -29,9 +29,22 @@ struct KeyDigests {
     record: RecordHashes,
     /// Those not yet added, oldest first, each with whether it may cancel or be cancelled.
     archived_digests: Vec<(Digest, bool)>,
-    tracker: RevertTracker<Digest>,
+    tracker: RevertTracker<ShortHash>,
+    /// The reverts that wrote a record from before the edits so far.
+    open_reverts: Vec<Digest>,
     digests: Vec<Digest>,
     added_count: usize,
+}
+
+/// What is known of one key's edits after some version.
+#[derive(Default)]
+struct LaterEditSearch {
+    /// Selects all of them but the reverts.
+    rollback: Rollback<ShortHash>,
+    /// Of the record at that version.
+    first_hash: ShortHash,
+    edit: Option<EditOrigin>,
+    revert: Option<EditOrigin>,
 }
 
 impl HistoryReader {
@@ -81,6 +94,7 @@ impl HistoryReader {
     }
 
     /// Returns the newest standing edit of each of `keys` that follows `after_version` and passes `is_selected`.
+    /// Without one, it returns the newest revert if the reverts change the record of that version.
     pub fn find_later_edits(
         &self,
         keys: &[&str],
@@ -88,19 +102,27 @@ impl HistoryReader {
         is_selected: impl Fn(&EditOrigin) -> bool,
     ) -> Result<LaterEditsReply> {
         let keys = Vec::from_iter(self.select_edited_keys(keys, after_version, &is_selected)?);
-        let mut searches = BTreeMap::<String, (RevertTracker<Digest>, Option<EditOrigin>)>::new();
-        let select_edit = |newest: &mut Option<EditOrigin>, digest: Digest, status| {
-            if newest.is_none() && status == EditStatus::Standing && is_selected(digest.get_origin()) {
-                *newest = Some(digest.edit.origin);
+        let mut searches = BTreeMap::<String, LaterEditSearch>::new();
+        self.visit_digests(&keys, after_version, |key, Digest { edit, content_hashes }| {
+            let create_search = || LaterEditSearch { rollback: Rollback::new(content_hashes[1]), ..Default::default() };
+            let (search, origin) = (searches.entry(key).or_insert_with(create_search), edit.origin);
+            search.first_hash = content_hashes[0];
+            match search.rollback.add_edit(&origin, content_hashes, !origin.is_revert()).0 {
+                EditStatus::Standing if is_selected(&origin) => _ = search.edit.get_or_insert(origin),
+                EditStatus::Revert if is_selected(&origin) => _ = search.revert.get_or_insert(origin),
+                _ => {}
             }
-        };
-        self.visit_digests(&keys, after_version, |key, digest| {
-            let (tracker, newest) = searches.entry(key).or_default();
-            tracker.add_edit(digest, |digest, status| select_edit(newest, digest, status));
         })?;
-        let later_edits = searches.into_iter().filter_map(|(key, (mut tracker, mut newest))| {
-            tracker.finish(|digest, status| select_edit(&mut newest, digest, status));
-            Some(LaterEdit { key, origin: Some(newest?) })
+        let is_open = |search: &LaterEditSearch| search.edit.is_none() && search.rollback.needs_older_edit();
+        let keys = Vec::from_iter(keys.into_iter().filter(|&key| searches.get(key).is_some_and(is_open)));
+        self.visit_older_entries(&keys, after_version.saturating_add(1), |(_, chunk_index), origin, entry| {
+            let rollback = &mut searches.get_mut(&entry.key).expect("only `keys` are visited").rollback;
+            rollback.add_edit(origin, Digest::new(origin.clone(), chunk_index, &entry).content_hashes, false);
+            rollback.needs_older_edit()
+        })?;
+        let later_edits = searches.into_iter().filter_map(|(key, search)| {
+            let revert = search.revert.filter(|_| search.rollback.content_hash != search.first_hash);
+            Some(LaterEdit { key, origin: Some(search.edit.or(revert)?) })
         });
         Ok(LaterEditsReply { later_edits: later_edits.collect(), gaps: self.list_gaps_after(after_version)? })
     }
@@ -132,6 +154,7 @@ impl KeyDigests {
             record,
             archived_digests: digests.map(|digest| (digest.clone(), is_cancellable(digest.get_origin()))).collect(),
             tracker: RevertTracker::default(),
+            open_reverts: Vec::new(),
             digests: Vec::new(),
             added_count: 0,
         }
@@ -151,32 +174,35 @@ impl KeyDigests {
 
     fn add_digest(&mut self, mut digest: Digest, is_cancellable: bool) {
         digest.resolve_against(&mut self.record);
-        let mut report = |digest, status| push_digest(&mut self.digests, digest, status);
         if is_cancellable {
-            self.tracker.add_edit(digest, report);
+            digest.edit.status = self.tracker.add_edit(&digest.edit.origin, digest.content_hashes);
         } else {
-            self.tracker.finish(&mut report);
-            report(digest, EditStatus::Standing);
+            self.reset_tracker();
         }
+        if digest.edit.status == EditStatus::Revert { &mut self.open_reverts } else { &mut self.digests }.push(digest);
+        let is_closed = |revert: &mut Digest| !self.tracker.is_open_result(revert.content_hashes[1]);
+        self.digests.extend(self.open_reverts.extract_if(.., is_closed));
         self.added_count += 1;
         if self.added_count.is_multiple_of(COMPACTION_INTERVAL) {
             compact_digests(&mut self.digests, None);
         }
     }
 
+    /// No older edit counts as reverted. A revert whose target is not all known stands like any edit.
+    fn reset_tracker(&mut self) {
+        self.tracker = RevertTracker::default();
+        self.open_reverts.iter_mut().for_each(|revert| revert.edit.status = EditStatus::Standing);
+        self.digests.append(&mut self.open_reverts);
+    }
+
     fn finish(mut self) -> Vec<Digest> {
         while let Some((digest, is_cancellable)) = self.archived_digests.pop() {
             self.add_digest(digest, is_cancellable);
         }
-        self.tracker.finish(|digest, status| push_digest(&mut self.digests, digest, status));
+        self.reset_tracker();
         compact_digests(&mut self.digests, None);
         self.digests
     }
-}
-
-fn push_digest(digests: &mut Vec<Digest>, mut digest: Digest, status: EditStatus) {
-    digest.edit.status = status;
-    digests.push(digest);
 }
 
 fn bound_json_bytes(EditOrigin { note, .. }: &EditOrigin) -> usize {

@@ -1,6 +1,6 @@
-//! Deciding what a revert does with each key. Blocks.
+//! Planning one page of a revert. Blocks.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use anyhow::{Context, Result};
@@ -10,21 +10,25 @@ use tpir_protocol::edit::{
 };
 use tpir_protocol::history::{EditOrigin, LaterEdit, RevertReply, RevertRequest};
 use tpir_protocol::scope::KeyScope;
-use tpir_protocol::standing::{EditStatus, KeyEdit, RevertTracker};
 use tpir_table::{Record, SearchHints};
 
 use super::activity::{EntryPage, format_cursor, parse_cursor};
 use super::batch::Entry;
+use super::key_revert::{KeyPlan, KeyRevert};
 use super::reader::HistoryReader;
 use super::selection::RevertTarget;
 use super::tables::ChunkId;
 
 /// The total of an editor's deletions is unknown, so a page defers the index if it has this many.
 const MIN_DEFERRED_PAGE_COUNT: usize = 1000;
+/// A page ends with the chunk at which the values of its markers reach this size.
+const MAX_MARKER_BYTES: usize = 16 << 20;
 
 pub struct RevertPage {
     /// Each requires that its record is unedited since the version that the page was planned on.
     pub operations: Vec<Operation>,
+    /// The keys whose operation writes the same record, so that the history shows the revert.
+    pub marked_keys: HashSet<String>,
     /// The import id of `operations`.
     pub revert_id: String,
     /// As if `operations` were applied.
@@ -41,39 +45,11 @@ pub struct PageEnd {
     run_number: u32,
 }
 
-/// An edit of one key, in or after the target.
-struct StoredEdit {
-    origin: EditOrigin,
-    /// Of the record before and after the edit.
-    content_hashes: [Option<HexHash>; 2],
-}
-
-/// The revert of one key. It takes the key's edits, newest first.
-#[derive(Default)]
-struct KeyRevert {
-    tracker: RevertTracker<StoredEdit>,
-    /// That of the target's newest edit, whose page reverts the key.
-    chunk_id: Option<ChunkId>,
-    /// Of the record with the target's edits so far undone.
-    content_hash: Option<HexHash>,
-    /// That record, unless no edit is undone.
-    restored: Option<Option<Record>>,
-    remainder: Remainder,
-}
-
-/// The edits that stand after a revert.
-#[derive(Default)]
-struct Remainder {
-    /// The newest, or `Some(None)` for an edit that the history lacks. No older edit is undone.
-    later_edit: Option<Option<EditOrigin>>,
-    /// The origin of the oldest that belongs to the target, and the hash of the record before it.
-    target_edit: Option<(EditOrigin, Option<HexHash>)>,
-}
-
-/// `record_count` and `read_record` are those of the version of `history`.
+/// `editor` and `scope` are those of the caller, and `record_count` and `read_record` those of the version of `history`.
 pub fn plan_revert_page(
     history: &HistoryReader,
     request: &RevertRequest,
+    editor: Option<&str>,
     scope: &KeyScope,
     record_count: u64,
     read_record: impl Fn(&str) -> Result<Option<Record>> + Sync,
@@ -100,13 +76,11 @@ pub fn plan_revert_page(
     let EntryPage { chunks, next_cursor } = read_target_page(history, &target, cursor.unwrap_or_default())?;
     let entries =
         chunks.into_iter().flat_map(|(chunk_id, _, entries)| entries.into_iter().map(move |entry| (chunk_id, entry)));
-    let mut entries = Vec::from_iter(entries);
+    let entries = Vec::from_iter(entries);
     let mut reply = RevertReply {
         version: history.version,
-        page_edit_count: entries.len() as u64,
         total_edit_count: target.edit_count,
-        next_cursor: next_cursor.map(|cursor| format!("{cursor}/{run_number}")),
-        revert_id: target.revert_name.clone(),
+        next_cursor: next_cursor.map(|cursor| append_run_number(cursor, run_number)),
         ..RevertReply::default()
     };
     let has_many_deletions = match target.deleted_count {
@@ -114,36 +88,56 @@ pub fn plan_revert_page(
         None => entries.iter().filter(|(_, entry)| entry.content_hash.is_none()).count() >= MIN_DEFERRED_PAGE_COUNT,
     };
     let defer_index = request.defer_index && has_many_deletions;
-    entries.retain(|(_, entry)| scope.contains_key(entry.key.as_bytes()));
-    reply.out_of_scope = reply.page_edit_count - entries.len() as u64;
 
-    let current_hashes = entries.par_iter().map(|(_, entry)| {
+    let is_in_scope = |entry: &Entry| scope.contains_key(entry.key.as_bytes());
+    let current_hashes = entries.par_iter().filter(|(_, entry)| is_in_scope(entry)).map(|(_, entry)| {
         let content_hash = read_record(&entry.key)?.as_ref().map(compute_record_hash);
         Ok((&*entry.key, content_hash))
     });
     let current_hashes: HashMap<_, _> = current_hashes.collect::<Result<_>>()?;
     let (mut reverts, mut operations) = (read_key_reverts(history, &current_hashes, &target)?, Vec::new());
-    for (chunk_id, Entry { key, .. }) in &entries {
+    let may_restore_rank = scope.is_unrestricted() || target.selection.editor.as_deref() == editor;
+    let (mut marked_keys, mut marker_bytes, mut last_chunk_id) = (HashSet::new(), 0, None);
+    for (chunk_id, entry @ Entry { key, .. }) in &entries {
+        if last_chunk_id.replace(chunk_id) != Some(chunk_id) && marker_bytes >= MAX_MARKER_BYTES {
+            reply.next_cursor = Some(append_run_number(format_cursor(*chunk_id), run_number));
+            break;
+        }
+        reply.page_edit_count += 1;
+        if !is_in_scope(entry) {
+            reply.out_of_scope += 1;
+            continue;
+        }
         let revert = reverts.get_mut(&**key).filter(|revert| revert.chunk_id.is_some());
         let revert = revert.context("the key index lacks an entry")?;
         if revert.chunk_id != Some(*chunk_id) {
             continue;
         }
-        let (restored, later_edit) = std::mem::take(revert).finish(&target, current_hashes[&**key]);
-        revert.chunk_id = Some(*chunk_id);
+        let KeyPlan { restored, needs_marker, later_edit } = revert.finish(current_hashes[&**key]);
+        reply.reverted += u64::from(restored.is_some());
         reply.unchanged += u64::from(restored.is_none() && later_edit.is_none());
         reply.later_edits.extend(later_edit.map(|origin| LaterEdit { key: key.clone(), origin }));
-        operations.extend(restored.map(|record| Operation {
-            allow_wider_rows: request.allow_wider_rows,
-            if_unedited_since: Some(history.version),
-            defer_index,
-            ..create_operation(key, record)
-        }));
+        let operation = match restored {
+            Some(record) => Operation { defer_index, ..create_operation(key, record) },
+            None if needs_marker => {
+                let record = read_record(key)?;
+                // After a marker, the revert of the caller's own later edit would restore that rank.
+                if !may_restore_rank && revert.max_rank > record.as_ref().map_or(0, |record| record.hints.rank.max(0)) {
+                    continue;
+                }
+                marker_bytes += record.as_ref().map_or(0, |record| record.value.len());
+                marked_keys.insert(key.clone());
+                create_operation(key, record)
+            }
+            None => continue,
+        };
+        let (allow_wider_rows, if_unedited_since) = (request.allow_wider_rows, Some(history.version));
+        operations.push(Operation { allow_wider_rows, if_unedited_since, ..operation });
     }
-    reply.reverted = operations.len() as u64;
+    reply.revert_id.extend((!operations.is_empty()).then(|| target.revert_id.clone()));
     let RevertTarget { revert_id, selection, .. } = target;
     let end = PageEnd { request_count: history.request_count, run_number };
-    Ok(Ok(RevertPage { operations, revert_id, target_editor: selection.editor, reply, end }))
+    Ok(Ok(RevertPage { operations, marked_keys, revert_id, target_editor: selection.editor, reply, end }))
 }
 
 /// Returns the cursor of the edits that the import of `request` has gained since its last page was planned.
@@ -154,15 +148,20 @@ pub fn find_added_page(
 ) -> Result<Result<Option<String>, ErrorReply>> {
     Ok(RevertTarget::select(history, request)?.map(|target| {
         let chunk_id = target.chunk_ids.into_iter().flatten().find(|&(batch, _)| batch >= request_count)?;
-        Some(format!("{}/{run_number}", format_cursor(chunk_id)))
+        Some(append_run_number(format_cursor(chunk_id), run_number))
     }))
+}
+
+/// The cursor of a first run is also valid for a leader of release 0.3.0.
+fn append_run_number(cursor: String, run_number: u32) -> String {
+    if run_number > 1 { format!("{cursor}/{run_number}") } else { cursor }
 }
 
 /// Returns the cursor without its run number, and that number.
 fn split_cursor(cursor: Option<&str>) -> (Option<String>, Option<u32>) {
     let parts = cursor.and_then(|cursor| cursor.split_once('/'));
     let parts = parts.and_then(|(position, run_number)| Some((Some(position.into()), Some(run_number.parse().ok()?))));
-    parts.unwrap_or_else(|| (cursor.map(Into::into), None))
+    parts.unwrap_or_else(|| (cursor.map(Into::into), cursor.map(|_| 1)))
 }
 
 fn read_target_page(history: &HistoryReader, target: &RevertTarget, cursor: ChunkId) -> Result<EntryPage> {
@@ -175,18 +174,25 @@ fn read_target_page(history: &HistoryReader, target: &RevertTarget, cursor: Chun
     history.read_entry_page(history.list_chunk_ids(range.start.max(cursor)..range.end)?, is_selected)
 }
 
-/// Reads the edits since the start of `target`. `current_hashes` has the content hash of each key.
+/// Reads the edits since the start of `target`, and older ones that may be reverted. `current_hashes`
+/// has the content hash of each key.
 fn read_key_reverts<'a>(
     history: &HistoryReader,
     current_hashes: &HashMap<&'a str, Option<HexHash>>,
     target: &RevertTarget,
 ) -> Result<HashMap<&'a str, KeyRevert>> {
-    let create_revert = |(&key, &content_hash)| (key, KeyRevert { content_hash, ..KeyRevert::default() });
+    let create_revert = |(&key, &content_hash)| (key, KeyRevert::new(content_hash));
     let mut reverts = HashMap::<_, _>::from_iter(current_hashes.iter().map(create_revert));
     let keys = Vec::from_iter(current_hashes.keys().copied());
     history.visit_entries(&keys, target.selection.versions.start..u64::MAX, |chunk_id, origin, entry| {
         reverts.get_mut(&*entry.key).expect("only `keys` are visited").add_entry(target, chunk_id, origin, entry);
         ControlFlow::Continue(())
+    })?;
+    let keys = Vec::from_iter(keys.into_iter().filter(|key| reverts[key].rollback.needs_older_edit()));
+    history.visit_older_entries(&keys, target.selection.versions.start, |chunk_id, origin, entry| {
+        let revert = reverts.get_mut(&*entry.key).expect("only `keys` are visited");
+        revert.add_entry(target, chunk_id, origin, entry);
+        revert.rollback.needs_older_edit()
     })?;
     Ok(reverts)
 }
@@ -196,61 +202,4 @@ fn create_operation(key: &str, record: Option<Record>) -> Operation {
         return Operation::delete(key);
     };
     Operation::put(key, title, value).with_hints(HintChanges { keywords: Some(keywords), rank: Some(rank) })
-}
-
-impl KeyRevert {
-    fn add_entry(&mut self, target: &RevertTarget, chunk_id: ChunkId, origin: &EditOrigin, entry: Entry) {
-        let previous_hash = entry.previous.as_ref().map(compute_record_hash);
-        let edit = StoredEdit { origin: origin.clone(), content_hashes: [previous_hash, entry.content_hash] };
-        self.tracker.close_reverts(&edit, |edit, status| self.remainder.add_edit(target, edit, status));
-        if target.contains(origin) {
-            self.chunk_id.get_or_insert(chunk_id);
-            if self.remainder.later_edit.is_none() && !self.tracker.has_open_revert() {
-                if entry.content_hash == self.content_hash {
-                    (self.content_hash, self.restored) = (previous_hash, Some(entry.previous));
-                    return;
-                }
-                self.remainder.later_edit = Some(None);
-            }
-        }
-        self.tracker.add_edit(edit, |edit, status| self.remainder.add_edit(target, edit, status));
-    }
-
-    /// Returns the record to write, if any, and the later edit to list if an edit of `target` remains.
-    fn finish(
-        mut self,
-        target: &RevertTarget,
-        current_hash: Option<HexHash>,
-    ) -> (Option<Option<Record>>, Option<Option<EditOrigin>>) {
-        self.tracker.finish(|edit, status| self.remainder.add_edit(target, edit, status));
-        let Remainder { later_edit, target_edit } = self.remainder;
-        // Another edit may have put back what preceded the target.
-        let target_edit = target_edit.filter(|(_, previous_hash)| *previous_hash != self.content_hash);
-        let restored = self.restored.filter(|_| self.content_hash != current_hash);
-        (restored, target_edit.map(|(origin, _)| later_edit.unwrap_or(Some(origin))))
-    }
-}
-
-impl Remainder {
-    fn add_edit(&mut self, target: &RevertTarget, edit: StoredEdit, status: EditStatus) {
-        let StoredEdit { origin, content_hashes: [previous_hash, _] } = edit;
-        if status == EditStatus::Standing && self.later_edit.is_none() {
-            self.later_edit = Some(Some(origin.clone()));
-        }
-        if status != EditStatus::Reverted && target.contains(&origin) {
-            self.target_edit = Some((origin, previous_hash));
-        }
-    }
-}
-
-impl KeyEdit for StoredEdit {
-    type ContentHash = Option<HexHash>;
-
-    fn get_origin(&self) -> &EditOrigin {
-        &self.origin
-    }
-
-    fn get_content_hashes(&self) -> [Option<HexHash>; 2] {
-        self.content_hashes
-    }
 }

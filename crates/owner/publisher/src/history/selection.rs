@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use tpir_protocol::edit::ErrorReply;
 use tpir_protocol::history::{
     EDITOR_REVERT_PREFIX, EditOrigin, HistoryGap, ImportSummary, OWNER_NAME, REVERT_PREFIX, RevertRequest,
-    create_revert_ids, insert_run_number, parse_import_start_version, split_run_number,
+    create_revert_ids, get_revert_target, insert_run_number, parse_editor_revert_id, parse_import_start_version,
+    split_run_number,
 };
 
 use super::reader::{HistoryReader, LocatedPart, summarize_import};
@@ -27,8 +28,8 @@ pub(super) struct RevertTarget {
     pub selection: Selection,
     /// The import id of the revert's edits.
     pub revert_id: String,
-    /// Selects the revert's edits, and no other revert's.
-    pub revert_name: String,
+    /// The id of the runs from before another editor used the import's id.
+    former_revert_id: Option<String>,
     /// Those of the import. `None` if the chunks of every version must be read.
     pub chunk_ids: Option<Vec<ChunkId>>,
     /// 0 without an import.
@@ -67,9 +68,10 @@ impl RevertTarget {
             (false, editor, None, None) => Self::select_import(history, &request.import_id, editor.as_deref()),
             (true, Some(editor), Some(after_version), before_version) if after_version <= history.version => {
                 let gaps = history.list_gaps_after(after_version)?;
-                let revert_id = format!("{EDITOR_REVERT_PREFIX}{editor}:{after_version}");
+                let end = before_version.map_or(String::new(), |version| format!("-{version}"));
+                let revert_id = format!("{EDITOR_REVERT_PREFIX}{editor}:{after_version}{end}");
                 Ok(Selection::for_editor(editor, after_version, before_version).map(|selection| Self {
-                    revert_name: revert_id.clone(),
+                    former_revert_id: None,
                     revert_id,
                     chunk_ids: None,
                     edit_count: 0,
@@ -88,27 +90,27 @@ impl RevertTarget {
         }
     }
 
-    /// Gives the revert's id and name their run number, and returns that. A later page passes that of the first.
+    /// Gives the revert's id its run number, and returns that. A later page passes that of the previous one.
     pub fn start_run(&mut self, history: &HistoryReader, run_number: Option<u32>) -> Result<u32> {
-        let run_number = run_number.map_or_else(|| self.choose_run_number(history), Ok)?;
+        let mut run_number = run_number.map_or_else(|| self.choose_run_number(history), Ok)?;
+        if let Some(former_id) = &self.former_revert_id
+            && let Some((former_number, _)) = find_newest_run(history, former_id)?
+        {
+            run_number = run_number.max(former_number.saturating_add(1));
+        }
         if run_number > 1 {
             self.revert_id = insert_run_number(&self.revert_id, run_number);
-            self.revert_name = insert_run_number(&self.revert_name, run_number);
         }
         Ok(run_number)
     }
 
     /// Continues the newest run, unless the target has an edit since that began.
     fn choose_run_number(&self, history: &HistoryReader) -> Result<u32> {
-        let runs = history.tables.list_revert_ids()?.into_iter().filter_map(|id| {
-            let (base_id, run_number) = split_run_number(&id);
-            (base_id == self.revert_id).then_some((run_number.unwrap_or(1), id))
-        });
-        let Some((run_number, id)) = runs.max() else { return Ok(1) };
+        let Some((run_number, id)) = find_newest_run(history, &self.revert_id)? else { return Ok(1) };
         let first_chunk_id = history.read_imports(&id)?.values().flatten().map(LocatedPart::get_first_chunk_id).min();
         let Some(first_chunk_id) = first_chunk_id else { return Ok(run_number) };
         if let Some(chunk_ids) = &self.chunk_ids {
-            return Ok(run_number + u32::from(chunk_ids.last() > Some(&first_chunk_id)));
+            return Ok(run_number.saturating_add((chunk_ids.last() > Some(&first_chunk_id)).into()));
         }
         for chunk_id in
             history.list_chunk_ids(first_chunk_id..history.find_chunk_range(&self.selection.versions)?.end)?
@@ -117,7 +119,7 @@ impl RevertTarget {
             if let Some((header, chunk)) = history.find_header(chunk_id.0)?.zip(history.find_chunk(chunk_id)?)
                 && self.contains(&chunk.decode_origin(&header)?)
             {
-                return Ok(run_number + 1);
+                return Ok(run_number.saturating_add(1));
             }
         }
         Ok(run_number)
@@ -125,9 +127,17 @@ impl RevertTarget {
 
     /// An editor may revert its own edits, which that revert's edits then are not.
     pub fn contains(&self, origin: &EditOrigin) -> bool {
-        let is_own_id =
-            |id: &String| origin.is_revert() && split_run_number(id).0 == split_run_number(&self.revert_id).0;
-        self.selection.contains(origin) && !origin.import_id.as_ref().is_some_and(is_own_id)
+        self.selection.contains(origin) && !self.has_written(origin)
+    }
+
+    /// Returns whether `origin` is an edit of any run of this revert.
+    pub fn has_written(&self, origin: &EditOrigin) -> bool {
+        origin.import_id.as_deref().and_then(get_revert_target) == get_revert_target(&self.revert_id)
+    }
+
+    /// Returns whether `revert_id`, which selects an edit of the target, is that of a run of this revert.
+    pub fn is_same_revert(&self, revert_id: &str) -> bool {
+        parse_editor_revert_id(revert_id) == parse_editor_revert_id(&self.revert_id)
     }
 
     fn select_import(
@@ -155,8 +165,8 @@ impl RevertTarget {
         };
         let summary = summarize_import(&parts).context("an import has no part")?;
         let [short_id, qualified_id] = create_revert_ids(import_id, editor.as_deref());
-        // A resumed revert keeps its id, whoever has used `import_id` since.
-        let is_qualified = first_editor.as_ref() != Some(&editor) || !history.read_imports(&qualified_id)?.is_empty();
+        let is_qualified = is_id_shared || find_newest_run(history, &qualified_id)?.is_some();
+        let former_revert_id = (is_qualified && first_editor.as_ref() == Some(&editor)).then(|| short_id.clone());
         let chunk_ids =
             parts.iter().flat_map(|located| located.part.chunk_indices.clone().map(|index| (located.batch, index)));
         Ok(Ok(Self {
@@ -165,14 +175,23 @@ impl RevertTarget {
                 import_id: Some(import_id.into()),
                 versions: summary.first_version..u64::MAX,
             },
-            revert_id: if is_qualified { &qualified_id } else { &short_id }.clone(),
-            revert_name: if is_qualified || is_id_shared { qualified_id } else { short_id },
+            revert_id: if is_qualified { qualified_id } else { short_id },
+            former_revert_id,
             chunk_ids: Some(chunk_ids.collect()),
             edit_count: summary.added + summary.changed + summary.deleted,
             missing_history: describe_missing_history(history, &summary)?,
             deleted_count: Some(summary.deleted),
         }))
     }
+}
+
+/// Returns the number and the import id of the newest run of `revert_id`.
+fn find_newest_run(history: &HistoryReader, revert_id: &str) -> Result<Option<(u32, String)>> {
+    let runs = history.tables.list_revert_ids()?.into_iter().filter_map(|id| {
+        let (base_id, run_number) = split_run_number(&id);
+        (base_id == revert_id).then_some((run_number.unwrap_or(1), id))
+    });
+    Ok(runs.max())
 }
 
 /// Returns the import id that `name` stands for. That of a revert may omit the run number and `@EDITOR`, if only one
