@@ -47,7 +47,7 @@ pub async fn run_schedule(
     if schedule.iterate_faults().any(|fault| matches!(fault, Fault::StepClock { .. })) {
         cluster.nodes.iter_mut().try_for_each(clock::enable_steps)?;
     }
-    if schedule.iterate_faults().any(|fault| matches!(fault, Fault::PowerLoss(_))) {
+    if schedule.iterate_faults().any(|fault| matches!(fault, Fault::PowerLoss(_) | Fault::TornWrites { .. })) {
         tokio::task::block_in_place(|| power_loss::enable_tracking(&mut cluster.nodes, &cluster.layout.directory))?;
     }
     cluster.log.write_line("harness", format_args!("seed {}, {:?}", schedule.seed, schedule.shape));
@@ -157,10 +157,13 @@ async fn run_episodes<'a>(
             clock.sleep_until(start_us + outage.unwrap_or_default().as_micros() as u64).await;
             cluster.wait_until_recovered().await
         };
-        let has_rollback = faults.iter().any(|fault| fault.fault.is_publisher_volume_rollback());
+        let rolled_back =
+            Vec::from_iter(faults.iter().filter_map(|timed| injector.find_rolled_back_publisher(&timed.fault)));
+        // An intact majority must recover without the owner.
+        let may_need_owner = episode.damages_publisher_majority() && !rolled_back.is_empty();
         let result = tokio::select! {
             result = result => result,
-            Err(error) = crate::fault::owner::delete_marks_on_request(cluster), if has_rollback => Err(error),
+            Err(error) = crate::fault::owner::delete_marks_on_request(cluster, &rolled_back), if may_need_owner => Err(error),
         };
         timeline.push((episode, Interval { start_us, end_us: clock.get_time_us() }));
         result.with_context(|| format!("episode {scenario:?} at {:.1} s", start_us as f64 / 1e6))?;

@@ -28,7 +28,7 @@ const TABLES: [(usize, usize, bool); 9] = [
 const LAYOUTS: [(usize, usize); 6] = [(1, 1), (1, 1), (1, 1), (1, 2), (2, 1), (2, 2)];
 /// The last seed of each range of seeds, and the number of scenarios that it draws from. A new scenario therefore changes
 /// none of their schedules.
-const CATALOGUES: [(u64, usize); 2] = [(100, 49), (125, 54)];
+const CATALOGUES: [(u64, usize); 3] = [(100, 49), (125, 54), (137, 58)];
 
 #[derive(Debug, PartialEq)]
 pub struct Schedule {
@@ -103,7 +103,7 @@ mod tests {
     use crate::liar::Lie;
 
     fn generate_campaign() -> Vec<Schedule> {
-        (1..=125).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
+        (1..=137).map(|seed| Schedule::generate(seed, Duration::from_secs(60), &[])).collect()
     }
 
     #[test]
@@ -143,6 +143,6 @@ mod tests {
             generate_campaign().iter().flat_map(Schedule::iterate_faults).map(Fault::get_kind).collect();
         let count_kinds = |prefix| kinds.iter().filter(|kind| kind.starts_with(prefix)).count();
         assert_eq!(["kill", "terminate", "pause", "power loss", "clock step"].map(count_kinds), [3; 5]);
-        assert_eq!(["disk", "lie"].map(count_kinds), [17, Lie::value_variants().len()]);
+        assert_eq!(["disk", "lie"].map(count_kinds), [20, Lie::value_variants().len()]);
     }
 }

@@ -12,18 +12,24 @@ use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use tpir_deploy::Role;
+use tpir_deploy::file_names::EDITOR_CONFIG;
 use tpir_server_runtime::RootState;
 use tpir_store::Store;
 
+use super::Injector;
 use super::power_loss::mark_files_durable;
 use super::state_files::{list_paths, read_files, read_state_files};
 use crate::cluster::network::{Effect, Rule};
-use crate::cluster::{NodeProcess, TestCluster};
+use crate::cluster::{NodeProcess, Shape, TestCluster};
 use crate::random::SeededRng;
 
 /// Slow enough that a small table's snapshot is still arriving when the harness notices its staging directory.
 const SNAPSHOT_BYTES_PER_SECOND: u32 = 200_000;
 const SNAPSHOT_START_TIMEOUT: Duration = Duration::from_secs(60);
+const RESTART_INTERVAL: Duration = Duration::from_millis(1500);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+const HISTORY_FILE: &str = "history.redb";
+const FOREIGN_EDIT_COUNT: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DiskFault {
@@ -44,10 +50,16 @@ pub enum DiskFault {
     FlippedBits,
     /// The node starts on an empty disk and is killed while it installs the snapshot.
     CrashDuringInstall,
+    /// A publisher runs on an empty disk, then restarts with the data directory that it had at the start of the fault.
+    EarlierGroup,
+    /// A follower runs on a new machine with the leader's `replica_index`. It restarts whenever it exits, and empty at the end.
+    LeaderIndex,
+    /// A publisher restarts with the history file of another cluster. It must exit, and the owner then deletes the file.
+    ForeignHistory,
 }
 
 pub async fn inject_fault(
-    cluster: &TestCluster,
+    &Injector { cluster, leader_index }: &Injector<'_>,
     node_index: usize,
     fault: DiskFault,
     duration: Duration,
@@ -109,8 +121,66 @@ pub async fn inject_fault(
             sleep(Duration::from_millis(rng.random_range(0..1000))).await;
             node.stop(Signal::KILL).await?;
         }
+        DiskFault::EarlierGroup => {
+            node.stop(Signal::KILL).await?;
+            let files = block_in_place(|| read_files(directory));
+            erase_disk(node, false).await?;
+            node.start()?;
+            sleep(duration).await;
+            node.stop(Signal::KILL).await?;
+            block_in_place(|| replace_files(directory, files).and_then(|()| mark_files_durable(node)))?;
+        }
+        DiskFault::LeaderIndex => {
+            let config_file = node.layout.get_config_file();
+            let config_text = fs::read_to_string(&config_file)?;
+            let mut config: toml::Table = config_text.parse()?;
+            config.insert("replica_index".into(), i64::try_from(leader_index)?.into());
+            fs::write(&config_file, config.to_string())?;
+            for _ in 0..duration.div_duration_f64(2 * RESTART_INTERVAL) as usize {
+                erase_disk(node, true).await?;
+                for _ in 0..2 {
+                    if node.check_running().is_err() {
+                        node.kill_if_running().await?;
+                        node.start()?;
+                    }
+                    sleep(RESTART_INTERVAL).await;
+                }
+            }
+            erase_disk(node, true).await?;
+            fs::write(config_file, config_text)?;
+        }
+        DiskFault::ForeignHistory => {
+            let history = create_foreign_history(cluster).await?;
+            node.stop(Signal::KILL).await?;
+            fs::write(directory.join(HISTORY_FILE), history)?;
+            node.start()?;
+            let exit = async {
+                while node.check_running().is_ok() {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
+            timeout(EXIT_TIMEOUT, exit).await.context("the publisher has accepted another table's history")?;
+            node.kill_if_running().await?;
+            fs::remove_file(directory.join(HISTORY_FILE))?;
+        }
     }
     node.start()
+}
+
+/// Starts a second cluster, edits it, and returns the content of its leader's history file.
+async fn create_foreign_history(cluster: &TestCluster) -> Result<Vec<u8>> {
+    let directory = tempfile::tempdir_in(&cluster.layout.directory)?;
+    let shape =
+        Shape { record_count: 100, value_bytes: 64, is_text: false, shard_count: 1, replica_count: 1, kernel: None };
+    let other = TestCluster::create(&cluster.executable, directory.path(), shape).await?;
+    other.start(&[]).await?;
+    for index in 0..FOREIGN_EDIT_COUNT {
+        let key = format!("key-{index}");
+        other.run_command(&["put", &key, "--value", "foreign"], &directory.path().join(EDITOR_CONFIG)).await?;
+    }
+    let leader = &other.nodes[other.wait_until_recovered().await?];
+    other.stop().await?;
+    Ok(fs::read(leader.get_data_directory()?.join(HISTORY_FILE))?)
 }
 
 pub(super) async fn erase_disk(node: &NodeProcess, erases_high_water_mark: bool) -> Result<()> {

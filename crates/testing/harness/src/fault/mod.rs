@@ -56,6 +56,11 @@ pub enum Fault {
     Pause(NodeId),
     /// A kill that also discards the writes that were not fsynced.
     PowerLoss(NodeId),
+    /// A power loss that keeps a random part of those writes, and loses the directory entries that were not fsynced.
+    TornWrites {
+        node: NodeId,
+        seed: u64,
+    },
     Disk {
         node: NodeId,
         fault: DiskFault,
@@ -124,13 +129,15 @@ pub struct Injector<'a> {
     pub leader_index: usize,
 }
 
-impl Fault {
-    pub fn is_publisher_volume_rollback(&self) -> bool {
-        matches!(self, Self::Disk { node, fault: DiskFault::OldBlocks, .. } if node.get_role() == Role::Publisher)
-    }
-}
-
 impl Injector<'_> {
+    /// Returns the publisher whose whole volume `fault` rolls back.
+    pub fn find_rolled_back_publisher(&self, fault: &Fault) -> Option<&NodeProcess> {
+        match *fault {
+            Fault::Disk { node: id @ NodeId::Publisher(_), fault: DiskFault::OldBlocks, .. } => Some(self.get_node(id)),
+            _ => None,
+        }
+    }
+
     pub async fn inject_fault(&self, fault: &Fault, duration: Duration) -> Result<()> {
         let cluster = self.cluster;
         let _guard = match *fault {
@@ -138,6 +145,7 @@ impl Injector<'_> {
             | Fault::Terminate(id)
             | Fault::PowerLoss(id)
             | Fault::Pause(id)
+            | Fault::TornWrites { node: id, .. }
             | Fault::Disk { node: id, .. } => Some(self.get_node(id).lifecycle_lock.lock().await),
             _ => None,
         };
@@ -157,13 +165,23 @@ impl Injector<'_> {
                 }
                 self.get_node(id).start()
             }
+            Fault::TornWrites { node, seed } => {
+                let (process, mut rng) = (self.get_node(node), SeededRng::seed_from_u64(seed));
+                process.stop(Signal::KILL).await?;
+                sleep(duration).await;
+                for path in tokio::task::block_in_place(|| power_loss::undo_unsynced_entries(process))? {
+                    cluster.log.write_line("harness", format_args!("the entry {} is lost", path.display()));
+                }
+                tokio::task::block_in_place(|| power_loss::tear_unsynced_writes(process, &mut rng))?;
+                process.start()
+            }
             Fault::Pause(id) => {
                 self.get_node(id).send_signal(Signal::STOP)?;
                 sleep(duration).await;
                 self.get_node(id).send_signal(Signal::CONT)
             }
             Fault::Disk { node, fault, seed } => {
-                disk::inject_fault(cluster, self.get_index(node), fault, duration, SeededRng::seed_from_u64(seed)).await
+                disk::inject_fault(self, self.get_index(node), fault, duration, SeededRng::seed_from_u64(seed)).await
             }
             Fault::FlipMatrixBit { node, seed } => {
                 memory::corrupt_matrix(cluster, self.get_node(node), duration, SeededRng::seed_from_u64(seed)).await
@@ -297,6 +315,7 @@ impl Fault {
             Self::Kill(node) => format!("kill {}", node.get_role().name()),
             Self::Terminate(node) => format!("terminate {}", node.get_role().name()),
             Self::PowerLoss(node) => format!("power loss {}", node.get_role().name()),
+            Self::TornWrites { node, .. } => format!("torn writes {}", node.get_role().name()),
             Self::Pause(node) => format!("pause {}", node.get_role().name()),
             Self::Disk { node, fault, .. } => format!("disk {fault:?} {}", node.get_role().name()),
             Self::FlipMatrixBit { .. } => "matrix bit flip".into(),

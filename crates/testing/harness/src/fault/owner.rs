@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
 use tokio::task::block_in_place;
-use tpir_deploy::Role;
 use tpir_deploy::file_names::EDITOR_CONFIG;
 use tpir_editor::ApiClient;
 
@@ -23,8 +22,8 @@ pub async fn override_recovery(cluster: &TestCluster, publisher: &NodeProcess) -
     cluster.run_command(&["table", "recover", "--accept-loss-after", version.trim()], &config_file).await.map(drop)
 }
 
-/// Takes the runbook's step after a rollback of the publishers' volumes, once a leader asks for it.
-pub async fn delete_marks_on_request(cluster: &TestCluster) -> Result<Infallible> {
+/// Takes the runbook's step after a rollback of the volumes of `publishers`, once a leader asks for it.
+pub async fn delete_marks_on_request(cluster: &TestCluster, publishers: &[&NodeProcess]) -> Result<Infallible> {
     cluster.log.wait_for_line("edits wait for the owner").await;
     cluster.log.write_line("harness", "the owner deletes the publishers' high-water marks");
     let delete_mark = async |node: &NodeProcess| {
@@ -34,7 +33,7 @@ pub async fn delete_marks_on_request(cluster: &TestCluster) -> Result<Infallible
         block_in_place(|| mark_files_durable(node))?;
         node.start()
     };
-    try_join_all(cluster.nodes.iter().filter(|node| node.layout.role == Role::Publisher).map(delete_mark)).await?;
+    try_join_all(publishers.iter().copied().map(delete_mark)).await?;
     std::future::pending().await
 }
 

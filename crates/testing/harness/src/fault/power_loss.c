@@ -1,10 +1,12 @@
 // Preloaded into a node by power_loss.rs. Each fsync of a regular file also saves the file's contents as
-// $TPIR_DURABLE_DIRECTORY/<inode>. If that fails, so does the fsync.
+// $TPIR_DURABLE_DIRECTORY/<inode>, and that of a directory its entries. If that fails, so does the fsync.
 
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/sendfile.h>
@@ -12,10 +14,35 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+// Writes a line "<inode> <name>" for each entry to <inode>.entries.
+static int save_entries(int descriptor, const char *directory, unsigned long long inode) {
+    // Without it, an older listing could replace a newer one.
+    static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+    char listing_path[PATH_MAX], temporary_path[PATH_MAX];
+    snprintf(listing_path, PATH_MAX, "%s/%llu.entries", directory, inode);
+    snprintf(temporary_path, PATH_MAX, "%s/%d.tmp", directory, gettid());
+    DIR *entries = fdopendir(openat(descriptor, ".", O_RDONLY));
+    FILE *listing = fopen(temporary_path, "w");
+    if (entries == NULL || listing == NULL) return -1;
+
+    pthread_mutex_lock(&mutex);
+    struct stat status;
+    for (struct dirent *entry; (entry = readdir(entries)) != NULL;) {
+        if (fstatat(descriptor, entry->d_name, &status, 0) != 0) continue;
+        fprintf(listing, "%llu %s\n", (unsigned long long)status.st_ino, entry->d_name);
+    }
+    closedir(entries);
+    int result = fclose(listing) == 0 ? rename(temporary_path, listing_path) : -1;
+    pthread_mutex_unlock(&mutex);
+    return result;
+}
+
 static int save_contents(int descriptor) {
     const char *directory = getenv("TPIR_DURABLE_DIRECTORY");
     struct stat status;
-    if (directory == NULL || fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return 0;
+    if (directory == NULL || fstat(descriptor, &status) != 0) return 0;
+    if (S_ISDIR(status.st_mode)) return save_entries(descriptor, directory, status.st_ino);
+    if (!S_ISREG(status.st_mode)) return 0;
 
     char source_path[PATH_MAX], copy_path[PATH_MAX], temporary_path[PATH_MAX], link_path[PATH_MAX];
     unsigned long long inode = status.st_ino;

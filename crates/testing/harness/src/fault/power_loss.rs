@@ -1,8 +1,9 @@
 //! Simulated power loss. A killed process keeps its page cache, so a kill alone cannot reveal a missing fsync.
 //!
 //! A preloaded library saves each file's contents at every fsync, and a power loss restores those contents.
-//! Directory operations are treated as durable at once, and writes are never torn.
+//! Directory operations are durable at once, except to [`undo_unsynced_entries`].
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -10,9 +11,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use rand::RngExt;
 
-use super::state_files::read_state_files;
+use super::state_files::{list_state_paths, read_state_files};
 use crate::cluster::NodeProcess;
+use crate::random::SeededRng;
+
+/// The unit that a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
 
 /// Makes the nodes that have a disk record their fsyncs from their next start. Builds the library in `directory`.
 pub fn enable_tracking(nodes: &mut [NodeProcess], directory: &Path) -> Result<()> {
@@ -40,23 +46,94 @@ pub fn mark_files_durable(node: &NodeProcess) -> Result<()> {
             }
             fs::write(copy_path, bytes)?;
         }
+        let mut listings = BTreeMap::<_, String>::new();
+        for path in list_state_paths(node)? {
+            let (parent, name) = path.parent().zip(path.file_name()).context("a state path has no parent")?;
+            let line = format!("{} {}\n", path.metadata()?.ino(), name.display());
+            listings.entry(get_listing_path(node, parent)?).or_default().push_str(&line);
+        }
+        listings.into_iter().try_for_each(|(path, listing)| fs::write(path, listing))?;
     }
     Ok(())
 }
 
 /// Reverts each of a stopped node's files to its last fsync. A file that was never fsynced becomes empty.
 pub fn discard_unsynced_writes(node: &NodeProcess) -> Result<()> {
+    replace_unsynced_files(node, |durable_bytes, _| durable_bytes)
+}
+
+/// Gives each sector of a stopped node's files, and each file's length, either its fsynced or its newest state.
+pub fn tear_unsynced_writes(node: &NodeProcess, rng: &mut SeededRng) -> Result<()> {
+    replace_unsynced_files(node, |mut torn_bytes, newest_bytes| {
+        if rng.random() {
+            torn_bytes.resize(newest_bytes.len(), 0);
+        }
+        for (sector, newest_sector) in torn_bytes.chunks_mut(SECTOR_BYTES).zip(newest_bytes.chunks(SECTOR_BYTES)) {
+            if rng.random() {
+                let length = sector.len().min(newest_sector.len());
+                sector[..length].copy_from_slice(&newest_sector[..length]);
+            }
+        }
+        torn_bytes
+    })?;
+    mark_files_durable(node)
+}
+
+/// Undoes each creation and renaming among a stopped node's files that no fsync of the directory has followed. Returns
+/// the affected paths. Deletions stay.
+pub fn undo_unsynced_entries(node: &NodeProcess) -> Result<Vec<PathBuf>> {
+    let paths = list_state_paths(node)?;
+    let mut durable_inodes = BTreeMap::new();
+    for directory in paths.iter().filter_map(|path| path.parent()) {
+        let listing = String::from_utf8(read_or_empty(&get_listing_path(node, directory)?)?)?;
+        for (inode, name) in listing.lines().filter_map(|line| line.split_once(' ')) {
+            if !matches!(name, "." | "..") {
+                durable_inodes.insert(directory.join(name), inode.parse::<u64>()?);
+            }
+        }
+    }
+    let mut undone_paths = Vec::new();
+    for path in paths.into_iter().rev() {
+        let inode = path.metadata()?.ino();
+        if durable_inodes.get(&path) == Some(&inode) {
+            continue;
+        }
+        match durable_inodes.iter().find(|&(old_path, &old_inode)| old_inode == inode && !old_path.exists()) {
+            Some((old_path, _)) if old_path.parent().is_some_and(Path::exists) => fs::rename(&path, old_path)?,
+            _ if path.is_dir() => fs::remove_dir_all(&path)?,
+            _ => fs::remove_file(&path)?,
+        }
+        let replaced_file =
+            durable_inodes.get(&path).map(|inode| get_durable_directory(node).join(format!("{inode}.link")));
+        if let Some(link_path) = replaced_file.filter(|link_path| link_path.exists()) {
+            fs::hard_link(link_path, &path)?;
+        }
+        undone_paths.push(path);
+    }
+    Ok(undone_paths)
+}
+
+/// `choose_content` takes a file's fsynced and newest contents.
+fn replace_unsynced_files(node: &NodeProcess, mut choose_content: impl FnMut(Vec<u8>, &[u8]) -> Vec<u8>) -> Result<()> {
     for (path, bytes) in read_state_files(node)? {
-        let durable_bytes = match fs::read(get_copy_path(node, &path)?) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            result => result?,
-        };
+        let durable_bytes = read_or_empty(&get_copy_path(node, &path)?)?;
         // A power loss leaves the change time of a fsynced file as it is.
         if bytes != durable_bytes {
-            fs::write(path, durable_bytes)?;
+            fs::write(path, choose_content(durable_bytes, &bytes))?;
         }
     }
     Ok(())
+}
+
+fn read_or_empty(path: &Path) -> Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        result => Ok(result?),
+    }
+}
+
+fn get_listing_path(node: &NodeProcess, directory: &Path) -> Result<PathBuf> {
+    Ok(get_copy_path(node, directory)?.with_extension("entries"))
 }
 
 fn get_durable_directory(node: &NodeProcess) -> PathBuf {

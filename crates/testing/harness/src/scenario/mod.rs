@@ -141,6 +141,14 @@ pub enum Scenario {
     MigrationOldSource,
     /// At one step of a migration, every process loses power
     MigrationAllKilled,
+    /// Every publisher's disk is lost. After the recovery, one replica returns with its files from before the loss
+    EarlierGroup,
+    /// A follower is replaced by one that has the leader's index
+    DuplicateIndex,
+    /// A publisher restarts with the edit history of another table
+    ForeignHistory,
+    /// Every process loses power, and a random part of the writes since the last fsync reaches the disks
+    TornWrites,
 }
 
 impl Scenario {
@@ -149,9 +157,8 @@ impl Scenario {
         use Scenario::*;
         match self {
             AllKilled | AllKilledDisksLost | ManyLiars | ManyFaults | PoisonedSnapshot | ExpiredLeases
-            | StaleQuorum | RestoredQuorum | OldDisks | RelayoutAllKilled | RotationAllKilled | UpgradeAllKilled => {
-                Duration::MAX
-            }
+            | StaleQuorum | RestoredQuorum | OldDisks | RelayoutAllKilled | RotationAllKilled | UpgradeAllKilled
+            | TornWrites => Duration::MAX,
             Overload => Duration::from_secs_f64(OVERLOAD_SECONDS + LOAD_RECOVERY_SECONDS),
             AllPaused => Duration::from_secs_f64(MAX_SCAN_PAUSE_SECONDS + LOAD_RECOVERY_SECONDS),
             RecoveryLiveness | WithheldVersion => recovery::RECOVERY_DEADLINE,
@@ -165,7 +172,7 @@ impl Scenario {
         match self {
             LeaderLoss | OperatorFaults | TwoLiars | LiarsAndLag | Lag | ReplicaLoss | ClockSteps | LongPause
             | Relayout | RelayoutKills | RelayoutLag | RelayoutLiars | Rotation | Upgrade | Overload | AllPaused
-            | FalseAdvice | Suspension | LostHandshakes => Duration::ZERO,
+            | FalseAdvice | Suspension | LostHandshakes | DuplicateIndex => Duration::ZERO,
             RecoveryLiveness | ForcedRecovery => recovery::RECOVERY_DEADLINE,
             _ => Duration::MAX,
         }
@@ -236,6 +243,10 @@ pub fn generate_episode(scenario: Scenario, shape: Shape, rng: &mut SeededRng) -
         Scenario::WithheldVersion => recovery::add_withheld_version(&mut builder, &operators),
         Scenario::ForcedRecovery => recovery::add_forced_recovery(&mut builder, &operators),
         Scenario::SecondTable => recovery::add_second_table(&mut builder),
+        Scenario::EarlierGroup => recovery::add_earlier_group(&mut builder),
+        Scenario::DuplicateIndex => recovery::add_duplicate_index(&mut builder),
+        Scenario::ForeignHistory => recovery::add_foreign_history(&mut builder),
+        Scenario::TornWrites => recovery::add_torn_writes(&mut builder, &operators),
         Scenario::Relayout => relayout::add_two_relayouts(&mut builder, &operators),
         Scenario::RelayoutKills => relayout::add_tolerated_kills(&mut builder, &operators),
         Scenario::RelayoutAllKilled => relayout::add_total_outage(&mut builder, &operators),

@@ -110,3 +110,29 @@ pub fn add_second_table(builder: &mut Builder) {
         builder.add_disk_faults(span, list_publishers()[1..].into(), DiskFault::EmptyMachine);
     }
 }
+
+pub fn add_earlier_group(builder: &mut Builder) {
+    let (returning, end) = (choose_one(builder.rng, &list_publishers()), builder.rng.random_range(10.0..16.0));
+    let others = list_publishers().into_iter().filter(|&node| node != returning).collect();
+    builder.add_disk_faults(Span { start: 0.0, end: 0.0 }, others, DiskFault::Empty);
+    builder.add_disk_faults(Span { start: 0.0, end }, vec![returning], DiskFault::EarlierGroup);
+}
+
+pub fn add_duplicate_index(builder: &mut Builder) {
+    let follower = choose_one(builder.rng, &list_publishers()[1..]);
+    builder.add_disk_faults(Span { start: 0.0, end: 12.0 }, vec![follower], DiskFault::LeaderIndex);
+}
+
+/// The other replicas stop in turn, so that the one with the foreign file may lead.
+pub fn add_foreign_history(builder: &mut Builder) {
+    builder.add_disk_faults(Span { start: 0.0, end: 0.0 }, vec![NodeId::Publisher(1)], DiskFault::ForeignHistory);
+    builder.add_fault(Span { start: 12.0, end: 16.0 }, Fault::Kill(LEADER));
+    builder.add_fault(Span { start: 20.0, end: 24.0 }, Fault::Kill(NodeId::Publisher(2)));
+}
+
+pub fn add_torn_writes(builder: &mut Builder, operators: &[OperatorId]) {
+    let (span, seed) = (builder.choose_span(), builder.rng.random());
+    let span = Span { end: span.start + 1.0, ..span };
+    builder.add_faults(span, list_stateful_nodes(), |node| Fault::TornWrites { node, seed });
+    builder.add_faults(span, builder.list_scan_servers(operators), Fault::Kill);
+}
