@@ -147,7 +147,7 @@ pub enum Scenario {
     DuplicateIndex,
     /// A publisher restarts with the edit history of another table
     ForeignHistory,
-    /// Every process loses power, and a random part of the writes since the last fsync reaches the disks
+    /// Every process loses power, with torn writes and lost directory entries
     TornWrites,
 }
 

@@ -123,7 +123,7 @@ pub fn add_duplicate_index(builder: &mut Builder) {
     builder.add_disk_faults(Span { start: 0.0, end: 12.0 }, vec![follower], DiskFault::LeaderIndex);
 }
 
-/// The other replicas stop in turn, so that the one with the foreign file may lead.
+/// The other replicas stop in turn, so that the one that had the foreign file may lead.
 pub fn add_foreign_history(builder: &mut Builder) {
     builder.add_disk_faults(Span { start: 0.0, end: 0.0 }, vec![NodeId::Publisher(1)], DiskFault::ForeignHistory);
     builder.add_fault(Span { start: 12.0, end: 16.0 }, Fault::Kill(LEADER));
