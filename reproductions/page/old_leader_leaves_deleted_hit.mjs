@@ -123,8 +123,8 @@ await runCheck(async () => {
   await sleep(65_000);
 
   const lookupStatus = runCommand(["get", "withdrawn", "--config", cluster.clientConfig]).status;
-  const titles = cluster.searchTitles("a1c").hits.map(({ title }) => title);
+  const titles = ["a1c", "hba1c"].flatMap((term) => cluster.searchTitles(term).hits.map(({ title }) => title));
   const staleTitles = titles.filter((title) => title === RECORDS[0].title || title === RECORDS[1].title);
   const summary = `65 s after the edits, with every publisher upgraded: get of the deleted key exits with ${lookupStatus}, and the search lists [${titles.join("; ")}]`;
-  return { hasBug: staleTitles.length > 0, summary };
+  return { hasBug: staleTitles.length > 0 || !titles.includes("HbA1c target 48 mmol"), summary };
 });

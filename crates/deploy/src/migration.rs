@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tpir_migration::succession::{Succession, check_second_migration};
 use tpir_migration::{ArchivedData, Format1Files, Head, Peer, Table, lock_directory};
 use tpir_protocol::deployment::Deployment;
-use tpir_publisher::{Config, RecordSource, TablePlan};
+use tpir_publisher::{Config, INDEX_REVISION, RecordSource, TablePlan};
 use tpir_store::{Store, locate_high_water_mark};
 use tpir_table::{LayoutId, ManifestVerifier, VerifiedManifest};
 
@@ -58,7 +58,7 @@ pub fn migrate_table(
     own_manifest.iter().chain(&store.get_high_water_mark()).try_for_each(check_manifest)?;
 
     let records = RecordSource { chunk_count: source.get_row_count(), read_chunk: &|index| source.read_records(index) };
-    let plan = TablePlan::new(&records, &[], options.row_bytes.into(), &config.data_directory)?;
+    let plan = TablePlan::new(&records, &[], INDEX_REVISION, options.row_bytes.into(), &config.data_directory)?;
     let mut builder = store.create_table_builder()?;
     let succession = Succession::new(&source, &mut builder)?;
     let table = plan.write_table(builder, |matrices| {

@@ -118,6 +118,7 @@ impl TableSource {
             row_bytes: self.row_bytes,
             editor_tokens,
             has_lost_history: self.from_export,
+            index_revision: None,
         };
         let Some(path) = &self.import else {
             let SyntheticSize { record_count, value_bytes } = self.synthetic.unwrap_or_default();

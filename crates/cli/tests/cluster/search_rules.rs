@@ -30,6 +30,10 @@ fn rules_follow_edits_and_survive_a_relayout() {
     assert_eq!(run_edit(&fixture, "search-rules set rules.toml")["missing_keys"], json!([]));
     assert_eq!(find_first_hit("i want to kill myself")["key"], "suicide");
     assert_eq!(find_first_hit("hypertension")["key"], "blood-pressure");
+    for term in ["10 kms", "how many kms"] {
+        assert_ne!(find_first_hit(term)["key"], "suicide");
+    }
+    assert_eq!(find_first_hit("i wanna kms")["key"], "suicide");
     let printed = String::from_utf8(fixture.run_command("search-rules get --config editor.toml")).unwrap();
     assert_eq!(toml::from_str::<Value>(&printed).unwrap(), toml::from_str::<Value>(STARTER_RULES).unwrap());
 
@@ -40,11 +44,13 @@ fn rules_follow_edits_and_survive_a_relayout() {
     run_edit(&fixture, "table relayout");
     assert_eq!(find_first_hit("i want to kill myself"), json!({"key": "suicide", "title": "Helpline"}));
 
+    let create_pin = |index| format!("[[pins]]\nkey = '{index}'\nphrases = {:?}\n", vec!["심근경색".repeat(10); 4]);
     for (rules, expected_message) in [
         ("[[pins]]\nkey = 'a'\nphrases = []", "pins[0].phrases is empty"),
         ("[[synonyms]]\nmeaning = 'a'\nphrases = ['?']", "without a letter or digit"),
         ("[[synonym]]\nmeaning = 'a'", "unknown field `synonym`"),
         (&"[[synonyms]]\nmeaning = 'a'\nphrases = ['b']\n".repeat(2000), "the limit is 32768"),
+        (&String::from_iter((0..50).map(create_pin)), "bytes of the public page"),
     ] {
         fixture.write_file("invalid.toml", rules);
         fixture.assert_usage_error("search-rules set invalid.toml --config editor.toml", expected_message);
@@ -70,4 +76,17 @@ fn a_credential_with_any_prefix_cannot_hide_a_guide() {
         run_edit(&fixture, command);
         assert_eq!(run_search(&fixture, "gout")["hits"][5]["key"], "en-gout", "after {command}");
     }
+}
+
+#[test]
+fn search_prints_no_line_separator_or_direction_override() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("");
+    let title = "Zyzzyva\u{2028}1\u{202E}25\u{85}mg";
+    fixture.write_file("titles.jsonl", json!({"key": "zyzzyva", "title": title, "value": "text"}).to_string());
+    fixture.run_command("import titles.jsonl --config editor.toml");
+    run_edit(&fixture, "put other --value text");
+    assert_eq!(fixture.run_command("search zyzzyva --config client.toml"), b"zyzzyva\tZyzzyva 1 25 mg\n");
+    assert!(fixture.run_command("search zyzzyva --config client.toml --json").is_ascii());
+    assert_eq!(run_search(&fixture, "zyzzyva")["hits"][0]["title"], title);
 }

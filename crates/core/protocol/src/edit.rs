@@ -441,6 +441,9 @@ pub struct ReplicaStatus {
     /// Whether the replica has too little free disk space to accept any edit as the leader.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// The newest revision of the search index that the replica can maintain, or 0 if it does not report one.
+    #[serde(default)]
+    pub index_revision: u8,
 }
 
 impl ReplicaStatus {

@@ -29,20 +29,22 @@ impl EditorScopes {
 
     /// Returns `false` if the scope is new and does not fit.
     pub(crate) fn add_scope(&mut self, prefixes: &[String]) -> bool {
-        /// The public page has a size limit, and may take two bytes for each of these.
+        /// Every reader downloads the prefixes.
         const MAX_TOTAL_BYTES: usize = 32 << 10;
         if self.has_scope(prefixes) {
             return true;
         }
-        let all_prefixes = self.prefixes.iter().map(|(prefix, _)| prefix).chain(prefixes);
-        if all_prefixes.map(|prefix| prefix.len() + 3).sum::<usize>() > MAX_TOTAL_BYTES {
-            return false;
+        let (mut extended, scope_id) = (self.clone(), self.count_scopes());
+        extended.prefixes.extend(prefixes.iter().map(|prefix| (prefix.clone(), scope_id)));
+        extended.prefixes.sort();
+        extended.prefixes.dedup();
+        let total_bytes: usize = extended.prefixes.iter().map(|(prefix, _)| prefix.len() + 3).sum();
+        let fits = total_bytes <= MAX_TOTAL_BYTES
+            && extended.measure_page_bytes() <= crate::writer::page_budget::MAX_SCOPES_BYTES;
+        if fits {
+            *self = extended;
         }
-        let scope_id = self.count_scopes();
-        self.prefixes.extend(prefixes.iter().map(|prefix| (prefix.clone(), scope_id)));
-        self.prefixes.sort();
-        self.prefixes.dedup();
-        true
+        fits
     }
 
     pub fn list_scopes(&self) -> Vec<Vec<String>> {
@@ -80,6 +82,22 @@ impl EditorScopes {
     /// Moves entries of `items`, which are sorted best first, towards the end, so that no scope has much more than half
     /// of any start of the list while other entries remain.
     pub(crate) fn limit_shares<'a, T>(&self, items: &mut Vec<T>, get_entry: impl Fn(&T) -> Entry<'a>) {
+        self.limit_weighted_shares(items, get_entry, |Entry { title, key, keywords, .. }| {
+            (title.len() + key.len() + keywords.len()).max(MIN_ENTRY_BYTES)
+        });
+    }
+
+    /// Like [`Self::limit_shares`], but a share is a number of entries, whatever their sizes.
+    pub(crate) fn limit_hit_shares<'a, T>(&self, items: &mut Vec<T>, get_entry: impl Fn(&T) -> Entry<'a>) {
+        self.limit_weighted_shares(items, get_entry, |_| MIN_ENTRY_BYTES);
+    }
+
+    fn limit_weighted_shares<'a, T>(
+        &self,
+        items: &mut Vec<T>,
+        get_entry: impl Fn(&T) -> Entry<'a>,
+        measure_entry: fn(Entry) -> usize,
+    ) {
         // Each prefix is also a group by itself, since scopes can overlap in one prefix.
         let mut groups = BTreeMap::<(&str, usize), Vec<usize>>::new();
         for (index, item) in items.iter().enumerate() {
@@ -91,11 +109,7 @@ impl EditorScopes {
         if groups.is_empty() {
             return;
         }
-        let measure_entry = |item| {
-            let Entry { title, key, keywords, .. } = get_entry(item);
-            (title.len() + key.len() + keywords.len()).max(MIN_ENTRY_BYTES)
-        };
-        let sizes = Vec::from_iter(items.iter().map(measure_entry));
+        let sizes = Vec::from_iter(items.iter().map(&get_entry).map(measure_entry));
         let mut groups = Vec::from_iter(groups.into_values());
         groups.iter_mut().for_each(Vec::dedup);
         groups.retain(|members| members.iter().map(|&index| sizes[index]).sum::<usize>() > MAX_LEAD_BYTES);

@@ -50,7 +50,7 @@ fn is_word_boundary(prefix: &str, suffix: &str) -> bool {
 }
 
 /// Consonants and leading vowels of Thai, Lao, Burmese and Khmer, and the initials of decomposed Hangul.
-fn starts_syllable(character: char) -> bool {
+pub(crate) fn starts_syllable(character: char) -> bool {
     matches!(
         character,
         '\u{E01}'..='\u{E2E}'

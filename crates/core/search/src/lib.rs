@@ -7,10 +7,13 @@
 //!
 //! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
 
+mod coverage;
 mod editor_scopes;
 mod entry_codec;
 mod inner_words;
 mod list;
+mod matching;
+mod number;
 mod page_extension;
 mod pair_page;
 mod phrases;
@@ -31,11 +34,13 @@ pub use phrases::PhraseRules;
 pub use round_delay::measure_round_delay;
 pub use search::{LOOKUP_COUNT, MAX_HIT_COUNT, Search, SearchHit, SearchResults};
 pub use text::split_words;
+#[cfg(not(target_family = "wasm"))]
+pub use vocabulary::INDEX_REVISION;
 pub use vocabulary::Vocabulary;
 #[cfg(not(target_family = "wasm"))]
 pub use writer::{
-    IndexBuilder, IndexEdit, Indexer, RecordChange, STATISTICS_KEY, TRAINING_SAMPLE_COUNT, VocabularyTrainer,
-    is_searchable, needs_rebuild, train_index_dictionary, update_index,
+    IndexBuilder, IndexEdit, Indexer, MAX_RULES_BYTES, RecordChange, STATISTICS_KEY, TRAINING_SAMPLE_COUNT,
+    VocabularyTrainer, is_searchable, needs_rebuild, train_index_dictionary, update_index,
 };
 
 /// Why the index cannot be read or changed.

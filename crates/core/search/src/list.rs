@@ -114,7 +114,7 @@ pub(crate) struct Entry<'a> {
 }
 
 /// The owner of an [`Entry`].
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct OwnedEntry {
     pub title: Box<str>,
     pub key: Box<[u8]>,

@@ -1,9 +1,12 @@
 //! The owner's synonyms and pins, in the form that the public page holds. They cost no lookup.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
-use crate::text::{is_stop_word, stem_word};
-use crate::token::Token;
+use crate::inner_words::{list_inner_words, starts_syllable};
+use crate::text::{get_prefix, is_stop_word, stem_word};
+use crate::token::{CONTRACTION_SUFFIXES, OPTIONAL_MARKS, Token, split_tokens};
 
 /// The synonyms and pins of a table.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -15,13 +18,33 @@ pub struct PhraseRules {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PhraseRule {
-    /// Results of [`fold_phrase`].
+    /// Results of `fold_phrase`.
     pub phrases: Vec<String>,
     /// The meaning of a synonym, or the title of a pinned record.
     pub text: String,
 }
 
+/// Letters that some keyboards type for an apostrophe.
+const MODIFIER_LETTERS: [char; 6] = ['\u{2B9}', '\u{2BB}', '\u{2BD}', '\u{2C8}', '\u{2CA}', '\u{A78C}'];
+/// Those that do not end a word.
+const APOSTROPHES: [char; 3] = ['\'', '\u{2019}', '\u{2BC}'];
+
+/// The most characters that Arabic or Hebrew attaches before a word.
+const MAX_ARTICLE_LENGTH: usize = 4;
+
+const BUCKET_COUNT: usize = 128;
+
+/// One way to read the tokens from some index as a word of a phrase.
+struct Reading {
+    stem: String,
+    sign: Option<char>,
+    token_count: usize,
+    /// The offsets in `stem` at which a phrase can start.
+    start_offsets: Vec<usize>,
+}
+
 /// Returns the stem and sign of each token, stop words included, each followed by a space.
+#[cfg(not(target_family = "wasm"))]
 pub(crate) fn fold_phrase(tokens: &[Token]) -> String {
     let mut phrase = String::new();
     for token in tokens {
@@ -31,50 +54,158 @@ pub(crate) fn fold_phrase(tokens: &[Token]) -> String {
     phrase
 }
 
-/// Returns each suffix of the folded `term` that starts with a word.
-fn list_suffixes(term: &str) -> impl Iterator<Item = &str> {
-    let offsets = term.match_indices(' ').map(|(offset, _)| offset + 1);
-    [0].into_iter().chain(offsets).map(|offset| &term[offset..]).filter(|suffix| !suffix.is_empty())
+/// Returns the readings at each index of `tokens`.
+fn list_readings(tokens: &[Token]) -> Vec<Vec<Reading>> {
+    let list_token_readings = |(index, token): (usize, &Token)| {
+        // No phrase starts at the unit of a number, as in "10 kms".
+        let is_unit = tokens[..index].last().is_some_and(|previous| previous.unit == Some(&token.text));
+        let create_reading = |text: &str, token_count: usize| Reading {
+            stem: stem_word(text).into(),
+            sign: tokens[index + token_count - 1].written_sign,
+            token_count,
+            start_offsets: if is_unit { Vec::new() } else { list_start_offsets(text) },
+        };
+        let mut readings = vec![create_reading(&token.text, 1)];
+        // Any punctuation, or a space, can stand for the apostrophe of a contraction.
+        if let Some(suffix) = tokens.get(index + 1).filter(|next| CONTRACTION_SUFFIXES.contains(&&*next.text)) {
+            readings.push(create_reading(&[&*token.text, &suffix.text].concat(), 2));
+        }
+        let is_optional = |character| MODIFIER_LETTERS.contains(&character) || OPTIONAL_MARKS.contains(&character);
+        if token.text.contains(is_optional) {
+            readings.push(create_reading(&token.text.replace(is_optional, ""), 1));
+        }
+        readings
+    };
+    tokens.iter().enumerate().map(list_token_readings).collect()
 }
 
-impl PhraseRule {
-    /// Returns the word count of the longest phrase that starts the folded `text`.
-    fn match_prefix(&self, text: &str) -> Option<usize> {
-        let phrases = self.phrases.iter().filter(|phrase| text.starts_with(phrase.as_str()));
-        phrases.map(|phrase| phrase.matches(' ').count()).max().filter(|&word_count| word_count > 0)
+/// A phrase can start after an attached article, and at any syllable of a script without spaces. Such a `word` is its
+/// own stem.
+fn list_start_offsets(word: &str) -> Vec<usize> {
+    let mut offsets = vec![0];
+    if !word.is_ascii() {
+        let start = get_prefix(word, MAX_ARTICLE_LENGTH + 2);
+        let attached_words =
+            list_inner_words(start).filter(|inner| !inner.is_ascii() && !inner.starts_with(starts_syllable));
+        offsets.extend(attached_words.map(|inner| start.len() - inner.len()));
+        offsets.extend(word.match_indices(starts_syllable).map(|(offset, _)| offset).filter(|&offset| offset > 0));
+    }
+    offsets
+}
+
+/// Returns the number of tokens that the folded `phrase` matches from `offset` in `reading`, which is one of the first
+/// of `readings`. A word without a sign matches any sign, which may be punctuation.
+fn match_phrase(phrase: &str, reading: &Reading, offset: usize, readings: &[Vec<Reading>]) -> Option<usize> {
+    let (stem, token_count) = (&reading.stem[offset..], reading.token_count);
+    let Some(remainder) = phrase.strip_prefix(stem) else {
+        // The last word can end before a syllable.
+        return stem.strip_prefix(phrase.strip_suffix(' ')?)?.starts_with(starts_syllable).then_some(token_count);
+    };
+    let remainder =
+        reading.sign.and_then(|sign| remainder.strip_prefix(sign)).unwrap_or(remainder).strip_prefix(' ')?;
+    if remainder.is_empty() {
+        return Some(token_count);
+    }
+    let readings = &readings[token_count..];
+    Some(token_count + readings.first()?.iter().rev().find_map(|next| match_phrase(remainder, next, 0, readings))?)
+}
+
+/// The phrases of some rules by their first character, each with the index of its rule. Comparing every phrase with
+/// every word of a long term would exceed the deadline of the ranking.
+struct PhraseTable<'a> {
+    rules: Vec<&'a PhraseRule>,
+    buckets: Vec<Vec<(&'a str, usize)>>,
+}
+
+struct PhraseMatch {
+    rule_index: usize,
+    token_count: usize,
+    /// Whether the phrase ends with a sign.
+    is_signed: bool,
+}
+
+fn get_bucket_index(text: &str) -> Option<usize> {
+    Some(text.chars().next()? as usize % BUCKET_COUNT)
+}
+
+impl<'a> PhraseTable<'a> {
+    fn new(rules: impl IntoIterator<Item = &'a PhraseRule>) -> Self {
+        let (rules, mut buckets) = (Vec::from_iter(rules), vec![Vec::new(); BUCKET_COUNT]);
+        for (rule_index, rule) in rules.iter().enumerate() {
+            for phrase in &rule.phrases {
+                buckets[get_bucket_index(phrase).unwrap_or(0)].push((&**phrase, rule_index));
+            }
+        }
+        Self { rules, buckets }
+    }
+
+    /// Returns the phrases at the start of `readings`.
+    fn find_matches(&self, readings: &[Vec<Reading>]) -> Vec<PhraseMatch> {
+        let mut matches = Vec::new();
+        for reading in &readings[0] {
+            for &offset in &reading.start_offsets {
+                let Some(bucket_index) = reading.stem.get(offset..).and_then(get_bucket_index) else { continue };
+                for &(phrase, rule_index) in &self.buckets[bucket_index] {
+                    if let Some(token_count) = match_phrase(phrase, reading, offset, readings) {
+                        let is_signed = phrase.trim_end().ends_with(['+', '-', '<', '>']);
+                        matches.push(PhraseMatch { rule_index, token_count, is_signed });
+                    }
+                }
+            }
+        }
+        matches
+    }
+
+    /// See [`PhraseRules::replace_synonyms`]. `readings` are those of `tokens`.
+    fn replace_phrases(&self, tokens: &[Token], readings: &[Vec<Reading>]) -> Option<(String, bool)> {
+        let (mut replaced, mut index, mut has_phrase, mut has_other_words) = (String::new(), 0, false, false);
+        while let Some(token) = tokens.get(index) {
+            let get_priority = |other: &PhraseMatch| (other.token_count, other.is_signed, Reverse(other.rule_index));
+            let best_match = self.find_matches(&readings[index..]).into_iter().max_by_key(get_priority);
+            if let Some(PhraseMatch { rule_index, token_count, is_signed }) = best_match {
+                let meaning = &self.rules[rule_index].text;
+                (index, has_phrase) = (index + token_count, true);
+                // The meaning of "HER2" in "HER2-" keeps the sign.
+                let last = &tokens[index - 1];
+                replaced.push_str(&last.attach_sign(meaning, last.written_sign.filter(|_| !is_signed)));
+            } else {
+                let text = if token.is_designation { token.text.to_ascii_uppercase() } else { token.text.clone() };
+                replaced.push_str(&token.attach_sign(&text, token.written_sign));
+                (index, has_other_words) = (index + 1, has_other_words || !is_stop_word(&token.text));
+            }
+            replaced.push(' ');
+        }
+        has_phrase.then_some((replaced, has_other_words))
     }
 }
 
 impl PhraseRules {
-    /// Returns the key and the title of each record that is pinned to a phrase in one of `terms`.
-    pub(crate) fn find_pins(&self, terms: &[&[Token]]) -> Vec<(&str, &str)> {
-        let terms = Vec::from_iter(terms.iter().map(|tokens| fold_phrase(tokens)));
-        let has_phrase = |rule: &PhraseRule| {
-            terms.iter().flat_map(|term| list_suffixes(term)).any(|suffix| rule.match_prefix(suffix).is_some())
-        };
-        self.pins.iter().filter(|(rule, _)| has_phrase(rule)).map(|(rule, key)| (&**key, &*rule.text)).collect()
+    /// Returns the key and the title of each record that is pinned to a phrase in `term`, or in a synonym's meaning.
+    pub(crate) fn find_pins(&self, term: &str) -> Vec<(&str, &str)> {
+        if self.pins.is_empty() {
+            return Vec::new();
+        }
+        let (synonyms, pins) = (PhraseTable::new(&self.synonyms), PhraseTable::new(self.pins.iter().map(|pin| &pin.0)));
+        let mut is_pinned = vec![false; self.pins.len()];
+        // An apostrophe can also end a word, as in "l'overdose".
+        let split_term = term.contains(APOSTROPHES).then(|| term.replace(APOSTROPHES, " "));
+        for tokens in [Some(term), split_term.as_deref()].into_iter().flatten().map(split_tokens) {
+            let readings = list_readings(&tokens);
+            let replaced = synonyms.replace_phrases(&tokens, &readings);
+            for readings in replaced.map(|(term, _)| list_readings(&split_tokens(&term))).into_iter().chain([readings])
+            {
+                for phrase_match in (0..readings.len()).flat_map(|index| pins.find_matches(&readings[index..])) {
+                    is_pinned[phrase_match.rule_index] = true;
+                }
+            }
+        }
+        let matched_pins = self.pins.iter().zip(is_pinned).filter(|&(_, is_pinned)| is_pinned);
+        matched_pins.map(|((rule, key), _)| (&**key, &*rule.text)).collect()
     }
 
     /// Returns the term with each phrase replaced by its meaning, and whether other content words remain. Returns
     /// `None` if it has no phrase.
     pub(crate) fn replace_synonyms(&self, tokens: &[Token]) -> Option<(String, bool)> {
-        let term = fold_phrase(tokens);
-        let (mut replaced, mut next_index, mut has_phrase, mut has_other_words) = (String::new(), 0, false, false);
-        for (index, (suffix, token)) in list_suffixes(&term).zip(tokens).enumerate() {
-            if index < next_index {
-                continue;
-            }
-            let matches = self.synonyms.iter().filter_map(|rule| Some((rule.match_prefix(suffix)?, &rule.text)));
-            if let Some((word_count, meaning)) = matches.rev().max_by_key(|&(word_count, _)| word_count) {
-                replaced.push_str(meaning);
-                (next_index, has_phrase) = (index + word_count, true);
-            } else {
-                replaced.push_str(&token.text);
-                replaced.extend(token.written_sign);
-                has_other_words |= !is_stop_word(&token.text);
-            }
-            replaced.push(' ');
-        }
-        has_phrase.then_some((replaced, has_other_words))
+        PhraseTable::new(&self.synonyms).replace_phrases(tokens, &list_readings(tokens))
     }
 }

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
 use crate::list::{ListKey, OwnedEntry};
+use crate::number::continues_number;
 use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, is_paged_stop_word};
 use crate::score::compute_word_weight;
-use crate::text::{STOP_WORDS, get_prefix, select_content_words, stem_word, visit_words};
+use crate::text::{STOP_WORDS, get_prefix, select_content_words, split_words, stem_word, visit_words};
 use crate::token::{Token, select_content_tokens, split_tokens};
 use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
 
@@ -24,6 +25,9 @@ const MAX_READING_COUNT: usize = 6;
 
 /// Reduces the quality of completions and corrections of a word that the vocabulary has.
 pub(crate) const KNOWN_WORD_FACTOR: f32 = 0.6;
+
+/// Exceeds the priority of every other list.
+const UNKNOWN_WORD_PRIORITY: f32 = 100.0;
 
 /// Relative likelihoods that each kind of list has the records that a word means.
 struct Likelihoods {
@@ -62,6 +66,8 @@ pub(crate) struct QueryWord {
     pub weight: f32,
     /// Whether the vocabulary has the stem, which makes a misspelling or an unfinished word unlikely.
     pub is_known: bool,
+    /// Whether it is unknown, and the vocabulary has a correction for it.
+    may_be_misspelt: bool,
 }
 
 /// A list that may hold matches.
@@ -105,12 +111,19 @@ impl Query {
             all_tokens: Vec::new(),
             spelling: normalize_spelling(term),
             words: Vec::new(),
-            title_list_key: create_title_list_key(all_tokens.iter().map(|token| token.text.clone()), vocabulary),
+            title_list_key: create_title_list_key(split_words(term).into_iter(), vocabulary),
             choices: Vec::new(),
         };
         let mut frequent_terms = Vec::new();
         for token in select_content_tokens(&all_tokens).into_iter().take(MAX_WORD_COUNT) {
-            frequent_terms.extend(query.add_word(token, vocabulary));
+            if token.parts.is_empty() {
+                frequent_terms.extend(query.add_word(token, vocabulary));
+            } else {
+                frequent_terms.extend(query.add_number(token, vocabulary));
+            }
+        }
+        if !vocabulary.words.is_empty() {
+            query.promote_unknown_words(vocabulary);
         }
         query.add_respelled_title(&all_tokens, vocabulary);
         query.add_joined_words(vocabulary);
@@ -169,7 +182,11 @@ impl Query {
     }
 
     fn count_indexed_words(&self) -> usize {
-        self.words.iter().filter(|word| !word.token.is_designation).count()
+        self.words
+            .iter()
+            .filter(|word| !word.token.is_designation)
+            .map(|word| word.token.list_index_words().len())
+            .sum()
     }
 
     fn add_choice_for_all_words(&mut self, key: ListKey, likelihood: f32) {
@@ -197,7 +214,14 @@ impl Query {
             compare_word(word, capital_count);
         });
         visit_words(&entry.keywords, &mut compare_word);
-        let bonus = match title_word_count == self.all_tokens.len() {
+        for (word, quality) in self.words.iter().zip(&mut qualities) {
+            if !word.token.parts.is_empty() && entry.title.contains(&word.token.text) {
+                *quality = 1.0;
+            }
+        }
+        let bonus = match title_word_count
+            == self.all_tokens.iter().map(|token| token.list_index_words().len()).sum::<usize>()
+        {
             true if normalize_spelling(&entry.title) == self.spelling => 1.0,
             true => 0.09,
             false => 0.0,
@@ -209,7 +233,10 @@ impl Query {
     fn add_respelled_title(&mut self, tokens: &[Token], vocabulary: &Vocabulary) {
         let likelihoods = self.words.iter().filter_map(|word| Some(find_respelling(&word.token, vocabulary)?.1));
         if let Some(likelihood) = likelihoods.reduce(f32::max) {
-            let words = tokens.iter().map(|token| token.respell_number().unwrap_or_else(|| token.text.clone()));
+            let respell_token = |token: &Token| {
+                token.respell_number().map_or_else(|| token.list_index_words().to_vec(), |word| vec![word])
+            };
+            let words = tokens.iter().flat_map(respell_token);
             self.add_choice_for_all_words(create_title_list_key(words, vocabulary), likelihood);
         }
     }
@@ -227,10 +254,13 @@ impl Query {
         let completions = vocabulary.find_completions(text).iter().filter(|word| word.is_title_word());
         let mut readings: Vec<_> = completions.take(MAX_COMPLETION_COUNT).map(|word| (word, PREFIX_QUALITY)).collect();
         let prefix_likelihood = if readings.is_empty() { likelihoods.prefix } else { likelihoods.completed_prefix };
+        let mut may_be_misspelt = false;
         // Each element is a list, the quality of its term as a match, and the likelihood that it helps.
         let mut choices = vec![(ListKey::for_term(stem), 1.0, likelihoods.literal)];
         if statistics.is_none_or(|statistics| statistics.title_frequency == TitleFrequency::Never) {
-            readings.extend(list_corrections(text, vocabulary));
+            let corrections = list_corrections(text, vocabulary);
+            may_be_misspelt = !is_known && !corrections.is_empty();
+            readings.extend(corrections);
             let parts = find_split(text, vocabulary).into_iter().flatten();
             choices.extend(parts.map(|part| (ListKey::for_term(&stem_word(part)), 0.5, likelihoods.split)));
         }
@@ -264,6 +294,13 @@ impl Query {
         if token.is_designation {
             choices.clear();
         }
+        if let Some(term) = token.get_whole_term().filter(|_| vocabulary.has_whole_terms()) {
+            choices.push((
+                ListKey::for_term(&term),
+                0.0,
+                if token.get_sign().is_some() || !text.is_ascii() { 1.0 } else { 0.6 },
+            ));
+        }
         choices.extend(list_inner_word_choices(text, is_known, vocabulary));
         let index = self.words.len();
         self.choices.extend(choices.into_iter().map(|(key, quality, likelihood)| ListChoice {
@@ -274,14 +311,69 @@ impl Query {
         }));
         let root = likeliest.as_ref().map_or(stem, |(_, stem)| stem);
         let root = root.strip_suffix(['i', 'e']).unwrap_or(root).to_owned();
-        self.words.push(QueryWord { token: token.clone(), stem: stem.to_owned(), root, weight, is_known });
+        self.words.push(QueryWord {
+            token: token.clone(),
+            stem: stem.to_owned(),
+            root,
+            weight,
+            is_known,
+            may_be_misspelt,
+        });
         likeliest
             .filter(|(statistics, _)| statistics.title_frequency == TitleFrequency::Frequent && !token.is_designation)
     }
 
+    /// Adds a number of several index words with their lists. Returns those that are frequent terms.
+    fn add_number(&mut self, token: &Token, vocabulary: &Vocabulary) -> Vec<(WordStatistics, String)> {
+        let find_statistics = |part: &String| Some((vocabulary.find_word(part)?.statistics, part.clone()));
+        let get_weight =
+            |part| compute_word_weight(find_statistics(part).map(|(statistics, _)| statistics), vocabulary);
+        let (index, weight) = (self.words.len(), token.parts.iter().map(get_weight).fold(0.0, f32::max));
+        let whole_term = token.get_whole_term().filter(|_| vocabulary.has_whole_terms());
+        let part_likelihood = if whole_term.is_some() { 0.3 } else { 0.9 };
+        let parts = token.parts.iter().map(|part| (part, compute_priority(part_likelihood, get_weight(part))));
+        for (term, priority) in whole_term.iter().map(|term| (term, compute_priority(1.0, weight))).chain(parts) {
+            let key = ListKey::for_term(term);
+            self.choices.push(ListChoice { key, word_indexes: index..index + 1, quality: 0.0, priority });
+        }
+        let known_parts = Vec::from_iter(token.parts.iter().filter_map(find_statistics));
+        let (root, is_known) = (token.parts[0].clone(), known_parts.len() == token.parts.len());
+        self.words.push(QueryWord {
+            token: token.clone(),
+            stem: token.text.clone(),
+            root,
+            weight,
+            is_known,
+            may_be_misspelt: false,
+        });
+        known_parts
+            .into_iter()
+            .filter(|(statistics, _)| statistics.title_frequency == TitleFrequency::Frequent)
+            .collect()
+    }
+
+    /// Puts the own lists of the words that the vocabulary lacks before all others. Such a word may be in a record that
+    /// is newer than the vocabulary, and then no other list has that record.
+    ///
+    /// Words that begin a word of the vocabulary are mostly unfinished. One list finds a record with all of them.
+    fn promote_unknown_words(&mut self, vocabulary: &Vocabulary) {
+        let mut words = Vec::from_iter(self.words.iter().filter(|word| !word.is_known && !word.token.is_designation));
+        let is_finished = |word: &QueryWord| vocabulary.find_completions(&word.token.text).is_empty();
+        // At least half of the lookups are left for corrections and other words.
+        for index in 0..self.count_chosen_lists(vocabulary) / 2 {
+            let word = take_best(&mut words, |word| (is_finished(word), word.token.text.len()));
+            let Some(word) = word.filter(|word| index == 0 || is_finished(word)) else { break };
+            let key = ListKey::for_term(&word.stem);
+            for choice in self.choices.iter_mut().filter(|choice| choice.key == key) {
+                choice.priority = UNKNOWN_WORD_PRIORITY + words.len() as f32;
+            }
+        }
+    }
+
     /// Adds the lists of adjacent words written as one: "gall stones".
     fn add_joined_words(&mut self, vocabulary: &Vocabulary) {
-        for (index, pair) in self.words.windows(2).enumerate() {
+        let pairs = self.words.windows(2).enumerate();
+        for (index, pair) in pairs.filter(|(_, pair)| !continues_number(&pair[0].token.text, &pair[1].token.text)) {
             let joined = [&*pair[0].token.text, &pair[1].token.text].concat();
             let stem = stem_word(&joined);
             let likelihood = if vocabulary.find_statistics(&joined, &stem).is_some() { 1.0 } else { 0.14 };
@@ -289,6 +381,18 @@ impl Query {
             let key = ListKey::for_term(&stem);
             self.choices.push(ListChoice { key, word_indexes: index..index + 2, quality: 1.0, priority });
         }
+    }
+
+    /// Returns the number of lookups that the title list leaves. In a short term, an unknown word takes that lookup for
+    /// its own list, which keeps its shortest titles even if it is full.
+    pub fn count_chosen_lists(&self, vocabulary: &Vocabulary) -> usize {
+        let needs_title_list = match &self.words[..] {
+            _ if vocabulary.extension.is_large || vocabulary.words.is_empty() => true,
+            [word] => word.is_known || word.token.is_designation || !word.token.parts.is_empty(),
+            [first, second] => !first.may_be_misspelt && !second.may_be_misspelt,
+            _ => true,
+        };
+        vocabulary.get_lookup_count() - usize::from(needs_title_list)
     }
 
     /// Returns the keys of up to `count` different lists, the most useful first.
@@ -324,6 +428,7 @@ impl Query {
             vocabulary.extension.revision > 0
                 && ListKey::for_inner_word(text, &vocabulary.parameters).is_some_and(is_complete)
         };
+        let has_stem = |word: &str, stem: &str| stem.starts_with(&word[..1]) && stem_word(word) == stem;
         let is_covered = |QueryWord { token, stem, .. }: &QueryWord| {
             let text = &*token.text;
             is_complete(ListKey::for_term(stem))
@@ -332,7 +437,8 @@ impl Query {
                 && strip_article(text).is_none_or(has_inner_words)
                 // Other notations of a number, and stop words, are in other lists or in none.
                 && token.number.is_none()
-                && !STOP_WORDS.iter().any(|stop_word| stop_word.starts_with(text))
+                && token.parts.is_empty()
+                && !STOP_WORDS.iter().any(|stop_word| stop_word.starts_with(text) || has_stem(stop_word, stem))
         };
         self.words.is_empty() || self.words.iter().any(is_covered)
     }
@@ -396,7 +502,7 @@ fn compute_priority(likelihood: f32, weight: f32) -> f32 {
 }
 
 /// Removes and returns the first of the `items` with the highest score.
-pub(crate) fn take_best<T>(items: &mut Vec<T>, get_score: impl Fn(&T) -> f32) -> Option<T> {
+pub(crate) fn take_best<T, Score: PartialOrd>(items: &mut Vec<T>, get_score: impl Fn(&T) -> Score) -> Option<T> {
     let scores = items.iter().map(get_score).enumerate();
     let (index, _) = scores.reduce(|best, next| if next.1 > best.1 { next } else { best })?;
     Some(items.remove(index))

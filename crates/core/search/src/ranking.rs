@@ -1,13 +1,15 @@
 //! Scoring of the fetched records against the query.
 
-use crate::inner_words::{has_inner_word, list_inner_words, strip_article};
-use crate::list::{ABBREVIATION_STRENGTH, Entry};
-use crate::query::{
-    INNER_QUALITY, KNOWN_WORD_FACTOR, ListChoice, PREFIX_QUALITY, Query, QueryWord, get_correction_quality,
-    normalize_spelling,
-};
+use std::slice::from_ref;
+
+use crate::coverage::Coverage;
+use crate::inner_words::{has_inner_word, strip_article};
+use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH};
+use crate::matching::{Grade, STEM_QUALITY, are_equivalent, changes_meaning, compare_tokens, grade_signs};
+use crate::number::{continues_number, is_digit};
+use crate::query::{ListChoice, Query, QueryWord, normalize_spelling};
 use crate::score::{Overlap, compute_score, compute_word_weight, get_text_quality};
-use crate::text::{MAX_WORD_BYTES, compute_letter_mask, find_expansion, get_edit_limit, is_stop_word, stem_word};
+use crate::text::{find_expansion, is_stop_word, stem_word};
 use crate::token::{Token, parse_sign_word, select_content_tokens, split_tokens};
 use crate::vocabulary::Vocabulary;
 
@@ -18,18 +20,14 @@ pub(crate) const EXACT_TITLE_BONUS: f32 = 4.0;
 /// However long, a title with all of several words precedes the titles that match some of them weakly.
 const FULL_MATCH_SCORE: f32 = 0.35;
 
-/// The quality of a match with another inflection.
-const STEM_QUALITY: f32 = 0.95;
-
 /// The quality of a match with the initials of title words, if the record's text does not use that abbreviation.
 const INITIALS_QUALITY: f32 = 0.5;
-
-/// The quality of a match with a word of the opposite sign, or with a longer number.
-const MISMATCH_QUALITY: f32 = 0.3;
 
 /// A record in one or more of the fetched lists.
 pub(crate) struct Candidate<'a> {
     pub entry: Entry<'a>,
+    /// The keywords of its other postings, where they differ from those of `entry`.
+    pub other_keywords: Vec<&'a str>,
     /// The lists that have the record for a term outside its title, each with the posting's `text_strength`.
     pub text_matches: Vec<(&'a ListChoice, u8)>,
 }
@@ -40,10 +38,16 @@ pub(crate) struct Rating {
     pub match_pattern: (String, u16),
     /// Hits so far with the same `match_pattern`.
     pub repeat_count: u8,
+    /// The unlisted records that must precede this one.
+    pub predecessor_count: usize,
     /// Whether each word of the query starts a word or an inner word of the title, or has its stem or number.
     pub has_all_words_in_title: bool,
-    /// Whether the record has each word of the query, without a spelling correction.
+    /// Whether the record has each word, number and sign of the query, without a spelling correction.
     pub has_all_words: bool,
+    /// For the term, and for the term with its synonyms replaced.
+    coverages: [Coverage; 2],
+    /// The index of the query that gave the score.
+    query_index: usize,
     /// Whether the title has the result of [`Query::find_stop_word`].
     pub has_stop_word: bool,
     /// The share of the query's weight that the record matches.
@@ -51,13 +55,25 @@ pub(crate) struct Rating {
 }
 
 impl Rating {
+    /// See [`Coverage::precedes`].
+    pub fn precedes(&self, other: &Self) -> bool {
+        self.coverages[other.query_index].precedes(&other.coverages[other.query_index])
+    }
+
+    /// Returns whether the record has a correction, another sign or another number in place of a word of the term.
+    pub fn has_substitute(&self) -> bool {
+        !self.has_all_words && self.coverages[self.query_index].substituted_words != 0
+    }
+
     /// Takes the better score of this rating and of the same record's for the term with its synonyms replaced.
     pub fn add_synonym_rating(&mut self, other: Self) {
         let bonus = if other.score >= EXACT_TITLE_BONUS { EXACT_TITLE_BONUS } else { 0.0 };
         let score = other.score % EXACT_TITLE_BONUS * STEM_QUALITY + bonus;
         self.has_all_words |= other.has_all_words;
+        self.coverages[1] = other.coverages[0];
         if score > self.score {
             (self.score, self.match_pattern, self.query_share) = (score, other.match_pattern, other.query_share);
+            self.query_index = 1;
         }
     }
 }
@@ -67,7 +83,25 @@ impl Rating {
 struct WordMatch {
     title_quality: f32,
     text_quality: f32,
-    is_literal: bool,
+    /// That of the title and the keywords.
+    grade: Grade,
+    /// That of the lists that have the record for a word outside its entry.
+    list_grade: Grade,
+    /// Whether the title or a keyword has the word with another sign, or another number that starts like it.
+    is_contradicted: bool,
+    /// Whether the text uses the word for words of the title.
+    is_abbreviation: bool,
+}
+
+impl WordMatch {
+    fn get_best_grade(&self) -> Grade {
+        self.grade.max(self.list_grade)
+    }
+
+    fn add_grade(&mut self, grade: Grade) {
+        self.is_contradicted |= grade == Grade::Contradicted;
+        self.grade = self.grade.max(grade);
+    }
 }
 
 struct Matcher<'a> {
@@ -95,7 +129,10 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     matcher.match_title_words();
     matcher.match_compounds();
     matcher.match_sign_words();
-    matcher.match_hints(candidate);
+    matcher.match_stop_words(&all_title_tokens);
+    matcher.match_keywords(candidate.entry.keywords);
+    candidate.other_keywords.iter().for_each(|keywords| matcher.match_keywords(keywords));
+    matcher.match_lists(candidate);
 
     let is_in_title = |word: &QueryWord| {
         let text = strip_article(&word.token.text).unwrap_or(&word.token.text);
@@ -119,59 +156,85 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
         score +=
             EXACT_TITLE_BONUS * if normalize_spelling(candidate.entry.title) == query.spelling { 2.0 } else { 1.0 };
     }
-    // A word can also be, or start, a stop word of the title.
-    let is_stop_word_prefix = |word: &QueryWord| {
-        let is_prefix = |other: &Token| is_stop_word(&other.text) && compare_tokens(word, other, &other.text).1;
-        all_title_tokens.iter().any(is_prefix)
-    };
-    let mut word_matches = query.words.iter().zip(&matcher.query_matches);
-    let has_all_words = is_exact || word_matches.all(|(word, found)| found.is_literal || is_stop_word_prefix(word));
-    let matched_words =
-        matcher.query_matches.iter().fold(0, |set, word| set << 1 | u16::from(word.title_quality > 0.0));
+    // Later words have no `QueryWord`.
+    let has_later_word =
+        |token: &&Token| all_title_tokens.iter().any(|other| are_equivalent(from_ref(token), from_ref(other)));
+    let has_later_words = select_content_tokens(&query.all_tokens)[query.words.len()..].iter().all(has_later_word);
+    let is_opposite = changes_meaning(&query.all_tokens, &all_title_tokens);
+    let has_word = |word_match: &WordMatch| word_match.get_best_grade() > Grade::Approximate;
+    let has_all_words = is_exact || (has_later_words && !is_opposite && matcher.query_matches.iter().all(has_word));
+    let mut coverage = matcher.measure_coverage();
+    coverage.add_polarity(is_opposite);
+    let matched_words = matcher.collect_words(|_, word_match| word_match.title_quality > 0.0);
     let match_pattern = (matcher.title_stems.into_iter().next().unwrap_or_default(), matched_words);
     let has_stop_word =
         query.find_stop_word().is_some_and(|word| all_title_tokens.iter().any(|token| token.text == word));
-    Rating { score, match_pattern, repeat_count: 0, has_all_words_in_title, has_all_words, has_stop_word, query_share }
+    Rating {
+        score,
+        match_pattern,
+        repeat_count: 0,
+        predecessor_count: 0,
+        has_all_words_in_title,
+        has_all_words,
+        coverages: [coverage, Coverage::default()],
+        query_index: 0,
+        has_stop_word,
+        query_share,
+    }
 }
 
 impl Matcher<'_> {
-    fn record_match(&mut self, query_index: usize, title_index: usize, quality: f32, is_literal: bool) {
+    fn record_match(&mut self, query_index: usize, title_index: usize, quality: f32, grade: Grade) {
         let word_match = &mut self.query_matches[query_index];
         word_match.title_quality = word_match.title_quality.max(quality);
-        word_match.is_literal |= is_literal;
+        word_match.add_grade(grade);
         self.title_qualities[title_index] = self.title_qualities[title_index].max(quality);
     }
 
     fn match_title_words(&mut self) {
         for (query_index, word) in self.query.words.iter().enumerate() {
             for title_index in 0..self.title_words.len() {
-                let (quality, is_literal) =
+                let (quality, grade) =
                     compare_tokens(word, self.title_tokens[title_index], &self.title_stems[title_index]);
-                self.record_match(query_index, title_index, quality, is_literal);
+                self.record_match(query_index, title_index, quality, grade);
             }
             for title_index in find_expansion(&word.token.text, self.title_words, 0).into_iter().flatten() {
-                self.record_match(query_index, title_index, INITIALS_QUALITY, false);
+                self.record_match(query_index, title_index, INITIALS_QUALITY, Grade::Approximate);
             }
         }
     }
 
-    /// Matches two adjacent words on either side with one word on the other.
+    /// Matches two adjacent words on either side with one word on the other. Two numbers are never one.
     fn match_compounds(&mut self) {
-        let is_compound = |first: &str, second: &str, stem: &str| {
-            stem.len() > first.len() && stem.starts_with(first) && stem_word(&[first, second].concat()) == stem
+        let grade_compound = |first: &Token, second: &Token, stem: &str| {
+            let (first, second) = (&*first.text, &*second.text);
+            let is_compound = stem.len() > first.len()
+                && stem.starts_with(first)
+                && !continues_number(first, second)
+                && stem_word(&[first, second].concat()) == stem;
+            // "5 mg" is "5mg", and "B 12" is "B12".
+            is_compound.then(|| {
+                if first.ends_with(is_digit) || second.starts_with(is_digit) { Grade::Whole } else { Grade::Partial }
+            })
         };
-        let (query_words, title_words) = (&self.query.words, self.title_words);
+        // A compound has the sign of its number, or else that of its second word.
+        let select_signed = |first, second| if Token::is_numeric(first) { first } else { second };
+        let (query_words, title_tokens) = (&self.query.words, self.title_tokens);
         for (query_index, word) in query_words.iter().enumerate() {
-            for (title_index, title_word) in title_words.iter().enumerate() {
-                if title_words.get(title_index + 1).is_some_and(|next| is_compound(title_word, next, &word.stem)) {
-                    self.record_match(query_index, title_index, 1.0, true);
-                    self.record_match(query_index, title_index + 1, 1.0, true);
+            for (title_index, &other) in title_tokens.iter().enumerate() {
+                if let Some(&next) = title_tokens.get(title_index + 1)
+                    && let Some(grade) = grade_compound(other, next, &word.stem)
+                {
+                    let grade = grade.min(grade_signs(&word.token, select_signed(other, next)));
+                    self.record_match(query_index, title_index, 1.0, grade);
+                    self.record_match(query_index, title_index + 1, 1.0, grade);
                 }
                 if let Some(next) = query_words.get(query_index + 1)
-                    && is_compound(&word.token.text, &next.token.text, &self.title_stems[title_index])
+                    && let Some(grade) = grade_compound(&word.token, &next.token, &self.title_stems[title_index])
                 {
-                    self.record_match(query_index, title_index, 1.0, true);
-                    self.record_match(query_index + 1, title_index, 1.0, true);
+                    let grade = grade.min(grade_signs(select_signed(&word.token, &next.token), other));
+                    self.record_match(query_index, title_index, 1.0, grade);
+                    self.record_match(query_index + 1, title_index, 1.0, grade);
                 }
             }
         }
@@ -187,38 +250,109 @@ impl Matcher<'_> {
                 }
                 let names_sign = |token: &Token| parse_sign_word(&token.text) == sign;
                 if self.query.words.get(query_index + 1).is_some_and(|next| names_sign(&next.token)) {
-                    self.record_match(query_index + 1, title_index, 1.0, true);
+                    self.record_match(query_index + 1, title_index, 1.0, Grade::Whole);
                 }
                 if self.title_tokens.get(title_index + 1).is_some_and(|next| names_sign(next)) {
-                    self.record_match(query_index, title_index + 1, 1.0, true);
+                    self.record_match(query_index, title_index + 1, 1.0, Grade::Whole);
                 }
             }
         }
     }
 
-    /// Matches the keywords, and the terms that the lists attribute to the record's text.
-    fn match_hints(&mut self, candidate: &Candidate) {
-        for keyword in candidate.entry.keywords.split(' ').filter(|keyword| !keyword.is_empty()) {
-            let stem = stem_word(keyword);
+    /// A word can also be, or start, a stop word of the title. A designation is not the article in "Vitamin D: a guide".
+    fn match_stop_words(&mut self, all_title_tokens: &[Token]) {
+        for other in all_title_tokens.iter().filter(|token| is_stop_word(&token.text)) {
             for (word, word_match) in self.query.words.iter().zip(&mut self.query_matches) {
-                let (quality, is_literal) = compare_words(word, keyword, &stem);
-                word_match.text_quality = word_match.text_quality.max(quality);
-                word_match.is_literal |= is_literal;
+                let has_same_sign = word.token.get_sign().is_some() && word.token.get_sign() == other.get_sign();
+                if !word.token.is_designation || other.text.len() > 1 || other.capital_count > 0 || has_same_sign {
+                    word_match.grade =
+                        word_match.grade.max(compare_tokens(word, other, &other.text).1.min(Grade::Partial));
+                }
             }
         }
+    }
+
+    fn match_keywords(&mut self, keywords: &str) {
+        let tokens = Vec::from_iter(keywords.split_terminator(' ').flat_map(split_tokens));
+        for (keyword_index, keyword) in tokens.iter().enumerate() {
+            let stem = stem_word(&keyword.text);
+            for (index, word) in self.query.words.iter().enumerate() {
+                let (quality, grade) = compare_tokens(word, keyword, &stem);
+                // The match includes the next word if that names the keyword's sign, or is its unit.
+                let is_included = |next: &QueryWord| {
+                    parse_sign_word(&next.token.text).is_some_and(|sign| Some(sign) == keyword.get_sign())
+                        || Some(&*next.token.text) == keyword.unit
+                };
+                let has_next = grade == Grade::Whole && self.query.words.get(index + 1).is_some_and(is_included);
+                let is_compound = tokens.get(keyword_index + 1).is_some_and(|next| {
+                    keyword.is_numeric()
+                        && !next.is_numeric()
+                        && word.token.text.strip_prefix(&keyword.text) == Some(&next.text)
+                });
+                let (quality, grade) =
+                    if is_compound { (1.0, grade_signs(&word.token, keyword)) } else { (quality, grade) };
+                for word_match in &mut self.query_matches[index..=index + usize::from(has_next)] {
+                    word_match.text_quality = word_match.text_quality.max(quality);
+                    word_match.add_grade(grade);
+                }
+            }
+        }
+    }
+
+    /// Matches the terms that the lists attribute to the record's text or keywords. A list knows no sign, and takes
+    /// the decimals of a number for a number.
+    fn match_lists(&mut self, candidate: &Candidate) {
         for &(choice, text_strength) in &candidate.text_matches {
             let quality = choice.quality * get_text_quality(text_strength);
             for query_index in choice.word_indexes.clone() {
-                let word_match = &mut self.query_matches[query_index];
+                let (token, word_match) = (&self.query.words[query_index].token, &mut self.query_matches[query_index]);
+                if word_match.is_contradicted {
+                    continue;
+                }
                 word_match.text_quality = word_match.text_quality.max(quality);
-                word_match.is_literal |= choice.quality == 1.0;
+                word_match.list_grade = word_match.list_grade.max(match choice.word_indexes.len() {
+                    _ if choice.quality < 1.0 || token.requires_sign() || token.is_numeric() => Grade::Approximate,
+                    1 if text_strength == KEYWORD_STRENGTH && token.written_sign.is_none() => Grade::Whole,
+                    _ => Grade::Partial,
+                });
                 if text_strength == ABBREVIATION_STRENGTH {
+                    word_match.is_abbreviation = choice.quality == 1.0;
                     let expansion = find_expansion(&self.query.words[query_index].stem, self.title_words, 2);
                     for title_index in expansion.into_iter().flatten() {
-                        self.record_match(query_index, title_index, choice.quality, false);
+                        self.record_match(query_index, title_index, choice.quality, Grade::Approximate);
                     }
                 }
             }
+        }
+    }
+
+    fn collect_words(&self, is_member: impl Fn(&QueryWord, &WordMatch) -> bool) -> u16 {
+        let word_matches = self.query.words.iter().zip(&self.query_matches);
+        word_matches.fold(0, |set, (word, word_match)| set << 1 | u16::from(is_member(word, word_match)))
+    }
+
+    fn measure_coverage(&self) -> Coverage {
+        let mut title_matches = self.title_tokens.iter().zip(&self.title_qualities);
+        let has_other_number = title_matches.any(|(token, &quality)| token.is_numeric() && quality == 0.0);
+        let similar_words = self.collect_words(|word, word_match| {
+            (word_match.title_quality > 0.0 && !word_match.is_abbreviation)
+                || word_match.is_contradicted
+                || (has_other_number && word.token.is_numeric())
+        });
+        let text_words = self.collect_words(|_, word_match| word_match.text_quality > 0.0);
+        let whole_words = self.collect_words(|_, word_match| word_match.get_best_grade() == Grade::Whole);
+        let literal_words = self.collect_words(|_, word_match| word_match.get_best_grade() > Grade::Approximate);
+        let is_designated = |typed: &&Token| {
+            typed.text.len() > 1
+                && self.title_tokens.iter().any(|token| token.is_designation && token.text == typed.text)
+        };
+        Coverage {
+            designation_count: self.query.all_tokens.iter().filter(is_designated).take(3).count() as u8,
+            whole_words,
+            entry_words: whole_words | self.collect_words(|_, word_match| word_match.grade > Grade::Approximate),
+            resembled_words: similar_words & !whole_words,
+            literal_words,
+            substituted_words: (similar_words | text_words) & !literal_words,
         }
     }
 
@@ -238,64 +372,4 @@ impl Matcher<'_> {
         }
         overlap
     }
-}
-
-/// Returns whether the `typed` words are those of `title`, apart from the notation of numbers and omitted signs.
-fn are_equivalent(typed: &[Token], title: &[Token]) -> bool {
-    let is_equivalent = |(token, other): (&Token, &Token)| {
-        (token.text == other.text || token.has_same_number(other)) && !token.contradicts(other)
-    };
-    typed.len() == title.len() && typed.iter().zip(title).all(is_equivalent)
-}
-
-/// Like [`compare_words`], with signs and numbers.
-fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) -> (f32, bool) {
-    let token = &word.token;
-    let (quality, is_literal) =
-        if token.has_same_number(other) { (1.0, true) } else { compare_words(word, &other.text, other_stem) };
-    let is_complete = token.is_designation || token.written_sign.is_some() || token.number.and(other.number).is_some();
-    if token.contradicts(other) || (is_complete && quality < STEM_QUALITY && other.text.starts_with(&token.text)) {
-        (quality * MISMATCH_QUALITY, false)
-    } else if token.written_sign.is_some() && other.get_sign().is_none() {
-        (quality * 0.9, is_literal)
-    } else {
-        (quality, is_literal)
-    }
-}
-
-/// Returns how well the typed `word` matches `other`, and whether it does so without a correction.
-fn compare_words(word: &QueryWord, other: &str, other_stem: &str) -> (f32, bool) {
-    let text = &*word.token.text;
-    let bare_text = strip_article(text).unwrap_or(text);
-    if text == other {
-        return (1.0, true);
-    } else if word.stem == other_stem || bare_text == strip_article(other).unwrap_or(other) {
-        return (STEM_QUALITY, true);
-    }
-    let factor = if word.is_known { KNOWN_WORD_FACTOR } else { 1.0 };
-    let shared_bytes = word.stem.bytes().zip(other_stem.bytes()).take_while(|(left, right)| left == right).count();
-    // The stemmer leaves derived words apart: "treat" and "treatment", "diagnos" and "diagnosi".
-    let is_derived = shared_bytes >= 5 && shared_bytes + 1 >= word.stem.len().min(other_stem.len());
-    let is_prefix = other.starts_with(text) || other.starts_with(bare_text);
-    let is_inner = has_inner_word(other, bare_text);
-    let mut quality: f32 = if is_derived { 0.6 } else { 0.0 };
-    if is_prefix {
-        quality = quality.max(PREFIX_QUALITY * factor);
-    }
-    if is_inner {
-        quality = quality.max(INNER_QUALITY);
-    } else if list_inner_words(text).any(|inner_word| inner_word == other) {
-        quality = quality.max(INNER_QUALITY * other.len() as f32 / text.len() as f32);
-    }
-    let edit_limit = get_edit_limit(text).saturating_sub(word.is_known.into());
-    if edit_limit > 0
-        && (compute_letter_mask(&word.stem) & !compute_letter_mask(other)).count_ones() as usize <= edit_limit
-        && other.len() <= MAX_WORD_BYTES
-    {
-        let distance = strsim::osa_distance(text, other).min(strsim::osa_distance(&word.stem, other_stem) + 1);
-        if distance <= edit_limit {
-            quality = quality.max(get_correction_quality(distance) * factor);
-        }
-    }
-    (quality, is_prefix || is_inner)
 }

@@ -36,7 +36,11 @@ pub fn measure_round_delay(read_clock: impl Fn() -> Duration) -> Duration {
         let start = read_clock();
         let query = Query::new(black_box(&term), &vocabulary);
         for _ in 0..REFERENCE_TITLE_COUNT {
-            black_box(rate_candidate(&Candidate { entry, text_matches: Vec::new() }, &query, &vocabulary));
+            black_box(rate_candidate(
+                &Candidate { entry, other_keywords: Vec::new(), text_matches: Vec::new() },
+                &query,
+                &vocabulary,
+            ));
         }
         read_clock().saturating_sub(start)
     };

@@ -15,6 +15,9 @@ pub const LOOKUP_COUNT: usize = 4;
 /// Most hits that a search returns.
 pub const MAX_HIT_COUNT: usize = 50;
 
+/// Only this much of each end of a term selects pins. It bounds the work that depends on the term.
+const PINNED_END_BYTES: usize = 2 << 10;
+
 /// The most entries of a pair page that are rated.
 const MAX_PAGED_CANDIDATE_COUNT: usize = 32;
 
@@ -31,7 +34,7 @@ pub struct SearchResults {
     pub hits: Vec<SearchHit>,
     /// Whether `hits` has every title in the table that matches all words of the term.
     pub is_exhaustive: bool,
-    /// Whether every hit lacks a word of the term, has it with the opposite sign, or has it only after a spelling
+    /// Whether every hit lacks a word, number or sign of the term, or has a word only after a spelling
     /// correction. Unless `is_exhaustive`, a title that has all of them may still exist.
     pub is_approximate: bool,
     /// Whether the hits are approximate, and the first matches less than half of the term, so that none may be on its
@@ -46,6 +49,8 @@ pub struct Search {
     query: Query,
     /// The term with the owner's synonyms replaced, if it has any.
     synonym_query: Option<Query>,
+    /// More of the term than `query` has.
+    pinned_term: String,
     keys: Vec<ListKey>,
 }
 
@@ -55,7 +60,7 @@ type FetchedList<'a> = (&'a ListKey, Vec<(Entry<'a>, u8)>);
 impl Search {
     pub fn new(term: &str, vocabulary: &Vocabulary) -> Self {
         let query = Query::new(term, vocabulary);
-        let (mut keys, mut synonym_query) = (query.choose_lists(LOOKUP_COUNT - 1), None);
+        let (mut keys, mut synonym_query) = (query.choose_lists(LOOKUP_COUNT), None);
         if let Some((term, has_other_words)) = vocabulary.extension.rules.replace_synonyms(&query.all_tokens) {
             let synonym_query = synonym_query.insert(Query::new(&term, vocabulary));
             let mut synonym_keys = synonym_query.choose_lists(2);
@@ -71,9 +76,9 @@ impl Search {
                 }
             }
         }
-        keys.truncate(vocabulary.get_lookup_count() - 1);
+        keys.truncate(query.count_chosen_lists(vocabulary));
         keys.resize(vocabulary.get_lookup_count(), query.title_list_key.clone());
-        Self { query, synonym_query, keys }
+        Self { query, synonym_query, pinned_term: select_pinned_text(term), keys }
     }
 
     /// Returns [`Vocabulary::get_lookup_count`] keys. All must be looked up, duplicates included.
@@ -115,13 +120,21 @@ impl Search {
         }
         let mut results = select_hits(
             best_ratings,
-            &vocabulary.extension.rules.find_pins(&Vec::from_iter(queries().map(|query| &*query.all_tokens))),
+            &vocabulary.extension.rules.find_pins(&self.pinned_term),
             vocabulary.get_scopes(),
         );
         results.is_exhaustive &=
             !vocabulary.parameters.has_unindexed_records && self.query.is_covered_by(&complete_keys, vocabulary);
         Ok(results)
     }
+}
+
+fn select_pinned_text(term: &str) -> String {
+    if term.len() <= 2 * PINNED_END_BYTES {
+        return term.to_owned();
+    }
+    let [start, end] = [PINNED_END_BYTES, term.len() - PINNED_END_BYTES].map(|offset| term.floor_char_boundary(offset));
+    [&term[..start], " ", &term[end..]].concat()
 }
 
 /// Returns the entries of a pair page that have most words of the term, then the highest ranks and shortest titles.
@@ -149,9 +162,12 @@ fn rate_lists<'a>(lists: &[FetchedList<'a>], query: &'a Query, vocabulary: &Voca
         for &(entry, text_strength) in postings {
             let index = candidates.iter().position(|candidate| candidate.entry.key == entry.key);
             let index = index.unwrap_or_else(|| {
-                candidates.push(Candidate { entry, text_matches: Vec::new() });
+                candidates.push(Candidate { entry, other_keywords: Vec::new(), text_matches: Vec::new() });
                 candidates.len() - 1
             });
+            if entry.keywords != candidates[index].entry.keywords {
+                candidates[index].other_keywords.push(entry.keywords);
+            }
             if text_strength > 0 {
                 candidates[index].text_matches.extend(query.list_choices(key).map(|choice| (choice, text_strength)));
             }

@@ -31,12 +31,17 @@ fn remove_weak_candidates(ratings: &mut Vec<(Entry, Rating)>, scopes: &EditorSco
             None => best_scores.push((scope_ids, score)),
         }
     }
-    ratings.retain(|(entry, rating)| {
+    let is_strong = |(entry, rating): &(Entry, Rating)| {
         let scope_ids = scopes.find_scope_ids(entry.key);
         let comparable = best_scores.iter().filter(|(other_ids, _)| other_ids.iter().all(|id| scope_ids.contains(id)));
         let min_score = comparable.map(|(_, best_score)| MIN_SCORE_RATIO * best_score).fold(MIN_SCORE, f32::max);
         rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score
-    });
+    };
+    let strong_ratings = Vec::from_iter(ratings.iter().filter(|item| is_strong(item)).map(|(_, rating)| rating));
+    // A similar drug or dose is not listed without the typed one.
+    let is_kept = |item: &(Entry, Rating)| is_strong(item) || strong_ratings.iter().any(|other| item.1.precedes(other));
+    let mut kept_flags = Vec::from_iter(ratings.iter().map(is_kept)).into_iter();
+    ratings.retain(|_| kept_flags.next() == Some(true));
 }
 
 /// Orders the candidates after `pins`, which are keys and titles, and drops the weak ones. The result is exhaustive with respect to `ratings`.
@@ -51,15 +56,28 @@ pub(crate) fn select_hits(
         ratings.retain(|(entry, _)| entry.key != key.as_bytes());
         hits.push(SearchHit { key: key.into(), title: title.to_owned() });
     }
+    for index in 0..ratings.len() {
+        ratings[index].1.predecessor_count =
+            ratings.iter().filter(|(_, other)| other.precedes(&ratings[index].1)).count();
+    }
+    // A record that has the words only in its text may be on another subject, so only the best one precedes substitutes.
+    let mut awaits_complete_hit = ratings.iter().any(|(_, rating)| rating.has_all_words);
     let mut ordered = Vec::new();
     for position in hits.len().. {
         // After the first screens, titles with all the words precede the others.
         let bonus = if position < 3 * FIRST_SCREEN_HIT_COUNT { 0.0 } else { EXACT_TITLE_BONUS };
         let get_score = |(_, rating): &(_, Rating)| {
             let bonus_count = if rating.has_all_words_in_title { 1 + u8::from(rating.has_stop_word) } else { 0 };
-            rating.score + bonus * f32::from(bonus_count)
+            (
+                rating.predecessor_count == 0 && !(awaits_complete_hit && rating.has_substitute()),
+                rating.score + bonus * f32::from(bonus_count),
+            )
         };
         let Some((entry, rating)) = take_best(&mut ratings, get_score) else { break };
+        awaits_complete_hit &= !rating.has_all_words;
+        for (_, other) in &mut ratings {
+            other.predecessor_count -= usize::from(rating.precedes(other));
+        }
         let is_affected = |other: &Rating| position < MAX_HIT_COUNT && other.score < EXACT_TITLE_BONUS;
         for (_, other) in ratings.iter_mut().filter(|(_, other)| is_affected(other)) {
             if other.match_pattern.1 == rating.match_pattern.1 && position + 1 < FIRST_SCREEN_HIT_COUNT {
@@ -72,7 +90,7 @@ pub(crate) fn select_hits(
         }
         ordered.push((entry, rating));
     }
-    scopes.limit_shares(&mut ordered, |&(entry, _)| entry);
+    scopes.limit_hit_shares(&mut ordered, |&(entry, _)| entry);
     let (listed, omitted) = ordered.split_at(ordered.len().min(MAX_HIT_COUNT - hits.len()));
     hits.extend(listed.iter().map(|(entry, _)| SearchHit { key: entry.key.to_vec(), title: entry.title.to_owned() }));
     let has_complete_hit = !pins.is_empty() || listed.iter().any(|(_, rating)| rating.has_all_words);

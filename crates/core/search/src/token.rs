@@ -1,6 +1,12 @@
-//! Words with the context that the index ignores: signs and numeric values. Only the reader's matching uses it, so a
-//! change here needs no rebuild.
+//! Words with their signs, units and numeric values. Keywords, designations and numbers are indexed as tokens, so a
+//! change to a token's text or sign needs a new [`crate::vocabulary::INDEX_REVISION`].
 
+use std::ops::Range;
+
+use crate::number::{
+    find_infix, format_roman_numeral, is_digit, mark_number_separators, normalize_number, parse_digits,
+    parse_roman_numeral, split_quantity,
+};
 use crate::text::{decompose_text, is_stop_word, split_words, visit_word_spans};
 
 /// After these, `a`, `i`, `v` and `x` are designations, as in "type I" and "group A".
@@ -20,25 +26,40 @@ const LABEL_WORDS: [&str; 13] = [
     "vitamin",
 ];
 
-const ROMAN_UNITS: [&str; 10] = ["", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix"];
+/// Before these, "a negative" is a blood group. Before other words, it starts with an article.
+const BLOOD_GROUP_WORDS: [&str; 5] = ["blood", "donor", "group", "rh", "type"];
 
-/// Larger Roman numerals are mostly words and units: "mix", "ml", "cd".
-const MAX_ROMAN_NUMBER: u32 = 39;
+const UNITS: [&str; 13] = ["g", "iu", "kg", "km", "kms", "l", "mcg", "mg", "ml", "mmol", "ng", "ug", "μg"];
 
-/// The digits zero of the Arabic, Persian, Devanagari, Bengali and Thai scripts, and of ASCII.
-const ZERO_DIGITS: [char; 6] = ['\u{660}', '\u{6F0}', '\u{966}', '\u{9E6}', '\u{E50}', '0'];
+const MICROGRAM_SYMBOLS: [&str; 3] = ["mcg", "ug", "μg"];
 
-/// One word of [`split_words`].
-#[derive(Clone)]
+/// Hebrew dots, the Arabic tatweel and the superscript alef, which index words keep.
+pub(crate) const OPTIONAL_MARKS: [char; 6] = ['\u{5BF}', '\u{5C1}', '\u{5C2}', '\u{5C7}', '\u{640}', '\u{670}'];
+
+/// The endings of English contractions.
+pub(crate) const CONTRACTION_SUFFIXES: [&str; 7] = ["d", "ll", "m", "re", "s", "t", "ve"];
+
+/// Decomposed characters that people type for an apostrophe, and at which an index word ends.
+const OTHER_APOSTROPHES: [&str; 5] = ["`", " \u{301}", "\u{2018}", "\u{201B}", "\u{2032}"];
+
+/// One word of [`split_words`], or the words of one number.
+#[derive(Clone, Default)]
 pub(crate) struct Token {
+    /// A number of several words has one notation: `2.5`, `1/2`, `1_1/2`, `1000`.
     pub text: String,
+    /// The words of such a number. It is empty for other tokens.
+    pub parts: Vec<String>,
     /// The `+`, `-`, `<` or `>` of "O-", "HER2+", "-20" or "<5".
     pub written_sign: Option<char>,
+    pub is_sign_leading: bool,
     /// The sign that the next word names: "HER2-negative".
     pub named_sign: Option<char>,
     pub number: Option<u32>,
-    /// Whether it is a stop word with a meaning here: "type I", "A+".
+    /// The `%` or the element of [`UNITS`] that follows a number.
+    pub unit: Option<&'static str>,
+    /// Whether it is a stop word with a meaning here: "type I", "A+", "IM".
     pub is_designation: bool,
+    pub capital_count: usize,
 }
 
 impl Token {
@@ -46,9 +67,31 @@ impl Token {
         self.written_sign.or(self.named_sign)
     }
 
-    /// Returns whether this typed word excludes `other`, as "O-" excludes "O+".
+    pub fn is_numeric(&self) -> bool {
+        self.text.starts_with(is_digit)
+    }
+
+    /// Returns the words under which every revision of the index has this token.
+    pub fn list_index_words(&self) -> &[String] {
+        if self.parts.is_empty() { std::slice::from_ref(&self.text) } else { &self.parts }
+    }
+
+    /// Returns whether this word excludes an otherwise equal `other`, as "O-" excludes "O+", "-20" excludes "20", and
+    /// "5 mg" excludes "5 ml".
     pub fn contradicts(&self, other: &Self) -> bool {
-        self.written_sign.zip(other.get_sign()).is_some_and(|(left, right)| left != right)
+        let is_negative = |token: &Self| token.is_sign_leading && token.written_sign == Some('-');
+        self.get_sign().zip(other.get_sign()).is_some_and(|(left, right)| left != right)
+            || is_negative(self) != is_negative(other)
+            || self.unit.zip(other.unit).is_some_and(|(left, right)| !is_same_word(left, right))
+    }
+
+    /// Returns whether a match must have the typed sign. After an ordinary word or a number, it may be punctuation.
+    pub fn requires_sign(&self) -> bool {
+        match self.written_sign {
+            Some(sign) if self.is_numeric() => self.is_sign_leading && sign != '+',
+            Some(_) => self.text.len() <= 2 || self.text.contains(is_digit),
+            None => false,
+        }
     }
 
     pub fn has_same_number(&self, other: &Self) -> bool {
@@ -58,44 +101,118 @@ impl Token {
     /// Returns the digits for a Roman or non-ASCII numeral, and the Roman numeral for digits.
     pub fn respell_number(&self) -> Option<String> {
         let number = self.number?;
-        if self.text != number.to_string() {
-            return Some(number.to_string());
+        if self.text == number.to_string() { format_roman_numeral(number) } else { Some(number.to_string()) }
+    }
+
+    /// Returns `text` with `sign` on the side where this token has its sign.
+    pub fn attach_sign(&self, text: &str, sign: Option<char>) -> String {
+        let mut signed = text.to_owned();
+        if let Some(sign) = sign {
+            signed.insert(if self.is_sign_leading { 0 } else { text.len() }, sign);
         }
-        (1..=MAX_ROMAN_NUMBER)
-            .contains(&number)
-            .then(|| "x".repeat(number as usize / 10) + ROMAN_UNITS[number as usize % 10])
+        signed
+    }
+
+    /// Returns the term of the list that has a number or a designation as a whole, or a word without its
+    /// [`OPTIONAL_MARKS`], since revision 4.
+    pub fn get_whole_term(&self) -> Option<String> {
+        if self.is_designation || (self.text == "a" && self.named_sign.is_some()) {
+            return Some(self.attach_sign(&self.text, self.get_sign()));
+        } else if self.text.contains(OPTIONAL_MARKS) {
+            return Some(self.text.replace(OPTIONAL_MARKS, ""));
+        }
+        let (number, suffix) = split_quantity(&self.text)?;
+        (!suffix.is_empty() || !self.parts.is_empty()).then(|| normalize_number(number))
     }
 }
 
+/// Returns whether two folded words differ only in notation.
+pub(crate) fn is_same_word(word: &str, other: &str) -> bool {
+    let [letters, other_letters] =
+        [word, other].map(|text| text.chars().filter(|character| !OPTIONAL_MARKS.contains(character)));
+    letters.eq(other_letters) || (MICROGRAM_SYMBOLS.contains(&word) && MICROGRAM_SYMBOLS.contains(&other))
+}
+
 pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
-    let decomposed = if text.is_ascii() { text } else { &decompose_text(text) };
-    let mut tokens: Vec<Token> = Vec::new();
-    let mut add_token = |word: &str, written_sign: Option<char>| {
-        let mut follows_label = false;
-        if let Some(previous) = tokens.last_mut() {
-            previous.named_sign = parse_sign_word(word);
-            follows_label = LABEL_WORDS.contains(&&*previous.text);
+    let decomposed = if text.is_ascii() { text } else { &decompose_text(&mark_number_separators(text)) };
+    let (mut tokens, spans) = split_unsigned_tokens(decomposed);
+    if tokens.is_empty() {
+        return split_words(text).into_iter().map(|text| Token { text, ..Token::default() }).collect();
+    }
+    for (token, span) in tokens.iter_mut().zip(spans) {
+        let leading_sign = token.is_numeric().then(|| find_leading_sign(&decomposed[..span.start])).flatten();
+        token.is_sign_leading = leading_sign.is_some();
+        token.written_sign = leading_sign.or_else(|| find_trailing_sign(&decomposed[span.end..]));
+        token.unit = decomposed[span.end..].trim_start().starts_with('%').then_some("%");
+        if !token.parts.is_empty() {
+            token.text = normalize_number(&token.text);
         }
-        tokens.push(Token {
-            text: word.to_owned(),
-            written_sign,
-            named_sign: None,
-            number: parse_digits(word)
-                .or_else(|| parse_roman_numeral(word).filter(|_| follows_label || word.len() > 1)),
-            is_designation: matches!(word, "a" | "i") && (follows_label || written_sign.is_some()),
-        });
-    };
-    let mut has_words = false;
-    visit_word_spans(decomposed, |word, _, span| {
-        has_words = true;
-        let leading_sign =
-            || find_leading_sign(&decomposed[..span.start]).filter(|_| word.starts_with(char::is_numeric));
-        add_token(word, find_trailing_sign(&decomposed[span.end..]).or_else(leading_sign));
-    });
-    if !has_words {
-        split_words(text).iter().for_each(|word| add_token(word, None));
+    }
+    // "O-ve" is one token.
+    tokens.dedup_by(|next, token| next.text == "ve" && token.written_sign.is_some());
+    let has_lowercase = decomposed.contains(|character: char| character.is_ascii_lowercase());
+    for index in 0..tokens.len() {
+        let get_text = |index: usize| tokens.get(index).map(|token| &*token.text);
+        let is_one_of = |word: &str, words: &[&str]| {
+            words.contains(&word.strip_suffix('s').unwrap_or(word)) || words.contains(&word)
+        };
+        let (word, next) = (&*tokens[index].text, get_text(index + 1).unwrap_or_default());
+        let follows_label = get_text(index.wrapping_sub(1)).is_some_and(|previous| is_one_of(previous, &LABEL_WORDS));
+        let named_sign = parse_sign_word(next);
+        let is_blood_group = word == "a"
+            && named_sign.is_some()
+            && get_text(index + 2).is_none_or(|later| is_stop_word(later) || is_one_of(later, &BLOOD_GROUP_WORDS));
+        let is_acronym =
+            has_lowercase && word.len() > 1 && tokens[index].capital_count == word.len() && is_stop_word(word);
+        let is_designation = is_acronym
+            || (matches!(word, "a" | "i") && (follows_label || is_blood_group || tokens[index].written_sign.is_some()));
+        let number =
+            parse_digits(word).or_else(|| parse_roman_numeral(word).filter(|_| follows_label || word.len() > 1));
+        let unit_text = split_quantity(word).map(|(_, suffix)| if suffix.is_empty() { next } else { suffix });
+        let unit = UNITS.into_iter().find(|&unit| Some(unit) == unit_text);
+        let unit = tokens[index].unit.or(unit);
+        let token = &mut tokens[index];
+        (token.named_sign, token.is_designation, token.number, token.unit) = (named_sign, is_designation, number, unit);
     }
     tokens
+}
+
+/// Joins the words of each number. Also returns the byte range of each token in `decomposed`.
+fn split_unsigned_tokens(decomposed: &str) -> (Vec<Token>, Vec<Range<usize>>) {
+    let (mut tokens, mut spans) = (Vec::<Token>::new(), Vec::<Range<usize>>::new());
+    visit_word_spans(decomposed, |word, capital_count, mut span| {
+        if let Some((token, previous)) = tokens.last_mut().zip(spans.last_mut())
+            && let Some(infix) =
+                find_infix(&token.text, &decomposed[previous.end..span.start], word, &decomposed[span.start..])
+        {
+            if token.parts.is_empty() {
+                token.parts.push(token.text.clone());
+            }
+            token.parts.push(word.to_owned());
+            token.text.extend([infix, word]);
+            previous.end = span.end;
+            return;
+        }
+        if let Some((token, previous)) = tokens.last_mut().zip(spans.last_mut())
+            && OTHER_APOSTROPHES.contains(&&decomposed[previous.end..span.start])
+            && CONTRACTION_SUFFIXES.contains(&word)
+        {
+            token.text.push_str(word);
+            previous.end = span.end;
+            return;
+        }
+        let mut token = Token { text: word.to_owned(), capital_count, ..Token::default() };
+        // ".5" is "0.5".
+        if token.is_numeric()
+            && let Some(preceding) = decomposed[..span.start].strip_suffix(['.', ',', '\u{66B}'])
+            && !preceding.ends_with(|last: char| last.is_alphanumeric() || matches!(last, '.' | ')'))
+        {
+            (token.text, token.parts, span.start) = (["0.", word].concat(), vec![word.to_owned()], preceding.len());
+        }
+        tokens.push(token);
+        spans.push(span);
+    });
+    (tokens, spans)
 }
 
 /// Returns all but the stop words, or the stop words if there are no others.
@@ -144,20 +261,4 @@ fn find_leading_sign(preceding: &str) -> Option<char> {
         '>' | '≥' => Some('>'),
         _ => parse_sign(characters.next_back()?).filter(|_| !characters.as_str().ends_with(char::is_alphanumeric)),
     }
-}
-
-/// A word with a leading zero is a code or a fraction.
-fn parse_digits(word: &str) -> Option<u32> {
-    let parse_digit = |character: char| {
-        ZERO_DIGITS.iter().map(|&zero| (character as u32).wrapping_sub(zero as u32)).find(|&digit| digit < 10)
-    };
-    word.chars().enumerate().try_fold(0u32, |number, (index, character)| {
-        number.checked_mul(10)?.checked_add(parse_digit(character)?).filter(|_| index == 0 || number > 0)
-    })
-}
-
-fn parse_roman_numeral(word: &str) -> Option<u32> {
-    let units = word.trim_start_matches('x');
-    let number = 10 * (word.len() - units.len()) + ROMAN_UNITS.iter().position(|other| *other == units)?;
-    Some(number as u32).filter(|&number| number <= MAX_ROMAN_NUMBER)
 }

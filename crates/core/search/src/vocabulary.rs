@@ -11,11 +11,14 @@ use crate::{EditorScopes, IndexError, LOOKUP_COUNT};
 /// Format 1 was a B+ tree without a public page.
 const FORMAT_VERSION: u8 = 2;
 
-/// Each revision of a format only adds postings, so every reader of the format can use every revision. The publisher
-/// rebuilds an index of another revision. Revision 1 added inner words and pair pages, 2 the editors' scopes, and 3
-/// stop words in smaller pair pages.
+/// Each revision of a format only adds postings, so every reader of the format can use every revision. A publisher
+/// writes only the postings of an index's own revision, which a rebuild raises. Revision 1 added inner words and pair
+/// pages, 2 the editors' scopes, 3 stop words in smaller pair pages, and 4 whole numbers, designations and the signs of
+/// keywords.
 #[cfg(not(target_family = "wasm"))]
-pub(crate) const INDEX_REVISION: u8 = 3;
+pub const INDEX_REVISION: u8 = 4;
+
+pub(crate) const WHOLE_TERM_REVISION: u8 = 4;
 
 /// The most words whose edit distance is computed for one typed word. It bounds the work that depends on the term.
 const MAX_COMPARED_WORD_COUNT: usize = 200;
@@ -101,7 +104,7 @@ pub struct Vocabulary {
 }
 
 impl Vocabulary {
-    /// An empty `public_page` is the vocabulary of a table that was built without titles.
+    /// An empty `public_page` is the vocabulary of a table that an earlier release built without titles.
     pub fn decode(public_page: &[u8]) -> Result<Self, IndexError> {
         match public_page.split_first() {
             None => Ok(Self::default()),
@@ -146,9 +149,10 @@ impl Vocabulary {
         is_valid.then_some(Self { parameters, extension, words })
     }
 
-    /// Returns the public page. Each word is the length that it shares with the previous one, then its other bytes.
+    /// Returns the public page, whatever its size. Each word is the length that it shares with the previous one, then
+    /// its other bytes.
     #[cfg(not(target_family = "wasm"))]
-    pub fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode_whole(&self) -> Vec<u8> {
         if self.words.is_empty() && self.parameters == Parameters::default() && self.extension == Extension::default() {
             return Vec::new();
         }
@@ -191,6 +195,14 @@ impl Vocabulary {
     #[cfg(not(target_family = "wasm"))]
     pub fn add_scope(&mut self, prefixes: &[String]) -> bool {
         self.extension.scopes.add_scope(prefixes)
+    }
+
+    pub fn get_revision(&self) -> u8 {
+        self.extension.revision
+    }
+
+    pub(crate) fn has_whole_terms(&self) -> bool {
+        self.extension.revision >= WHOLE_TERM_REVISION
     }
 
     pub(crate) fn has_pair_pages(&self) -> bool {

@@ -84,7 +84,8 @@ fn table_without_titles_has_no_index() {
     let records =
         [Record::new("a", "Some text"), Record { title: Some("Editor".into()), ..Record::new(*b"\xFEa", "") }];
     let mut index = MemoryIndex::build(&records);
-    assert!(index.public_page.is_empty() && index.values.is_empty());
+    // The public page has only the revision.
+    assert!(index.public_page.len() < 32 && index.values.is_empty());
     assert!(index.delete_records(&records).is_empty());
 }
 

@@ -1,11 +1,11 @@
-//! An index of revision 0, as release df4192e built it from the titles in the file.
+//! Indexes of earlier revisions. That of revision 0 is as release df4192e built it from the titles in the file.
 
 mod common;
 
 use common::{MemoryIndex, create_titled_records};
 use serde::Deserialize;
-use tpir_search::{Indexer, STATISTICS_KEY, Vocabulary};
-use tpir_table::Record;
+use tpir_search::{INDEX_REVISION, Indexer, STATISTICS_KEY, Vocabulary, needs_rebuild};
+use tpir_table::{Record, SearchHints};
 
 #[derive(Deserialize)]
 struct StoredIndex {
@@ -65,4 +65,47 @@ fn older_publisher_rebuilds_a_new_index_after_one_change() {
     let (built_record_count, change_count, _): (u64, u64, u64) =
         postcard::from_bytes(&index.values[&STATISTICS_KEY[..]]).unwrap();
     assert!(change_count + 1 >= 32.max(built_record_count / 2));
+}
+
+fn create_revision_4_records() -> Vec<Record> {
+    let mut records = create_titled_records(&["Blood type A-", "Warfarin 2.5mg", "Adrenaline IM", "HbA1c", "1,000 IU"]);
+    records[0].hints = SearchHints { keywords: vec!["Rh-".into(), "donor ".repeat(12), "type I".into()], rank: 1 };
+    records
+}
+
+fn hash_index(index: &MemoryIndex) -> String {
+    blake3::hash(&postcard::to_stdvec(&(&index.public_page, &index.values)).unwrap()).to_hex()[..16].to_owned()
+}
+
+#[test]
+fn index_of_revision_3_is_built_and_edited_as_its_release_does() {
+    let records = create_revision_4_records();
+    let mut index = MemoryIndex::build_revision(&records[..2], &[], 3);
+    index.insert_records(&records[2..]);
+    // Release 0.3.0 gives this hash for the same steps.
+    assert_eq!(hash_index(&index), "66157cfcb961b6e5");
+    let statistics = Some(&index.values[&STATISTICS_KEY[..]][..]);
+    assert_eq!([3, INDEX_REVISION].map(|revision| needs_rebuild(statistics, 3, revision)), [Ok(false), Ok(true)]);
+}
+
+#[test]
+fn index_of_revision_0_gets_no_posting_that_its_release_cannot_remove() {
+    let (records, old_index) = load_revision_0();
+    let mut edited_index = load_revision_0().1;
+    edited_index.delete_records(&records);
+    edited_index.insert_records(&records);
+    for index in [edited_index, MemoryIndex::build_revision(&records, &[], 0)] {
+        assert!(index.values.keys().eq(old_index.values.keys()));
+        assert_eq!(needs_rebuild(Some(&index.values[&STATISTICS_KEY[..]]), 0, 0), Ok(false));
+    }
+}
+
+#[test]
+fn inner_words_that_release_0_3_0_added_to_revision_0_are_removed() {
+    let records = load_revision_0().0;
+    let mut index = MemoryIndex::build_revision(&[], &[], 3);
+    index.insert_records(&records);
+    index.indexer = Indexer::new(Vocabulary::default());
+    index.delete_records(&records);
+    assert!(index.values.keys().eq([&STATISTICS_KEY]));
 }

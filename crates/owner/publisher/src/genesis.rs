@@ -24,6 +24,8 @@ pub struct TableOptions {
     pub editor_tokens: Vec<String>,
     /// The records come from another table, whose history counts as lost.
     pub has_lost_history: bool,
+    /// Builds the search index of an earlier release, for tests of the upgrade.
+    pub index_revision: Option<u8>,
 }
 
 /// Builds and signs a new table in the empty data directory of one replica. The other replicas copy it. Blocks.
@@ -62,7 +64,13 @@ pub fn create_table(
         Ok(vec![read_valid_record(index).with_context(|| format!("invalid record at index {index}"))?])
     };
     let source = RecordSource { chunk_count: record_count + 1, read_chunk: &read_chunk };
-    let plan = TablePlan::new(&source, &[], options.row_bytes.into(), &config.data_directory)?;
+    let plan = TablePlan::new(
+        &source,
+        &[],
+        options.index_revision.unwrap_or(tpir_search::INDEX_REVISION),
+        options.row_bytes.into(),
+        &config.data_directory,
+    )?;
     config.edits.check_table_bytes(plan.get_geometries().records.matrix_bytes())?;
     let max_value_bytes =
         options.max_value_bytes.unwrap_or(plan.get_largest_value_bytes().max(DEFAULT_MAX_VALUE_BYTES));

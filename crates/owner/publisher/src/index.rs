@@ -1,15 +1,24 @@
 //! The search index as the content of the index matrix.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use tpir_search::{Indexer, STATISTICS_KEY, Vocabulary};
+use tokio::time::timeout;
+use tpir_protocol::edit::{ReplicaStatus, STATUS_PATH};
+use tpir_replication::run_blocking;
+use tpir_search::{INDEX_REVISION, Indexer, STATISTICS_KEY, Vocabulary};
 use tpir_store::View;
 use tpir_table::{Blob, INDEX_KEY_PREFIX, MatrixId, Record, decode_row};
 
 use crate::credentials::{parse_credential_key, parse_grant};
+use crate::replica::Replica;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_STATUS_BYTES: usize = 4096;
 
 /// The record of the index matrix that counts the records added with `defer_index`. A relayout drops it.
 const UNINDEXED_COUNT_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0xFF];
@@ -66,11 +75,34 @@ pub fn create_unindexed_count_record(count: u64) -> Record {
     Record::new(UNINDEXED_COUNT_KEY, count.to_le_bytes())
 }
 
-/// Returns whether a relayout would improve the results of searches. Blocks.
-pub fn is_index_outdated(view: &View) -> Result<bool> {
+/// Blocks.
+pub fn read_index_revision(view: &View) -> Result<u8> {
+    Ok(Vocabulary::decode(&view.get_metadata().index.public_page.unpack()?)?.get_revision())
+}
+
+/// Returns whether every replica reports that it maintains [`INDEX_REVISION`]. One that does not would, as the leader,
+/// leave the postings of deleted records in the lists that it does not know.
+pub async fn are_replicas_upgraded(replica: &Replica) -> bool {
+    let requests = replica.member.get_clients().iter().map(async |client| {
+        let body = timeout(STATUS_TIMEOUT, client.get(STATUS_PATH, MAX_STATUS_BYTES)).await.ok()?.ok()?;
+        Some(serde_json::from_slice::<ReplicaStatus>(&body).ok()?.index_revision)
+    });
+    join_all(requests).await.into_iter().all(|revision| revision >= Some(INDEX_REVISION))
+}
+
+/// Returns the revision in which a relayout of `view` may build the index.
+pub async fn choose_index_revision(replica: &Replica, view: &View) -> Result<u8> {
+    let view = view.clone();
+    let revision = run_blocking(move || read_index_revision(&view)).await?;
+    Ok(if revision >= INDEX_REVISION || are_replicas_upgraded(replica).await { INDEX_REVISION } else { revision })
+}
+
+/// Returns whether a relayout that builds `new_revision` would improve the results of searches. Blocks.
+pub fn is_index_outdated(view: &View, new_revision: u8) -> Result<bool> {
     if read_unindexed_count(view)? > 0 {
         return Ok(true);
     }
     let statistics = view.read_record(MatrixId::Index, &STATISTICS_KEY)?;
-    Ok(tpir_search::needs_rebuild(statistics.as_ref().map(|record| &record.value[..]))?)
+    let value = statistics.as_ref().map(|record| &record.value[..]);
+    Ok(tpir_search::needs_rebuild(value, read_index_revision(view)?, new_revision)?)
 }

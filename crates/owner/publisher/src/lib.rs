@@ -34,3 +34,4 @@ pub use genesis::{TableOptions, create_table, initialize_data_directory};
 pub use owner_deployment::fetch_owner_deployment;
 pub use recovery_override::request_recovery;
 pub use server::run;
+pub use tpir_search::INDEX_REVISION;

@@ -145,6 +145,7 @@ impl Replica {
             connected_replica_count: self.member.count_connected_replicas(),
             ack_quorum: self.config.edits.ack_quorum,
             is_disk_full: self.disk_space.is_full(),
+            index_revision: tpir_search::INDEX_REVISION,
         }
     }
 

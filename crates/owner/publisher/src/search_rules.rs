@@ -5,7 +5,7 @@
 
 use anyhow::{Result, ensure};
 use tpir_protocol::search_rules::{Pin, SearchRules, Synonym};
-use tpir_search::{MAX_HIT_COUNT, PhraseRules};
+use tpir_search::{MAX_HIT_COUNT, MAX_RULES_BYTES, PhraseRules};
 use tpir_table::{CREDENTIAL_KEY_PREFIX, Record, validate_key};
 
 /// It is not UTF-8 after the first byte, so it is the key of no credential.
@@ -34,6 +34,14 @@ pub fn encode_rules(rules: &SearchRules) -> Result<Vec<Chunk>> {
     let json = if *rules == SearchRules::default() { Vec::new() } else { serde_json::to_vec(rules)? };
     let max_bytes = CHUNK_BYTES * usize::from(MAX_CHUNK_COUNT);
     ensure!(json.len() <= max_bytes, "the rules have {} bytes as compact JSON; the limit is {max_bytes}", json.len());
+    let mut largest_rules = PhraseRules::default();
+    rules.pins.iter().for_each(|Pin { key, phrases }| largest_rules.add_largest_pin(phrases, key));
+    rules.synonyms.iter().for_each(|Synonym { meaning, phrases }| largest_rules.add_synonym(phrases, meaning));
+    let page_bytes = largest_rules.measure_page_bytes();
+    ensure!(
+        page_bytes <= MAX_RULES_BYTES,
+        "the rules can take {page_bytes} bytes of the public page; the limit is {MAX_RULES_BYTES}. Remove pins or phrases"
+    );
     let mut chunks = json.chunks(CHUNK_BYTES);
     Ok(list_chunk_keys().map(|key| (key, chunks.next().map(<[u8]>::to_vec))).collect())
 }

@@ -64,7 +64,7 @@ impl IndexBuilder {
     /// The key of `record` must be new.
     pub fn add_record(&self, record: &Record) {
         self.searchable_count.fetch_add(is_searchable(record).into(), Ordering::Relaxed);
-        let postings = self.indexer.list_postings(record);
+        let postings = self.indexer.list_postings(record, self.indexer.get_vocabulary().get_revision());
         let thread_index = rayon::current_thread_index().unwrap_or(0) % self.backlogs.len();
         let paged_entry =
             postings.first().and_then(|(_, posting)| self.indexer.create_paged_entry(posting.entry.clone()));
@@ -111,8 +111,10 @@ impl IndexBuilder {
         let mut vocabulary = self.indexer.get_vocabulary().clone();
         vocabulary.extension.pages_have_short_titles = has_short_titles && vocabulary.has_pair_pages();
         if let built_record_count @ 1.. = self.searchable_count.into_inner() {
-            records
-                .push(Record::new(STATISTICS_KEY, Statistics { built_record_count, ..Statistics::default() }.encode()));
+            records.push(Record::new(
+                STATISTICS_KEY,
+                Statistics { built_record_count, ..Statistics::default() }.encode(vocabulary.get_revision()),
+            ));
         }
         records.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
         (vocabulary.encode(), records)

@@ -4,6 +4,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use tpir_table::{Record, is_user_key};
 
 use super::pair_pages::{PageEncoder, PagedEntry};
@@ -14,9 +15,10 @@ use crate::list::{ABBREVIATION_STRENGTH, KEYWORD_STRENGTH, ListKey, OwnedEntry, 
 use crate::query::take_rarest_term;
 use crate::score::{MAX_SCORE, Overlap, compute_score, compute_word_weight, get_text_quality};
 use crate::text::{find_expansion, select_content_words, split_words};
-use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
+use crate::token::{Token, select_content_tokens, split_tokens};
+use crate::vocabulary::{TitleFrequency, Vocabulary, WHOLE_TERM_REVISION, Word, WordStatistics};
 
-/// Every posting repeats this much of the keywords. Later ones match only through their own lists.
+/// Every posting repeats this much of the keywords. Later ones are only in their own lists.
 const MAX_ENTRY_KEYWORD_BYTES: usize = 64;
 
 /// Returns whether `record` is in the index. One with keywords and no title is listed under its key.
@@ -25,21 +27,20 @@ pub fn is_searchable(record: &Record) -> bool {
 }
 
 impl OwnedEntry {
-    /// Returns `None` for a record that is not searchable.
-    pub fn new(record: &Record) -> Option<Self> {
+    /// Returns `None` for a record that is not searchable. `revision` is that of the index.
+    pub fn new(record: &Record, revision: u8) -> Option<Self> {
         if !is_searchable(record) {
             return None;
         }
-        let mut keywords = String::new();
-        for word in list_keyword_words(record) {
-            if keywords.len() + word.len() <= MAX_ENTRY_KEYWORD_BYTES {
-                keywords.extend([&word, " "]);
-            }
-        }
+        let keywords = if revision < WHOLE_TERM_REVISION {
+            join_keywords(list_keyword_words(record))
+        } else {
+            join_keywords(list_keyword_tokens(record).iter().map(format_keyword))
+        };
         Some(Self {
             title: record.title.as_deref().map_or_else(|| String::from_utf8_lossy(&record.key), Cow::from).into(),
             key: record.key.as_slice().into(),
-            keywords: keywords.trim_end_matches(' ').into(),
+            keywords: keywords.into(),
             rank: record.hints.rank,
         })
     }
@@ -65,6 +66,28 @@ pub(super) fn list_keyword_words(record: &Record) -> Vec<String> {
     record.hints.keywords.iter().flat_map(list_words).collect()
 }
 
+fn list_keyword_tokens(record: &Record) -> Vec<Token> {
+    let list_tokens =
+        |keyword: &String| Vec::from_iter(select_content_tokens(&split_tokens(keyword)).into_iter().cloned());
+    record.hints.keywords.iter().flat_map(list_tokens).collect()
+}
+
+fn format_keyword(token: &Token) -> String {
+    token.attach_sign(&token.text, token.get_sign())
+}
+
+/// Joins those of `words` that fit in [`MAX_ENTRY_KEYWORD_BYTES`].
+fn join_keywords(words: impl IntoIterator<Item = String>) -> String {
+    let mut keywords = String::new();
+    for word in words {
+        if keywords.len() + word.len() <= MAX_ENTRY_KEYWORD_BYTES {
+            keywords.extend([&word, " "]);
+        }
+    }
+    keywords.pop();
+    keywords
+}
+
 /// A vocabulary, prepared for indexing records.
 pub struct Indexer {
     vocabulary: Vocabulary,
@@ -86,9 +109,9 @@ impl Indexer {
         self.vocabulary.has_pair_pages().then(|| PagedEntry::new(entry, &self.terms))?
     }
 
-    /// Returns the postings of `record`, at most one for each list, apart from pair pages.
-    pub(super) fn list_postings(&self, record: &Record) -> Vec<(ListKey, OwnedPosting)> {
-        let Some(entry) = OwnedEntry::new(record).map(Arc::new) else { return Vec::new() };
+    /// Returns the postings that `record` has in an index of `revision`, at most one for each list, apart from pair pages.
+    pub(super) fn list_postings(&self, record: &Record, revision: u8) -> Vec<(ListKey, OwnedPosting)> {
+        let Some(entry) = OwnedEntry::new(record, revision).map(Arc::new) else { return Vec::new() };
         let all_title_words = split_words(&entry.title);
         let title_words = select_content_words(&all_title_words);
         let keyword_words = list_keyword_words(record);
@@ -143,12 +166,21 @@ impl Indexer {
                 frequent_terms.push((rarity, term.stem.to_string()));
             }
         }
-        for (word, &word_weight) in words.iter().zip(&weights) {
+        for (word, &word_weight) in words.iter().zip(&weights).filter(|_| revision > 0) {
             let relevance = compute_relevance(word_weight, word_weight.min(title_weight) / 2.0, 0);
             for inner_word in list_inner_words(word) {
                 let relevance = Relevance { group: hash_terms(&[inner_word]) as u8, ..relevance };
                 ListKey::for_prefix(inner_word, parameters).into_iter().for_each(|key| add_posting(key, relevance));
                 add_posting(ListKey::for_short_inner_word(inner_word), relevance);
+            }
+        }
+        if revision >= WHOLE_TERM_REVISION {
+            let weight = compute_word_weight(None, &self.vocabulary).min(title_weight);
+            for token in split_tokens(&entry.title).into_iter().chain(list_keyword_tokens(record)) {
+                // A designation is also found without its sign.
+                for term in token.get_whole_term().into_iter().chain(token.is_designation.then_some(token.text)) {
+                    add_posting(ListKey::for_term(&term), compute_relevance(weight, weight, 0));
+                }
             }
         }
         let paired_stems: Vec<String> =
@@ -174,6 +206,39 @@ impl Indexer {
                 compute_relevance(word_weight, matched_title_weight, text_strength),
             );
         }
+        if revision >= WHOLE_TERM_REVISION {
+            self.add_later_keywords(record, &entry, &mut postings);
+        }
         postings
+    }
+
+    /// Gives each posting the keywords that caused it, if `entry` had no room for them. Without them, a reader cannot
+    /// match a beginning, a sign or a whole number.
+    fn add_later_keywords(&self, record: &Record, entry: &OwnedEntry, postings: &mut [(ListKey, OwnedPosting)]) {
+        let mut keywords_by_list: HashMap<ListKey, Vec<String>> = HashMap::default();
+        for token in list_keyword_tokens(record) {
+            let keyword = format_keyword(&token);
+            if entry.keywords.split(' ').any(|other| other == keyword) {
+                continue;
+            }
+            let mut keys = Vec::from_iter(token.get_whole_term().map(|term| ListKey::for_term(&term)));
+            for word in token.list_index_words() {
+                keys.extend([ListKey::for_term(&self.terms.find_title_term(word).stem), ListKey::for_initial(word)]);
+                for word in list_inner_words(word).chain([&**word]) {
+                    keys.extend(ListKey::for_prefix(word, &self.vocabulary.parameters));
+                    keys.push(ListKey::for_short_inner_word(word));
+                }
+            }
+            for key in keys {
+                let keywords = keywords_by_list.entry(key).or_default();
+                keywords.extend((!keywords.contains(&keyword)).then(|| keyword.clone()));
+            }
+        }
+        for (key, posting) in postings {
+            if let Some(words) = keywords_by_list.remove(key) {
+                let keywords = format!("{} {}", entry.keywords, join_keywords(words)).trim().into();
+                posting.entry = Arc::new(OwnedEntry { keywords, ..entry.clone() });
+            }
+        }
     }
 }

@@ -3,6 +3,7 @@
 mod build;
 mod dictionary;
 mod indexer;
+pub(crate) mod page_budget;
 mod pair_pages;
 mod rules;
 mod statistics;
@@ -15,6 +16,7 @@ mod update;
 pub use build::IndexBuilder;
 pub use dictionary::train_index_dictionary;
 pub use indexer::{Indexer, is_searchable};
+pub use page_budget::MAX_RULES_BYTES;
 pub use statistics::{STATISTICS_KEY, needs_rebuild};
 pub use training::{TRAINING_SAMPLE_COUNT, VocabularyTrainer};
 pub use update::{IndexEdit, RecordChange, update_index};

@@ -58,7 +58,8 @@ impl PagedEntry {
         let is_short = title_words.len() <= MAX_SHORT_TITLE_TERM_COUNT && terms.len() == title_words.len();
         let home_page_id =
             choose_page_ids(&Vec::from_iter(terms.iter().map(|&(term, _)| term))).next().filter(|_| is_short);
-        terms.extend(entry.keywords.split_terminator(' ').filter_map(find_term));
+        let keyword_words = entry.keywords.split_terminator(' ').flat_map(split_words);
+        terms.extend(keyword_words.filter_map(|word| find_term(&word)));
         let stop_words = all_title_words.iter().filter(|word| is_paged_stop_word(word));
         terms.extend(stop_words.map(|word| (PagedTerm::from_stop_word(word), hash_word(word))));
         terms.sort_by_key(|&(term, _)| term);

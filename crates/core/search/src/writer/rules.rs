@@ -15,7 +15,7 @@ impl PhraseRules {
 
     /// A term that contains one of `phrases` lists `record`, the current record of `key`, first.
     pub fn add_pin(&mut self, phrases: &[String], key: &str, record: Option<&Record>) {
-        let title = record.and_then(OwnedEntry::new).map(|entry| entry.title.into());
+        let title = record.and_then(|record| OwnedEntry::new(record, 0)).map(|entry| entry.title.into());
         let phrases = if title.is_some() { phrases } else { &[] };
         self.pins.push((create_rule(phrases, title.unwrap_or_default()), key.to_owned()));
     }

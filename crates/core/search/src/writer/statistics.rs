@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 use tpir_table::INDEX_KEY_PREFIX;
 
 use crate::IndexError;
-use crate::vocabulary::INDEX_REVISION;
 
 pub const STATISTICS_KEY: [u8; 2] = [INDEX_KEY_PREFIX, 0];
 
@@ -29,24 +28,34 @@ pub(super) struct Statistics {
 }
 
 impl Statistics {
-    /// Returns `None` if a publisher of another revision has written to the index.
-    pub fn decode(value: Option<&[u8]>) -> Result<Option<Self>, IndexError> {
+    /// Returns `None` if a publisher has written to the index as if it had another revision than `revision`.
+    pub fn decode(value: Option<&[u8]>, revision: u8) -> Result<Option<Self>, IndexError> {
         let Some(value) = value else { return Ok(Some(Self::default())) };
-        let decode_current = || match postcard::take_from_bytes::<Self>(value)?.1 {
-            [INDEX_REVISION, statistics @ ..] => postcard::from_bytes(statistics).map(Some),
+        let decode_current = || match postcard::take_from_bytes::<Self>(value)? {
+            (statistics, []) if revision == 0 => Ok(Some(statistics)),
+            (_, [stored_revision, statistics @ ..]) if *stored_revision == revision => {
+                postcard::from_bytes(statistics).map(Some)
+            }
             _ => Ok(None),
         };
         decode_current().map_err(|_| IndexError::MalformedRecord)
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(REVISION_0_STATISTICS, INDEX_REVISION, self)).expect("a Vec has no limit")
+    pub fn encode(&self, revision: u8) -> Vec<u8> {
+        let encoded = if revision == 0 {
+            postcard::to_stdvec(self)
+        } else {
+            postcard::to_stdvec(&(REVISION_0_STATISTICS, revision, self))
+        };
+        encoded.expect("a Vec has no limit")
     }
 }
 
-/// Returns whether a rebuild would give clearly better results. `value` is that of [`STATISTICS_KEY`].
-pub fn needs_rebuild(value: Option<&[u8]>) -> Result<bool, IndexError> {
-    let Some(Statistics { built_record_count, change_count, degraded_list_count }) = Statistics::decode(value)? else {
+/// Returns whether a rebuild as `new_revision` would give clearly better results. `value` is that of
+/// [`STATISTICS_KEY`] in an index of `revision`.
+pub fn needs_rebuild(value: Option<&[u8]>, revision: u8, new_revision: u8) -> Result<bool, IndexError> {
+    let statistics = Statistics::decode(value, revision)?.filter(|_| value.is_none() || revision == new_revision);
+    let Some(Statistics { built_record_count, change_count, degraded_list_count }) = statistics else {
         return Ok(true);
     };
     Ok(change_count >= MIN_CHANGE_COUNT.max(built_record_count / 2)

@@ -6,6 +6,7 @@ use foldhash::{HashMap, HashSet};
 use tpir_table::Record;
 
 use super::indexer::list_keyword_words;
+use super::page_budget::MAX_WORDS_BYTES;
 use super::text_terms::{get_text, is_text_word};
 use super::truncation::{LIST_BYTES, measure_posting};
 use crate::list::OwnedEntry;
@@ -66,7 +67,7 @@ pub struct VocabularyTrainer {
 impl VocabularyTrainer {
     pub fn add_record(&mut self, record: &Record) {
         self.sample_count += 1;
-        let Some(entry) = OwnedEntry::new(record) else { return };
+        let Some(entry) = OwnedEntry::new(record, 0) else { return };
         let posting_bytes = measure_posting(&entry.to_ref()) as u64;
         self.searchable_count += 1;
         self.posting_bytes += posting_bytes;
@@ -101,9 +102,25 @@ impl VocabularyTrainer {
 
     /// `record_count` is the size of the table that the sample was drawn from.
     pub fn train_vocabulary(self, record_count: u64) -> Vocabulary {
+        self.train_for_revision(record_count, INDEX_REVISION)
+    }
+
+    /// Like [`Self::train_vocabulary`], for an index that a publisher of an earlier `revision` can maintain.
+    pub fn train_for_revision(self, record_count: u64, revision: u8) -> Vocabulary {
         if self.searchable_count == 0 {
-            return Vocabulary::default();
+            return Vocabulary { extension: Extension { revision, ..Extension::default() }, ..Vocabulary::default() };
         }
+        let mut max_text_bytes = MAX_TEXT_BYTES;
+        loop {
+            let vocabulary = self.create_vocabulary(record_count, revision, max_text_bytes);
+            if vocabulary.encode_whole().len() <= MAX_WORDS_BYTES {
+                return vocabulary;
+            }
+            max_text_bytes -= max_text_bytes / 16;
+        }
+    }
+
+    fn create_vocabulary(&self, record_count: u64, revision: u8, max_text_bytes: usize) -> Vocabulary {
         let scale = (record_count as f64 / self.sample_count as f64).max(1.0);
         let mut stems: HashMap<String, WordCounts> = HashMap::default();
         for (word, &counts) in &self.words {
@@ -115,9 +132,9 @@ impl VocabularyTrainer {
         };
         let list_capacity = (LIST_BYTES as u64 * self.searchable_count / self.posting_bytes) as f64;
         let total_bytes = self.posting_bytes as f64 * scale;
-        let has_pair_pages = total_bytes >= MIN_PAGED_BYTES;
-        let is_large = total_bytes >= MIN_LARGE_BYTES;
-        let max_text_bytes = if is_large { MAX_LARGE_TABLE_TEXT_BYTES } else { MAX_TEXT_BYTES };
+        let has_pair_pages = revision > 0 && total_bytes >= MIN_PAGED_BYTES;
+        let is_large = revision > 0 && total_bytes >= MIN_LARGE_BYTES;
+        let max_text_bytes = if is_large { max_text_bytes.min(MAX_LARGE_TABLE_TEXT_BYTES) } else { max_text_bytes };
         let describe_word = |(text, counts): (&String, WordCounts)| {
             let stem_counts = stems[&*stem_word(text)];
             let title_frequency = match stem_counts.title_count {
@@ -155,7 +172,7 @@ impl VocabularyTrainer {
         };
         let paged_words = words.iter().filter(|word| has_pair_pages && word.is_frequent());
         let extension = Extension {
-            revision: INDEX_REVISION,
+            revision,
             is_large,
             shard_bits: paged_words.map(|word| b'0' | word.statistics.shard_bits).collect(),
             ..Extension::default()

@@ -62,24 +62,25 @@ pub fn update_index<E: From<IndexError> + Send>(
     let degraded_list_count = outcomes.iter().filter(|(_, is_degraded)| *is_degraded).count();
     let mut edits: Vec<IndexEdit> = outcomes.into_iter().filter_map(|(edit, _)| edit).collect();
 
-    let changes_entry = |change: &&RecordChange| {
-        change.old_record.and_then(OwnedEntry::new) != change.new_record.and_then(OwnedEntry::new)
-    };
+    let revision = indexer.get_vocabulary().get_revision();
+    let create_entry = |record: Option<&Record>| OwnedEntry::new(record?, revision);
+    let changes_entry = |change: &&RecordChange| create_entry(change.old_record) != create_entry(change.new_record);
     let change_count = changes.par_iter().filter(changes_entry).count();
     if change_count + degraded_list_count > 0
-        && let Some(mut statistics) = Statistics::decode(read_value(&STATISTICS_KEY)?.as_deref())?
+        && let Some(mut statistics) = Statistics::decode(read_value(&STATISTICS_KEY)?.as_deref(), revision)?
     {
         statistics.change_count += change_count as u64;
         statistics.degraded_list_count += degraded_list_count as u64;
-        edits.push(IndexEdit { key: STATISTICS_KEY.to_vec(), value: Some(statistics.encode()) });
+        edits.push(IndexEdit { key: STATISTICS_KEY.to_vec(), value: Some(statistics.encode(revision)) });
     }
     edits.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
     Ok(edits)
 }
 
 fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListChange)> {
-    let list_postings = |record: Option<&Record>| {
-        let mut postings = record.map(|record| indexer.list_postings(record)).unwrap_or_default();
+    let revision = indexer.get_vocabulary().get_revision();
+    let list_postings = |record: Option<&Record>, revision: u8| {
+        let mut postings = record.map(|record| indexer.list_postings(record, revision)).unwrap_or_default();
         if let Some((_, posting)) = postings.first() {
             let posting = OwnedPosting { entry: posting.entry.clone(), relevance: Relevance::default() };
             let page_ids = indexer.create_paged_entry(posting.entry.clone()).map(|entry| entry.list_page_ids());
@@ -87,10 +88,16 @@ fn list_changes(indexer: &Indexer, change: &RecordChange) -> Vec<(ListKey, ListC
         }
         postings
     };
-    let [old_postings, new_postings] = [change.old_record, change.new_record].map(list_postings);
-    let removed = old_postings.iter().filter(|posting| !new_postings.contains(posting)).cloned();
+    let [old_postings, new_postings] =
+        [change.old_record, change.new_record].map(|record| list_postings(record, revision));
+    let mut removed = Vec::from_iter(old_postings.iter().filter(|posting| !new_postings.contains(posting)).cloned());
+    if revision == 0 && !removed.is_empty() {
+        // Release 0.3.0 also added inner words to an index of revision 0.
+        let is_extra = |(key, _): &(ListKey, _)| old_postings.iter().all(|(other, _)| other != key);
+        removed.extend(list_postings(change.old_record, 1).into_iter().filter(is_extra));
+    }
     let inserted = new_postings.iter().filter(|posting| !old_postings.contains(posting)).cloned();
-    let removals = removed.map(|(key, posting)| (key, ListChange::Remove(posting)));
+    let removals = removed.into_iter().map(|(key, posting)| (key, ListChange::Remove(posting)));
     removals.chain(inserted.map(|(key, posting)| (key, ListChange::Insert(posting)))).collect()
 }
 

@@ -7,8 +7,8 @@ use std::path::Path;
 use rayon::prelude::*;
 use serde_json::Value;
 use tpir_search::{
-    IndexBuilder, IndexEdit, IndexError, Indexer, RecordChange, STATISTICS_KEY, Search, SearchResults,
-    TRAINING_SAMPLE_COUNT, Vocabulary, VocabularyTrainer, needs_rebuild, update_index,
+    INDEX_REVISION, IndexBuilder, IndexEdit, IndexError, Indexer, PhraseRules, RecordChange, STATISTICS_KEY, Search,
+    SearchResults, TRAINING_SAMPLE_COUNT, Vocabulary, VocabularyTrainer, needs_rebuild, update_index,
 };
 use tpir_table::Record;
 
@@ -25,6 +25,10 @@ impl MemoryIndex {
 
     /// Each of `scopes` is the key prefixes of a credential, separated by spaces.
     pub fn build_with_scopes(records: &[Record], scopes: &[&str]) -> Self {
+        Self::build_revision(records, scopes, INDEX_REVISION)
+    }
+
+    pub fn build_revision(records: &[Record], scopes: &[&str], revision: u8) -> Self {
         let step = records.len().div_ceil(TRAINING_SAMPLE_COUNT).max(1);
         let add_record = |mut trainer: VocabularyTrainer, record| {
             trainer.add_record(record);
@@ -32,7 +36,7 @@ impl MemoryIndex {
         };
         let trainers = records.par_iter().step_by(step).with_min_len(512).fold(VocabularyTrainer::default, add_record);
         let trainer = trainers.reduce(VocabularyTrainer::default, VocabularyTrainer::merge_counts);
-        let mut vocabulary = trainer.train_vocabulary(records.len() as u64);
+        let mut vocabulary = trainer.train_for_revision(records.len() as u64, revision);
         scopes.iter().for_each(|scope| _ = vocabulary.add_scope(&Vec::from_iter(scope.split(' ').map(String::from))));
         let builder = IndexBuilder::new(vocabulary);
         records.par_iter().for_each(|record| builder.add_record(record));
@@ -67,7 +71,8 @@ impl MemoryIndex {
     }
 
     pub fn needs_rebuild(&self) -> bool {
-        needs_rebuild(self.values.get(&STATISTICS_KEY[..]).map(Vec::as_slice)).unwrap()
+        let statistics = self.values.get(&STATISTICS_KEY[..]).map(Vec::as_slice);
+        needs_rebuild(statistics, self.indexer.get_vocabulary().get_revision(), INDEX_REVISION).unwrap()
     }
 
     pub fn run_search(&self, term: &str) -> SearchResults {
@@ -75,6 +80,11 @@ impl MemoryIndex {
         let search = Search::new(term, vocabulary);
         let values: Vec<_> = search.list_keys().iter().map(|key| self.values.get(key).cloned()).collect();
         search.rank_results(&values, vocabulary).unwrap()
+    }
+
+    pub fn with_rules(self, rules: PhraseRules) -> Self {
+        let public_page = self.indexer.get_vocabulary().with_rules(rules).unwrap().encode();
+        Self { indexer: Indexer::new(Vocabulary::decode(&public_page).unwrap()), public_page, ..self }
     }
 
     /// Returns whether a fitting record is among the first five hits.

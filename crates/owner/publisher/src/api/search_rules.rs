@@ -11,6 +11,7 @@ use super::edits::submit_change;
 use super::error::ApiResult;
 use super::state::run_blocking;
 use crate::credentials::require_unrestricted_scope;
+use crate::index::{are_replicas_upgraded, read_index_revision};
 use crate::rejection::create_invalid_error;
 use crate::search_rules::{Chunk, encode_rules, read_rules};
 use crate::session::{Change, ConditionalEdit, EditAction, Put, Request};
@@ -28,8 +29,19 @@ pub async fn set_search_rules(
     Extension(caller): Extension<Caller>,
     request: HttpRequest,
 ) -> ApiResult<Json<EditReply>> {
-    require_unrestricted_scope(&caller.read_scoped_view().await?.1, "set the search rules")?;
-    submit_change(caller, request, convert_rules).await
+    let (view, scope) = caller.read_scoped_view().await?;
+    require_unrestricted_scope(&scope, "set the search rules")?;
+    // A publisher of revision 0 would keep the pin of a deleted record.
+    let allows_pins = run_blocking(move || read_index_revision(&view)).await? > 0
+        || are_replicas_upgraded(&caller.state.replica).await;
+    submit_change(caller, request, if allows_pins { convert_rules } else { convert_rules_without_pins }).await
+}
+
+fn convert_rules_without_pins(rules: SearchRules) -> Result<Request, ErrorReply> {
+    if !rules.pins.is_empty() {
+        return Err(create_invalid_error("this table's pins need every publisher to be running and upgraded"));
+    }
+    convert_rules(rules)
 }
 
 fn convert_rules(rules: SearchRules) -> Result<Request, ErrorReply> {

@@ -70,12 +70,13 @@ impl TablePlan {
     pub fn new(
         source: &RecordSource,
         scopes: &[Vec<String>],
+        index_revision: u8,
         row_width: RowWidth,
         spill_directory: &Path,
     ) -> Result<Self> {
         let (sample, record_count) = sample_records(source)?;
         let (dictionary, vocabulary) =
-            rayon::join(move || Dictionary::train(&sample), || train_vocabulary(source, record_count));
+            rayon::join(move || Dictionary::train(&sample), || train_vocabulary(source, record_count, index_revision));
         let mut vocabulary = vocabulary?;
         // A credential whose scope does not fit cannot edit.
         scopes.iter().for_each(|prefixes| _ = vocabulary.add_scope(prefixes));
@@ -164,7 +165,7 @@ fn sample_records(source: &RecordSource) -> Result<(Vec<Record>, usize)> {
 }
 
 /// Reads a larger sample than the dictionary's, and keeps only the counts of its words.
-fn train_vocabulary(source: &RecordSource, record_count: usize) -> Result<Vocabulary> {
+fn train_vocabulary(source: &RecordSource, record_count: usize, revision: u8) -> Result<Vocabulary> {
     let sampled_chunk_count = (TRAINING_SAMPLE_COUNT * source.chunk_count).div_ceil(record_count.max(1));
     let chunk_indices = Vec::from_iter(spread_chunk_indices(source.chunk_count).take(sampled_chunk_count));
     let count_words = |chunk_indices: &[usize]| {
@@ -176,5 +177,5 @@ fn train_vocabulary(source: &RecordSource, record_count: usize) -> Result<Vocabu
     };
     let trainers = chunk_indices.par_chunks(chunk_indices.len() / VOCABULARY_TASK_COUNT + 1).map(count_words);
     let trainer = trainers.try_reduce(VocabularyTrainer::default, |left, right| Ok(left.merge_counts(right)))?;
-    Ok(trainer.train_vocabulary(record_count as u64))
+    Ok(trainer.train_for_revision(record_count as u64, revision))
 }

@@ -13,7 +13,7 @@ use tpir_table::{MatrixId, TableChange, Transition};
 use super::policy::is_worth_switching;
 use super::tail::Tail;
 use crate::build::{RecordSource, RowWidth, TablePlan};
-use crate::index::{MANUAL_WIDTH_KEY, is_index_outdated, read_all_scopes, read_indexed_scopes};
+use crate::index::{MANUAL_WIDTH_KEY, choose_index_revision, is_index_outdated, read_all_scopes, read_indexed_scopes};
 use crate::leader::Growth;
 use crate::local_table::{LocalTable, Planners, apply_transition, build_planners, read_row_records};
 use crate::raft::Proposal;
@@ -36,6 +36,7 @@ pub async fn build_draft(
     let cancellation = CancellationToken::new();
     let _guard = cancellation.clone().drop_guard();
     let (store, replica, session, job) = (replica.table.store.clone(), replica.clone(), session.clone(), job.clone());
+    let index_revision = choose_index_revision(&replica, &store.get_view()?).await?;
     let pool = create_thread_pool()?;
     let stage_table = move || {
         let tail = Tail::start(&replica.table.store)?;
@@ -46,7 +47,8 @@ pub async fn build_draft(
             RequestClass::Bulk,
             added_bytes,
         )?;
-        let table = pool.install(|| stage_draft(&replica, &session, &job, tail.get_view(), &cancellation))?;
+        let table =
+            pool.install(|| stage_draft(&replica, &session, &job, tail.get_view(), index_revision, &cancellation))?;
         anyhow::Ok(table.map(|table| (table, tail)))
     };
     let Some((table, tail)) = run_blocking(stage_table).await? else { return Ok(None) };
@@ -76,6 +78,7 @@ fn stage_draft(
     session: &Session,
     job: &RelayoutJob,
     view: &View,
+    index_revision: u8,
     cancellation: &CancellationToken,
 ) -> Result<Option<StagedTable>> {
     let (manifest, read_count) = (view.get_manifest(), AtomicUsize::new(0));
@@ -89,7 +92,8 @@ fn stage_draft(
     };
     let source = RecordSource { chunk_count, read_chunk: &read_chunk };
     let row_width = choose_row_width(job.request.row_bytes, view)?;
-    let plan = TablePlan::new(&source, &read_all_scopes(view)?, row_width, &replica.config.data_directory)?;
+    let plan =
+        TablePlan::new(&source, &read_all_scopes(view)?, index_revision, row_width, &replica.config.data_directory)?;
     let sizes = plan.get_sizes();
     ensure!(
         sizes.records.record_count == manifest.matrices.records.record_count,
@@ -104,7 +108,7 @@ fn stage_draft(
         .relayout
         .update_job(job.layout_id, |job| (job.new_layout, is_automatic) = (Some(figures), job.is_automatic));
     if job.request.dry_run
-        || (is_automatic && !is_worth_switching(job.old_layout, figures) && !is_index_outdated(view)?)
+        || (is_automatic && !is_worth_switching(job.old_layout, figures) && !is_index_outdated(view, index_revision)?)
     {
         return Ok(None);
     }

@@ -11,7 +11,7 @@ use tpir_replication::run_blocking;
 use tpir_store::{Store, View};
 use tpir_table::{Dictionary, Geometry, Manifest, MatrixId, MatrixSize, Record, is_user_key};
 
-use crate::index::is_index_outdated;
+use crate::index::{choose_index_revision, is_index_outdated};
 use crate::local_table::read_row_records;
 use crate::replica::Replica;
 
@@ -101,9 +101,11 @@ impl RelayoutPolicy {
             if now >= self.next_waste_check_at && is_wasteful(view.get_manifest()) {
                 return Ok(view);
             }
-            let index_view = view.clone();
-            if now >= self.next_index_check_at && run_blocking(move || is_index_outdated(&index_view)).await? {
-                return Ok(view);
+            if now >= self.next_index_check_at {
+                let (index_view, revision) = (view.clone(), choose_index_revision(replica, &view).await?);
+                if run_blocking(move || is_index_outdated(&index_view, revision)).await? {
+                    return Ok(view);
+                }
             }
             if matrix.record_bytes >= MIN_RECORD_BYTES.max(2 * self.evaluated_record_bytes) {
                 let trial_view = view.clone();

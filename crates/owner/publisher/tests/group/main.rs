@@ -12,6 +12,7 @@ mod history;
 mod history_recovery;
 mod impaired_links;
 mod imports;
+mod index_upgrade;
 mod large_transfers;
 mod openapi;
 mod preconditions;

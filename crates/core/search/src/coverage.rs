@@ -1,0 +1,49 @@
+//! Which words of the term a record has, and the order that follows from it whatever the scores are.
+
+use crate::query::MAX_WORD_COUNT;
+
+/// Sets of the query's words, one bit for each.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Coverage {
+    /// The title or a keyword has the word or an inflection, with its sign.
+    pub whole_words: u16,
+    /// The title or a keyword has only something like the word, such as a longer or a joined word.
+    pub resembled_words: u16,
+    /// The title or a keyword has the word, also as a beginning, an inner word or a joined word.
+    pub entry_words: u16,
+    /// `entry_words`, and the words of the text.
+    pub literal_words: u16,
+    /// The record has only a correction, a guessed stem, another sign or another number.
+    pub substituted_words: u16,
+    /// The stop words of the term that are designations in the title, as "im" is in "Adrenaline IM".
+    pub designation_count: u8,
+}
+
+fn contains_all(set: u16, subset: u16) -> bool {
+    set & subset == subset
+}
+
+impl Coverage {
+    /// Adds one more word, for the result of [`crate::matching::changes_meaning`].
+    pub fn add_polarity(&mut self, is_opposite: bool) {
+        let bit = 1 << MAX_WORD_COUNT;
+        if is_opposite {
+            self.substituted_words |= bit;
+        } else {
+            [&mut self.whole_words, &mut self.entry_words, &mut self.literal_words]
+                .into_iter()
+                .for_each(|set| *set |= bit);
+        }
+    }
+
+    /// Returns whether this record must precede `other`: it has all words that `other` matches, and its title or
+    /// keywords have as typed those that `other` only approximates. The relation has no cycle.
+    pub fn precedes(&self, other: &Self) -> bool {
+        let has_substituted = other.substituted_words != 0 && contains_all(self.entry_words, other.substituted_words);
+        let has_resembled =
+            other.resembled_words != 0 && contains_all(self.whole_words, other.whole_words | other.resembled_words);
+        let has_designation =
+            self.designation_count > other.designation_count && contains_all(self.whole_words, other.literal_words);
+        contains_all(self.literal_words, other.literal_words) && (has_substituted || has_resembled || has_designation)
+    }
+}

@@ -1,0 +1,231 @@
+//! A record with the typed words, numbers and signs precedes similar ones, and no similar one is an exact match.
+
+mod common;
+
+use common::{MemoryIndex, create_indexes, create_record, create_titled_records};
+use tpir_table::{Record, SearchHints};
+
+/// It lowers the score of the expected record below that of the similar one.
+const SUBTITLE: &str = ": oral solution for older people, with side effects and warnings";
+
+fn create_keyword_record(key: &str, title: &str, keywords: &[&str]) -> Record {
+    let hints = SearchHints { keywords: keywords.iter().map(|keyword| keyword.to_string()).collect(), rank: 0 };
+    Record { hints, ..create_record(key, title, "") }
+}
+
+/// Returns the key of the first hit, and `is_approximate`.
+fn find_first_hit(index: &MemoryIndex, term: &str) -> Option<(String, bool)> {
+    let results = index.run_search(term);
+    Some((String::from_utf8(results.hits.first()?.key.clone()).unwrap(), results.is_approximate))
+}
+
+fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_approximate: bool) {
+    for index in create_indexes(records) {
+        assert_eq!(find_first_hit(&index, term), Some((expected_key.to_owned(), is_approximate)), "term {term:?}");
+    }
+}
+
+/// Each is a term, a title that has it, and a title that does not.
+const DIFFERENT_TITLES: [(&str, &str, &str); 34] = [
+    ("hodgkin lymphoma", "Hodgkin lymphoma", "Non-Hodgkin lymphoma"),
+    ("ibuprofen 5%", "Ibuprofen 5 %", "Ibuprofen 5 mg"),
+    ("warfarin 2 mg", "Warfarin 2 mg", "Warfarin 1 mg 2 times"),
+    ("methotrexate 2.5 mg", "Methotrexate 2.5 mg", "Methotrexate 25 mg"),
+    ("methotrexate 25 mg", "Methotrexate 25 mg", "Methotrexate 2.5 mg"),
+    ("methotrexate 5 mg", "Methotrexate 5 mg", "Methotrexate 2.5 mg"),
+    ("methotrexate 2.5 mg", "Methotrexate 2,5 mg", "Methotrexate 2-5 mg"),
+    ("methotrexate 2.5mg", "Methotrexate 2.50 mg", "Methotrexate 5.2 mg"),
+    ("methotrexate 5mg", "Methotrexate 5 mg", "Methotrexate 2.5mg"),
+    ("warfarin 1", "Warfarin 1mg", "Warfarin 10mg"),
+    ("warfarin 1 mg", "Warfarin 1mg", "Warfarin 1.5mg"),
+    ("warfarin .5 mg", "Warfarin 0.5 mg", "Warfarin 5 mg"),
+    ("warfarin 1/2", "Warfarin ½", "Warfarin 1½"),
+    ("warfarin 12", "Warfarin 12", "Warfarin 1/2"),
+    ("warfarin ٢٫٥", "Warfarin 2.5", "Warfarin ٢٥"),
+    ("heparin 5000", "Heparin 5,000", "Heparin 5.000"),
+    ("heparin 5", "Heparin 5", "Heparin 5 000"),
+    ("interferon 106", "Interferon 106", "Interferon 10⁶"),
+    ("adrenaline 1:1000", "Adrenaline 1:1000", "Adrenaline 1:10000"),
+    ("morphine 5 mg", "Morphine 5 mg", "Morphine 10 mg/5 ml"),
+    ("vitamin b1", "Vitamin B1", "Vitamin B12"),
+    ("storage 20", "Storage at 20", "Storage at -20"),
+    ("storage -20", "Storage at −20", "Storage at 20"),
+    ("dose <12 years", "Dose <12 years", "Dose >12 years"),
+    ("blood type O-", "Blood type O-", "Blood type O+"),
+    ("blood type O negative", "Blood type O-", "Blood type O+"),
+    ("blood type O-ve", "Blood type O negative", "Blood type O"),
+    ("hepatitis a", "Hepatitis A", "Hepatitis B: a guide"),
+    ("quinine", "Quinine", "Quinidine"),
+    ("prednisone", "Prednisone", "Prednisolone"),
+    ("hydroxyzine tablets", "Hydroxyzine tablets", "Hydralazine tablets"),
+    ("adrenaline IM dose", "Adrenaline IM dose", "Adrenaline IV dose"),
+    ("migraine with aura", "Migraine with aura", "Migraine without aura"),
+    ("drugs you can't take", "Drugs you cannot take", "Drugs you can take"),
+];
+
+/// The same, where the second title is a weaker match.
+const WEAKER_TITLES: [(&str, &str, &str); 4] = [
+    ("insulin", "Insulin", "Insulinoma"),
+    ("nicotine", "Nicotine", "Nicotinic acid"),
+    ("gall stones", "Gall stones", "Gallstones"),
+    ("adrenaline im dose", "Adrenaline IM dose", "Adrenaline IV dose"),
+];
+
+#[test]
+fn literal_match_is_first_however_long_its_title_is() {
+    for (term, title, other_title) in DIFFERENT_TITLES.into_iter().chain(WEAKER_TITLES) {
+        let other = Record {
+            hints: SearchHints { rank: 100, keywords: Vec::new() },
+            ..create_record("other", other_title, "")
+        };
+        let records = [create_record("literal", &[title, SUBTITLE].concat(), ""), other];
+        assert_first_hit(&records, term, "literal", false);
+        for index in create_indexes(&records) {
+            // Both records can be too weak for a term with a further word.
+            let first_hit = find_first_hit(&index, &format!("pregnancy, {term}"));
+            assert!(first_hit.is_none_or(|hit| hit == ("literal".to_owned(), true)), "term {term:?}");
+        }
+    }
+}
+
+#[test]
+fn another_drug_number_or_sign_is_never_an_exact_match() {
+    for (term, _, other_title) in DIFFERENT_TITLES {
+        for index in create_indexes(&[create_record("other", other_title, "")]) {
+            assert!(find_first_hit(&index, term).is_none_or(|(_, is_approximate)| is_approximate), "term {term:?}");
+        }
+    }
+}
+
+#[test]
+fn other_notation_is_an_exact_match() {
+    let cases = [
+        ("levothyroxine 100 mcg", "Levothyroxine 100 µg"),
+        ("amoxicillin 250mg/5ml", "Amoxicillin 250 mg/5 ml"),
+        ("brca1", "BRCA1/2 test"),
+        ("covid19", "COVID-19 vaccine"),
+        ("שלום", "\u{5E9}\u{5C1}לום בית"),
+        ("السكري", "مرض الس\u{640}كري"),
+    ];
+    let records = create_titled_records(&cases.map(|(_, title)| title));
+    for (index, (term, _)) in cases.into_iter().enumerate() {
+        assert_first_hit(&records, term, &format!("key-{index}"), false);
+    }
+}
+
+#[test]
+fn number_of_a_ratio_is_a_close_approximate_match() {
+    let records = create_titled_records(&["Co-codamol 8/500", "Co-codamol 30/500 tablets"]);
+    assert_first_hit(&records, "co-codamol 30", "key-1", true);
+}
+
+#[test]
+fn word_in_the_text_precedes_a_similar_title_and_follows_a_literal_one() {
+    let text = "Quinine is also called quinine sulfate.";
+    let records =
+        [create_record("similar", "Quinidine", ""), create_record("text", &["Malaria", SUBTITLE].concat(), text)];
+    assert_first_hit(&records, "quinine", "text", false);
+    let records =
+        [create_record("similar", "Quinidine", text), create_record("title", &["Quinine", SUBTITLE].concat(), "")];
+    assert_first_hit(&records, "quinine", "title", false);
+}
+
+#[test]
+fn keywords_keep_their_signs_numbers_and_beginnings_at_any_position() {
+    for earlier_keywords in [String::new(), "brand ".repeat(20)] {
+        let records = [
+            create_keyword_record("positive", "Trastuzumab", &[&earlier_keywords, "HER2+", "25 mg"]),
+            create_keyword_record(
+                "negative",
+                &["Palbociclib", SUBTITLE].concat(),
+                &[&earlier_keywords, "HER2-", "2.5 mg", "Ibrance"],
+            ),
+        ];
+        for term in ["HER2-", "her2 negative", "2.5", "ibran"] {
+            assert_first_hit(&records, term, "negative", false);
+        }
+        assert_first_hit(&records[..1], "HER2-", "positive", true);
+        assert_first_hit(&records[1..], "palbociclib 5 mg", "negative", true);
+    }
+}
+
+#[test]
+fn stop_word_with_a_meaning_is_found() {
+    let records = create_titled_records(&[
+        "Blood type A-",
+        "Blood type A+",
+        "O negative donors",
+        "Living with ME",
+        "Negative tests",
+    ]);
+    for (term, key) in [
+        ("A-", "key-0"),
+        ("a+", "key-1"),
+        ("A negative", "key-0"),
+        ("a pos", "key-1"),
+        ("ME", "key-3"),
+        ("a negative test", "key-4"),
+    ] {
+        assert_first_hit(&records, term, key, false);
+    }
+}
+
+#[test]
+fn inflection_of_a_stop_word_is_not_exhaustive() {
+    for index in create_indexes(&create_titled_records(&["Living will", "Human being"])) {
+        assert!(!index.run_search("wills").is_exhaustive && !index.run_search("beings").is_exhaustive);
+    }
+}
+
+#[test]
+fn word_after_the_twelfth_counts_for_the_flag() {
+    let title = "alfa bravo charlie delta echo foxtrot golf hotel india juliett kilo lima";
+    assert_first_hit(&create_titled_records(&[title]), &format!("{title} zulu"), "key-0", true);
+}
+
+#[test]
+fn new_record_is_found_by_a_word_that_the_vocabulary_lacks() {
+    let titles = [
+        "Home care",
+        "Less salt",
+        "Feeling hopeless",
+        "Heart failure",
+        "Burn first aid",
+        "Irregular heartbeat",
+        "Ear infection",
+        "Muscle ache",
+        "Earwax",
+        "Teach good habits",
+        "Pregnancy",
+    ];
+    let mut index = MemoryIndex::build(&create_titled_records(&titles));
+    let words = ["homeless", "heartburn", "earache", "hear", "hope"];
+    index.insert_records(&words.map(|word| create_record(word, &format!("Advice: {word} in pregnancy"), "")));
+    for word in words {
+        for term in [word.to_owned(), format!("pregnancy {word}")] {
+            assert_eq!(find_first_hit(&index, &term), Some((word.to_owned(), false)), "term {term:?}");
+        }
+    }
+    let hits = index.run_search("heartburn homeless").hits;
+    assert_eq!(hits.iter().filter(|hit| hit.title.starts_with("Advice")).count(), 2);
+    assert_eq!(find_first_hit(&index, "iregular hartbeat infecton pregnansy").map(|hit| hit.1), Some(true));
+}
+
+#[test]
+fn whole_title_is_found_among_many_new_ones_with_its_words() {
+    let mut index = MemoryIndex::build(&create_titled_records(&["Parkview", "North clinic"]));
+    let create_clinic =
+        |index: usize| create_record(&format!("clinic-{index}"), ["Maryview North", "North clinic"][index % 2], "");
+    index.insert_records(&Vec::from_iter((0..600).map(create_clinic)));
+    index.insert_records(&[create_record("whole", "Maryview North clinic", "")]);
+    assert_eq!(find_first_hit(&index, "maryview north clinic"), Some(("whole".to_owned(), false)));
+}
+
+#[test]
+fn scope_leads_by_five_hits_whatever_the_lengths_of_the_titles() {
+    let create_copy = |index| create_record(&format!("cms-{index}"), "Gout", "");
+    let create_guide = |index| create_record(&format!("en-{index}"), &format!("Gout{}", SUBTITLE.repeat(4)), "");
+    let records = Vec::from_iter((0..20).map(create_copy).chain((0..5).map(create_guide)));
+    let hits = MemoryIndex::build_with_scopes(&records, &["cms-"]).run_search("gout").hits;
+    assert_eq!(hits[..15].iter().filter(|hit| hit.key.starts_with(b"cms-")).count(), 10);
+}
