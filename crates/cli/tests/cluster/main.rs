@@ -3,6 +3,7 @@
 mod admission;
 mod bad_input;
 mod bench;
+mod certificate_expiry;
 mod corrections;
 mod deployment;
 mod device;
@@ -19,6 +20,7 @@ mod migration;
 mod monitoring;
 mod privacy;
 mod probe;
+mod publisher_processes;
 mod recovery;
 mod relayout;
 mod retirement;

@@ -444,6 +444,9 @@ pub struct ReplicaStatus {
     /// The newest revision of the search index that the replica can maintain, or 0 if it does not report one.
     #[serde(default)]
     pub index_revision: u8,
+    /// Whether the replica serves exports only, because it is a new leader that waits for the mirrors.
+    #[serde(default)]
+    pub is_export_leader: bool,
 }
 
 impl ReplicaStatus {

@@ -194,6 +194,12 @@ impl Node {
         &self.0.certificates.identity
     }
 
+    /// Returns whether new connections fail because a certificate of this node has expired.
+    pub fn has_expired_certificate(&self) -> bool {
+        let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.0.certificates.expiry_timestamp.get() < unix_time.as_secs() as i64
+    }
+
     /// The organisation that issued this node's certificate.
     pub fn own_identity(&self) -> PeerIdentity {
         self.0.certificates.own_identity

@@ -38,7 +38,15 @@ pub(crate) fn open_table(
         return Err(StoreError::from_damage("a segment file is newer than the log"));
     }
     let (is_damaged, compacted_bytes, request_index) = Default::default();
-    let files = TableFiles { path, log, is_damaged, compacted_bytes, request_index, damage_handler };
+    let files = TableFiles {
+        path,
+        log,
+        is_damaged,
+        compacted_bytes,
+        request_index,
+        read_starts: Default::default(),
+        damage_handler,
+    };
     Ok((View::new(Arc::new(files), manifest, Arc::new(checkpoint.metadata), segments)?, entry_sizes))
 }
 

@@ -4,6 +4,7 @@ use std::ops::{Bound, Range};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tpir_protocol::replication::{EncodedVersion, RequestBatch};
@@ -49,6 +50,8 @@ pub(crate) struct TableFiles {
     /// The size of the segment files that compaction has written.
     pub compacted_bytes: AtomicU64,
     pub request_index: Mutex<RequestIndex>,
+    /// When each read of a row that is in progress began.
+    pub read_starts: Mutex<Vec<Instant>>,
     /// `None` for a draft.
     pub damage_handler: Option<Weak<dyn DamageHandler>>,
 }
@@ -200,7 +203,19 @@ impl View {
 
     pub(crate) fn read_row_at(&self, matrix: MatrixId, row_index: u32, version: u64) -> Result<Vec<u8>> {
         let Some(segment) = self.segments().get(&SegmentId::from_row(matrix, row_index)) else { return Ok(Vec::new()) };
+        let (read_starts, started_at) = (&self.files().read_starts, Instant::now());
+        read_starts.lock().push(started_at);
+        scopeguard::defer! {
+            let mut read_starts = read_starts.lock();
+            let index = read_starts.iter().position(|&start| start == started_at);
+            read_starts.swap_remove(index.expect("every read has an entry"));
+        }
         self.detect_damage(|| segment.read_row(self.log(), row_index, version))
+    }
+
+    /// Returns how long the oldest unfinished read of a row of this table has taken, in any view. Does not block.
+    pub fn measure_longest_read(&self) -> Duration {
+        self.files().read_starts.lock().iter().min().map_or(Duration::ZERO, Instant::elapsed)
     }
 
     /// Runs `action`, and invalidates this view's table if it finds damage.

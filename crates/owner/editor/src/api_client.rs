@@ -196,7 +196,8 @@ impl ApiClient {
     }
 
     pub async fn export_records(&self) -> Result<RecordStream<UserRecord>, ApiError> {
-        self.open_stream(edit::EXPORT_PATH).await
+        let leader_tracker = Arc::new(self.leader_tracker.create_export_tracker());
+        Self { leader_tracker, ..self.clone() }.open_stream(edit::EXPORT_PATH).await
     }
 
     pub async fn update_credential(&self, request: &CredentialRequest) -> Result<EditReply, ApiError> {

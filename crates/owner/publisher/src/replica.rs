@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, ensure};
 use tpir_protocol::edit::ReplicaStatus;
 use tpir_replication::{DraftFollower, Source, SourceStatus, retry_until_key_is_known, run_blocking};
-use tpir_server_runtime::{Node, PeerIdentity, RootState};
+use tpir_server_runtime::{Node, PeerIdentity};
 use tpir_store::{Store, locate_high_water_mark};
 use tpir_table::{ManifestSigner, VerifiedManifest};
 
@@ -22,11 +22,13 @@ use crate::session::Leadership;
 
 pub(crate) struct Replica {
     pub config: Config,
-    root: Arc<RootState>,
+    pub node: Node,
     pub table: LocalTable,
     pub sources: Arc<Sources>,
     pub member: Arc<Member>,
     pub leadership: Arc<Leadership>,
+    /// Has a session while a new leader, whose head is the newest by the replicas' files, waits for the mirrors.
+    pub export_leadership: Leadership,
     /// Serves the table to mirrors and collects their receipts.
     pub source: Source,
     /// Keeps another leader's draft.
@@ -85,13 +87,14 @@ impl Replica {
         Ok(Self {
             disk_space: DiskSpaceMonitor::start(&config),
             config,
-            root: node.get_root_state(),
+            node: node.clone(),
             drafts: DraftFollower::new(table.store.clone()),
             signer,
             table,
             sources,
             member,
             leadership,
+            export_leadership: Leadership::default(),
             source,
             is_table_published: AtomicBool::new(false),
             catch_up_target: OnceLock::new(),
@@ -107,7 +110,7 @@ impl Replica {
         if self.member.get_committed_position() == Some(manifest.into()) {
             return Ok(());
         }
-        self.root.clone().refresh().await;
+        self.node.get_root_state().refresh().await;
         self.table
             .store
             .get_verifier()
@@ -140,10 +143,11 @@ impl Replica {
             term: self.member.get_term(),
             connected_mirror_count: self.source.get_receipt_versions().iter().flatten().count(),
             version,
-            is_ready: self.is_caught_up() && self.member.is_electable(),
+            is_ready: self.is_caught_up() && self.member.is_electable() && !self.node.has_expired_certificate(),
             replica_count: self.member.get_clients().len(),
             connected_replica_count: self.member.count_connected_replicas(),
             ack_quorum: self.config.edits.ack_quorum,
+            is_export_leader: self.export_leadership.get_session().is_some(),
             is_disk_full: self.disk_space.is_full(),
             index_revision: tpir_search::INDEX_REVISION,
         }

@@ -23,6 +23,7 @@ pub(super) struct Leader {
 pub(super) struct LeaderTracker {
     replicas: Vec<(HttpClient, Mutex<PollState>)>,
     leader: watch::Sender<Option<Leader>>,
+    accepts_export_leader: bool,
 }
 
 #[derive(Default)]
@@ -36,7 +37,13 @@ struct PollState {
 impl LeaderTracker {
     pub fn new(clients: Vec<HttpClient>) -> Self {
         let replicas = clients.into_iter().map(|client| (client, Mutex::default())).collect();
-        Self { replicas, leader: watch::Sender::new(None) }
+        Self { replicas, leader: watch::Sender::new(None), accepts_export_leader: false }
+    }
+
+    /// Returns a tracker on the same connections that also finds a leader which serves only exports.
+    pub fn create_export_tracker(&self) -> Self {
+        let clients = self.replicas.iter().map(|(client, _)| client.clone());
+        Self { accepts_export_leader: true, ..Self::new(clients.collect()) }
     }
 
     /// Returns the known leader, polling the replicas until there is one other than `excluded`.
@@ -87,9 +94,11 @@ impl LeaderTracker {
         let (client, state) = &self.replicas[replica_index];
         let reply = client.get(STATUS_PATH, MAX_STATUS_BYTES).await;
         let status = reply.map(|body| serde_json::from_slice(&body));
-        let is_leader = matches!(status, Ok(Ok(ReplicaStatus { is_leader: true, .. })));
+        let is_accepted =
+            |status: &ReplicaStatus| status.is_leader || self.accepts_export_leader && status.is_export_leader;
+        let is_leader = matches!(&status, Ok(Ok(status)) if is_accepted(status));
         let outcome = match status {
-            Ok(Ok(ReplicaStatus { is_leader: true, term, .. })) => {
+            Ok(Ok(ReplicaStatus { term, .. })) if is_leader => {
                 let leader = Some(Leader { term, replica_index });
                 self.leader.send_if_modified(|known| std::mem::replace(known, leader.max(*known)) < leader);
                 format!("{} was the leader", client.address())

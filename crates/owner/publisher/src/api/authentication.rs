@@ -9,7 +9,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use futures::FutureExt;
 use openraft::ReadPolicy;
-use tpir_protocol::edit::{ErrorCode, ErrorReply};
+use tpir_protocol::edit::{EXPORT_PATH, ErrorCode, ErrorReply};
 use tpir_protocol::scope::KeyScope;
 use tpir_server_runtime::PeerIdentity;
 use tpir_store::View;
@@ -54,7 +54,8 @@ impl Caller {
             Some(PeerIdentity::Owner) => None,
             _ => Some(parse_bearer_token(parts).ok_or_else(create_unauthorized_error)?),
         };
-        let session = state.replica.leadership.get_session();
+        let export_session = state.replica.export_leadership.get_session().filter(|_| parts.uri.path() == EXPORT_PATH);
+        let session = state.replica.leadership.get_session().or(export_session);
         let session = session.ok_or_else(|| create_unavailable_error("it is not a leader that accepts edits"))?;
         let caller = Self { state: state.clone(), session, credential };
         if !caller.was_recently_valid().await? {

@@ -35,8 +35,7 @@ pub fn build_router(replica: &Arc<Replica>) -> Router {
     Router::new().route(REACHABLE_MIRRORS_PATH, post(serve_request))
 }
 
-/// Transfers leadership to a ready replica with a quorum of receipts while this replica's disk hangs, it lacks such a
-/// quorum, or its comparison waits for mirrors that the other replica reaches.
+/// Transfers leadership to a ready replica with a quorum of receipts while this replica cannot finish edits.
 ///
 /// Returns after a transfer because of the disk. The caller must then end the session: Raft reports a new term only
 /// after it has stored the vote.
@@ -47,6 +46,10 @@ pub async fn transfer_leadership_if_impaired(replica: &Replica, raft: &Raft) {
         let is_disk_stalled = replica.member.is_disk_stalled();
         let (successor, reason) = if is_disk_stalled {
             (find_successor(replica, None).await, "the disk hangs")
+        } else if replica.node.has_expired_certificate() {
+            (find_successor(replica, None).await, "the certificate has expired")
+        } else if replica.member.are_appends_failing() {
+            (find_successor(replica, None).await, "entries reach too few replicas")
         } else if !replica.get_status().has_receipt_quorum() {
             (find_successor(replica, None).await, "too few mirrors reach this replica")
         } else if replica.recovery_override.is_stalled()

@@ -12,6 +12,7 @@ use tpir_protocol::replication::{StalledRecovery, UNEXPLAINED_VERSION_ADVICE};
 use tpir_replication::{Evidence, MirrorTally, Position, PublisherLog};
 
 use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, WARNING_INTERVAL};
+use crate::raft::{LeaderId, Raft};
 use crate::replica::Replica;
 
 /// How long the last two mirrors may take to reply after a failover, and to deliver a version that they claim without
@@ -33,11 +34,12 @@ pub enum Continuation {
 
 /// Returns once the store has every acknowledged version. If the replicas' files show a loss, it adopts from the mirrors
 /// whatever is newer than its head.
-pub async fn compare_with_mirrors(replica: &Replica) -> Result<Continuation> {
+pub async fn compare_with_mirrors(replica: &Replica, raft: &Raft, leader_id: LeaderId) -> Result<Continuation> {
     let (sources, recovery) = (&replica.sources, replica.recovery_override.begin_comparison());
     let get_head = || anyhow::Ok(sources.table.store.get_view()?.get_position());
     let (mut rotation, mut newest_signed_version) = (MirrorRotation::default(), 0);
     let mut next_warning_at = Instant::now() + FIRST_WARNING_DELAY;
+    let mut export_session = None;
     loop {
         let head = get_head()?;
         let tally = poll_sources(replica, head, newest_signed_version).await;
@@ -61,6 +63,11 @@ pub async fn compare_with_mirrors(replica: &Replica) -> Result<Continuation> {
                 next_warning_at = Instant::now() + WARNING_INTERVAL;
             }
             recovery.report_stall(stall);
+            if tally.get_publisher_log() == PublisherLog::Complete {
+                export_session.get_or_insert_with(|| replica.export_leadership.begin_session(raft.clone(), leader_id));
+            } else {
+                export_session = None;
+            }
             rotation.pull_from_next(sources, adoptable_indices).await;
         }
         let version = get_head()?.version;

@@ -62,7 +62,7 @@ async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -
         sleep(RETRY_DELAY).await;
     }
     replica.member.catch_up_with_commit().await;
-    let continuation = compare_with_mirrors(replica).await?;
+    let continuation = compare_with_mirrors(replica, raft, leader_id).await?;
     let manifest = replica.table.store.get_view()?.get_manifest().clone();
     replica.check_manifest_origin(&manifest).await?;
     let head = Position::from(&manifest);

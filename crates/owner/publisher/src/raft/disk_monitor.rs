@@ -18,7 +18,7 @@ const PROBE_FILE_NAME: &str = "disk-probe";
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// For a hang that affects only some files. Longer than [`PROBE_TIMEOUT`], since a version may have 256 MiB of rows.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Holds the deadline of each disk operation in progress. Clones share them.
 #[derive(Clone, Default)]

@@ -11,10 +11,11 @@ use openraft::{EntryPayload, Instant, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tpir_server_runtime::Node;
-use tpir_store::Position;
+use tpir_store::{Position, View};
 use tpir_table::ManifestSigner;
 use tpir_transport::HttpClient;
 
+use super::disk_monitor::WRITE_TIMEOUT;
 use super::log_file::Header;
 use super::log_origin::LogOrigin;
 use super::log_store::LogStore;
@@ -97,7 +98,14 @@ impl Member {
     }
 
     pub fn is_disk_stalled(&self) -> bool {
-        self.log.disk_monitor.is_stalled()
+        let is_read_stalled = |view: View| view.measure_longest_read() > WRITE_TIMEOUT;
+        self.log.disk_monitor.is_stalled() || self.sources.table.store.get_view().is_ok_and(is_read_stalled)
+    }
+
+    /// Returns whether this leader's entries fail to reach so many replicas that it cannot commit them.
+    pub fn are_appends_failing(&self) -> bool {
+        let replica_count = self.network.clients().len();
+        2 * (replica_count - self.network.count_failing_peers(self.get_term())) <= replica_count
     }
 
     /// On the leader, counts itself and the replicas that have recently acknowledged a heartbeat. Otherwise 0.

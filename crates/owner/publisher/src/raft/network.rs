@@ -15,6 +15,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tpir_protocol::decode;
@@ -43,6 +44,8 @@ pub struct NetworkFactory {
     clients: Arc<[HttpClient]>,
     /// Separate connections, so that a heartbeat never queues behind a large entry.
     heartbeat_clients: Arc<[HttpClient]>,
+    /// By replica index, the term of the newest append with entries, if its transfer failed.
+    failed_append_terms: Arc<Mutex<Vec<Option<u64>>>>,
 }
 
 /// The connection to one replica.
@@ -57,7 +60,8 @@ impl NetworkFactory {
         let addresses = &node.deployment().publishers;
         let create_clients = || addresses.iter().map(|address| node.create_owner_client(address)).collect();
         let identity = Arc::new(GroupIdentity::new(replica_index, addresses.len()));
-        Self { identity, timeline, clients: create_clients(), heartbeat_clients: create_clients() }
+        let failed_append_terms = Arc::new(vec![None; addresses.len()].into());
+        Self { failed_append_terms, identity, timeline, clients: create_clients(), heartbeat_clients: create_clients() }
     }
 
     /// By replica index, this replica included.
@@ -68,6 +72,11 @@ impl NetworkFactory {
     /// Like [`Self::clients`], on connections that carry only small messages.
     pub fn get_heartbeat_clients(&self) -> &[HttpClient] {
         &self.heartbeat_clients
+    }
+
+    /// Counts the replicas to which the newest transfer of entries in `term` has failed. Heartbeats may still arrive.
+    pub fn count_failing_peers(&self, term: u64) -> usize {
+        self.failed_append_terms.lock().iter().filter(|&&failed_term| failed_term == Some(term)).count()
     }
 
     pub fn create_network(&self, target_index: usize, clients: &[HttpClient]) -> Network {
@@ -141,7 +150,12 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: AppendEntriesRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
-        let result: StreamAppendResult<TypeConfig> = self.call(APPEND_PATH, request).await?;
+        let (term, has_entries) = (request.vote.leader_id.term, !request.entries.is_empty());
+        let result = self.call(APPEND_PATH, request).await;
+        if has_entries {
+            self.factory.failed_append_terms.lock()[self.target_index] = result.is_err().then_some(term);
+        }
+        let result: StreamAppendResult<TypeConfig> = result?;
         Ok(result.map_err(|error| match error {
             StreamAppendError::HigherVote(vote) => StreamAppendError::HigherVote(self.disown_vote(vote)).into(),
             other => other.into(),

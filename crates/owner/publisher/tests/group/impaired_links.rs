@@ -1,11 +1,14 @@
 //! Slow or broken links and sources, with which edits and copies must still complete.
 
 use std::collections::VecDeque;
-use std::fs;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use axum::Router;
 use axum::routing::post;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tpir_fixtures::slow_link::{RateLimits, bind_with_small_buffer, run_slow_link};
 use tpir_fixtures::{PortRange, wait_until};
@@ -28,11 +31,18 @@ fn set_deployment(fixture: &mut Fixture, index: usize, deployment: &Deployment) 
 
 /// Returns a deployment whose publishers' addresses are those of proxies, which run until the rest is dropped.
 fn start_proxies(fixture: &Fixture, limits: RateLimits) -> (Deployment, (Vec<Runtime>, PortRange)) {
+    start_custom_proxies(fixture, move |listener, upstream| run_slow_link(listener, upstream, limits))
+}
+
+fn start_custom_proxies<F: Future<Output = io::Result<()>> + Send>(
+    fixture: &Fixture,
+    run_proxy: impl Fn(TcpListener, SocketAddr) -> F + Copy + Send + 'static,
+) -> (Deployment, (Vec<Runtime>, PortRange)) {
     let (mut deployment, ports) = (fixture.deployment.clone(), PortRange::reserve());
     let start_proxy = |(index, address): (u16, &mut String)| {
         let (listen, upstream) = (ports.get_address(index), address.parse().unwrap());
         *address = listen.to_string();
-        spawn_node(async move { Ok(run_slow_link(bind_with_small_buffer(listen)?, upstream, limits).await?) })
+        spawn_node(async move { Ok(run_proxy(bind_with_small_buffer(listen)?, upstream).await?) })
     };
     let proxies = (0..).zip(&mut deployment.publishers).map(start_proxy).collect();
     (deployment, (proxies, ports))
@@ -150,4 +160,43 @@ fn a_leader_that_no_replica_answers_ends_its_session() {
     [1, 2].into_iter().for_each(|offset| fixture.kill_publisher((leader + offset) % 3));
     fixture.assert_unacknowledged("a", 1);
     wait_until("the session ends", || !fixture.get_status(leader).unwrap().is_leader);
+}
+
+/// Closes each connection once the client has sent 1 MB, so that heartbeats arrive and a large entry never does.
+async fn run_truncating_proxy(listener: TcpListener, upstream: SocketAddr) -> io::Result<()> {
+    loop {
+        let (mut client, _) = listener.accept().await?;
+        tokio::spawn(async move {
+            let (reader, writer) = client.split();
+            let mut truncated_client = tokio::io::join(reader.take(1_000_000), writer);
+            tokio::io::copy_bidirectional(&mut truncated_client, &mut TcpStream::connect(upstream).await?).await
+        });
+    }
+}
+
+#[test]
+fn a_leader_whose_entries_do_not_arrive_transfers_leadership() {
+    let mut fixture = Fixture::create();
+    let (deployment, _proxies) = start_custom_proxies(&fixture, run_truncating_proxy);
+    set_deployment(&mut fixture, 0, &deployment);
+    (1..3).for_each(|index| fixture.publisher_configs[index].raft.leader_lease_ms = 5000);
+    let fixture = fixture.start_nodes();
+    fixture.wait_until_all_joined();
+    assert_eq!(fixture.wait_for_leader(), 0);
+    put_large_request(&fixture);
+    assert_ne!(fixture.wait_for_leader(), 0);
+}
+
+#[test]
+fn an_export_works_after_a_failover_while_three_mirrors_are_unreachable() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    (0..3).for_each(|index| fixture.kill_mirror(index));
+    fixture.kill_publisher(leader);
+    fixture.start_publisher(leader);
+    let mut records = fixture.run_request(fixture.client.export_records()).unwrap();
+    let record_count = std::iter::from_fn(|| fixture.run_request(records.next()).unwrap()).count();
+    assert_eq!(record_count, crate::fixture::RECORD_COUNT + 1);
+    fixture.assert_unacknowledged("a", 1);
 }

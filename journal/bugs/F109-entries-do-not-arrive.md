@@ -1,0 +1,26 @@
+# F109: a leader whose large packets are dropped keeps leading
+
+## Found by
+
+An independent model tester, on release 0.3.0.
+
+## Symptom
+
+No edit in 90 s, while `tpir status` exited with 0.
+
+## Cause
+
+Heartbeats have their own connections, and nothing looked at the transfers of entries.
+
+## Fix
+
+The leader hands over while its newest transfer of entries has failed for so many replicas that it has no majority. A slow transfer
+that moves is no failure.
+
+## Cost
+
+None measured.
+
+## Test
+
+`impaired_links::a_leader_whose_entries_do_not_arrive_transfers_leadership`.
