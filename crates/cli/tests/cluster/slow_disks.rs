@@ -1,15 +1,12 @@
 //! Publishers whose reads or writes are slow or hang.
 
-use std::fs::File;
 use std::io::Write;
 use std::os::unix::net::UnixStream;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
-use rustix::process::Signal;
-use tpir_deploy::Role;
-use tpir_fixtures::{fetch_metric, wait_until};
+use tpir_fixtures::wait_until;
 
-use crate::fixture::{ChildGuard, Fixture, get_metrics_address};
+use crate::fixture::{ChildGuard, Fixture};
 use crate::publisher_processes::{is_gauge_set, restart_publishers, wait_for_edit, wait_for_leader};
 
 fn start_cluster_with_library() -> Fixture {

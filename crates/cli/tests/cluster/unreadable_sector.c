@@ -1,4 +1,5 @@
 // Preloaded into a node, this fails positional reads of the first sector of the inode $UNREADABLE_INODE with EIO.
+// Without that variable, it does so for every file.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -9,7 +10,8 @@
 
 ssize_t pread64(int fd, void *buffer, size_t count, off64_t offset) {
     struct stat status;
-    if (offset < 512 && fstat(fd, &status) == 0 && status.st_ino == strtoull(getenv("UNREADABLE_INODE"), NULL, 10)) {
+    const char *inode = getenv("UNREADABLE_INODE");
+    if (offset < 512 && fstat(fd, &status) == 0 && (!inode || status.st_ino == strtoull(inode, NULL, 10))) {
         errno = EIO;
         return -1;
     }

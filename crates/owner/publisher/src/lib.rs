@@ -6,6 +6,7 @@ mod catch_up;
 mod checked_value;
 mod config;
 mod credentials;
+mod damaged_file;
 mod disk_space;
 mod first_start;
 mod genesis;

@@ -40,7 +40,7 @@ pub(crate) struct Replica {
     /// The version that the table must have for the replica to be ready.
     pub catch_up_target: OnceLock<u64>,
     pub recovery_override: Arc<RecoveryOverride>,
-    disk_space: DiskSpaceMonitor,
+    pub disk_space: DiskSpaceMonitor,
     pub metrics: Metrics,
 }
 
@@ -133,6 +133,11 @@ impl Replica {
     pub fn is_caught_up(&self) -> bool {
         let version = self.table.store.get_position().map(|position| position.version);
         version.zip(self.catch_up_target.get()).is_some_and(|(version, &target)| version >= target)
+    }
+
+    /// Returns whether the table has every version that the group had committed at this replica's start.
+    pub fn is_table_confirmed(&self) -> bool {
+        self.is_caught_up() && self.table.store.is_high_water_mark_complete()
     }
 
     pub fn get_status(&self) -> ReplicaStatus {

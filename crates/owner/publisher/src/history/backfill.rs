@@ -14,6 +14,7 @@ use tpir_store::View;
 use super::batch::HistoryBatch;
 use super::maintenance::run_with_view;
 use super::peers::{Peer, REPLY_BYTES, query_peers};
+use super::quarantine::Quarantine;
 use super::reader::HistoryReader;
 use super::store::History;
 use super::tables::BatchBinding;
@@ -115,12 +116,19 @@ impl History {
 /// Returns only if the history cannot be read or written.
 pub(super) async fn fill_gaps(replica: &Replica) -> Result<Infallible> {
     let (mut unavailable_gaps, mut retry_at) = (Gaps::default(), Instant::now());
+    let mut quarantine = Quarantine::load(replica.config.data_directory.clone()).await?;
     loop {
-        if let Some(gaps) = list_gaps(replica).await?
+        // Read before the view, which is then at least as new.
+        let is_table_confirmed = replica.is_table_confirmed();
+        let gaps = list_gaps(replica).await?;
+        if is_table_confirmed && gaps == Some(Gaps::default()) {
+            quarantine.delete_files().await;
+        }
+        if let Some(gaps) = gaps
             && gaps != Gaps::default()
             && (gaps != unavailable_gaps || Instant::now() >= retry_at)
         {
-            if search_replicas(replica, &gaps).await? {
+            if search_replicas(replica, &gaps, &mut quarantine).await? {
                 retry_at = Instant::now();
                 continue;
             }
@@ -136,7 +144,7 @@ async fn list_gaps(replica: &Replica) -> Result<Option<Gaps>> {
 }
 
 /// Looks for the requests of `gaps` here and on the other replicas, and returns whether the gaps have changed.
-async fn search_replicas(replica: &Replica, gaps: &Gaps) -> Result<bool> {
+async fn search_replicas(replica: &Replica, gaps: &Gaps, quarantine: &mut Quarantine) -> Result<bool> {
     run_with_view(replica, History::restore_unverified_batches).await?;
     if list_gaps(replica).await?.as_ref() != Some(gaps) {
         return Ok(true);
@@ -148,10 +156,15 @@ async fn search_replicas(replica: &Replica, gaps: &Gaps) -> Result<bool> {
             Err(_) => Outcome::Unanswered,
         };
         if outcome == Outcome::Copied {
+            // The disk has no room for two copies, and this peer has one.
+            if replica.disk_space.is_full() {
+                quarantine.delete_files().await;
+            }
             return Ok(true);
         }
         has_every_answer &= outcome == Outcome::Absent;
     }
+    quarantine.restore_batches(replica).await?;
     // A reply also adds nothing if the Raft log has delivered the same batches meanwhile.
     if list_gaps(replica).await?.as_ref() != Some(gaps) {
         return Ok(true);
@@ -161,6 +174,17 @@ async fn search_replicas(replica: &Replica, gaps: &Gaps) -> Result<bool> {
     *replica.table.history.requested_ranges.lock() = ranges.clone();
     if has_every_answer {
         run_with_view(replica, |history, view| history.record_lost_requests(view, ranges)).await?;
+    }
+    Ok(false)
+}
+
+/// Returns whether `peer` has nothing left that this replica lacks.
+pub(super) async fn copy_all_from_peer(replica: &Replica, peer: &Peer<'_>) -> Result<bool> {
+    while let Some(gaps) = list_gaps(replica).await? {
+        let outcome = copy_from_peer(replica, peer, &gaps).await?;
+        if outcome != Outcome::Copied {
+            return Ok(outcome == Outcome::Absent);
+        }
     }
     Ok(false)
 }

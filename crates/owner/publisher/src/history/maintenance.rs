@@ -49,7 +49,7 @@ async fn follow_table(replica: &Replica) -> Result<Infallible> {
     loop {
         // Read before the view, which is then at least as new.
         let is_caught_up = replica.is_caught_up();
-        let is_table_confirmed = is_caught_up && replica.table.store.is_high_water_mark_complete();
+        let is_table_confirmed = replica.is_table_confirmed();
         let inspect = move |history: &History, view: &View| {
             history.update_for_table(view, is_table_confirmed)?;
             let reader = history.begin_read(view)?;

@@ -17,6 +17,7 @@ mod peers;
 mod precondition;
 mod progress;
 mod provenance;
+mod quarantine;
 mod reader;
 mod recorder;
 mod revert;

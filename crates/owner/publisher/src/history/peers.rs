@@ -1,6 +1,7 @@
 //! The routes by which replicas read one another's history. Only holders of an owner certificate may use them.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -16,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tpir_protocol::{decode, encode};
 use tpir_server_runtime::PeerIdentity;
-use tpir_store::View;
+use tpir_store::{Store, View};
 use tpir_transport::{HttpClient, NetError};
 
 use super::archive::{ArchivePage, ArchiveRequest};
@@ -37,12 +38,19 @@ pub(super) const REPLY_BYTES: usize = 2 << 20;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Another replica that has replied, and whose table is not known to be of another timeline.
+/// Another replica that has replied, and whose table is not known to be of another timeline, or a quarantined file.
 pub(super) struct Peer<'a> {
-    client: &'a HttpClient,
+    source: Source<'a>,
     /// `None` for release 0.3.0 or earlier, which verifies none of its batches.
     pub status: Option<PeerStatus>,
 }
+
+enum Source<'a> {
+    Replica(&'a HttpClient),
+    File(History, &'a Store),
+}
+
+type ReadReply<Request, Reply> = fn(&History, &View, Request) -> Result<Reply>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct PeerStatus {
@@ -54,13 +62,6 @@ pub(super) struct PeerStatus {
 }
 
 pub fn build_router(table: &LocalTable) -> Router {
-    let read_batches = |history: &History, view: &View, requests: Range<u64>| {
-        history.restore_unverified_batches(view)?;
-        history.begin_read(view)?.read_batches(requests, REPLY_BYTES)
-    };
-    let read_archive_page = |history: &History, view: &View, request: ArchiveRequest| {
-        history.begin_read(view)?.read_archive_page(&request, REPLY_BYTES)
-    };
     Router::new()
         .route(STATUS_PATH, build_route(table, read_status))
         .route(BATCHES_PATH, build_route(table, read_batches))
@@ -69,7 +70,7 @@ pub fn build_router(table: &LocalTable) -> Router {
 
 fn build_route<Request: DeserializeOwned + Send + 'static, Reply: Serialize + 'static>(
     table: &LocalTable,
-    read_reply: fn(&History, &View, Request) -> Result<Reply>,
+    read_reply: ReadReply<Request, Reply>,
 ) -> MethodRouter {
     let table = table.clone();
     post(async move |Extension(peer): Extension<PeerIdentity>, body: Bytes| {
@@ -81,6 +82,15 @@ fn build_route<Request: DeserializeOwned + Send + 'static, Reply: Serialize + 's
         let reply = async { spawn_blocking(encode_reply).await? };
         reply.await.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))
     })
+}
+
+fn read_batches(history: &History, view: &View, requests: Range<u64>) -> Result<Vec<HistoryBatch>> {
+    history.restore_unverified_batches(view)?;
+    history.begin_read(view)?.read_batches(requests, REPLY_BYTES)
+}
+
+fn read_archive_page(history: &History, view: &View, request: ArchiveRequest) -> Result<ArchivePage> {
+    history.begin_read(view)?.read_archive_page(&request, REPLY_BYTES)
 }
 
 fn read_status(history: &History, view: &View, sender_position: ChainPosition) -> Result<PeerStatus> {
@@ -108,7 +118,7 @@ impl<'a> Peer<'a> {
             Err(error)
                 if matches!(error.downcast_ref(), Some(NetError::Status { status: StatusCode::NOT_FOUND, .. })) =>
             {
-                return Ok(Self { client, status: None });
+                return Ok(Self { source: Source::Replica(client), status: None });
             }
             result => result?,
         };
@@ -118,16 +128,45 @@ impl<'a> Peer<'a> {
             "the table of the replica at {} is not known to share this replica's requests",
             client.address()
         );
-        Ok(Self { client, status: Some(status) })
+        Ok(Self { source: Source::Replica(client), status: Some(status) })
+    }
+
+    /// Verifies the history at `path` against the table, as a replica that started with that file would.
+    pub async fn open_file(path: PathBuf, table: &'a LocalTable) -> Result<Self> {
+        let (settings, store) = (table.history.settings, table.store.clone());
+        let open_history = move || {
+            let history = History::open_file(&path, settings)?;
+            let view = store.get_view()?;
+            let history = history.with_table(view.get_manifest().table_id, Some(&view))?;
+            anyhow::Ok((read_status(&history, &view, ChainPosition::from_view(&view))?, history))
+        };
+        let (status, history) = spawn_blocking(open_history).await??;
+        Ok(Self { source: Source::File(history, &table.store), status: Some(status) })
     }
 
     pub async fn fetch_batches(&self, requests: &Range<u64>) -> Result<Vec<HistoryBatch>> {
-        send_request(self.client, BATCHES_PATH, requests).await
+        self.fetch_reply(BATCHES_PATH, read_batches, requests.clone()).await
     }
 
     /// The page has no ranges if the replica's archive covers no part of `gaps`.
     pub async fn fetch_archive_page(&self, gaps: &[Range<u64>], after_key: String) -> Result<ArchivePage> {
-        send_request(self.client, ARCHIVE_PATH, &ArchiveRequest { missing_requests: gaps.to_vec(), after_key }).await
+        let request = ArchiveRequest { missing_requests: gaps.to_vec(), after_key };
+        self.fetch_reply(ARCHIVE_PATH, read_archive_page, request).await
+    }
+
+    async fn fetch_reply<Request: Serialize + Send + Sync + 'static, Reply: DeserializeOwned + Send + 'static>(
+        &self,
+        path: &str,
+        read_reply: ReadReply<Request, Reply>,
+        request: Request,
+    ) -> Result<Reply> {
+        match &self.source {
+            Source::Replica(client) => send_request(client, path, &request).await,
+            Source::File(history, store) => {
+                let (history, view) = (history.clone(), store.get_view()?);
+                spawn_blocking(move || read_reply(&history, &view, request)).await?
+            }
+        }
     }
 }
 

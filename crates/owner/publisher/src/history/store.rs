@@ -13,10 +13,12 @@ use tpir_store::{CheckedFile, StoreError, View};
 use tpir_table::{Manifest, TableId};
 
 use super::batch::{BatchHeader, Chunk, HistoryBatch};
+use super::quarantine::quarantine_file;
 use super::reader::HistoryReader;
 use super::tables::{self, BatchBinding, ChunkId, State, StoredHeader, Writer, read_headers};
-use crate::checked_value::{decode_value, encode_value, is_corruption};
+use crate::checked_value::{decode_value, encode_value};
 use crate::config::HistorySettings;
+use crate::damaged_file::open_or_replace;
 use crate::disk_space::DiskSpace;
 
 const FILE_NAME: &str = "history.redb";
@@ -52,31 +54,26 @@ pub struct History {
 pub struct OtherTimeline;
 
 impl History {
-    /// Opens or creates the file in `directory`. A corrupt file is replaced by an empty one.
+    /// Opens or creates the file in `directory`. A corrupt file is quarantined, and replaced by an empty one.
     pub fn open(directory: &Path, settings: HistorySettings) -> Result<Self> {
         let path = directory.join(FILE_NAME);
-        let open_file = || {
-            let (database, file) = CheckedFile::open_database(&path, CACHE_BYTES, true).map_err(redb::Error::from)?;
-            let database = Arc::new(database);
-            let (path, (is_complete, requested_ranges, aged_request_count)) =
-                (path.as_path().into(), Default::default());
-            let history = Self { database, file, path, settings, is_complete, requested_ranges, aged_request_count };
-            history.write(Durability::Immediate, |writer| {
-                writer.initialize_editor_bytes()?;
-                writer.initialize_archive_bytes()
-            })?;
-            anyhow::Ok(history)
+        let remove_file = |error| {
+            tracing::error!(path = %path.display(), error = format!("{error:#}"), "replacing a corrupt history");
+            quarantine_file(&path)
         };
-        let result = match open_file() {
-            Err(error) if is_corruption(&error) => {
-                tracing::error!(path = %path.display(), error = format!("{error:#}"), "discarding a corrupt history");
-                std::fs::remove_file(&path)?;
-                open_file()
-            }
-            result => result,
-        };
-        tpir_files::sync_directory(directory)?;
-        result.with_context(|| format!("cannot open {}", path.display()))
+        open_or_replace(&path, || Self::open_file(&path, settings), remove_file)
+    }
+
+    pub(super) fn open_file(path: &Path, settings: HistorySettings) -> Result<Self> {
+        let (database, file) = CheckedFile::open_database(path, CACHE_BYTES, true).map_err(redb::Error::from)?;
+        let (database, path) = (Arc::new(database), path.into());
+        let (is_complete, requested_ranges, aged_request_count) = Default::default();
+        let history = Self { database, file, path, settings, is_complete, requested_ranges, aged_request_count };
+        history.write(Durability::Immediate, |writer| {
+            writer.initialize_editor_bytes()?;
+            writer.initialize_archive_bytes()
+        })?;
+        Ok(history)
     }
 
     /// Fails if the file belongs to another table than `table_id`. `view` is the table's current version, if it has one.

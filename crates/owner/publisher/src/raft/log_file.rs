@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use redb::{Database, ReadableTable, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
 use tpir_store::CheckedFile;
 
 use super::types::{Checkpoint, Entry, LogId, Vote};
-use crate::checked_value::{Corruption, decode_value, encode_value, is_corruption};
+use crate::checked_value::{Corruption, decode_value, encode_value};
+use crate::damaged_file::open_or_replace;
 
 pub const FILE_NAME: &str = "raft.redb";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -47,16 +48,11 @@ impl LogFile {
     /// makes safe.
     pub fn open(directory: &Path) -> Result<(Self, LogContent)> {
         let path = directory.join(FILE_NAME);
-        let result = match Self::load(&path) {
-            Err(error) if is_corruption(&error) => {
-                tracing::error!(path = %path.display(), error = format!("{error:#}"), "discarding a corrupt Raft log");
-                std::fs::remove_file(&path)?;
-                Self::load(&path)
-            }
-            result => result,
+        let remove_file = |error| {
+            tracing::error!(path = %path.display(), error = format!("{error:#}"), "discarding a corrupt Raft log");
+            std::fs::remove_file(&path)
         };
-        tpir_files::sync_directory(directory)?;
-        result.with_context(|| format!("cannot open {}", path.display()))
+        open_or_replace(&path, || Self::load(&path), remove_file)
     }
 
     /// Durably stores `header` and `new_entries`, and removes the entries outside the header's index range.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use redb::{Database, TableDefinition};
@@ -34,6 +35,11 @@ fn assert_history(fixture: &Fixture, key: &str, expected: &HistoryReply) {
 fn is_ready(fixture: &Fixture, index: usize) -> bool {
     let address = fixture.publisher_configs[index].node.metrics_listen.unwrap();
     fetch_http(address, "/readyz").is_some_and(|response| response.status() == 200)
+}
+
+fn list_quarantined_files(fixture: &Fixture, index: usize) -> Vec<PathBuf> {
+    let paths = fs::read_dir(fixture.get_data_directory(index)).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.to_string_lossy().contains("damaged-history-")).collect()
 }
 
 fn delete_file(fixture: &Fixture, index: usize, name: &str) {
@@ -127,6 +133,28 @@ fn a_leader_with_a_damaged_history_stops_and_copies_it_at_its_next_start() {
     fixture.start_publisher(leader_index);
     fixture.wait_until_ready(leader_index);
     assert!(fs::read(&path).unwrap().windows(5).all(|window| window != b"First"));
+    wait_until("the damaged file is deleted", || list_quarantined_files(&fixture, leader_index).is_empty());
+}
+
+#[test]
+fn a_history_that_every_replica_failed_to_read_returns_once_one_file_is_readable() {
+    let mut fixture = Fixture::start();
+    let expected = edit_key(&fixture, "a", 60);
+    let flip_first_byte = |path: &Path| {
+        let first_byte = fs::read(path).unwrap()[0];
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[!first_byte], 0).unwrap();
+    };
+    (0..3).for_each(|index| fixture.kill_publisher(index));
+    (0..3).for_each(|index| flip_first_byte(&fixture.get_data_directory(index).join("history.redb")));
+    (0..3).for_each(|index| fixture.start_publisher(index));
+    fixture.put_value("b", "1");
+    fixture.wait_until_all_joined();
+    assert!(!read_history(&fixture, "a").gaps.is_empty());
+
+    flip_first_byte(&list_quarantined_files(&fixture, (fixture.wait_for_leader() + 1) % 3)[0]);
+    wait_until("every file is deleted", || (0..3).all(|index| list_quarantined_files(&fixture, index).is_empty()));
+    assert_history(&fixture, "a", &expected);
+    assert_eq!(read_history(&fixture, "b").edits.len(), 1);
 }
 
 #[test]
