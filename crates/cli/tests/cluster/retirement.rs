@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Stdio;
 
 use rustix::process::Signal;
 use tpir_deploy::Role;
@@ -12,7 +13,7 @@ use tpir_protocol::deployment::Deployment;
 use tpir_store::Store;
 use tpir_table::{EPOCH_GAP, ManifestSigner, MatrixChange, MetadataDiff, PerMatrix, TableChange, VersionRecord};
 
-use crate::fixture::Fixture;
+use crate::fixture::{ChildGuard, Fixture};
 use crate::keys::{load_deployment, replace_signing_key};
 use crate::upgrade::ARCHIVE;
 
@@ -178,6 +179,17 @@ fn mirrors_that_hold_forged_versions_return_to_the_publishers_table() {
     {
         fs::copy(fixture.get_path("keys/owner").join(name), publisher.directory.join(name)).unwrap();
     }
+    // The operator that spread the forgery stays offline.
+    let start_node = |(process, role): (&Process, &str)| {
+        let mut command = fixture.create_command(&format!("{role} --config {}/config.toml", process.name));
+        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let mirrors = processes.iter().filter(|process| process.role == Role::Mirror).skip(1);
+    let nodes = mirrors.map(|process| (process, "mirror")).chain(publishers().map(|process| (process, "publisher")));
+    let nodes = Vec::from_iter(nodes.map(start_node));
+    fixture.put_value("other", b"");
+    drop(nodes);
+
     fixture.start_cluster("");
     let version = fixture.put_value("other", b"");
     // The forged versions have raised this reader's floor above the genuine table.

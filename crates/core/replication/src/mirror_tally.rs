@@ -81,6 +81,12 @@ impl MirrorTally {
         self.newest_signed_version = self.newest_signed_version.max(evidence.get_newest_version());
     }
 
+    /// Records that no edit has followed the owner's retirement of the signing keys. As for a new table, no mirror may be
+    /// intact yet, since a forgery invalidates its mark, so a cold start needs no more than a failover.
+    pub fn record_retirement(&mut self) {
+        self.is_cold_start = false;
+    }
+
     /// `version` is that of a verified acknowledgment.
     pub fn record_acknowledged_version(&mut self, version: u64) {
         self.acknowledged_version = self.acknowledged_version.max(version);

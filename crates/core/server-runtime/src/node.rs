@@ -194,10 +194,10 @@ impl Node {
         &self.0.certificates.identity
     }
 
-    /// Returns whether new connections fail because a certificate of this node has expired.
-    pub fn has_expired_certificate(&self) -> bool {
-        let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.0.certificates.expiry_timestamp.get() < unix_time.as_secs() as i64
+    /// The check returns whether new connections fail because a certificate of this node has expired.
+    pub fn create_expiry_check(&self) -> Box<dyn Fn() -> bool + Send + Sync> {
+        let expiry_timestamp = self.0.certificates.expiry_timestamp.clone();
+        Box::new(move || expiry_timestamp.get() < std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64)
     }
 
     /// The organisation that issued this node's certificate.

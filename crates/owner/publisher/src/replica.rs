@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, ensure};
 use tpir_protocol::edit::ReplicaStatus;
 use tpir_replication::{DraftFollower, Source, SourceStatus, retry_until_key_is_known, run_blocking};
-use tpir_server_runtime::{Node, PeerIdentity};
+use tpir_server_runtime::{Node, PeerIdentity, RootState};
 use tpir_store::{Store, locate_high_water_mark};
 use tpir_table::{ManifestSigner, VerifiedManifest};
 
@@ -22,7 +22,8 @@ use crate::session::Leadership;
 
 pub(crate) struct Replica {
     pub config: Config,
-    pub node: Node,
+    root: Arc<RootState>,
+    pub has_expired_certificate: Box<dyn Fn() -> bool + Send + Sync>,
     pub table: LocalTable,
     pub sources: Arc<Sources>,
     pub member: Arc<Member>,
@@ -87,7 +88,8 @@ impl Replica {
         Ok(Self {
             disk_space: DiskSpaceMonitor::start(&config),
             config,
-            node: node.clone(),
+            root: node.get_root_state(),
+            has_expired_certificate: node.create_expiry_check(),
             drafts: DraftFollower::new(table.store.clone()),
             signer,
             table,
@@ -110,7 +112,7 @@ impl Replica {
         if self.member.get_committed_position() == Some(manifest.into()) {
             return Ok(());
         }
-        self.node.get_root_state().refresh().await;
+        self.root.clone().refresh().await;
         self.table
             .store
             .get_verifier()
@@ -148,7 +150,7 @@ impl Replica {
             term: self.member.get_term(),
             connected_mirror_count: self.source.get_receipt_versions().iter().flatten().count(),
             version,
-            is_ready: self.is_caught_up() && self.member.is_electable() && !self.node.has_expired_certificate(),
+            is_ready: self.is_caught_up() && self.member.is_electable() && !(self.has_expired_certificate)(),
             replica_count: self.member.get_clients().len(),
             connected_replica_count: self.member.count_connected_replicas(),
             ack_quorum: self.config.edits.ack_quorum,

@@ -60,7 +60,7 @@ pub(super) struct ArchiveRequest {
     pub after_key: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct ArchivePage {
     /// Those that overlap `missing_requests`.
     pub ranges: Vec<ArchivedRange>,

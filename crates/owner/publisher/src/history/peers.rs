@@ -115,9 +115,7 @@ impl<'a> Peer<'a> {
     async fn query(client: &'a HttpClient, table: &LocalTable) -> Result<Self> {
         let position = ChainPosition::from_view(&table.store.get_view()?);
         let status: PeerStatus = match timeout(STATUS_TIMEOUT, send_request(client, STATUS_PATH, &position)).await? {
-            Err(error)
-                if matches!(error.downcast_ref(), Some(NetError::Status { status: StatusCode::NOT_FOUND, .. })) =>
-            {
+            Err(error) if is_unknown_route(&error) => {
                 return Ok(Self { source: Source::Replica(client), status: None });
             }
             result => result?,
@@ -151,7 +149,11 @@ impl<'a> Peer<'a> {
     /// The page has no ranges if the replica's archive covers no part of `gaps`.
     pub async fn fetch_archive_page(&self, gaps: &[Range<u64>], after_key: String) -> Result<ArchivePage> {
         let request = ArchiveRequest { missing_requests: gaps.to_vec(), after_key };
-        self.fetch_reply(ARCHIVE_PATH, read_archive_page, request).await
+        match self.fetch_reply(ARCHIVE_PATH, read_archive_page, request).await {
+            // Release 0.2.0 has no archive.
+            Err(error) if is_unknown_route(&error) => Ok(ArchivePage::default()),
+            result => result,
+        }
     }
 
     async fn fetch_reply<Request: Serialize + Send + Sync + 'static, Reply: DeserializeOwned + Send + 'static>(
@@ -168,6 +170,10 @@ impl<'a> Peer<'a> {
             }
         }
     }
+}
+
+fn is_unknown_route(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(NetError::Status { status: StatusCode::NOT_FOUND, .. }))
 }
 
 async fn send_request<Reply: DeserializeOwned>(

@@ -46,7 +46,7 @@ pub async fn transfer_leadership_if_impaired(replica: &Replica, raft: &Raft) {
         let is_disk_stalled = replica.member.is_disk_stalled();
         let (successor, reason) = if is_disk_stalled {
             (find_successor(replica, None).await, "the disk hangs")
-        } else if replica.node.has_expired_certificate() {
+        } else if (replica.has_expired_certificate)() {
             (find_successor(replica, None).await, "the certificate has expired")
         } else if replica.member.are_appends_failing() {
             (find_successor(replica, None).await, "entries reach too few replicas")
@@ -66,6 +66,9 @@ pub async fn transfer_leadership_if_impaired(replica: &Replica, raft: &Raft) {
         failed_check_count += 1;
         if is_disk_stalled || failed_check_count.is_multiple_of(REQUIRED_CHECK_COUNT) {
             tracing::warn!(successor, "{reason}; transferring leadership");
+            if replica.member.are_appends_failing() {
+                replica.member.defer_campaigns();
+            }
             let _ = timeout(CHECK_INTERVAL, raft.trigger().transfer_leader(successor)).await;
         }
         if is_disk_stalled {

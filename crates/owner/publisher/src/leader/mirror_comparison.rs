@@ -9,7 +9,8 @@ use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tpir_protocol::replication::{StalledRecovery, UNEXPLAINED_VERSION_ADVICE};
-use tpir_replication::{Evidence, MirrorTally, Position, PublisherLog};
+use tpir_replication::{Evidence, MirrorTally, Position, PublisherLog, run_blocking};
+use tpir_store::Store;
 
 use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, WARNING_INTERVAL};
 use crate::raft::{LeaderId, Raft};
@@ -97,6 +98,10 @@ async fn poll_sources(replica: &Replica, head: Position, newest_signed_version: 
     let (committed_position, replica_count) = (replica.member.get_committed_position(), sources.publishers.len() + 1);
     let is_cold_start = !replica.leadership.has_seen_leader.load(Ordering::SeqCst);
     let mut tally = MirrorTally::new(head, committed_position, newest_signed_version, replica_count, is_cold_start);
+    let blocking_store = store.clone();
+    if run_blocking(move || is_unedited_since_retirement(&blocking_store)).await.unwrap_or(false) {
+        tally.record_retirement();
+    }
     tally.add_replica(Evidence::from(store), Some(store.is_high_water_mark_complete()));
     let is_complete = !is_cold_start && tally.get_publisher_log() == PublisherLog::Complete;
     let replicas = sources.publishers.iter().filter(|_| !is_complete);
@@ -118,4 +123,14 @@ async fn poll_sources(replica: &Replica, head: Position, newest_signed_version: 
     }
     tally.record_acknowledged_version(store.get_acknowledged_version());
     tally
+}
+
+/// Blocks.
+fn is_unedited_since_retirement(store: &Store) -> Result<bool> {
+    let (root, view) = (store.get_verifier().get_root(), store.get_view()?);
+    // Release 0.2.0 retired keys at any number, and named no manifest.
+    let retired = root.delegations.iter().filter(|delegation| delegation.is_retired && root.retirement_hash.is_some());
+    let Some(retirement_version) = retired.map(|delegation| delegation.last_version).max() else { return Ok(false) };
+    let Some(last_request) = view.get_manifest().request_count.checked_sub(1) else { return Ok(true) };
+    Ok(view.find_request_batch(last_request)?.is_some_and(|(_, batch)| batch.version <= retirement_version))
 }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tpir_protocol::{decode, encode};
 use tpir_replication::LogSummary;
+use tpir_table::TableId;
 use tpir_transport::HttpClient;
 
 /// `POST` an empty message, answered with the [`ProcessId`].
@@ -26,6 +27,7 @@ pub type ProcessId = [u8; 16];
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Envelope {
+    table_id: TableId,
     sender_index: usize,
     sender_process_id: ProcessId,
     target_index: usize,
@@ -35,6 +37,7 @@ pub struct Envelope {
 
 /// This process's place in the group.
 pub struct GroupIdentity {
+    table_id: TableId,
     pub replica_index: usize,
     pub process_id: ProcessId,
     /// By replica index, the process that last replied at that replica's address.
@@ -52,21 +55,22 @@ impl Envelope {
 }
 
 impl GroupIdentity {
-    pub fn new(replica_index: usize, replica_count: usize) -> Self {
-        Self { replica_index, process_id: rand::random(), peer_process_ids: vec![None; replica_count].into() }
+    pub fn new(table_id: TableId, replica_index: usize, replica_count: usize) -> Self {
+        Self { table_id, replica_index, process_id: rand::random(), peer_process_ids: vec![None; replica_count].into() }
     }
 
     pub fn create_envelope(&self, target_index: usize, sender_log: LogSummary) -> Envelope {
         let (sender_index, sender_process_id) = (self.replica_index, self.process_id);
         let replica_count = self.peer_process_ids.lock().len();
-        Envelope { sender_index, sender_process_id, target_index, replica_count, sender_log }
+        Envelope { table_id: self.table_id, sender_index, sender_process_id, target_index, replica_count, sender_log }
     }
 
     /// Fails unless `envelope` is meant for this replica and comes from the process that `clients` reach at its
     /// sender's index.
     pub async fn verify_envelope(&self, envelope: &Envelope, clients: &[HttpClient]) -> Result<()> {
-        let &Envelope { sender_index, sender_process_id, target_index, replica_count, .. } = envelope;
+        let &Envelope { table_id, sender_index, sender_process_id, target_index, replica_count, .. } = envelope;
         let (own_index, own_count) = (self.replica_index, clients.len());
+        ensure!(table_id == self.table_id, "the sender has table {table_id}; expected {}", self.table_id);
         ensure!(replica_count == own_count, "the sender's group has {replica_count} replicas; expected {own_count}");
         ensure!(
             target_index == own_index,

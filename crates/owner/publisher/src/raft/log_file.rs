@@ -7,7 +7,9 @@ use anyhow::{Result, ensure};
 use redb::{Database, ReadableTable, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
 use tpir_store::CheckedFile;
+use tpir_table::TableId;
 
+use super::timeline::get_proposal;
 use super::types::{Checkpoint, Entry, LogId, Vote};
 use crate::checked_value::{Corruption, decode_value, encode_value};
 use crate::damaged_file::open_or_replace;
@@ -15,6 +17,8 @@ use crate::damaged_file::open_or_replace;
 pub const FILE_NAME: &str = "raft.redb";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
+/// Absent in a file of release 0.3.0 or earlier.
+const TABLE_ID: TableDefinition<(), [u8; 16]> = TableDefinition::new("table_id");
 
 /// Everything but the entries.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -45,14 +49,14 @@ pub struct LogFile(Database);
 
 impl LogFile {
     /// Opens or creates the file in `directory`. A corrupt file is replaced by an empty one, which the vote bound
-    /// makes safe.
-    pub fn open(directory: &Path) -> Result<(Self, LogContent)> {
+    /// makes safe. Fails if the file belongs to another table than `table_id`.
+    pub fn open(directory: &Path, table_id: TableId) -> Result<(Self, LogContent)> {
         let path = directory.join(FILE_NAME);
         let remove_file = |error| {
             tracing::error!(path = %path.display(), error = format!("{error:#}"), "discarding a corrupt Raft log");
             std::fs::remove_file(&path)
         };
-        open_or_replace(&path, || Self::load(&path), remove_file)
+        open_or_replace(&path, || Self::load(&path, table_id), remove_file)
     }
 
     /// Durably stores `header` and `new_entries`, and removes the entries outside the header's index range.
@@ -63,7 +67,7 @@ impl LogFile {
         Ok(transaction.commit()?)
     }
 
-    fn load(path: &Path) -> Result<(Self, LogContent)> {
+    fn load(path: &Path, table_id: TableId) -> Result<(Self, LogContent)> {
         let file = Self(CheckedFile::open_database(path, 0, true).map_err(redb::Error::from)?.0);
         let (header, entries) = file.read_values()?;
         let header: Header = header.as_deref().map(decode_value).transpose()?.unwrap_or_default();
@@ -71,7 +75,25 @@ impl LogFile {
             entries.into_iter().map(|value| decode_value(&value).map(|entry: Entry| (entry.log_id.index, entry)));
         let entries: BTreeMap<_, _> = entries.collect::<Result<_>>()?;
         ensure!(entries.keys().copied().eq(header.get_index_range()), Corruption("entries are not contiguous"));
+        let logged_id = entries.values().find_map(get_proposal).map(|proposal| proposal.manifest.table_id);
+        let stored_id = file.initialize_table_id(logged_id.unwrap_or(table_id))?;
+        ensure!(
+            stored_id == table_id,
+            "{FILE_NAME} belongs to another table; move it out of the data directory and start the replica again (it has \
+             table {stored_id}; expected {table_id})"
+        );
         Ok((file, LogContent { header, entries }))
+    }
+
+    /// Stores `table_id` unless the file has one, and returns the file's.
+    fn initialize_table_id(&self, table_id: TableId) -> Result<TableId, redb::Error> {
+        let transaction = self.0.begin_write()?;
+        if let Some(stored) = transaction.open_table(TABLE_ID)?.get(())? {
+            return Ok(TableId(stored.value()));
+        }
+        transaction.open_table(TABLE_ID)?.insert((), table_id.0)?;
+        transaction.commit()?;
+        Ok(table_id)
     }
 
     /// Reads in a write transaction, whose commit syncs whatever a killed process left in the page cache.

@@ -15,6 +15,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tpir_table::TableId;
 
 use super::disk_monitor::DiskMonitor;
 use super::log_file::{Header, LogContent, LogFile};
@@ -44,8 +45,8 @@ struct Write {
 
 impl LogStore {
     /// Blocks while the log is read.
-    pub fn open(directory: &Path) -> Result<Self> {
-        let (file, content) = LogFile::open(directory)?;
+    pub fn open(directory: &Path, table_id: TableId) -> Result<Self> {
+        let (file, content) = LogFile::open(directory, table_id)?;
         let (writes, mut receiver) = mpsc::unbounded_channel();
         let disk_monitor = DiskMonitor::default();
         let writer_monitor = disk_monitor.clone();

@@ -29,6 +29,7 @@ use crate::config::{Config, RaftSettings};
 
 const BOUND_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const ELECTION_CONTROL_INTERVAL: Duration = Duration::from_millis(50);
+const CAMPAIGN_DELAY: Duration = Duration::from_secs(15);
 const HEARTBEAT_LIFETIME_LEASE_COUNT: u32 = 3;
 /// Compaction keeps this much of a log of large entries, and one more entry.
 const RETAINED_LOG_BYTES: usize = 16 << 20;
@@ -47,6 +48,7 @@ pub struct Member {
     /// The replica neither votes for a log that ends before this id nor campaigns with one.
     log_bound: Mutex<Option<LogId>>,
     has_reached_bound: AtomicBool,
+    campaigns_deferred_at: Mutex<Option<std::time::Instant>>,
     /// With the token that ends its state machine.
     raft: Mutex<Option<(Raft, CancellationToken)>>,
 }
@@ -54,7 +56,7 @@ pub struct Member {
 impl Member {
     /// Blocks while the log is read.
     pub fn open(config: &Config, node: &Node, sources: Arc<Sources>, signer: ManifestSigner) -> Result<Self> {
-        let log = LogStore::open(&config.data_directory)?;
+        let log = LogStore::open(&config.data_directory, node.deployment().table_id)?;
         let replica_count = node.deployment().publishers.len();
         let stored_count = log.get_header().replica_count.unwrap_or(replica_count);
         ensure!(
@@ -74,6 +76,7 @@ impl Member {
             sources,
             log_bound: Mutex::default(),
             has_reached_bound: AtomicBool::new(false),
+            campaigns_deferred_at: Mutex::default(),
             raft: Mutex::default(),
         })
     }
@@ -106,6 +109,11 @@ impl Member {
     pub fn are_appends_failing(&self) -> bool {
         let replica_count = self.network.clients().len();
         2 * (replica_count - self.network.count_failing_peers(self.get_term())) <= replica_count
+    }
+
+    /// Lets the others elect one of themselves, although this replica has the longest log.
+    pub fn defer_campaigns(&self) {
+        *self.campaigns_deferred_at.lock() = Some(std::time::Instant::now());
     }
 
     /// On the leader, counts itself and the replicas that have recently acknowledged a heartbeat. Otherwise 0.
@@ -246,7 +254,8 @@ impl Member {
     async fn control_elections(&self, raft: &Raft) {
         loop {
             let has_reached_bound = self.has_reached_bound.load(Ordering::SeqCst);
-            raft.runtime_config().elect(has_reached_bound && !self.log.is_election_in_progress());
+            let is_deferred = self.campaigns_deferred_at.lock().is_some_and(|time| time.elapsed() < CAMPAIGN_DELAY);
+            raft.runtime_config().elect(has_reached_bound && !is_deferred && !self.log.is_election_in_progress());
             tokio::time::sleep(ELECTION_CONTROL_INTERVAL).await;
         }
     }

@@ -59,7 +59,7 @@ impl NetworkFactory {
     pub fn new(node: &Node, replica_index: usize, timeline: Timeline) -> Self {
         let addresses = &node.deployment().publishers;
         let create_clients = || addresses.iter().map(|address| node.create_owner_client(address)).collect();
-        let identity = Arc::new(GroupIdentity::new(replica_index, addresses.len()));
+        let identity = Arc::new(GroupIdentity::new(node.deployment().table_id, replica_index, addresses.len()));
         let failed_append_terms = Arc::new(vec![None; addresses.len()].into());
         Self { failed_append_terms, identity, timeline, clients: create_clients(), heartbeat_clients: create_clients() }
     }

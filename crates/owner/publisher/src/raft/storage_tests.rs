@@ -6,9 +6,9 @@ use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, RaftLogReader, StorageError};
 use tempfile::TempDir;
-use tpir_fixtures::table::{get_signing_key, get_verifier};
+use tpir_fixtures::table::{TABLE_ID, get_signing_key, get_verifier};
 use tpir_store::Store;
-use tpir_table::ManifestSigner;
+use tpir_table::{ManifestSigner, TableId};
 
 use super::log_store::LogStore;
 use super::state_machine::StateMachine;
@@ -26,7 +26,7 @@ impl StoreBuilder<TypeConfig, LogStore, StateMachine, TempDir> for Builder {
         let store = Store::open(directory.path(), get_verifier()).unwrap();
         let history = History::open(directory.path(), Default::default()).unwrap();
         let sources = Arc::new(Sources::with_clients(LocalTable::new(store, history), Vec::new(), Vec::new()));
-        let log = LogStore::open(directory.path()).unwrap();
+        let log = LogStore::open(directory.path(), TABLE_ID).unwrap();
         Ok((directory, log.clone(), StateMachine::new(&Timeline::new(log), sources, signer, Default::default())))
     }
 }
@@ -38,7 +38,7 @@ fn create_entry(term: u64, index: u64) -> Entry {
 /// Returns a directory whose log has the entries 3 to 5 of term 1 and 6 of term 2.
 async fn create_log() -> TempDir {
     let directory = tempfile::tempdir().unwrap();
-    let mut log = LogStore::open(directory.path()).unwrap();
+    let mut log = LogStore::open(directory.path(), TABLE_ID).unwrap();
     log.blocking_append((0..9).map(|index| create_entry(1, index))).await.unwrap();
     log.save_vote(&Vote::new(2, 1)).await.unwrap();
     log.truncate_after(Some(create_entry(1, 5).log_id)).await.unwrap();
@@ -49,7 +49,7 @@ async fn create_log() -> TempDir {
 }
 
 async fn read_log(directory: &TempDir) -> (Option<Vote>, Vec<(u64, u64)>) {
-    let mut log = LogStore::open(directory.path()).unwrap();
+    let mut log = LogStore::open(directory.path(), TABLE_ID).unwrap();
     let entries = log.try_get_log_entries(..).await.unwrap();
     log.close().await;
     (log.get_header().vote, entries.iter().map(|entry| (entry.log_id.leader_id.term, entry.log_id.index)).collect())
@@ -63,10 +63,18 @@ async fn the_storage_passes_openrafts_suite() {
 #[tokio::test]
 async fn a_reopened_log_has_every_write_and_no_entry_after_a_gap() {
     let directory = create_log().await;
-    let mut log = LogStore::open(directory.path()).unwrap();
+    let mut log = LogStore::open(directory.path(), TABLE_ID).unwrap();
     assert!(log.blocking_append([create_entry(2, 7), create_entry(2, 9)]).await.is_err());
     log.close().await;
     assert_eq!(read_log(&directory).await, (Some(Vote::new(2, 1)), vec![(1, 3), (1, 4), (1, 5), (2, 6)]));
+}
+
+#[tokio::test]
+async fn the_log_of_another_table_is_refused_and_kept() {
+    let directory = create_log().await;
+    let error = LogStore::open(directory.path(), TableId([2; 16])).err().unwrap();
+    assert!(format!("{error:#}").contains("belongs to another table"), "{error:#}");
+    assert_eq!(read_log(&directory).await.1.len(), 4);
 }
 
 /// redb may fall back to its previous commit, which the vote bound treats like any old disk.

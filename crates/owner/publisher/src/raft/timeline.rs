@@ -154,7 +154,7 @@ fn summarize_content(LogContent { header, entries }: &LogContent, applied: &Chec
     summary
 }
 
-fn get_proposal(entry: &Entry) -> Option<&Proposal> {
+pub(super) fn get_proposal(entry: &Entry) -> Option<&Proposal> {
     if let EntryPayload::Normal(proposal) = &entry.payload { Some(proposal) } else { None }
 }
 

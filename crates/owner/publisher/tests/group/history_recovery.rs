@@ -5,13 +5,17 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use axum::Router;
+use axum::routing::post;
 use redb::{Database, TableDefinition};
 use tpir_fixtures::{fetch_http, wait_until};
 use tpir_protocol::edit::Operation;
+use tpir_protocol::encode;
 use tpir_protocol::history::{HistoryReply, HistoryRequest};
+use tpir_server_runtime::{Node, NodeConfig};
 use tpir_table::synthetic::generate_record;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, spawn_node};
 
 fn read_history(fixture: &Fixture, key: &str) -> HistoryReply {
     fixture.run_request(fixture.client.read_history(&HistoryRequest { key: key.into(), before_version: None })).unwrap()
@@ -112,6 +116,24 @@ fn a_gap_that_every_replica_has_delays_no_later_start() {
     [0, 4].into_iter().for_each(|index| fixture.kill_publisher(index));
     fixture.start_publisher(0);
     fixture.wait_until_ready(0);
+    assert_eq!(read_history(&fixture, "a").gaps.len(), 1);
+}
+
+/// Has an empty Raft log and no batch. Like release 0.2.0, it knows no other route of the history.
+async fn run_replica_without_archive(config: NodeConfig) -> anyhow::Result<()> {
+    let router = Router::new().route("/v1/raft/floor", post(encode(&(None::<()>, None::<()>, false))));
+    let router = router.route("/v1/raft/history", post(encode(&Vec::<()>::new())));
+    Node::start("publisher", &config).await?.serve(router).await
+}
+
+#[test]
+fn a_replica_without_an_archive_route_keeps_no_other_from_becoming_ready() {
+    let mut fixture = Fixture::start();
+    edit_key(&fixture, "a", 2);
+    (0..3).for_each(|index| fixture.erase_publisher(index));
+    let _old_replica = spawn_node(run_replica_without_archive(fixture.publisher_configs[2].node.clone()));
+    (0..2).for_each(|index| fixture.start_publisher(index));
+    (0..2).for_each(|index| fixture.wait_until_ready(index));
     assert_eq!(read_history(&fixture, "a").gaps.len(), 1);
 }
 
