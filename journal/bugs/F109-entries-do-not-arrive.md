@@ -16,6 +16,7 @@ Heartbeats have their own connections, and nothing looked at the transfers of en
 
 The leader hands over while its newest transfer of entries has failed for so many replicas that it has no majority. A slow transfer
 that moves is no failure. The former leader then does not campaign for 15 s: in the first attempt, its longer log won again.
+The second attempt passed its test and failed the script, because it looked for a successor over the blocked connections.
 
 ## Cost
 

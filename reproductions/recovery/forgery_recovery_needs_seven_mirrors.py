@@ -54,10 +54,10 @@ def retire_stolen_key(deployment: Deployment) -> int:
     deployment.run_command("owner", "rotate-signing-key", *KEY_OPTIONS)
     deployment.run_command("owner", "retire-signing-keys", *KEY_OPTIONS, "--manifest", position)
     deployment.run_command("owner", "publish", *KEY_OPTIONS, "--force", check=False)
-    # The service manager restarts the nodes that exit.
-    time.sleep(8)
-    log_message("exited after step 3:", deployment.list_exited_nodes())
-    deployment.start_nodes(*deployment.list_exited_nodes())
+    # Like the systemd units, this restarts a node three seconds after step 3 made it exit.
+    for _ in range(3):
+        time.sleep(3)
+        deployment.start_nodes(*deployment.list_exited_nodes())
     for name in deployment.publishers:
         for file_name in ("deployment.toml", "signing.key"):
             deployment.copy_file(f"owner/{file_name}", f"{name}/{file_name}")
@@ -93,7 +93,9 @@ def run_procedure(deployment: Deployment) -> tuple[bool, str]:
     log_message("lookup:", record or deployment.last_error[:200])
     version = deployment.put_record("other", "value", timeout_seconds=15)
     stall = deployment.run_command("table", "recover", "--config", "publisher-0/config.toml", check=False).stdout
-    return record is None or record[1] != "5 mg" or version is None, f"lookup: {record}; put: {version}; {stall.strip()}"
+    return record is None or record[
+        1
+    ] != "5 mg" or version is None, f"lookup: {record}; put: {version}; {stall.strip()}"
 
 
 if __name__ == "__main__":

@@ -46,7 +46,10 @@ def run_shrink(deployment: Deployment) -> tuple[bool, str]:
     deployment.wait_for_readiness("publisher-0")
     history = json.loads(deployment.run_command("history", "dose", "--json", "--config", "owner/editor.toml").stdout)
     versions = [edit["version"] for edit in history["edits"]]
-    return version not in versions, f"version {version} was acknowledged; the history has {versions}, gaps {history['gaps']}"
+    return (
+        version not in versions,
+        f"version {version} was acknowledged; the history has {versions}, gaps {history['gaps']}",
+    )
 
 
 run_scenario(run_shrink, publisher_count=3)

@@ -51,6 +51,10 @@ def run_restore(is_control: bool) -> tuple[bool, str]:
             (data_directory / "raft.redb").unlink()
         cluster.start_nodes(name)
         time.sleep(10)
+        if not cluster.is_running(name) and "raft.redb belongs to another table" in cluster.read_log(name):
+            (data_directory / "raft.redb").rename(cluster.root_directory / "raft.redb")
+            cluster.start_nodes(name)
+            cluster.wait_until_ready(name)
         results = {"after its start": cluster.put_record("dose", "1")}
         cluster.stop_nodes(leader, signal_number=signal.SIGTERM)
         cluster.start_nodes(leader)

@@ -143,14 +143,31 @@ fn a_mirror_that_missed_the_retired_keys_last_versions_catches_up() {
 
 #[test]
 fn mirrors_that_hold_forged_versions_return_to_the_publishers_table() {
+    recover_from_forgery(false);
+}
+
+#[test]
+fn intact_publishers_recover_from_a_forgery_while_an_operator_is_offline() {
+    recover_from_forgery(true);
+}
+
+fn recover_from_forgery(are_publishers_intact: bool) {
     let fixture = Fixture::with_synthetic_cluster("");
     fixture.put_value("dosage", b"genuine");
     let processes = fixture.list_processes();
     let publishers = || processes.iter().filter(|process| is_publisher(process));
     let get_copy_path = |name: &str| fixture.get_path(&format!("{name}-genuine"));
-    // The replicas' directories stand in for the thief, and their copies for the real publishers.
+    // One instance of each replica's directory stands in for the thief. Only the original has a complete mark.
     fixture.stop_processes(Signal::TERM, is_publisher);
-    publishers().for_each(|publisher| copy_directory(&publisher.directory, &get_copy_path(&publisher.name)));
+    for publisher in publishers() {
+        let (directory, copy_path) = (&publisher.directory, &get_copy_path(&publisher.name));
+        if are_publishers_intact {
+            fs::rename(directory, copy_path).unwrap();
+            copy_directory(copy_path, directory);
+        } else {
+            copy_directory(directory, copy_path);
+        }
+    }
     for _ in 0..3 {
         fixture.start_cluster("");
         assert_eq!(fixture.get_value("dosage", fixture.put_value("dosage", b"forged")), b"forged");
@@ -179,17 +196,17 @@ fn mirrors_that_hold_forged_versions_return_to_the_publishers_table() {
     {
         fs::copy(fixture.get_path("keys/owner").join(name), publisher.directory.join(name)).unwrap();
     }
-    // The operator that spread the forgery stays offline.
-    let start_node = |(process, role): (&Process, &str)| {
-        let mut command = fixture.create_command(&format!("{role} --config {}/config.toml", process.name));
-        ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
-    };
-    let mirrors = processes.iter().filter(|process| process.role == Role::Mirror).skip(1);
-    let nodes = mirrors.map(|process| (process, "mirror")).chain(publishers().map(|process| (process, "publisher")));
-    let nodes = Vec::from_iter(nodes.map(start_node));
-    fixture.put_value("other", b"");
-    drop(nodes);
-
+    if are_publishers_intact {
+        let start_node = |(process, role): (&Process, &str)| {
+            let mut command = fixture.create_command(&format!("{role} --config {}/config.toml", process.name));
+            ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+        };
+        let mirrors = processes.iter().filter(|process| process.role == Role::Mirror).skip(1);
+        let nodes =
+            mirrors.map(|process| (process, "mirror")).chain(publishers().map(|process| (process, "publisher")));
+        let _nodes = Vec::from_iter(nodes.map(start_node));
+        fixture.put_value("other", b"");
+    }
     fixture.start_cluster("");
     let version = fixture.put_value("other", b"");
     // The forged versions have raised this reader's floor above the genuine table.

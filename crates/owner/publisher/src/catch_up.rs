@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
-use tpir_replication::{HeadReply, SourceClient, Tolerance, run_blocking, store_acknowledgment};
+use tpir_replication::{Evidence, HeadReply, SourceClient, Tolerance, run_blocking, store_acknowledgment};
 use tpir_server_runtime::Node;
 use tpir_store::{Position, Store};
 use tpir_transport::HttpClient;
 
 use crate::local_table::LocalTable;
+use crate::raft::LogStore;
 
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -47,8 +50,9 @@ impl Sources {
 
     /// Returns the store's position once it satisfies `is_sufficient`, copying from any source whose head does.
     ///
-    /// A mirror may hold a forgery, so one is asked only after every such replica has failed.
-    pub async fn catch_up_until(&self, is_sufficient: impl Fn(Position) -> bool) -> Position {
+    /// A mirror may hold a forgery, so one is asked only after every such replica has failed, and only for a version
+    /// that `log` names, unless most replicas have lost data.
+    pub async fn catch_up_until(&self, log: &LogStore, is_sufficient: impl Fn(Position) -> bool) -> Position {
         let get_result = || self.table.store.get_position().filter(|&position| is_sufficient(position));
         let (mut rotation, mut tried_replicas) = (MirrorRotation::default(), Vec::new());
         let mut next_warning_at = Instant::now() + WARNING_INTERVAL;
@@ -67,8 +71,11 @@ impl Sources {
                 }
                 _ => {
                     tried_replicas.clear();
-                    let candidates = list_sufficient_sources(&self.mirrors, &[], usize::MAX, &is_sufficient).await;
-                    rotation.pull_from_next(self, &candidates).await;
+                    let accepts_any_version = self.have_most_replicas_lost_data().await;
+                    let is_acceptable =
+                        |head| is_sufficient(head) && (accepts_any_version || log.contains_position(head));
+                    let candidates = list_sufficient_sources(&self.mirrors, &[], usize::MAX, &is_acceptable).await;
+                    rotation.pull_from_next(self, &candidates, (!accepts_any_version).then_some(log)).await;
                 }
             }
             drop(guard);
@@ -89,6 +96,38 @@ impl Sources {
             tracing::warn!(source = source.address(), error = format!("{error:#}"), "cannot copy the table");
         }
         self.table.preload_planners();
+    }
+
+    /// Copies the table of `source` if `log` names its version. Single versions would be stored before their end is known.
+    async fn pull_logged_snapshot(&self, source: &SourceClient, log: &LogStore) {
+        let store = self.table.store.clone();
+        let install_snapshot = async {
+            let min_version = store.get_position().map_or(0, |head| head.version + 1);
+            let table = Box::pin(source.download_snapshot(&store, min_version)).await?;
+            ensure!(log.contains_position(table.get_position()), "the Raft log does not name the snapshot's version");
+            Ok(run_blocking(move || store.install(table)).await?)
+        };
+        if let Err(error) = install_snapshot.await {
+            tracing::warn!(source = source.address(), error = format!("{error:#}"), "cannot copy the table");
+        }
+        self.table.preload_planners();
+    }
+
+    async fn have_most_replicas_lost_data(&self) -> bool {
+        let store = &self.table.store;
+        let has_lost_data = |is_mark_complete: bool, head: Option<Position>, evidence: Evidence| {
+            !is_mark_complete
+                || head.is_none()
+                || evidence.head.is_some_and(|head| head.version < evidence.get_newest_version())
+        };
+        let reports =
+            join_all(self.publishers.iter().map(|source| timeout(HEAD_TIMEOUT, source.fetch_report(store)))).await;
+        let reports = reports.into_iter().flatten().filter_map(|(reply, evidence)| Some((reply?, evidence)));
+        let peer_count = reports
+            .filter(|(reply, evidence)| has_lost_data(reply.status.is_disk_intact, reply.position, *evidence))
+            .count();
+        let own_loss = has_lost_data(store.is_high_water_mark_complete(), store.get_position(), Evidence::from(store));
+        2 * (peer_count + usize::from(own_loss)) > self.publishers.len() + 1
     }
 }
 
@@ -118,12 +157,18 @@ pub struct MirrorRotation {
 }
 
 impl MirrorRotation {
-    /// `candidates` are indices into [`Sources::mirrors`].
-    pub async fn pull_from_next(&mut self, sources: &Sources, candidates: &[usize]) {
+    /// `candidates` are indices into [`Sources::mirrors`]. With `log`, only a version that it names is accepted.
+    pub async fn pull_from_next(&mut self, sources: &Sources, candidates: &[usize], log: Option<&LogStore>) {
         let Some(&index) = candidates.iter().min_by_key(|&&index| (index < self.next_index, index)) else { return };
         self.next_index = index + 1;
         let limit = FIRST_MIRROR_TIMEOUT * 2u32.saturating_pow(self.timeout_count);
-        if timeout(limit, sources.pull_from(&sources.mirrors[index])).await.is_err() {
+        let pull_table = async {
+            match log {
+                Some(log) => sources.pull_logged_snapshot(&sources.mirrors[index], log).await,
+                None => sources.pull_from(&sources.mirrors[index]).await,
+            }
+        };
+        if timeout(limit, pull_table).await.is_err() {
             tracing::warn!(operator = index + 1, ?limit, "copying the table from a mirror timed out");
             self.timeout_count += 1;
         }

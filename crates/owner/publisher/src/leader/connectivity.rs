@@ -106,7 +106,7 @@ async fn find_successor(replica: &Replica, min_reachable_count: Option<usize>) -
         }
         Some((status.version, index as u64))
     };
-    let clients = replica.member.get_clients().iter().enumerate();
+    let clients = replica.member.get_heartbeat_clients().iter().enumerate();
     let requests = clients.filter(|&(index, _)| index != replica.config.replica_index).map(fetch_candidate);
     join_all(requests).await.into_iter().flatten().max().map(|(_, index)| index)
 }

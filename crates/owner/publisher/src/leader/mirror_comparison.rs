@@ -69,7 +69,7 @@ pub async fn compare_with_mirrors(replica: &Replica, raft: &Raft, leader_id: Lea
             } else {
                 export_session = None;
             }
-            rotation.pull_from_next(sources, adoptable_indices).await;
+            rotation.pull_from_next(sources, adoptable_indices, None).await;
         }
         let version = get_head()?.version;
         if version > head.version {

@@ -15,10 +15,12 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tpir_store::Position;
 use tpir_table::TableId;
 
 use super::disk_monitor::DiskMonitor;
 use super::log_file::{Header, LogContent, LogFile};
+use super::timeline::get_proposal;
 use super::types::{Entry, LogId, TypeConfig, Vote};
 
 const MAX_BATCH_BYTES: usize = 16 << 20;
@@ -58,6 +60,15 @@ impl LogStore {
             writes,
             disk_monitor,
             election_end: Arc::new(Some(Instant::now()).into()),
+        })
+    }
+
+    /// Returns whether the checkpoint or an entry names `position`.
+    pub fn contains_position(&self, position: Position) -> bool {
+        self.read_content(|LogContent { header, entries }| {
+            let mut proposals = entries.values().filter_map(get_proposal);
+            header.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.committed_position == Some(position))
+                || proposals.any(|proposal| Position::from(&*proposal.manifest) == position)
         })
     }
 

@@ -91,6 +91,11 @@ impl Member {
         self.network.clients()
     }
 
+    /// Like [`Self::get_clients`], on connections that no entry can block.
+    pub fn get_heartbeat_clients(&self) -> &[HttpClient] {
+        self.network.get_heartbeat_clients()
+    }
+
     pub fn get_term(&self) -> u64 {
         self.log.get_header().vote.map_or(0, |vote| vote.leader_id.term)
     }
@@ -139,7 +144,7 @@ impl Member {
         // Only now, so that it comes from a replica if one has it: a mirror may hold a forgery.
         if self.sources.table.store.get_position().is_none() {
             tracing::info!("the data directory has no table; copying it from a replica or a mirror");
-            self.sources.catch_up_until(|_| true).await;
+            self.sources.catch_up_until(&self.log, |_| true).await;
         }
         *self.log_bound.lock() = bound.last_log_id;
         // Uncommitted, because a committed vote would claim that this replica follows, or is, that leader.
@@ -291,7 +296,7 @@ impl Member {
     /// Returns once the store has every version that this replica has applied.
     pub async fn catch_up_with_commit(&self) {
         let committed_version = self.get_committed_position().map_or(0, |position| position.version);
-        self.sources.catch_up_until(|head| head.version >= committed_version).await;
+        self.sources.catch_up_until(&self.log, |head| head.version >= committed_version).await;
     }
 }
 

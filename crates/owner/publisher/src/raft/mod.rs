@@ -15,6 +15,7 @@ mod timeline;
 mod types;
 mod vote_bound;
 
+pub use log_store::LogStore;
 pub use member::Member;
 pub use routes::build_router;
 pub use state_machine::Raft;

@@ -183,7 +183,8 @@ impl RaftNetworkV2<TypeConfig> for Network {
         request: TransferLeaderRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<TypeConfig>, RPCError<TypeConfig>> {
-        self.call(TRANSFER_PATH, request).await
+        let network = self.factory.create_network(self.target_index, &self.factory.heartbeat_clients);
+        network.call(TRANSFER_PATH, request).await
     }
 
     async fn full_snapshot(

@@ -73,7 +73,7 @@ impl StateMachine {
     async fn append_version(&self, proposal: &Proposal) -> Result<()> {
         let is_applied = |head: Position| head.version >= proposal.manifest.version;
         let is_sufficient = |head: Position| is_applied(head) || head.manifest_hash == proposal.manifest.previous_hash;
-        while !is_applied(self.sources.catch_up_until(is_sufficient).await) {
+        while !is_applied(self.sources.catch_up_until(&self.log, is_sufficient).await) {
             let manifest = self.signer.sign(Manifest::clone(&proposal.manifest))?;
             let (table, changes) = (self.sources.table.clone(), proposal.changes.clone());
             let disk_monitor = self.log.disk_monitor.clone();
@@ -92,7 +92,7 @@ impl StateMachine {
                 | Err(StoreError::Invalid(TableError::InvalidSuccessor { .. })) => {}
                 // A majority of the replicas hold the draft, so one of them delivers a snapshot.
                 Err(StoreError::Invalid(TableError::LayoutRequired { .. })) => {
-                    self.sources.catch_up_until(is_applied).await;
+                    self.sources.catch_up_until(&self.log, is_applied).await;
                 }
                 result => result.with_context(|| format!("cannot apply {proposal}"))?,
             }

@@ -81,10 +81,11 @@ fn an_empty_replica_copies_the_table_below_one_megabyte_per_second() {
 }
 
 /// Claims `position`, has an empty Raft log, and refuses every request for data.
-async fn run_source_without_data(config: NodeConfig, position: Position) -> anyhow::Result<()> {
-    let head = encode(&HeadReply { position: Some(position), ..HeadReply::default() });
+async fn run_source_without_data(config: NodeConfig, position: Position, is_disk_intact: bool) -> anyhow::Result<()> {
+    let mut head = HeadReply { position: Some(position), ..HeadReply::default() };
+    head.status.is_disk_intact = is_disk_intact;
     let vote_bound = encode(&(None::<()>, None::<()>, false));
-    let router = Router::new().route(HEAD_PATH, post(head)).route("/v1/raft/floor", post(vote_bound));
+    let router = Router::new().route(HEAD_PATH, post(encode(&head))).route("/v1/raft/floor", post(vote_bound));
     Node::start("source", &config).await?.serve(router).await
 }
 
@@ -95,10 +96,36 @@ fn an_empty_replica_turns_to_the_mirrors_when_every_replica_fails_to_deliver() {
     (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
     (0..3).for_each(|index| fixture.erase_publisher(index));
     let position = Position { version, manifest_hash: [9; 32] };
-    let _sources = [1, 2]
-        .map(|index| spawn_node(run_source_without_data(fixture.publisher_configs[index].node.clone(), position)));
+    let _sources = [1, 2].map(|index| {
+        spawn_node(run_source_without_data(fixture.publisher_configs[index].node.clone(), position, false))
+    });
     fixture.start_publisher(0);
     fixture.wait_for_version(0, version);
+}
+
+#[test]
+fn beside_intact_replicas_a_replica_takes_from_the_mirrors_only_a_version_that_its_log_names() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    fixture.kill_publisher(1);
+    let version = fixture.put_value("a", "unknown to replica 1, like a forgery");
+    fixture.wait_for_version(0, version);
+    (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
+    [0, 2].into_iter().for_each(|index| fixture.kill_publisher(index));
+    let position = Position { version, manifest_hash: [9; 32] };
+    for index in [0, 1] {
+        fs::remove_dir_all(fixture.get_data_directory(index).join("table-1")).unwrap();
+        let configs = [1 - index, 2].map(|index| fixture.publisher_configs[index].node.clone());
+        let _sources = configs.map(|config| spawn_node(run_source_without_data(config, position, true)));
+        fixture.start_publisher(index);
+        if index == 0 {
+            fixture.wait_for_version(0, version);
+        } else {
+            std::thread::sleep(Duration::from_secs(5));
+            assert_eq!(fixture.get_status(1).unwrap().version, None);
+        }
+        fixture.kill_publisher(index);
+    }
 }
 
 /// Sends each replica a receipt for the head that it had 6 s ago.
