@@ -30,6 +30,9 @@ const PHONE_TEXTS: [string, string?][] = [
   ["Phone: 0800 123\n456"],
   ["Helpline: 9.00-17.00"],
   ["Hotline: 0-24"],
+  ["Call 0800 123 456 for advice", "0800123456"],
+  ["Phone: 116 117 10 to midnight"],
+  ["Phone: 116 117 10 to 18"],
 ];
 const DIFFERENT_TITLES = ["2.5 mg", "25 mg", "2,5 mg", "2 5 mg", "5 mIU", "5 MIU", "10⁶ IU", "106 IU"];
 

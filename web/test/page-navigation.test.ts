@@ -24,7 +24,7 @@ const CLINIC_TEXT = `**Phone:** 0800 123 457 (free)
 Tel. 555 0100 24 hours
 Licence 0800-123-458, dose 250-500 mg, 4 000 000 IU. Phone 111 mg. Hotel 1234567.
 Put down your phone 30-60 (minutes) before bed.
-Call us on 020 7946 0123, and book. On call 0900-1700. Call 1000 to 2000 people.
+Call us on 020 7946 0123 to book. On call 0900-1700. Call 1000 to 2000 people.
 [Phone: 555 0101](https://example.org)`;
 
 const RECORDS = [

@@ -22,6 +22,8 @@ const NUMBER_PATTERN =
  * that, digits or a word in capitals could continue it, as in `555. 123. 4567` and `1-800-273 (TALK)`.
  */
 const CLAUSE_END_PATTERN = /^ *(?:$|(?:[\n()]|[.,;،](?!\S))(?![^\p{L}\p{N}]*(?:\p{N}|\p{Lu}{2})))/u;
+/** These words also end a number, since none is a unit. "10 to midnight" is opening hours. */
+const PURPOSE_PATTERN = /^ (?:for|if|to(?! (?:noon|mid|late|clos))) \p{Ll}/u;
 /** Opening hours, at the end of the digit groups or in their place. */
 const HOURS_PATTERN =
   /(?:^|\s)(?:\d{1,2}(?:\.\d\d)?-\d{1,2}(?:\.\d\d)?|\d{1,2}\.\d\d|(?:[01]\d|2[0-4])[03]0-(?:[01]\d|2[0-4])[03]0)$/;
@@ -46,7 +48,8 @@ export function linkPhoneNumbers(text: string, precedingText: string, followingT
   for (const { 0: number, index } of text.matchAll(NUMBER_PATTERN)) {
     const end = index + number.length;
     const digits = parseNumber(number);
-    if (!digits || !CLAUSE_END_PATTERN.test(text.slice(end, end + MAX_LABEL_LENGTH) + followingText)) continue;
+    const remainder = text.slice(end, end + MAX_LABEL_LENGTH) + followingText;
+    if (!digits || !(CLAUSE_END_PATTERN.test(remainder) || PURPOSE_PATTERN.test(remainder))) continue;
     const context =
       index < MAX_LABEL_LENGTH ? precedingText + text.slice(0, index) : text.slice(index - MAX_LABEL_LENGTH, index);
     const isFullNumber = digits.length >= MIN_FULL_NUMBER_LENGTH;
