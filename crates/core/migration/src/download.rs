@@ -115,7 +115,7 @@ impl Download {
         for peer in &self.peers {
             let pull_table = async {
                 check_heads(peer.fetch_manifests().await?.first().context("it has no table")?, heads)?;
-                SourceClient::new(peer.client.clone()).pull(store, |_| {}).await?;
+                SourceClient::new(peer.client.clone()).pull(store, |_| false, |_| {}).await?;
                 check_store(store, heads)
             };
             match pull_table.await {

@@ -145,16 +145,18 @@ impl SourceClient {
         self.send_head_request(HeadRequest { position, token, wait_ms, needs_status, acknowledged_version }).await
     }
 
-    /// Copies versions, or a snapshot if need be, until the source has nothing newer than `store`.
+    /// Copies versions, or a snapshot if need be, until the source has nothing newer than `store` or its head `is_sufficient`.
     pub async fn pull(
         &self,
         store: &Store,
+        is_sufficient: impl Fn(Position) -> bool,
         on_append: impl Fn(&Transition) + Clone + Send + 'static,
     ) -> Result<(), PullError> {
-        loop {
+        // Under steady edits, a distant source always has a newer version.
+        while !store.get_position().is_some_and(&is_sufficient) {
             match self.fetch_versions(store).await?.append(on_append.clone()).await? {
                 PullOutcome::Advanced => {}
-                PullOutcome::NothingNewer => return Ok(()),
+                PullOutcome::NothingNewer => break,
                 PullOutcome::SnapshotRequired { min_version } => {
                     // Boxed, because every caller's future would otherwise hold these tens of kilobytes.
                     let (table, store) = (Box::pin(self.download_snapshot(store, min_version)).await?, store.clone());
@@ -162,6 +164,7 @@ impl SourceClient {
                 }
             }
         }
+        Ok(())
     }
 
     /// Downloads one batch of the versions that follow the head of `store`.

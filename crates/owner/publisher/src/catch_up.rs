@@ -67,7 +67,7 @@ impl Sources {
             match list_sufficient_sources(&self.publishers, &tried_replicas, 1, &is_sufficient).await[..] {
                 [index] => {
                     tried_replicas.push(index);
-                    self.pull_from(&self.publishers[index]).await;
+                    self.pull_from(&self.publishers[index], &is_sufficient).await;
                 }
                 _ => {
                     tried_replicas.clear();
@@ -89,10 +89,12 @@ impl Sources {
         }
     }
 
-    /// Copies whatever `source` has that is newer than the store. The caller checks the store's position.
-    pub async fn pull_from(&self, source: &SourceClient) {
+    /// Copies whatever `source` has that is newer than the store, until its head `is_sufficient`. The caller checks the store's position.
+    pub async fn pull_from(&self, source: &SourceClient, is_sufficient: impl Fn(Position) -> bool) {
         let table = self.table.clone();
-        if let Err(error) = source.pull(&self.table.store, move |transition| table.advance_planners(transition)).await {
+        if let Err(error) =
+            source.pull(&self.table.store, is_sufficient, move |transition| table.advance_planners(transition)).await
+        {
             tracing::warn!(source = source.address(), error = format!("{error:#}"), "cannot copy the table");
         }
         self.table.preload_planners();
@@ -165,7 +167,7 @@ impl MirrorRotation {
         let pull_table = async {
             match log {
                 Some(log) => sources.pull_logged_snapshot(&sources.mirrors[index], log).await,
-                None => sources.pull_from(&sources.mirrors[index]).await,
+                None => sources.pull_from(&sources.mirrors[index], |_| false).await,
             }
         };
         if timeout(limit, pull_table).await.is_err() {

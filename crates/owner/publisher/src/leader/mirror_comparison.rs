@@ -47,7 +47,7 @@ pub async fn compare_with_mirrors(replica: &Replica, raft: &Raft, leader_id: Lea
         newest_signed_version = tally.get_newest_signed_version();
         let adoptable_indices = if tally.may_adopt_newer_version() { tally.get_newer_indices() } else { &[] };
         if tally.has_quorum() {
-            let pulls = adoptable_indices.iter().map(|&index| sources.pull_from(&sources.mirrors[index]));
+            let pulls = adoptable_indices.iter().map(|&index| sources.pull_from(&sources.mirrors[index], |_| false));
             let _ = timeout(GRACE_PERIOD, join_all(pulls)).await;
         } else if recovery.is_forced_at(head.version) && tally.has_enough_mirrors_for_receipts() {
             tracing::warn!(version = head.version, newest_signed_version, "the owner has forced the recovery");

@@ -7,11 +7,11 @@ use std::{fs, io};
 
 use axum::Router;
 use axum::routing::post;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tpir_fixtures::slow_link::{RateLimits, bind_with_small_buffer, run_slow_link};
-use tpir_fixtures::{PortRange, wait_until};
+use tpir_fixtures::{PortRange, fetch_http, wait_until};
 use tpir_protocol::deployment::Deployment;
 use tpir_protocol::edit::Operation;
 use tpir_protocol::encode;
@@ -78,6 +78,49 @@ fn an_empty_replica_copies_the_table_below_one_megabyte_per_second() {
     set_deployment(&mut fixture, follower, &deployment);
     fixture.start_publisher(follower);
     fixture.wait_for_version(follower, version);
+}
+
+/// Delays each reply by 300 ms.
+async fn run_distant_link(listener: TcpListener, upstream: SocketAddr) -> io::Result<()> {
+    loop {
+        let (mut client, _) = listener.accept().await?;
+        tokio::spawn(async move {
+            let mut server = TcpStream::connect(upstream).await?;
+            let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+                (client.split(), server.split());
+            let forward_replies = async {
+                let mut buffer = vec![0; 1 << 20];
+                while server_reader.peek(&mut [0]).await? > 0 {
+                    tokio::time::sleep(Duration::from_millis(300)).await;
+                    let byte_count = server_reader.read(&mut buffer).await?;
+                    client_writer.write_all(&buffer[..byte_count]).await?;
+                }
+                client_writer.shutdown().await
+            };
+            tokio::try_join!(tokio::io::copy(&mut client_reader, &mut server_writer), forward_replies)
+        });
+    }
+}
+
+#[test]
+fn a_distant_replica_stops_copying_under_steady_edits_once_it_can_follow_the_log() {
+    let mut fixture = Fixture::create();
+    fixture.publisher_configs.iter_mut().for_each(|config| config.raft = Default::default());
+    let mut fixture = fixture.start_nodes();
+    fixture.wait_until_all_joined();
+    let follower = (fixture.wait_for_leader() + 1) % 3;
+    fixture.kill_publisher(follower);
+    (0..80).for_each(|index| _ = fixture.put_value("a", &index.to_string()));
+    let (deployment, _proxies) = start_custom_proxies(&fixture, run_distant_link);
+    set_deployment(&mut fixture, follower, &deployment);
+    fixture.start_publisher(follower);
+    let (address, mut ready_count) = (fixture.publisher_configs[follower].node.metrics_listen.unwrap(), 0);
+    wait_until("the replica stays ready", || {
+        fixture.put_value("a", "steady");
+        let is_ready = fetch_http(address, "/readyz").is_some_and(|response| response.status() == 200);
+        ready_count = if is_ready { ready_count + 1 } else { 0 };
+        ready_count == 50
+    });
 }
 
 /// Claims `position`, has an empty Raft log, and refuses every request for data.
