@@ -47,8 +47,8 @@ pub struct Arguments {
     /// Delete the records whose keys are not in the file, within --prefix and the credential's prefixes.
     #[arg(long)]
     delete_missing: bool,
-    /// Remove the title, keywords and rank of each record whose row has no title. Keywords and ranks stay if the file
-    /// has no such field. Implied by --no-title.
+    /// Remove the title, keywords and rank of each record whose row has no title. Implied by --no-title. A row with a
+    /// title keeps its keywords and rank if the file has no such field.
     #[arg(long)]
     delete_missing_titles: bool,
     /// Write nothing if more than this percentage of the table's records would be deleted.
