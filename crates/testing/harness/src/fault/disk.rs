@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::task::block_in_place;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tpir_deploy::Role;
 use tpir_deploy::file_names::EDITOR_CONFIG;
 use tpir_server_runtime::RootState;
@@ -70,6 +70,8 @@ pub async fn inject_fault(
     node.check_running()?;
     match fault {
         DiskFault::Old | DiskFault::OldMachine | DiskFault::OldBlocks => {
+            // Nodes with the same span must stop together, or a restored one catches up from one that is still intact.
+            let restore_time = Instant::now() + duration;
             node.stop(Signal::KILL).await?;
             let mut files = block_in_place(|| read_state_files(node))?;
             let root_file = node.get_root_document_file()?;
@@ -78,7 +80,7 @@ pub async fn inject_fault(
                 _ => node.layout.role == Role::Mirror || *path != root_file,
             });
             node.start()?;
-            sleep(duration).await;
+            sleep_until(restore_time).await;
             node.stop(Signal::KILL).await?;
             if fault != DiskFault::Old {
                 erase_root_document(node)?;
