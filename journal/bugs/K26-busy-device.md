@@ -18,7 +18,7 @@ While an operation runs, the thread that serves connections measures how late it
 s, the deadline allows one more for each 2 ms of its length, up to 1 s. It is fixed before the work begins, and
 operators can measure the same suspensions with pings. Stopping the clock during a suspension was rejected: under a CPU
 quota the work itself causes them. Browsers delay timers to save power, so the page has a fixed allowance instead (K12).
-The script then had no refusal in 185 operations.
+The script then had no refusal in 185 operations, and 1 in 214 on a host whose cores were all busy.
 
 A suspension that nothing has announced still causes a refusal. That cannot be fixed while the deadline is hard, and
 privacy decides.

@@ -17,27 +17,46 @@ export function sendResult(port: MessagePort, id: ResultId, result: Result): voi
   port.postMessage({ ...id, result }, "value" in result ? [result.value.buffer] : []);
 }
 
+interface PendingOperation {
+  /** The latest that the decoder has sent. */
+  delivery?: { jobId: number; result: Result };
+}
+
 export class ResultReceiver {
-  readonly #operations = new Map<number, { jobId?: number; result?: Result; notify?: () => void }>();
+  readonly #operations = new Map<number, PendingOperation>();
+  /** The operations that the network worker has ended, in the order that its floor has given them. */
+  readonly #returnQueue = new Set<{ operation: PendingOperation; jobId: number; resolve(result: Result): void }>();
 
   constructor(port: MessagePort) {
-    port.onmessage = ({ data: { operationId, jobId, result } }: MessageEvent<ResultId & { result: Result }>) => {
-      const operation = this.#operations.get(operationId);
-      if (operation) Object.assign(operation, { jobId, result }).notify?.();
+    port.onmessage = ({ data }: MessageEvent<ResultId & { result: Result }>) => {
+      const operation = this.#operations.get(data.operationId);
+      if (operation) operation.delivery = data;
+      this.#returnResults();
     };
   }
 
   /** Returns the result of the job whose id `start` resolves to. */
   async receiveResult<T extends Result>(operationId: number, start: () => Promise<number>): Promise<T> {
-    const operation: { jobId?: number; result?: T; notify?: () => void } = {};
+    const operation: PendingOperation = {};
     this.#operations.set(operationId, operation);
     try {
       const jobId = await start();
-      // The result has been sent, but two ports have no common order.
-      while (operation.jobId !== jobId) await new Promise<void>((resolve) => (operation.notify = resolve));
-      return operation.result as T;
+      return (await new Promise<Result>((resolve) => {
+        this.#returnQueue.add({ operation, jobId, resolve });
+        this.#returnResults();
+      })) as T;
     } finally {
       this.#operations.delete(operationId);
+    }
+  }
+
+  /** Each queued result has been sent, but two ports have no common order. */
+  #returnResults(): void {
+    for (const entry of this.#returnQueue) {
+      const { delivery } = entry.operation;
+      if (delivery?.jobId !== entry.jobId) return;
+      this.#returnQueue.delete(entry);
+      entry.resolve(delivery.result);
     }
   }
 }

@@ -38,6 +38,9 @@ describe("the command line", () => {
     const configFile = join(cluster.temporaryDirectory, "malformed.toml");
     await writeFile(configFile, (await readFile(cluster.configFile, "utf8")).replace("http://", "ftp://"));
     await assert.rejects(runExport(configFile, "dist/site"), { code: 2, stderr: /browser URL "ftp:/ });
+    const config = await readFile(cluster.configFile, "utf8");
+    await writeFile(configFile, config.replace("http://127.0.0.1", "https://scan_a.example"));
+    await assert.rejects(runExport(configFile, "dist/site"), { code: 2, stderr: /scan_a.*Content Security Policy/ });
   });
 
   test("web export names the fault in a translation", async () => {

@@ -31,6 +31,7 @@ const EXAMPLE_LINES = [
   "يعطى {500 mg every 8 hours} فقط",
   "هاتف: {22 33 44 55}",
   "ויטמין {B}-קומפלקס",
+  "- {٥} ملغ\n- {10} غرام",
 ];
 
 /** By key: a source, and its drawn characters from left to right. */

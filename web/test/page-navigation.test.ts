@@ -130,8 +130,11 @@ describe("navigation in the page", () => {
         const hitSelector = "#hits li:nth-child(15) button";
         const getHitTop = () => reader.page.$eval(hitSelector, (hit) => Math.round(hit.getBoundingClientRect().top));
         for (const goBack of [() => reader.traverseHistory(-1), () => reader.clickElement("#guide button")]) {
-          await reader.page.$eval(hitSelector, (hit) => hit.scrollIntoView({ block: "center" }));
-          await reader.page.evaluate("scrollBy(0, 70)");
+          // One absolute scroll, because Firefox may later undo a relative one that follows another in the same frame.
+          await reader.page.$eval(hitSelector, (hit) => {
+            const { top, height } = hit.getBoundingClientRect();
+            scrollTo(0, Math.round(scrollY + top - (innerHeight - height) / 2) + 70);
+          });
           const expectedTop = await getHitTop();
           await reader.clickElement(hitSelector);
           await reader.waitForOutcome();

@@ -7,8 +7,9 @@ import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { MessagePort, type Worker } from "node:worker_threads";
-import { type ClientConfig, createClient, DirectoryFloorStore, loadConfig } from "tpir-client/node";
+import { type ClientConfig, createClient, DirectoryFloorStore, type LookupResult, loadConfig } from "tpir-client/node";
 import { IndexedDbFloorStore } from "../src/floor/indexeddb-store.js";
+import { ResultReceiver, sendResult } from "../src/result-channel.js";
 import { ActivityTracker } from "../src/workers/activity-tracker.js";
 import { DecoderQueue } from "../src/workers/decoder-queue.js";
 import { StallMonitor } from "../src/workers/stall-monitor.js";
@@ -103,6 +104,30 @@ describe("the Node.js client's workers", () => {
     }
   });
 
+  test("run 1,024 lookups at once, and the others as those end", async (context) => {
+    let [storageCount, maxPendingCount, returnCount] = [0, 0, 0];
+    let unblockStore = (): void => {};
+    const unblocked = new Promise<void>((resolve) => (unblockStore = resolve));
+    const raiseVersion = async (version: bigint): Promise<bigint> => {
+      if (version === 0n) return version;
+      maxPendingCount = Math.max(maxPendingCount, ++storageCount - returnCount);
+      if (storageCount === 1024) setTimeout(unblockStore, 1000);
+      await unblocked;
+      returnCount++;
+      return version;
+    };
+    const client = await createClient(config, { floorStore: { raiseVersion }, timeoutMs: 120_000 });
+    context.after(() => client.close());
+    const lookups = [];
+    for (let index = 0; index < 1030; index++) {
+      // A burst could overload the cluster.
+      while (storageCount < index - 32) await Promise.race([sleep(5), ...lookups.slice(-40)]);
+      lookups.push(client.get("binary", ACCEPTS_LATE_RESULT));
+    }
+    await Promise.all(lookups);
+    assert.equal(maxPendingCount, 1024);
+  });
+
   test("are replaced after a failure, and the client keeps its floor", async (context) => {
     const client = await createClient(config, { floorStore: null });
     context.after(() => client.close());
@@ -113,6 +138,23 @@ describe("the Node.js client's workers", () => {
     const registration = postMessage.mock.calls.find((call) => call.arguments[0]?.name === "addClient");
     assert.equal(registration?.arguments[0].parameters[1].previousState.floor, version);
   });
+});
+
+test("results return in the order of the network worker's replies, whichever port is read first", async () => {
+  const port: globalThis.MessagePort = {
+    postMessage: (data: unknown) => port.onmessage?.({ data } as MessageEvent),
+  } as unknown as globalThis.MessagePort;
+  const receiver = new ResultReceiver(port);
+  const versions: bigint[] = [];
+  const operations = [1, 2].map(async (id) => {
+    versions.push((await receiver.receiveResult<LookupResult>(id, async () => id)).version);
+  });
+  for (const id of [2, 1]) {
+    sendResult(port, { operationId: id, jobId: id }, { status: "not_found", version: BigInt(id) });
+    await sleep(0);
+  }
+  await Promise.all(operations);
+  assert.deepEqual(versions, [1n, 2n]);
 });
 
 describe("the parts of the network worker", () => {

@@ -30,9 +30,7 @@ export function isRightToLeft(text: string): boolean {
 export function isolateValues(block: Element): void {
   const textNodes = listTextNodes(block);
   for (const node of textNodes) node.data = replaceInvisibleCharacters(node.data);
-  const text = textNodes
-    .map(({ data, parentElement }) => (parentElement?.matches("a.phone") ? data.replace(/\s/g, JOINING_SPACE) : data))
-    .join("");
+  const text = textNodes.map(maskKnownCharacters).join("");
   // In Chromium, a line's numbers also depend on the letters of the previous line, and a line without letters has the
   // direction of its container.
   const canReorder = REORDERING_PATTERN.test(text);
@@ -60,6 +58,12 @@ export function isolateValues(block: Element): void {
     nodeStart += node.length;
     node.replaceWith(fragment);
   }
+}
+
+/** Replaces the characters whose element shows that they are no sign, or do not end a value. */
+function maskKnownCharacters({ data, parentElement }: Text): string {
+  if (parentElement?.matches(".bullet")) return "•";
+  return parentElement?.matches("a.phone") ? data.replace(/\s/g, JOINING_SPACE) : data;
 }
 
 /** A line without a letter takes the direction of its block or table. */

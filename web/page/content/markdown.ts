@@ -228,16 +228,21 @@ class Renderer {
   #renderList(list: List, depth: number): HTMLElement {
     const hasTextMarkers =
       depth > MAX_MARGIN_DEPTH || list.children.some((item) => AMBIGUOUS_ITEM_PATTERN.test(this.#getSource(item)));
-    const items = list.children.map((item) => this.#renderListItem(item, hasTextMarkers, depth));
+    // The marker of a single item may be a sign.
+    const hasBullets = !list.ordered && list.children.length > 1;
+    const items = list.children.map((item) => this.#renderListItem(item, hasTextMarkers, hasBullets, depth));
     return createElement(list.ordered ? "ol" : "ul", { className: hasTextMarkers ? "text-markers" : "" }, items);
   }
 
-  #renderListItem(item: ListItem, hasTextMarker: boolean, depth: number): HTMLElement {
+  #renderListItem(item: ListItem, hasTextMarker: boolean, isBullet: boolean, depth: number): HTMLElement {
     const element = createElement("li", { dir: "auto" }, this.renderChildren(item, depth));
     const marker = /^\S+/.exec(this.#getSource(item))?.[0] ?? "";
     if (hasTextMarker) {
       if (element.firstElementChild?.tagName !== "P") element.prepend(createElement("p"));
-      element.firstElementChild?.prepend(`${marker} `);
+      element.firstElementChild?.prepend(
+        isBullet ? createElement("span", { className: "bullet" }, [marker]) : marker,
+        " ",
+      );
     } else if (/^\d/.test(marker)) {
       // Markdown would renumber the items.
       element.value = Number.parseInt(marker, 10);

@@ -5,9 +5,13 @@ import { createRefusalError } from "../rpc.js";
 import type { ClientConfig, Operation } from "../types.js";
 import { ActivityTracker } from "./activity-tracker.js";
 import type { JobOutcome } from "./decoder-queue.js";
+import { Semaphore } from "./semaphore.js";
 import { limitStorageTime, type StoredState } from "./stored-state.js";
-import { clampTimeout } from "./timers.js";
+import { clampTimeout, TIMER_ERROR_MS } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
+
+/** Further operations wait without shares or requests, and the wait counts towards their timeout. */
+const MAX_CONCURRENT_OPERATION_COUNT = 1024;
 
 /** Receives the length of each chunk of a reply. */
 type ReportBytes = (byteCount: number) => void;
@@ -33,6 +37,7 @@ export class LookupDriver {
   /** Absent once it has been called. */
   #reportOutdatedConfig: ((message: string) => void) | undefined;
   readonly #activity: ActivityTracker;
+  readonly #operationPermits = new Semaphore(MAX_CONCURRENT_OPERATION_COUNT);
   #isClosed = false;
 
   /** Calls `createStoredState` once `config` has been validated. */
@@ -117,6 +122,10 @@ export class LookupDriver {
       else planner.handleEvent(event);
       notifyReply?.();
     };
+    // Without a permit the deadline has passed, so the first poll refuses the operation.
+    const hasPermit = await this.#operationPermits.acquirePermit(
+      planner.getDeadlineMs() + TIMER_ERROR_MS - performance.now(),
+    );
     try {
       for (;;) {
         const step = planner.poll(performance.now());
@@ -153,6 +162,7 @@ export class LookupDriver {
       // Replies that arrive later still update the session.
       isDone = true;
       planner.free();
+      if (hasPermit) this.#operationPermits.releasePermit();
     }
   }
 

@@ -63,7 +63,7 @@ impl Site {
         let mut index_html =
             fs::read_to_string(&template_path).with_context(|| format!("cannot read {}", template_path.display()))?;
         for (placeholder, text) in [
-            ("%OPERATOR_URLS%", format_operator_urls(&config)),
+            ("%OPERATOR_URLS%", format_operator_urls(&config)?),
             ("%TRANSLATIONS%", serde_json::to_string(&translations)?),
             ("%CONFIG%", serde_json::to_string(&config)?),
             ("%TITLE%", arguments.title),
@@ -97,9 +97,15 @@ impl Site {
 }
 
 /// Returns the sources of the Content Security Policy's `connect-src` directive.
-fn format_operator_urls(config: &ClientConfig) -> String {
+fn format_operator_urls(config: &ClientConfig) -> Result<String> {
     let urls = config.operators.iter().flat_map(|operator| &operator.browser_urls);
-    urls.map(|url| format!("{url}/")).collect::<Vec<_>>().join(" ")
+    for url in urls.clone() {
+        ensure!(
+            url.split('/').nth(2).is_some_and(|authority| !authority.contains(['_', '~'])),
+            "the host of browser URL {url:?} has `_` or `~`, which no Content Security Policy can allow"
+        );
+    }
+    Ok(urls.map(|url| format!("{url}/")).collect::<Vec<_>>().join(" "))
 }
 
 fn find_asset_directory(explicit_directory: Option<PathBuf>) -> Result<PathBuf> {

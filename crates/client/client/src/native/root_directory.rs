@@ -45,7 +45,7 @@ impl RootDirectory {
             let revision = session.get_trust_revision();
             if revision != saved_revision.load(Ordering::Acquire) {
                 write_record(&path, &session.export_root_record())?;
-                saved_revision.store(revision, Ordering::Release);
+                saved_revision.fetch_max(revision, Ordering::Release);
             }
             Ok(())
         };

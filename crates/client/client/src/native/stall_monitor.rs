@@ -51,7 +51,8 @@ impl StallMonitor {
             sleep(SAMPLE_INTERVAL).await;
             let now = Instant::now();
             let duration = (now - std::mem::replace(&mut sampled_at, now)).saturating_sub(SAMPLE_INTERVAL);
-            if duration >= MIN_STALL_DURATION {
+            // The runtime may have been idle since the last operation ended.
+            if duration >= MIN_STALL_DURATION && sampling.strong_count() > 0 {
                 let stalls = &mut self.0.lock().stalls;
                 stalls.retain(|&(ended_at, _)| now - ended_at < MAX_STALL_AGE);
                 stalls.push((now, duration));

@@ -89,13 +89,13 @@ pub struct HttpTransport {
 struct Connection {
     client: HttpClient,
     /// A connection makes progress only while its runtime runs, and only one process may use its keys.
-    owner: (u32, runtime::Id),
+    owner: Owner,
     created_at: Instant,
     used_at: Instant,
 }
 
 impl Connection {
-    fn is_usable_for(&self, endpoint: &str, owner: (u32, runtime::Id)) -> bool {
+    fn is_usable_for(&self, endpoint: &str, owner: Owner) -> bool {
         self.owner == owner && self.client.address() == endpoint
     }
 
@@ -107,7 +107,10 @@ impl Connection {
     }
 }
 
-fn get_current_owner() -> (u32, runtime::Id) {
+/// A process id and a runtime.
+pub(super) type Owner = (u32, runtime::Id);
+
+pub(super) fn get_current_owner() -> Owner {
     (process::id(), Handle::current().id())
 }
 

@@ -9,7 +9,8 @@ use std::time::Duration;
 /// The least wait before a lookup repeats a round.
 pub(super) const MIN_BACKOFF: Duration = Duration::from_millis(25);
 
-/// A lookup that is this old before its first query joins the backlog, whatever it has waited for.
+/// A lookup that has run for this long without a query joins the backlog. Its time in the driver's queue does not count:
+/// the backlog would slow that queue, and so never end.
 pub(super) const MIN_BACKLOG_AGE: Duration = Duration::from_millis(500);
 
 /// A scan answers about this many queries in the time of one.

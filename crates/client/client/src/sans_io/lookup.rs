@@ -79,6 +79,8 @@ pub struct Lookup {
     /// Whether the driver must read the stored floor before the lookup starts.
     needs_stored_floor: bool,
     started_at: Duration,
+    /// Later than `started_at` if the driver has queued the lookup.
+    first_polled_at: Option<Duration>,
     deadline: Duration,
     rng: StdRng,
     phase: Phase,
@@ -176,6 +178,7 @@ impl Lookup {
             pin: None,
             needs_stored_floor: false,
             started_at: now,
+            first_polled_at: None,
             deadline: now.saturating_add(options.timeout),
             phase: if target == Target::InvalidKey {
                 Phase::Refused(RefusalReason::InvalidKey)
@@ -234,6 +237,7 @@ impl Lookup {
 
     /// Advances the lookup and returns the driver's next step.
     pub fn poll(&mut self, now: Duration) -> Step {
+        self.first_polled_at.get_or_insert(now);
         let step = self.find_next_step(now);
         let Some(reservation) = &self.reservation else { return step };
         let renewal_time = reservation.renew(self.get_verified_version().unwrap_or(self.min_version), now);

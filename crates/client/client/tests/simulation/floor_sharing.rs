@@ -123,6 +123,18 @@ async fn deadline_grows_equally_for_every_key_after_repeated_suspensions_but_not
     }
 }
 
+/// The clock jumps while no task runs, as it does between two calls of `block_on`.
+#[tokio::test(start_paused = true)]
+async fn pauses_between_lookups_do_not_lengthen_the_deadline() {
+    let client = SimulatedTransport::new(respond_honestly).create_client(ClientOptions::default());
+    for _ in 0..6 {
+        let started_at = Instant::now();
+        client.get("key-1").await.unwrap();
+        assert!(started_at.elapsed() < Duration::from_millis(500), "{:?}", started_at.elapsed());
+        tokio::time::advance(Duration::from_millis(200)).await;
+    }
+}
+
 /// Index queries take four times as long as the interval between versions.
 fn respond_with_slow_searches(request: &SentRequest) -> Response {
     let response = Server { table: Table::Titled, ..Server::default() }.handle_request(request);

@@ -53,6 +53,23 @@ fn lookups_that_have_waited_for_metadata_query_a_few_at_a_time() {
     assert_key_independence(|| Simulation::new(1, respond_with_late_metadata), Reader::Same, 50);
 }
 
+#[cfg(feature = "native")]
+#[tokio::test(start_paused = true)]
+async fn lookups_that_have_waited_only_for_a_permit_query_at_full_concurrency() {
+    use crate::transport::SimulatedTransport;
+
+    const LATENCY: Duration = Duration::from_millis(600);
+    const PERMIT_COUNT: usize = 384;
+    let transport = SimulatedTransport::new(|request| {
+        let response = respond_honestly(&SentRequest { time: START_TIME, ..request.clone() });
+        if request.is_query() { response.with_delay(LATENCY) } else { response }
+    });
+    let max_concurrent_lookups = PERMIT_COUNT.try_into().unwrap();
+    let client = transport.create_client(tpir_client::ClientOptions { max_concurrent_lookups, ..Default::default() });
+    futures::future::try_join_all((0..4 * PERMIT_COUNT).map(|_| client.fetch_row("key-1", 0))).await.unwrap();
+    assert!(transport.get_age() < 5 * LATENCY, "{:?}", transport.get_age());
+}
+
 /// The directory changes twice in each round trip.
 fn respond_over_long_link(request: &SentRequest) -> Response {
     respond_honestly(request).with_delay(Duration::from_millis(400))

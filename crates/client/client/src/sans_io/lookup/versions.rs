@@ -155,7 +155,8 @@ impl Lookup {
                 snapshot = session.find_fallback(self.matrix, manifest.version, min_version, now);
             }
         }
-        let has_waited = self.attempt_count == 0 && self.get_age(now) >= MIN_BACKLOG_AGE;
+        let has_waited =
+            self.attempt_count == 0 && self.first_polled_at.is_some_and(|time| now >= time + MIN_BACKLOG_AGE);
         if has_waited && matches!(self.backlog_state, BacklogState::Outside) {
             self.backlog_state = BacklogState::Waiting;
         }
