@@ -3,7 +3,7 @@
 use anyhow::Result;
 use serde_json::json;
 use tpir_editor::{ApiClient, Corrections, ImportPlan, TableFile};
-use tpir_protocol::history::{LaterEdit, REVERT_PREFIX};
+use tpir_protocol::history::LaterEdit;
 use tpir_protocol::scope::KeyScope;
 
 use super::Details;
@@ -43,8 +43,7 @@ impl CorrectionArguments {
             details.add_edits("later_edits", "keep", &preserved.kept);
             details.add_edits("repeated_edits", "repeat", &preserved.repeated);
             let mut imports = client.list_imports().await?.imports;
-            imports
-                .retain(|import| import.last_version > after_version && !import.import_id.starts_with(REVERT_PREFIX));
+            imports.retain(|import| import.last_version > after_version);
             details.text.extend(imports.iter().map(|import| format!("overrides {}\n", format_import(import))));
             details.report.insert("later_imports".into(), json!(imports));
         } else if !self.overwrite_corrections {
