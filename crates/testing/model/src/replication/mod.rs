@@ -40,7 +40,7 @@ struct Replication {
     /// Checked from every reachable state.
     liveness: Option<Liveness>,
     weakening: Option<Weakening>,
-    /// Whether the publishers' hosts can be rolled back to before the first edit.
+    /// Whether the publishers' hosts can be rolled back to before the first edit. If not, every node starts with it.
     can_roll_back_to_genesis: bool,
 }
 
@@ -166,6 +166,12 @@ impl Model for Replication {
             let claims = Some(create_claims(&state, &Mirror::default(), 1));
             state.mirrors.fill(Mirror { claims, ..Mirror::default() });
             return vec![state];
+        }
+        if !self.can_roll_back_to_genesis {
+            let mut state = create_state(Phase::IDLE);
+            self.apply_action(&mut state, Action::Sign);
+            state.mirrors.fill(Mirror { stored: Some(1), ..mirror.clone() });
+            return Vec::from_iter(self.next_state(&state, Action::CollectReceipts));
         }
         // The first leader, which made the mirrors intact, has either stopped or is still serving.
         [Phase::Comparing, Phase::IDLE].map(create_state).into()

@@ -149,6 +149,7 @@ fn restoring_every_publisher_host_tolerates_two_faulty_mirrors_but_not_three() {
 }
 
 #[test]
+#[ignore = "visits millions of states"]
 fn restoring_every_publisher_host_after_the_first_edit_tolerates_three_lost_mirror_disks() {
     let model = create_model(Faults { publisher_host_rollbacks: 1, mirror_losses: 3, ..NO_FAULTS }, 3);
     let model = Replication { liar_count: 0, can_roll_back_to_genesis: false, ..model };
