@@ -82,7 +82,8 @@ groups:
           summary: The mirror cannot pull from most of its sources.
 
       - alert: TpirTableDamaged
-        expr: delta(tpir_mirror_damaged_tables[1h]) > 0 or increase(tpir_publisher_table_damage_total[1h]) > 0
+        # Damage that a start finds is counted before the first scrape, so the series shows no increase.
+        expr: max_over_time(tpir_mirror_damaged_tables[1h]) > 0 or max_over_time(tpir_publisher_table_damage_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: The stored table was damaged. Suspect the disk.
@@ -104,7 +105,11 @@ groups:
           summary: No publisher replica accepts edits.
 
       - alert: TpirPublisherHasNoMargin
-        expr: sum by (job) (tpir_ready{role="publisher"}) <= floor(max by (job) (tpir_publisher_replicas) / 2) + 1
+        # A replica that is cut off from the leader stays ready.
+        expr: >-
+          min by (job) (sum by (job) (tpir_ready{role="publisher"})
+          or (tpir_publisher_connected_replicas and tpir_publisher_is_leader == 1))
+          <= floor(max by (job) (tpir_publisher_replicas) / 2) + 1
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -115,6 +120,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A write to the publisher's data directory did not complete in time.
+
+      - alert: TpirPublisherDiskFull
+        expr: tpir_publisher_disk_full == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The replica's disk is so full that it refuses every edit while it leads.
 
       - alert: TpirEditsNotAcknowledged
         expr: rate(tpir_publisher_api_requests_total{status="504"}[5m]) > 0

@@ -217,6 +217,53 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'tpir_publisher_replicas{job="tpir",instance="0"}', values: "3+0x20" }
+      - { series: 'tpir_ready{job="tpir",role="publisher",instance="0"}', values: "1+0x20" }
+      - { series: 'tpir_ready{job="tpir",role="publisher",instance="1"}', values: "1+0x20" }
+      - { series: 'tpir_ready{job="tpir",role="publisher",instance="2"}', values: "1+0x20" }
+      - { series: 'tpir_publisher_is_leader{job="tpir",instance="0"}', values: "1+0x20" }
+      - { series: 'tpir_publisher_is_leader{job="tpir",instance="1"}', values: "0+0x20" }
+      - { series: 'tpir_publisher_connected_replicas{job="tpir",instance="0"}', values: "3+0x10 2+0x10" }
+      - { series: 'tpir_publisher_connected_replicas{job="tpir",instance="1"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirPublisherHasNoMargin
+        eval_time: 10m
+      - alertname: TpirPublisherHasNoMargin
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: tpir, severity: critical }
+            exp_annotations:
+              summary: Edits stop if another publisher replica stops or restarts.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_mirror_damaged_tables{instance="mirror"}', values: "1+0x20" }
+      - { series: 'tpir_publisher_table_damage_total{instance="publisher"}', values: "1+0x20" }
+    alert_rule_test:
+      - alertname: TpirTableDamaged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: mirror, severity: warning }
+            exp_annotations:
+              summary: The stored table was damaged. Suspect the disk.
+          - exp_labels: { instance: publisher, severity: warning }
+            exp_annotations:
+              summary: The stored table was damaged. Suspect the disk.
+
+  - interval: 1m
+    input_series:
+      - { series: 'tpir_publisher_disk_full{instance="faulty"}', values: "1+0x20" }
+      - { series: 'tpir_publisher_disk_full{instance="healthy"}', values: "0+0x20" }
+    alert_rule_test:
+      - alertname: TpirPublisherDiskFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The replica's disk is so full that it refuses every edit while it leads.
+
+  - interval: 1m
+    input_series:
       - { series: 'tpir_publisher_disk_stalled{instance="faulty"}', values: "0+0x15 1 0+0x4" }
       - { series: 'tpir_publisher_disk_stalled{instance="healthy"}', values: "0+0x20" }
     alert_rule_test:

@@ -1,8 +1,9 @@
 //! What `tpir status` says of edits.
 
 use tpir_deploy::Role;
+use tpir_fixtures::{fetch_metric, wait_until};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, get_metrics_address};
 
 #[test]
 fn edits_are_reported_as_stopped_while_the_leaders_disk_is_too_full() {
@@ -20,4 +21,8 @@ fn edits_are_reported_as_stopped_while_the_leaders_disk_is_too_full() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("disk is nearly full"), "{output:?}");
     let output = fixture.assert_exit_code("status --config client.toml --editor-config editor.toml", 4);
     assert!(String::from_utf8_lossy(&output.stdout).contains("disk is nearly full"), "{output:?}");
+    for process in fixture.list_processes().iter().filter(|process| process.role == Role::Publisher) {
+        let address = get_metrics_address(process);
+        wait_until("the gauge is 1", || fetch_metric(address, "tpir_publisher_disk_full") == Some(1.0));
+    }
 }

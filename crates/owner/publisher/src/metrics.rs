@@ -9,7 +9,9 @@ use tpir_server_runtime::Node;
 pub struct Metrics {
     pub is_leader: Gauge,
     pub replicas: Gauge,
+    pub connected_replicas: Gauge,
     pub disk_stalled: Gauge,
+    pub disk_full: Gauge,
     pub disk_available_bytes: Gauge,
     pub term: Gauge,
     pub version: Gauge,
@@ -31,7 +33,9 @@ impl Metrics {
         Self {
             is_leader: add_gauge("publisher_is_leader", "1 while this replica leads a majority and can commit edits"),
             replicas: add_gauge("publisher_replicas", "The number of publishers in the deployment file"),
+            connected_replicas: add_gauge("publisher_connected_replicas", "Replicas that this leader reaches"),
             disk_stalled: add_gauge("publisher_disk_stalled", "1 while a write to the data directory is overdue"),
+            disk_full: add_gauge("publisher_disk_full", "1 while the free space is too low for any edit"),
             disk_available_bytes: add_gauge("publisher_disk_available_bytes", "The free space of the data directory"),
             term: add_gauge("publisher_term", "The Raft term, which rises with every election"),
             version: add_gauge("publisher_version", "The newest version in this replica's store; 0 without a table"),

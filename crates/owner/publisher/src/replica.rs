@@ -165,6 +165,8 @@ impl Replica {
         let (status, metrics) = (self.get_status(), &self.metrics);
         metrics.is_leader.set(status.can_commit().into());
         metrics.replicas.set(status.replica_count as i64);
+        metrics.connected_replicas.set(status.connected_replica_count as i64);
+        metrics.disk_full.set(status.is_disk_full.into());
         metrics.disk_stalled.set(self.member.is_disk_stalled().into());
         metrics.term.set(status.term as i64);
         metrics.version.set(status.version.unwrap_or(0) as i64);

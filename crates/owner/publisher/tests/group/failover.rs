@@ -74,6 +74,16 @@ fn a_leader_without_a_majority_is_not_counted_as_leader() {
 }
 
 #[test]
+fn the_leader_exports_the_number_of_replicas_that_it_reaches() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    wait_until("the gauge is 3", || fetch_gauge(&fixture, leader, "tpir_publisher_connected_replicas") == 3.0);
+    fixture.kill_publisher((leader + 1) % 3);
+    wait_until("the gauge is 2", || fetch_gauge(&fixture, leader, "tpir_publisher_connected_replicas") == 2.0);
+}
+
+#[test]
 fn the_documented_group_survives_a_dead_replica_and_a_restart_of_each_other() {
     let manual = include_str!("../../../../../docs/deployment.md");
     let replica_count = manual.matches(".owner.example:7700").count();
