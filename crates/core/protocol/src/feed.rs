@@ -15,6 +15,8 @@ pub const LOAD_PATH: &str = "/v1/feed/load";
 pub const POLL_PATH: &str = "/v1/feed/poll";
 /// Names the table of [`PollRequest::version`], in hexadecimal. Status 400 if the mirror has another.
 pub const TABLE_ID_HEADER: &str = "tpir-table-id";
+/// The signed manifest of [`PollRequest::version`], in hexadecimal. Status 400 if the owner has disowned it.
+pub const MANIFEST_HEADER: &str = "tpir-manifest";
 
 /// Groups in each [`LoadChunk`].
 pub const CHUNK_GROUP_COUNT: usize = 32;

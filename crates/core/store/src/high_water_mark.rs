@@ -65,10 +65,7 @@ impl HighWaterMark {
         let (file, bytes) = read_locked_file(path, data_directory).map_err(|error| create_error(error.to_string()))?;
         let slots = bytes.chunks(SLOT_BYTES).enumerate();
         let slots = slots.filter_map(|(slot_index, slot)| Some((slot_index, decode_slot(slot)?)));
-        // The owner disowns a version by retiring its key at another.
-        let is_disowned = |signed: &SignedManifest| {
-            matches!(verifier.check_retirement(signed), Err(TableError::UnauthorizedSigningKey { .. }))
-        };
+        let is_disowned = |signed: &SignedManifest| verifier.is_disowned(signed);
         let slots = slots.filter(|(_, (manifest, _))| !manifest.as_ref().is_some_and(is_disowned));
         let newest_slot = slots.max_by_key(|(_, (manifest, trailer))| {
             (manifest.as_ref().map(SignedManifest::get_claimed_version), trailer.sequence_number)

@@ -159,6 +159,11 @@ impl ManifestVerifier {
         if self.has_retired_key(signed) { self.verify_stored(signed).map(drop) } else { Ok(()) }
     }
 
+    /// Returns whether the owner has disowned the version of `signed`, by retiring its key at another.
+    pub fn is_disowned(&self, signed: &SignedManifest) -> bool {
+        matches!(self.check_retirement(signed), Err(TableError::UnauthorizedSigningKey { .. }))
+    }
+
     /// Returns whether `signed` names a retired key. Checks no signature.
     pub fn has_retired_key(&self, signed: &SignedManifest) -> bool {
         let is_signer = |key: PublisherKey| signed.get_claimed_key() == Some(&key.to_bytes());

@@ -7,6 +7,7 @@ use tokio::sync::watch;
 use tpir_replication::{CatchUpStatus, HeadClaims, HeadReply, LeaseWithdrawal, RECEIPT_LIFETIME};
 use tpir_server_runtime::PeerIdentity;
 use tpir_store::{Store, StoreError, View};
+use tpir_table::SignedManifest;
 
 /// A source replies at least once a second.
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -24,6 +25,8 @@ struct CatchUp {
     damage_count: u64,
     started_at: Instant,
     claims: HeadClaims,
+    /// The manifest of the scan server that last raised the held version of `claims` above the stored one.
+    scan_server_manifest: Option<SignedManifest>,
     withdrawal: LeaseWithdrawal,
     logged_status: CatchUpStatus,
 }
@@ -54,6 +57,7 @@ impl CatchUp {
             damage_count,
             started_at,
             claims,
+            scan_server_manifest: None,
             withdrawal: LeaseWithdrawal::default(),
             logged_status: CatchUpStatus::Behind,
         }
@@ -128,10 +132,13 @@ impl Replica {
     }
 
     /// A scan server has its versions from this mirror, so one that is ahead proves that the disk is old.
-    pub fn record_scan_server_version(&self, version: u64) {
+    pub fn record_scan_server_version(&self, version: u64, manifest: Option<SignedManifest>) {
         let (mut catch_up, view) = self.lock_catch_up();
         let stored_version = view.map_or(0, |view| view.get_position().version);
         let was_rolled_back = catch_up.claims.is_rolled_back(stored_version);
+        if version > stored_version && !catch_up.claims.is_rolled_back(version - 1) {
+            catch_up.scan_server_manifest = manifest;
+        }
         catch_up.claims.record_held_version(version);
         drop(catch_up);
         if version > stored_version && !was_rolled_back {
@@ -230,6 +237,14 @@ impl Replica {
         let (view, damage_count) = (self.store.get_view().ok(), self.store.get_damage_count());
         if catch_up.damage_count != damage_count {
             *catch_up = CatchUp::new(&self.store, damage_count, self.source_count);
+        }
+        if view.as_ref().is_some_and(|view| !catch_up.claims.is_rolled_back(view.get_position().version)) {
+            catch_up.scan_server_manifest = None;
+        }
+        // The genuine table may never reach a forged number. The other scan servers repeat theirs with each poll.
+        if catch_up.scan_server_manifest.as_ref().is_some_and(|signed| self.store.get_verifier().is_disowned(signed)) {
+            let withdrawal = catch_up.withdrawal;
+            *catch_up = CatchUp { withdrawal, ..CatchUp::new(&self.store, damage_count, self.source_count) };
         }
         (catch_up, view)
     }

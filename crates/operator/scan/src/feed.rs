@@ -9,7 +9,9 @@ use axum::http::Request;
 use futures::future::select_all;
 use tokio::time::sleep;
 use tpir_device::DeviceError;
-use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER, VersionDelta};
+use tpir_protocol::feed::{
+    MANIFEST_HEADER, POLL_PATH, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER, VersionDelta,
+};
 use tpir_protocol::{decode, encode};
 use tpir_scan_engine::DeviceTooSmall;
 use tpir_table::{Hash, VerifiedManifest};
@@ -178,7 +180,9 @@ impl Feed {
             wait_ms: self.local.get_newest_served_version().map_or(0, |_| POLL_WAIT_MS),
         };
         let mirror = self.loader.mirror.get_client();
-        let builder = Request::post(POLL_PATH).header(TABLE_ID_HEADER, manifest.table_id.to_string());
+        let builder = Request::post(POLL_PATH)
+            .header(TABLE_ID_HEADER, manifest.table_id.to_string())
+            .header(MANIFEST_HEADER, hex::encode(manifest.signed().as_bytes()));
         let reply = mirror.send_checked(builder.body(encode(&request).into())?).await?;
         Ok(decode(&read_body(reply, MAX_MESSAGE_BYTES).await?)?)
     }

@@ -7,12 +7,13 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use bytes::Bytes;
-use tpir_protocol::feed::{PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER};
+use tpir_protocol::feed::{MANIFEST_HEADER, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER};
 use tpir_protocol::{decode, encode};
 use tpir_replication::http::RouteError;
 use tpir_replication::run_blocking;
 use tpir_server_runtime::PeerIdentity;
 use tpir_store::{Position, StoreError};
+use tpir_table::SignedManifest;
 
 use super::Feed;
 
@@ -34,7 +35,13 @@ pub(super) async fn serve_poll(
     if let Some(other_id) = headers.get(TABLE_ID_HEADER).filter(|&value| *value != table_id) {
         return Err(RouteError::InvalidRequest(format!("the scan server has table {other_id:?}; expected {table_id}")));
     }
-    feed.replica.record_scan_server_version(request.version);
+    let manifest = headers.get(MANIFEST_HEADER).map(|value| hex::decode(value).map(SignedManifest::from)).transpose();
+    let manifest = manifest.map_err(|error| RouteError::InvalidRequest(format!("{MANIFEST_HEADER}: {error}")))?;
+    // So would a forged version, until its scan server has the root document.
+    if manifest.as_ref().is_some_and(|manifest| feed.replica.store.get_verifier().is_disowned(manifest)) {
+        return Err(RouteError::InvalidRequest(format!("the key of version {} is retired", request.version)));
+    }
+    feed.replica.record_scan_server_version(request.version, manifest);
     feed.scan_servers.record_poll(request.instance_id, request.loaded_draft_hash, Instant::now());
     let (mut positions, mut catch_ups) = (feed.replica.store.subscribe(), feed.replica.subscribe_to_catch_up());
     tokio::select! {

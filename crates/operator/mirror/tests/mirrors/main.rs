@@ -4,6 +4,7 @@ mod catch_up;
 mod cluster;
 mod drafts;
 mod feed;
+mod forgeries;
 mod liars;
 mod old_disks;
 mod transfers;
