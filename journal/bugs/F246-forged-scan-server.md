@@ -17,7 +17,7 @@ forged number before it had fetched the root document. The mirror took that for 
 ## Fix
 
 A poll carries the signed manifest, and the mirror refuses one that the owner has disowned, by the rule of the high-water
-mark. If the retirement arrives after the poll, the mirror starts its catch-up again.
+mark. If the retirement arrives after the poll, the mirror starts its catch-up again, as for F248.
 
 ## Cost
 

@@ -84,6 +84,19 @@ fn a_restarted_scan_server_keeps_revocations_and_the_suspension_while_every_othe
 }
 
 #[test]
+fn a_scan_server_ignores_the_stored_root_document_of_another_table() {
+    let previous = Fixture::with_synthetic_cluster("");
+    renew_and_revoke_publisher(&previous, 1);
+    let path = format!("{SCAN_SERVER}/deployment.root");
+    let stored_bytes = std::fs::read(previous.get_path(&path)).unwrap();
+    drop(previous);
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--synthetic 10x10 --no-start"));
+    fixture.write_file(&path, stored_bytes);
+    assert_eq!(fetch_advice_after_start(&fixture).1, Some(1.0));
+}
+
+#[test]
 fn a_scan_server_learns_a_revocation_that_it_missed_while_its_mirror_is_down() {
     let fixture = Fixture::with_synthetic_cluster("");
     fixture.kill_operators(&[1]);

@@ -19,6 +19,11 @@ impl LeaseWithdrawal {
         }
     }
 
+    /// After the retirement of a key, whose acknowledgments may have been forged.
+    pub fn clear_acknowledgments(&mut self) {
+        self.min_version = 0;
+    }
+
     /// Returns whether a scan server that polls at `scan_version` must drop its lease. Every poll repeats the order,
     /// since a reply may be lost. Call it after reading the deltas, or they could take the server past the order.
     pub fn revokes_lease(self, scan_version: u64) -> bool {

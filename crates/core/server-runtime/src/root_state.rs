@@ -21,7 +21,7 @@ use tpir_files::{DEFAULT_MODE, replace_file};
 use tpir_protocol::deployment::{Deployment, OperatorDescriptor};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
 use tpir_protocol::{StorageFormat, decode, encode};
-use tpir_table::{ManifestVerifier, RootChain, RootDocument};
+use tpir_table::{ManifestVerifier, RootChain, RootDocument, TableError};
 use tpir_transport::{HttpClient, Revocations, TlsClientConfig};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -92,7 +92,12 @@ impl RootState {
 
     /// Like [`Self::attach_file`], for a process without a store. It applies an update even if it cannot write it.
     pub fn attach_cache_file(&self, path: PathBuf) -> Result<()> {
-        self.load_file(&path)?;
+        match self.load_file(&path) {
+            Err(error) if matches!(error.downcast_ref(), Some(TableError::WrongTable { .. })) => {
+                tracing::warn!(?path, "ignoring the stored root document of another table");
+            }
+            result => result?,
+        }
         *self.file.lock() = Some(RootFile { path, is_required: false });
         Ok(())
     }

@@ -7,7 +7,7 @@ use tokio::sync::watch;
 use tpir_replication::{CatchUpStatus, HeadClaims, HeadReply, LeaseWithdrawal, RECEIPT_LIFETIME};
 use tpir_server_runtime::PeerIdentity;
 use tpir_store::{Store, StoreError, View};
-use tpir_table::SignedManifest;
+use tpir_table::{Delegation, SignedManifest};
 
 /// A source replies at least once a second.
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -25,8 +25,8 @@ struct CatchUp {
     damage_count: u64,
     started_at: Instant,
     claims: HeadClaims,
-    /// The manifest of the scan server that last raised the held version of `claims` above the stored one.
-    scan_server_manifest: Option<SignedManifest>,
+    /// No version in `claims` or `withdrawal` that is above the stored one rests on these keys.
+    retired_delegations: Vec<Delegation>,
     withdrawal: LeaseWithdrawal,
     logged_status: CatchUpStatus,
 }
@@ -57,7 +57,7 @@ impl CatchUp {
             damage_count,
             started_at,
             claims,
-            scan_server_manifest: None,
+            retired_delegations: list_retired_delegations(store),
             withdrawal: LeaseWithdrawal::default(),
             logged_status: CatchUpStatus::Behind,
         }
@@ -132,18 +132,20 @@ impl Replica {
     }
 
     /// A scan server has its versions from this mirror, so one that is ahead proves that the disk is old.
-    pub fn record_scan_server_version(&self, version: u64, manifest: Option<SignedManifest>) {
+    /// Returns false, and records nothing, if the owner has disowned the `manifest` of that version.
+    pub fn record_scan_server_version(&self, version: u64, manifest: Option<&SignedManifest>) -> bool {
         let (mut catch_up, view) = self.lock_catch_up();
+        if manifest.is_some_and(|manifest| self.store.get_verifier().is_disowned(manifest)) {
+            return false;
+        }
         let stored_version = view.map_or(0, |view| view.get_position().version);
         let was_rolled_back = catch_up.claims.is_rolled_back(stored_version);
-        if version > stored_version && !catch_up.claims.is_rolled_back(version - 1) {
-            catch_up.scan_server_manifest = manifest;
-        }
         catch_up.claims.record_held_version(version);
         drop(catch_up);
         if version > stored_version && !was_rolled_back {
             tracing::warn!(version, stored_version, "a scan server has a newer version; reporting no head below it");
         }
+        true
     }
 
     /// Like [`Self::get_head_version`], for a scan server that takes a lease from the result.
@@ -238,14 +240,20 @@ impl Replica {
         if catch_up.damage_count != damage_count {
             *catch_up = CatchUp::new(&self.store, damage_count, self.source_count);
         }
-        if view.as_ref().is_some_and(|view| !catch_up.claims.is_rolled_back(view.get_position().version)) {
-            catch_up.scan_server_manifest = None;
-        }
-        // The genuine table may never reach a forged number. The other scan servers repeat theirs with each poll.
-        if catch_up.scan_server_manifest.as_ref().is_some_and(|signed| self.store.get_verifier().is_disowned(signed)) {
-            let withdrawal = catch_up.withdrawal;
-            *catch_up = CatchUp { withdrawal, ..CatchUp::new(&self.store, damage_count, self.source_count) };
+        let retired_delegations = list_retired_delegations(&self.store);
+        if catch_up.retired_delegations != retired_delegations {
+            catch_up.retired_delegations = retired_delegations;
+            // The genuine table may never reach a number that a thief has signed. Sources and scan servers repeat the rest.
+            if view.as_ref().and_then(|view| catch_up.get_head_version(&self.store, view)).is_none() {
+                let withdrawal = catch_up.withdrawal;
+                *catch_up = CatchUp { withdrawal, ..CatchUp::new(&self.store, damage_count, self.source_count) };
+                catch_up.withdrawal.clear_acknowledgments();
+            }
         }
         (catch_up, view)
     }
+}
+
+fn list_retired_delegations(store: &Store) -> Vec<Delegation> {
+    store.get_verifier().get_root().delegations.iter().filter(|delegation| delegation.is_retired).copied().collect()
 }

@@ -37,11 +37,9 @@ pub(super) async fn serve_poll(
     }
     let manifest = headers.get(MANIFEST_HEADER).map(|value| hex::decode(value).map(SignedManifest::from)).transpose();
     let manifest = manifest.map_err(|error| RouteError::InvalidRequest(format!("{MANIFEST_HEADER}: {error}")))?;
-    // So would a forged version, until its scan server has the root document.
-    if manifest.as_ref().is_some_and(|manifest| feed.replica.store.get_verifier().is_disowned(manifest)) {
+    if !feed.replica.record_scan_server_version(request.version, manifest.as_ref()) {
         return Err(RouteError::InvalidRequest(format!("the key of version {} is retired", request.version)));
     }
-    feed.replica.record_scan_server_version(request.version, manifest);
     feed.scan_servers.record_poll(request.instance_id, request.loaded_draft_hash, Instant::now());
     let (mut positions, mut catch_ups) = (feed.replica.store.subscribe(), feed.replica.subscribe_to_catch_up());
     tokio::select! {

@@ -1,7 +1,7 @@
-//! A scan server that holds a version which a thief has signed.
+//! Version numbers that the thief of a key has signed.
 
 use axum::http::{Request, StatusCode};
-use tpir_fixtures::table::get_signing_key;
+use tpir_fixtures::table::{get_signing_key, sign_acknowledgment};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::encode;
 use tpir_protocol::feed::{MANIFEST_HEADER, POLL_PATH, PollRequest, Shard};
@@ -51,4 +51,18 @@ fn forged_version_of_a_scan_server_silences_its_mirror_only_until_the_retirement
     {
         assert_eq!((poll_with_newer_version(&cluster, signing_key), cluster.fetch_head(1)), expected);
     }
+}
+
+#[test]
+fn forged_acknowledgment_silences_a_restarted_mirror_only_until_the_retirement() {
+    let mut cluster = Cluster::start([1]);
+    cluster.store.record_acknowledgment(sign_acknowledgment(50)).unwrap();
+    let version = cluster.publish_versions(1);
+    cluster.runtime.block_on(cluster.source.wait_for_acknowledgment(version, 1));
+    cluster.start_mirror(1);
+    let position = cluster.table.get_position();
+    tpir_fixtures::wait_until("the mirror replies", || cluster.poll_feed(1, Shard::WHOLE, position).is_some());
+    assert_eq!(cluster.fetch_head(1), None);
+    replace_signing_key(&cluster, &SigningKey::from_bytes(&[9; 32]));
+    assert_eq!(cluster.wait_for_first_head(1), version);
 }
