@@ -53,7 +53,10 @@ def run_procedure(deployment: Deployment) -> tuple[bool, str]:
     record = wait_until(lambda: deployment.get_record("dose"), RECOVERY_TIMEOUT_SECONDS, 1)
     log_message("lookup:", record or deployment.last_error[:200], "exited:", deployment.list_exited_nodes())
     unready_names = [name for name in deployment.mirrors if not deployment.is_ready(name)]
-    return record is None, f"forged version {forged_version}; put: {version}; lookup: {record}; not ready: {unready_names}"
+    return (
+        record is None,
+        f"forged version {forged_version}; put: {version}; lookup: {record}; not ready: {unready_names}",
+    )
 
 
 run_scenario(run_procedure, publisher_count=3)

@@ -68,7 +68,7 @@ pub enum CreateArguments {
         /// The scan kernel [default: the fastest that the CPU supports].
         #[arg(long)]
         kernel: Option<Kernel>,
-        /// Where to scan: auto, cpu, or a GPU such as cuda:0 [default: auto].
+        /// Where to scan: auto (the CPU), cpu, or a GPU such as cuda:0 [default: auto].
         #[arg(long)]
         device: Option<DeviceName>,
     },

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use tpir_device::{DeviceError, DeviceName};
+use tpir_device::DeviceName;
 use tpir_editor::{TableFile, TableFileArgs};
 use tpir_kernel::Kernel;
 use tpir_table::{Dictionary, Geometry, MAX_VALUE_BYTES, MatrixSize, Record};
@@ -57,7 +57,7 @@ pub struct Arguments {
     /// The scan kernel [default: the fastest that the CPU supports].
     #[arg(long)]
     kernel: Option<Kernel>,
-    /// Where to scan: auto, cpu, or a GPU such as cuda:0. Every scan host is taken to have one like it.
+    /// Where to scan: auto (the CPU), cpu, or a GPU such as cuda:0. Every scan host is taken to have one like it.
     #[arg(long, default_value_t)]
     device: DeviceName,
     /// Print the plan as JSON.
@@ -77,14 +77,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         ),
     };
     let geometry = Geometry::choose(size, None)?;
-    let device = match (arguments.device, arguments.device.open()) {
-        (DeviceName::Auto, Err(DeviceError::Unavailable(_))) => None,
-        (DeviceName::Auto, Err(error)) => {
-            eprintln!("Planning for the CPU: {error}.");
-            None
-        }
-        (name, result) => result.with_context(|| format!("cannot use --device {name}"))?,
-    };
+    let device = arguments.device.open().with_context(|| format!("cannot use --device {}", arguments.device))?;
     let requirements = Requirements {
         geometry,
         metadata_bytes: (geometry.row_count() + dictionary_bytes) as f64,

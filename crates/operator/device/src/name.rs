@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cuda::{count_cuda_devices, open_cuda_device};
+use crate::cuda::open_cuda_device;
 use crate::emulator::Emulator;
 use crate::interface::{Device, DeviceError};
 
@@ -14,7 +14,8 @@ use crate::interface::{Device, DeviceError};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum DeviceName {
-    /// `auto`: the first GPU that passes the self-test. Callers use the CPU if there is none.
+    /// `auto`: the CPU. A GPU served about ten times as many lookups, but its code has changed since it last ran on one.
+    /// Select a GPU here once `scripts/test-gpu` has passed; see `journal/bugs/K30-untested-gpu-default.md`.
     #[default]
     Auto,
     /// `cpu`: no device.
@@ -26,17 +27,10 @@ pub enum DeviceName {
 }
 
 impl DeviceName {
-    /// Opens the device and, if it is a GPU, tests it against the CPU kernel. Returns `None` for [`Self::Cpu`].
+    /// Opens the device and, if it is a GPU, tests it against the CPU kernel. Returns `None` for the CPU.
     pub fn open(self) -> Result<Option<Arc<dyn Device>>, DeviceError> {
         match self {
-            Self::Auto => {
-                let mut result = open_cuda_device(0, None);
-                for ordinal in 1..count_cuda_devices()? {
-                    result = result.or_else(|_| open_cuda_device(ordinal, None));
-                }
-                result.map(Some)
-            }
-            Self::Cpu => Ok(None),
+            Self::Auto | Self::Cpu => Ok(None),
             Self::Cuda(ordinal) => open_cuda_device(ordinal, None).map(Some),
             Self::Emulator => Ok(Some(Arc::new(Emulator))),
         }
@@ -99,6 +93,11 @@ mod tests {
         for name in ["", "gpu", "cuda", "cuda:", "cuda:-1", "cuda:70000"] {
             assert!(name.parse::<DeviceName>().unwrap_err().to_string().contains("such as \"cuda:0\""));
         }
+    }
+
+    #[test]
+    fn the_default_looks_for_no_gpu() {
+        assert!(matches!(DeviceName::default().open(), Ok(None)));
     }
 
     #[test]

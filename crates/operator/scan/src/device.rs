@@ -3,39 +3,24 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tpir_device::{Device, DeviceError, DeviceName};
+use tpir_device::{Device, DeviceName};
 
 use crate::local::LoadedTable;
 
 /// The outcome of the `device` setting.
 pub(crate) struct DeviceSelection {
     pub device: Option<Arc<dyn Device>>,
-    /// Whether the setting names the device, which must then hold the table.
-    pub is_required: bool,
-    /// Why `auto` selected the CPU.
-    error: Option<DeviceError>,
 }
 
 impl DeviceSelection {
     pub fn open(name: DeviceName) -> Result<Self> {
-        let is_required = name != DeviceName::Auto;
-        match name.open() {
-            Err(error) if !is_required => Ok(Self { device: None, is_required, error: Some(error) }),
-            result => {
-                let device = result.with_context(|| format!("cannot use scan.device {:?}", name.to_string()))?;
-                Ok(Self { device, is_required, error: None })
-            }
-        }
+        Ok(Self { device: name.open().with_context(|| format!("cannot use scan.device {:?}", name.to_string()))? })
     }
 
     pub fn log_selection(&self) {
-        match (&self.device, &self.error) {
-            (Some(device), _) => {
-                tracing::info!(device = device.name(), model = device.description(), "device selected")
-            }
-            (_, None) => tracing::info!(device = "cpu", "device selected"),
-            (_, Some(DeviceError::Unavailable(reason))) => tracing::info!(device = "cpu", reason, "device selected"),
-            (_, Some(error)) => tracing::warn!(device = "cpu", reason = %error, "device selected"),
+        match &self.device {
+            Some(device) => tracing::info!(device = device.name(), model = device.description(), "device selected"),
+            None => tracing::info!(device = "cpu", "device selected"),
         }
     }
 }

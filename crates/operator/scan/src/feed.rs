@@ -54,11 +54,11 @@ impl WarningLog {
 }
 
 impl Feed {
-    /// Returns only if `requires_device` is set and the first table does not fit there. Later ones go to the CPU.
-    pub async fn run(self, requires_device: bool) -> anyhow::Error {
+    /// Returns only if the first table does not fit on the device. Later ones go to the CPU.
+    pub async fn run(self) -> anyhow::Error {
         let (mut draft, mut warnings) = (DraftSlot::default(), WarningLog::default());
         loop {
-            let requires_device = requires_device && self.metrics.matrix_loads.get() == 0;
+            let requires_device = self.metrics.matrix_loads.get() == 0;
             let Err(error) = self.serve_table(requires_device, &mut draft).await;
             if error.is::<DeviceTooSmall>() {
                 return error;

@@ -108,7 +108,7 @@ async fn serve(
     node.follow_root_of_mirror(move || mirror.get_client())?;
     let instance_id = rand::random();
     let feed = Feed { loader: Arc::new(loader), instance_id, local: local.clone(), metrics: metrics.clone() };
-    let feed_task = tokio::spawn(node.shutdown_token().run_until_cancelled_owned(feed.run(selection.is_required)));
+    let feed_task = tokio::spawn(node.shutdown_token().run_until_cancelled_owned(feed.run()));
 
     let identity = Heartbeat {
         instance_id,

@@ -71,7 +71,7 @@ struct LayoutArguments {
     /// The scan kernel [default: the fastest that the CPU supports].
     #[arg(long)]
     kernel: Option<Kernel>,
-    /// Where to scan: auto, cpu, or a GPU such as cuda:0 [default: auto].
+    /// Where to scan: auto (the CPU), cpu, or a GPU such as cuda:0 [default: auto].
     #[arg(long, env = "TPIR_CLUSTER_DEVICE")]
     device: Option<DeviceName>,
     /// Serve the browser URLs over TLS, for `tpir bench --browser`. Real browsers do not trust the certificates.

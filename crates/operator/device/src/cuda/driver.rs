@@ -27,7 +27,7 @@ fn describe_error(code: CUresult) -> String {
 }
 
 /// Loads and initializes the driver, and returns the number of GPUs.
-pub(crate) fn count_cuda_devices() -> Result<u16> {
+fn count_cuda_devices() -> Result<u16> {
     // SAFETY: the driver's library has no initializer with preconditions. Every other call panics if it is missing.
     if !unsafe { sys::is_culib_present() } {
         return Err(DeviceError::Unavailable("the NVIDIA driver (libcuda) is not installed".into()));

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-pub(crate) use self::driver::count_cuda_devices;
 use self::driver::{Context, Function, Module, Result};
 use self::matrix::CudaMatrix;
 use self::ptx::Variant;
