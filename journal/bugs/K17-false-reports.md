@@ -19,6 +19,14 @@ each up to five times.
 One client, as F62 defines it, contributes at most a quarter of the rate that names a suspect. A limit needs ten
 distinct lossy clients within one sample.
 
+## A regression of that fix
+
+`readers_avoid_liars_that_other_readers_have_reported` then failed once in CI. Busy clients' fallbacks still counted in full, so
+servers advised the full query before they could name a suspect. Only the 1 lookup in 16 that still tried a quorum reported
+anything, which at 20 new readers a second is just the threshold. Naming the liars took up to 3 s on an idle host. A
+client without evidence now also reports from a full query with which it started, at the cost of one fallback's checks.
+`recovery::new_reader_that_starts_with_the_full_query_names_the_liars` tests that.
+
 ## Cost
 
 On a quiet server, at least three clients must report a liar. Each still avoids it by itself.

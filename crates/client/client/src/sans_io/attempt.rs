@@ -74,6 +74,10 @@ impl Attempt {
         likely_quorum.into_iter().chain(Quorum::all()).find(|&quorum| self.verify_quorum(query, quorum))
     }
 
+    pub(super) fn has_rejected_quorum(&self) -> bool {
+        !self.rejected_quorums.is_empty()
+    }
+
     /// Returns every quorum of the answers so far that does not verify.
     pub(super) fn list_rejected_quorums(&mut self, query: &mut SecretQuery) -> Vec<Quorum> {
         Quorum::all().for_each(|quorum| _ = self.verify_quorum(query, quorum));

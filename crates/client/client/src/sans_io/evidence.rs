@@ -24,6 +24,10 @@ impl Evidence {
         }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// `down` are the operators that are faulty in another way.
     pub(super) fn list_liars(&self, down: OperatorSet) -> OperatorSet {
         let pairs = self.list_possible_pairs().filter(|&pair| (down - pair).is_empty());

@@ -8,7 +8,7 @@ use tpir_protocol::advice::Advice;
 use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, REPORT_PATH, Report};
 
 use crate::driver::{Reader, Response, START_TIME, SentRequest, Simulation};
-use crate::operator::{QUERY_LATENCY, alter_answer, respond_honestly};
+use crate::operator::{QUERY_LATENCY, Server, alter_answer, respond_honestly};
 use crate::privacy::assert_key_independence;
 
 const LIE_DURATION: Duration = Duration::from_secs(2);
@@ -153,4 +153,23 @@ fn new_reader_names_a_liar_that_is_the_slowest_also_beside_a_dead_operator() {
         simulation.repeat_lookup("key-1", Reader::Cold, 10, Duration::from_millis(10));
         assert_eq!(list_reported_operators(&simulation), [1]);
     }
+}
+
+#[test]
+fn new_reader_that_starts_with_the_full_query_names_the_liars() {
+    let respond = |request: &SentRequest| {
+        let response = Server { reports_fallbacks: true, ..Server::default() }.handle_request(request);
+        match request.operator.get() {
+            1 | 2 => alter_answer(request, response, |answer| answer[request.operator.index()] ^= 1)
+                .with_delay(QUERY_LATENCY / 2),
+            _ => response.with_delay(QUERY_LATENCY),
+        }
+    };
+    let mut simulation = Simulation::new(1, respond);
+    simulation.repeat_lookup("key-1", Reader::Cold, 20, Duration::from_millis(10));
+    assert_eq!(list_reported_operators(&simulation), [1, 2]);
+    let report_count = simulation.requests.iter().filter(|request| request.path == REPORT_PATH).count();
+    let full_query_count = simulation.requests.iter().filter(|request| request.is_full_query()).count();
+    assert_eq!(report_count / 5, full_query_count / 7);
+    assert_key_independence(|| Simulation::new(1, respond), Reader::Cold, 20);
 }

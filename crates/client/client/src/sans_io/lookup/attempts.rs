@@ -36,7 +36,8 @@ impl Lookup {
                 (attempt.snapshot.manifest.clone(), now.saturating_sub(attempt.round.started_at()));
             if let Plan::Full { is_fallback } = attempt.plan {
                 self.session.lock().verified_quorum = Some(quorum);
-                if is_fallback {
+                // While most lookups start with the full query, fallbacks alone may be too few to name a suspect.
+                if is_fallback || attempt.has_rejected_quorum() && self.session.lock().evidence.is_empty() {
                     let until = now + MIN_LATE_MARGIN.max(latency / 2);
                     self.attempts = vec![attempt];
                     return Ok(Some(Phase::CollectingEvidence { quorum, until }));
@@ -60,7 +61,9 @@ impl Lookup {
         quorums.extend(Quorum::new(self.retry_policy.unverified).filter(|quorum| !quorums.contains(quorum)));
         let mut session = self.session.lock();
         session.evidence.record_failures(&quorums, now);
-        let liars = session.evidence.list_liars(attempt.round.list_failed() | silent) & self.retry_policy.unverified;
+        let unverified = self.retry_policy.unverified;
+        let liars = session.evidence.list_liars(attempt.round.list_failed() | silent);
+        let liars = if unverified.is_empty() { liars } else { liars & unverified };
         if !liars.is_empty() {
             self.outbox.extend(session.create_reports(verified_quorum.into(), liars, &mut self.rng, now));
         }
