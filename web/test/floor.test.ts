@@ -27,6 +27,12 @@ describe("the floor directory", () => {
     assert.equal((await readdir(directory)).length, 1);
   });
 
+  test("serves concurrent callers with one update", async () => {
+    const store = new DirectoryFloorStore(directory, TABLE_ID);
+    assert.deepEqual(await Promise.all([0n, 9n, 3n].map((version) => store.raiseVersion(version))), [9n, 9n, 9n]);
+    assert.equal(await store.raiseVersion(10n), 10n);
+  });
+
   test("refuses a name that is cut or changed, and keeps the file", async () => {
     await raiseVersion(1234n);
     let [name = ""] = await readdir(directory);

@@ -20,6 +20,8 @@ const PHONE_TEXTS: [string, string?][] = [
   ["1. Phone: 555-1234\n2. Wait", "5551234"],
   ["Helpline: *4141", "*4141"],
   ["Helpline: ***4141**"],
+  ["**Phone:**1-800-222-1222"],
+  ["*電話：*119"],
   ["Call 911. 1-800-222-1222 for poison control"],
   ["Then call 1 800 222\n1222 for advice"],
   ["Phone: 1-800-222-1222 (711)"],

@@ -49,6 +49,8 @@ const DRAWN_TEXTS = {
 const TABLE_CELLS = {
   "aligning-tabs": ["Medication\tAM\tPM\nASA\t\t5\t6\nParacetamol\t7\t8", "Medication,AM,PM,ASA,5,6,Paracetamol,7,8"],
   "empty-cells": ["Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7", "Drug,AM,PM,Simvastatin,,5,Ramipril,7,"],
+  "blank-line": ["Drug   AM   PM\nASA    1    2\n\nIron        3\nZinc        4", "Drug,AM,PM,ASA,1,2,Iron,,3,Zinc,,4"],
+  "leading-dash": ["AM\tPM\n1\t2\n-\t5", "AM,PM,1,2,-,5"],
   "two-readings": ["Medication\tAM\tPM\nASA\t\t5", ""],
   "equal-gaps": ["Drug  AM  PM\nASA 100  5  6", "Drug,AM,PM,ASA 100,5,6"],
   "right-aligned": ["Drug   Morning   Evening\nASA                    5", "Drug,Morning,Evening,ASA,,5"],
@@ -63,6 +65,8 @@ const RECORDS = [
     { key: `phones/${seed}`, value: phones.map(({ text }) => text).join("\n\n") },
   ]),
   ...Object.entries(TABLE_CELLS).map(([key, [value]]) => ({ key, value })),
+  { key: "two-tables", value: "Drug\tChildren\nASA\t250 mg\nMaximum\nDrug\tAdults\nASA\t4000 mg" },
+  { key: "two-sections", value: "Drug\tChildren\nASA\t250 mg\n## Maximum\nDrug\tAdults\nASA\t4000 mg" },
   { key: "one-or-two-numbers", value: 'עד גיל 12 250 מ"ג' },
   ...LAYOUTS.map(({ key, title, value }) => ({ key, title, value })),
   ...EXAMPLE_LINES.map((line, index) => ({ key: `example/${index}`, value: line.replaceAll(/[{}]/g, "") })),
@@ -216,6 +220,13 @@ describe("the layout of a guide", () => {
           await readGlyphs(key);
           assert.equal((await getReader().listTexts("#guide-text :is(th, td)")).join(), expectedCells, key);
         }
+      });
+
+      test("gives no row the headings of an earlier table", async () => {
+        await readGlyphs("two-tables");
+        assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
+        await readGlyphs("two-sections");
+        assert.deepEqual(await getReader().listTexts("#guide-text thead"), ["DrugChildren", "DrugAdults"]);
       });
 
       test("keeps generated prose with stray white space readable on a phone", async () => {

@@ -13,7 +13,7 @@ import { ResultReceiver, sendResult } from "../src/result-channel.js";
 import { ActivityTracker } from "../src/workers/activity-tracker.js";
 import { DecoderQueue } from "../src/workers/decoder-queue.js";
 import { StallMonitor } from "../src/workers/stall-monitor.js";
-import { sleep } from "../src/workers/timers.js";
+import { sleep, spinUntil } from "../src/workers/timers.js";
 import { TestCluster } from "./support/cluster.js";
 
 const ACCEPTS_LATE_RESULT = { acceptsLateResult: true };
@@ -179,6 +179,19 @@ describe("the parts of the network worker", () => {
     };
     await monitor.sampleDuring(suspendRepeatedly());
     assert.ok(monitor.estimateAllowanceMs(15) >= 400);
+  });
+
+  test("count no work of their own as a suspension", async () => {
+    // The thread's CPU time equals the wall time.
+    const monitor = new StallMonitor(() => performance.now());
+    const workRepeatedly = async (): Promise<void> => {
+      for (let index = 0; index < 4; index++) {
+        spinUntil(performance.now() + 60);
+        await sleep(10);
+      }
+    };
+    await monitor.sampleDuring(workRepeatedly());
+    assert.equal(monitor.estimateAllowanceMs(15), 0);
   });
 
   test("wait for a running task beyond the timeout, but not for a request", async () => {

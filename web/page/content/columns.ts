@@ -11,8 +11,8 @@ const MIN_GAP_WIDTH = 2;
 /** A longer line is one cell, because browsers limit the number of tracks of a grid, some to 1,000. */
 const MAX_LINE_LENGTH = 400;
 
-/** `position` is the number of the table in its text. */
-export function renderColumns(lines: string[], position: number): HTMLElement {
+/** With `hasGroups`, the first row may not label all others. `position` is the number of the table in its text. */
+export function renderColumns(lines: string[], hasGroups: boolean, position: number): HTMLElement {
   const rows = splitCells(lines) ?? [];
   const [header] = rows;
   const columnCount = rows.reduce((most, row) => Math.max(most, row.length), 0);
@@ -25,9 +25,18 @@ export function renderColumns(lines: string[], position: number): HTMLElement {
       renderContent: () => linkPhoneNumbers(row[index] ?? "", ""),
     })),
   );
-  // A first row with numbers may be data, and a short one may lack any heading. Neither must label the other rows.
-  const hasHeader = header.length === columnCount && (header[0] === "" || !/\p{N}/u.test(header.join()));
-  return renderTable(cells, position, hasHeader);
+  return renderTable(
+    cells,
+    position,
+    !hasGroups && header.length === columnCount && isOnlyHeader(header, rows.slice(1)),
+  );
+}
+
+/** A first row with numbers may be data. A later row without any, or a caption, may start another table. */
+function isOnlyHeader(header: string[], bodyRows: string[][]): boolean {
+  const hasNumber = (row: string[]): boolean => /\p{N}/u.test(row.join());
+  const isData = (row: string[]): boolean => hasNumber(row) && row.filter(Boolean).length > 1;
+  return (header[0] === "" || !hasNumber(header)) && bodyRows.every(isData);
 }
 
 /** Shows each tab as a symbol, because any tab stops would put some cell under a heading that may not be its own. */

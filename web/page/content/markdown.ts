@@ -67,7 +67,7 @@ export function renderMarkdown(text: string): HTMLElement {
     .flatMap((node) => (node.type === "heading" ? [node.depth] : []));
   const outline = { headingDepths: [...new Set(depths)].sort(), tableCount: 0 };
   const children = blocks.flatMap((block, index) => {
-    if (block.kind === "columns") return renderColumns(block.lines, ++outline.tableCount);
+    if (block.kind === "columns") return renderColumns(block.lines, block.hasGroups, ++outline.tableCount);
     const root = roots[index];
     if (!root) return createElement("p", { className: "code" }, [block.text]);
     return new Renderer(block.text, outline).renderChildren(root, 0);

@@ -54,9 +54,9 @@ export function linkPhoneNumbers(text: string, precedingText: string, followingT
       index < MAX_LABEL_LENGTH ? precedingText + text.slice(0, index) : text.slice(index - MAX_LABEL_LENGTH, index);
     const isFullNumber = digits.length >= MIN_FULL_NUMBER_LENGTH;
     const isLabelled = hasPhoneLabel(context) && (isFullNumber || /[:：][*_\s]*$/.test(context));
-    // Three asterisks are strong emphasis and the star of a code.
-    const lacksStar = context.endsWith("***");
-    const link = isLabelled && !lacksStar && createLink(`tel:${digits}`, [number]);
+    // Three asterisks are strong emphasis and the star of a code. One that touches its label ends emphasis.
+    const hasDoubtfulStar = number.startsWith("*") ? /\S$/.test(context) : context.endsWith("***");
+    const link = isLabelled && !hasDoubtfulStar && createLink(`tel:${digits}`, [number]);
     if (!link) continue;
     link.className = "phone";
     parts.push(text.slice(copiedLength, index), link);

@@ -3,7 +3,8 @@
 
 import { splitCells } from "./cells.js";
 
-export type Block = { kind: "markdown" | "code"; text: string } | { kind: "columns"; lines: string[] };
+export type Block =
+  { kind: "markdown" | "code"; text: string } | { kind: "columns"; lines: string[]; hasGroups: boolean };
 
 /** A longer line with runs of spaces is prose. */
 const MAX_ALIGNED_LINE_LENGTH = 160;
@@ -12,6 +13,9 @@ const FENCE_PATTERN = /^\s*(`{3,}(?=[^`]*$)|~{3,})/;
 const ITEM_PREFIX_PATTERN = /^\s*(?:(?:[-+*•]|\d{1,9}[.)])\s+)?/;
 /** Two spaces after a sentence are no gap between columns. */
 const GAP_PATTERN = /[^\s.!?:][ \u00a0]{2,}\S|\S[ \u00a0]{3,}\S/;
+/** Beside rows, the marker of such a list item is a cell. */
+const ITEM_ROW_PATTERN = /^\s*(?:[-+*•]|\d{1,9}[.)])(?:\t|\s{2})/;
+const HEADING_PATTERN = /^#{1,6} /;
 const DELIMITER_ROW_PATTERN = /^(?=.*\|)(?=.*-)[-|:\s]+$/;
 
 export function splitBlocks(text: string): Block[] {
@@ -40,37 +44,45 @@ function findColumns(lines: string[], kind: "markdown" | "code"): Block[] {
     const text = lines.slice(copiedCount, end).join("\n");
     if (text.trim()) blocks.push({ kind, text });
   };
-  for (const { start, end } of listRowRanges(lines, kind === "markdown")) {
+  for (const { start, end, hasGroups } of listRowRanges(lines, kind === "markdown")) {
     const rows = lines.slice(start, end).filter((line) => line.trim());
     if (rows.length < 2 || isProse(rows)) continue;
     addText(start);
-    blocks.push({ kind: "columns", lines: rows });
+    blocks.push({ kind: "columns", lines: rows, hasGroups });
     copiedCount = end;
   }
   addText(lines.length);
   return blocks;
 }
 
-/** Returns the ranges of `lines` from a first row to a last one. A single row joins its neighbours across blank lines. */
-function listRowRanges(lines: string[], skipsMarkdownTables: boolean): { start: number; end: number }[] {
-  const ranges: { start: number; end: number; rowCount: number }[] = [];
+interface RowRange {
+  start: number;
+  end: number;
+  /** Whether a blank line precedes several rows, which may be another table. */
+  hasGroups: boolean;
+}
+
+/** Returns the ranges of `lines` from a first row to a last one. Rows join across blank lines. */
+function listRowRanges(lines: string[], skipsMarkdownTables: boolean): RowRange[] {
+  const ranges: RowRange[] = [];
   let paragraphStart = 0;
   for (let paragraphEnd = 0; paragraphEnd <= lines.length; paragraphEnd++) {
-    if (lines[paragraphEnd]?.trim()) continue;
+    const line = lines[paragraphEnd] ?? "";
+    if (line.trim() && (!HEADING_PATTERN.test(line) || isRow(line))) continue;
     const [offset, paragraph] = [paragraphStart, lines.slice(paragraphStart, paragraphEnd)];
     paragraphStart = paragraphEnd + 1;
     const rowIndexes = paragraph.flatMap((line, index) => (isRow(line) ? [index] : []));
     if (rowIndexes.length === 0 || (skipsMarkdownTables && hasMarkdownTable(paragraph))) continue;
     // A row with one cell is indented, or ends with the tab before an empty cell.
-    const isPartialRow = (index: number): boolean => /^(?:\t| {2,})(?!\s*[-+*]\s)|\t$/.test(paragraph[index] ?? "");
+    const isPartialRow = (index: number): boolean =>
+      /^(?:\t| {2,})(?!\s*[-+*]\s)|\t$/.test(paragraph[index] ?? "") || ITEM_ROW_PATTERN.test(paragraph[index] ?? "");
     let [start, end] = [rowIndexes[0] ?? 0, (rowIndexes.at(-1) ?? 0) + 1];
     while (isPartialRow(start - 1)) start--;
     while (isPartialRow(end)) end++;
-    const [previous, range] = [ranges.at(-1), { start: offset + start, end: offset + end, rowCount: end - start }];
+    const [previous, range] = [ranges.at(-1), { start: offset + start, end: offset + end, hasGroups: false }];
     const isAdjacent = previous && lines.slice(previous.end, range.start).every((line) => !line.trim());
-    if (isAdjacent && Math.min(previous.rowCount, range.rowCount) === 1) {
-      Object.assign(previous, { end: range.end, rowCount: range.rowCount });
-    } else ranges.push(range);
+    if (isAdjacent) Object.assign(previous, { end: range.end, hasGroups: previous.hasGroups || end - start > 1 });
+    else ranges.push(range);
   }
   return ranges;
 }

@@ -41,8 +41,12 @@ const STARTS_WITH_NUMBER_PATTERN = /^[\p{Pd}+−±]?[.,٫]?\p{N}/u;
 const NUMBER_CONTINUATION_PATTERN = /^(?:\p{Nd}{3}(?!\p{Nd})|\p{Nd}[/⁄]\p{Nd}(?!\p{Nd})|[¼-¾⅐-⅞])/u;
 /** Captures a character, and digit groups with a prefix or a shape that only phone numbers have. */
 const PHONE_NUMBER_PATTERN =
-  /(^|[^\p{N}.,:٫])((?:\+|\(?[0٠۰])\p{Nd}(?:[-)]? ?\(?\p{Nd}){6,13}|(?:\p{Nd} )?\(?\p{Nd}{3}\)? \p{Nd}{3}[- ]\p{Nd}{4}|\p{Nd}{2}(?: \p{Nd}{2}){3,4})/gu;
+  /(^|[^\p{N}.,:٫])((?:\+|\(?[0٠۰])\p{Nd}(?:[-)]? ?\(?\p{Nd}){6,13}|(?:\p{Nd} )?\(?\p{Nd}{3}\)? \p{Nd}{3}[- ]\p{Nd}{4})/gu;
 const GROUPING_SPACE_PATTERN = /(\p{Nd})[\u00a0\u2007\u2009\u202f](?=\p{Nd})/gu;
+/** Arabic keyboards have no other comma for a decimal or a group of thousands. */
+const NUMERIC_COMMA_PATTERN = /(\p{Nd})،(?=\p{Nd})/gu;
+/** Digit groups with this many digits and no unit are a phone number or a code. */
+const MIN_CODE_LENGTH = 6;
 /** Brackets, column separators, and the operators and dashes that can stand between two values. */
 const DELIMITER_PATTERN = /[()[\]{}\t|¦│⇥،←⇐⟵•]|\s{2,}|=>?|(?:\p{Pd}+>?|−)(?=\s|$)/gu;
 /** Captures the symbols before the first word or bracket, the words, and the symbols after them. */
@@ -52,11 +56,39 @@ const VALUE_PARTS_PATTERN = /^([^\p{L}\p{N}([{]*)(.*[\p{L}\p{M}\p{N})\]}])(.*)$/
 export function findValues(line: string): ValueRange[] {
   const text = line
     .replace(PHONE_NUMBER_PATTERN, (_, character, digits) => character + digits.replaceAll(" ", JOINING_SPACE))
-    .replace(GROUPING_SPACE_PATTERN, `$1${JOINING_SPACE}`);
-  return [...text.matchAll(SEGMENT_PATTERN)]
+    .replace(GROUPING_SPACE_PATTERN, `$1${JOINING_SPACE}`)
+    .replace(NUMERIC_COMMA_PATTERN, "$1,");
+  const values = [...text.matchAll(SEGMENT_PATTERN)]
     .flatMap(({ 0: segment, index }) => splitAtDelimiters(text, segment, index))
     .flatMap((clause) => splitAtSpaces(text, clause))
     .flatMap((range) => trimValue(text, range) ?? []);
+  return joinLatinText(text, values);
+}
+
+/**
+ * All text between two Latin words that only punctuation divides is one value. Otherwise the second name of
+ * `Warfarin: 5 mg, Aspirin: 100 mg` would stand between the first name and its dose.
+ */
+function joinLatinText(line: string, values: ValueRange[]): ValueRange[] {
+  const joinedValues: ValueRange[] = [];
+  let latinValue: ValueRange | undefined;
+  let endsWithName = false;
+  for (const value of values) {
+    const [gap, text] = [line.slice(joinedValues.at(-1)?.end, value.start), line.slice(value.start, value.end)];
+    if (!/^ ?[.,;:!?=>−\p{Pd}]* ?$/u.test(gap) || gap === "  ") latinValue = undefined;
+    const words = (text.match(/\/?\p{L}+/gu) ?? []).filter(
+      (word) => !/^(?:\/|x$)/.test(word) && !UNIT_PATTERN.test(word),
+    );
+    if (latinValue && (words.length > 0 || (endsWithName && /[:=\p{Pd}]/u.test(gap)))) {
+      joinedValues.length = joinedValues.lastIndexOf(latinValue) + 1;
+      latinValue.end = value.end;
+    } else {
+      joinedValues.push(value);
+      if (words[0] && text.startsWith(words[0])) latinValue = value;
+    }
+    endsWithName = /\p{N}/u.test(text) && words.some((word) => text.endsWith(word));
+  }
+  return joinedValues;
 }
 
 /** Text in a pair of brackets is not split, except into columns. `offset` is that of `segment` in `line`. */
@@ -106,6 +138,9 @@ function isValueBoundary(before: string, after: string, hasLetters: boolean): bo
     return !UNIT_PATTERN.test(after);
   if (!STARTS_WITH_NUMBER_PATTERN.test(after)) return false;
   if (/\p{N}\p{Pd}$/u.test(before) || ENDS_WITH_QUANTITY_PATTERN.test(before)) return true;
+  const groups = [/\p{Nd}[\p{Nd} ]*$/u.exec(before), /^\p{Nd}{2,}(?: \p{Nd}+)*/u.exec(after)];
+  const isCode = groups.every(Boolean) && groups.join("").replaceAll(" ", "").length >= MIN_CODE_LENGTH;
+  if (isCode && !STARTS_WITH_DOSE_PATTERN.test(after)) return false;
   const lastNumber = /(?:^|[^\p{L}\p{N}])(\p{N}+(?:[.,٫]\p{N}+)*)$/u.exec(before)?.[1];
   return lastNumber !== undefined && !(/^\p{Nd}{1,3}$/u.test(lastNumber) && NUMBER_CONTINUATION_PATTERN.test(after));
 }

@@ -26,13 +26,27 @@ export class DirectoryFloorStore implements FloorStore {
   readonly #directory: string;
   readonly #tableId: string;
   #durableName = "";
+  #latestUpdate: Promise<unknown> = Promise.resolve();
+  #queuedUpdate: { version: bigint; floor: Promise<bigint> } | undefined;
 
   constructor(directory: string, tableId: string) {
     this.#directory = resolve(directory);
     this.#tableId = tableId.toLowerCase();
   }
 
-  async raiseVersion(version: bigint): Promise<bigint> {
+  /** Callers share an update that has not started, so the disk's speed does not limit the rate of results. */
+  raiseVersion(version: bigint): Promise<bigint> {
+    const startUpdate = (): Promise<bigint> => {
+      this.#queuedUpdate = undefined;
+      return this.#storeVersion(update.version);
+    };
+    const update = this.#queuedUpdate ?? { version, floor: this.#latestUpdate.then(startUpdate, startUpdate) };
+    if (version > update.version) update.version = version;
+    [this.#queuedUpdate, this.#latestUpdate] = [update, update.floor];
+    return update.floor;
+  }
+
+  async #storeVersion(version: bigint): Promise<bigint> {
     await this.#createDirectory();
     const storedVersions = await this.#readVersions();
     const floor = findMaximum(version, storedVersions.values());

@@ -1,5 +1,7 @@
 // How long the device suspends this process, as under a CPU quota. It follows `stall_monitor.rs` in `tpir-client`.
 
+import { readFileSync } from "node:fs";
+
 const SAMPLE_INTERVAL_MS = 5;
 /** A timer that is later than this has waited for more than another thread's time slice. */
 const MIN_STALL_MS = 20;
@@ -8,18 +10,37 @@ const MAX_STALL_AGE_MS = 2000;
 const MIN_RUN_MS = 2;
 const MAX_ALLOWANCE_MS = 1000;
 
+/**
+ * The process's CPU time would include the decoder's, which depends on keys. Without Linux's counter, all time counts
+ * as work.
+ */
+function readThreadCpuMs(): number {
+  try {
+    return Number.parseInt(readFileSync("/proc/thread-self/schedstat", "utf8"), 10) / 1e6;
+  } catch {
+    return performance.now();
+  }
+}
+
 export class StallMonitor {
   #stalls: { endMs: number; durationMs: number }[] = [];
   #taskCount = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
 
+  readonly #readCpuMs: () => number;
+
+  constructor(readCpuMs: () => number = readThreadCpuMs) {
+    this.#readCpuMs = readCpuMs;
+  }
+
   async sampleDuring<T>(task: Promise<T>): Promise<T> {
     if (this.#taskCount++ === 0) {
-      let sampledAtMs = performance.now();
+      let [sampledAtMs, sampledCpuMs] = [performance.now(), this.#readCpuMs()];
       this.#timer = setInterval(() => {
-        const endMs = performance.now();
-        const durationMs = endMs - sampledAtMs - SAMPLE_INTERVAL_MS;
-        sampledAtMs = endMs;
+        const [endMs, cpuMs] = [performance.now(), this.#readCpuMs()];
+        // A timer is also late while this thread works.
+        const durationMs = endMs - sampledAtMs - SAMPLE_INTERVAL_MS - (cpuMs - sampledCpuMs);
+        [sampledAtMs, sampledCpuMs] = [endMs, cpuMs];
         if (durationMs >= MIN_STALL_MS) this.#stalls = [...this.#listRecentStalls(), { endMs, durationMs }];
       }, SAMPLE_INTERVAL_MS);
     }

@@ -17,6 +17,13 @@ const SPACED_VALUES = [
   "2 × #",
   "# + 5",
   "# puffs",
+  "2،#",
+  "# 4673",
+  "4# 5777",
+  "1 # 50 70 60",
+  "Warfarin: # mg, Aspirin: 100 mg",
+  "warfarin - # mg and aspirin 100 mg",
+  "Na = # mmol/L, K = 4",
 ];
 const HYPHENATED_VALUES = ["1 - #", "- # °C", "-.#", "-#", "5-#", "# O-", "# (Rh-)", "# +/-"];
 const PROSE_WORDS = ["take", "one", "tablet", "with", "water", "before", "breakfast", "and", "never", "two"];

@@ -7,11 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tpir_table::TableId;
 
 use super::storage_queue::StorageQueue;
+use super::transport::{Owner, get_current_owner};
 
 const FORMAT_VERSION: u32 = 1;
 /// The limit of Linux.
@@ -28,6 +32,18 @@ pub(super) struct FloorFile {
     /// The highest version that this client has seen under the lock, and thus knows to be durable.
     durable_version: Arc<AtomicU64>,
     queue: StorageQueue,
+    next_update: Arc<Mutex<NextUpdate>>,
+}
+
+/// Yields the stored floor, and when it was read.
+type Update = BoxFuture<'static, Result<(u64, Instant), String>>;
+
+#[derive(Default)]
+struct NextUpdate {
+    /// The highest version that any caller has requested.
+    version: u64,
+    /// Present until an update starts.
+    queued: Option<(Owner, WeakShared<Update>)>,
 }
 
 /// Closing the descriptor would not release the lock while the child of a `fork` has a copy of it.
@@ -65,6 +81,7 @@ impl FloorFile {
             table_id,
             durable_version: Arc::default(),
             queue: StorageQueue::default(),
+            next_update: Arc::default(),
         })
     }
 
@@ -99,15 +116,35 @@ impl FloorFile {
     pub(super) async fn raise_version(&self, version: u64) -> Result<u64, String> {
         let mut stored_version = 0;
         for _ in 0..MAX_READING_COUNT {
-            let file = self.clone();
-            let job = move || (file.raise_version_blocking(version), Instant::now());
-            let (result, read_at) = self.queue.run_job(job).await.map_err(|error| self.format_error(error))?;
-            stored_version = result?;
+            let read_at;
+            (stored_version, read_at) = self.join_next_update(version).await?;
             if read_at.elapsed() <= MAX_READING_AGE {
                 break;
             }
         }
         Ok(stored_version)
+    }
+
+    /// Callers share an update that has not started, so the file's speed does not limit the rate of results.
+    fn join_next_update(&self, version: u64) -> Shared<Update> {
+        let (mut next_update, owner) = (self.next_update.lock(), get_current_owner());
+        next_update.version = next_update.version.max(version);
+        let queued = next_update.queued.as_ref().filter(|(queued_owner, _)| *queued_owner == owner);
+        if let Some(update) = queued.and_then(|(_, update)| update.upgrade()).filter(|update| update.peek().is_none()) {
+            return update;
+        }
+        let (file, job_file) = (self.clone(), self.clone());
+        let job = move || {
+            let mut next_update = job_file.next_update.lock();
+            next_update.queued = None;
+            let version = next_update.version;
+            drop(next_update);
+            Ok((job_file.raise_version_blocking(version)?, Instant::now()))
+        };
+        let update = async move { file.queue.run_job(job).await.map_err(|error| file.format_error(error))? };
+        let update = update.boxed().shared();
+        next_update.queued = update.downgrade().map(|update| (owner, update));
+        update
     }
 
     fn raise_version_blocking(&self, version: u64) -> Result<u64, String> {
@@ -193,6 +230,15 @@ mod tests {
             }
         });
         assert_eq!(open_file().read_version(), Ok(39));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_callers_share_one_update() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16])).unwrap();
+        let floors = futures::future::try_join_all((1..=20).map(|version| file.raise_version(version))).await;
+        assert_eq!(floors, Ok(vec![20; 20]));
+        assert_eq!((file.raise_version(21).await, file.read_version()), (Ok(21), Ok(21)));
     }
 
     const RELEASED_TEXT: &str = "format_version = 1\ntable_id = \"01010101010101010101010101010101\"\nversion = 13\n";

@@ -15,6 +15,8 @@ pub(super) const MIN_BACKLOG_AGE: Duration = Duration::from_millis(500);
 
 /// A scan answers about this many queries in the time of one.
 const MAX_PERMIT_COUNT: usize = 128;
+/// More lookups slow each other on the device, so that another process would overtake all of them again.
+const MAX_OVERTAKEN_PERMIT_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -26,7 +28,11 @@ pub(super) struct Backlog {
 pub(super) enum BacklogState {
     Outside,
     Waiting,
-    Released { _permit: Arc<()> },
+    /// Waiting after another process has overtaken a repeated attempt.
+    Overtaken,
+    Released {
+        _permit: Arc<()>,
+    },
 }
 
 impl Backlog {
@@ -41,9 +47,15 @@ impl Backlog {
 
     /// Returns whether a lookup in `state` may query now.
     pub(super) fn try_release(&self, state: &mut BacklogState) -> bool {
-        if matches!(state, BacklogState::Waiting) && Arc::strong_count(&self.permit) <= MAX_PERMIT_COUNT {
+        let max_permit_count = match state {
+            BacklogState::Waiting => MAX_PERMIT_COUNT,
+            BacklogState::Overtaken => MAX_OVERTAKEN_PERMIT_COUNT,
+            BacklogState::Outside | BacklogState::Released { .. } => return true,
+        };
+        let has_permit = Arc::strong_count(&self.permit) <= max_permit_count;
+        if has_permit {
             *state = BacklogState::Released { _permit: self.permit.clone() };
         }
-        !matches!(state, BacklogState::Waiting)
+        has_permit
     }
 }

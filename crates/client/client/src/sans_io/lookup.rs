@@ -352,6 +352,9 @@ impl Lookup {
 
     fn record_overtaking(&mut self, now: Duration) {
         self.floor.record_overtaking(now);
+        if self.attempt_count > 1 && self.floor.is_contended(now) {
+            self.backlog_state = BacklogState::Overtaken;
+        }
         if self.get_age(now) >= MIN_STARVATION_AGE {
             self.reserve_floor(now);
         }

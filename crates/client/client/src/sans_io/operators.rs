@@ -37,6 +37,8 @@ struct Activity {
     is_contacted: bool,
     /// When the latest of the answered requests was sent.
     answered_request_at: Option<Duration>,
+    /// The same for successful queries.
+    answered_query_at: Option<Duration>,
     replied_at: Option<Duration>,
     /// When bytes of an unfinished reply last arrived.
     transfer_at: Option<Duration>,
@@ -147,8 +149,11 @@ impl Operators {
         activity.answered_request_at = activity.answered_request_at.max(health.map(|_| context.sent_at));
         match (&context.kind, reply) {
             (RequestKind::Head, _) => activity.head_latency = Some(now.saturating_sub(context.sent_at)),
-            (RequestKind::Query { .. }, Reply::Success(_)) if context.sent_at >= activity.avoided_until => {
-                activity.avoidance_duration = Duration::ZERO;
+            (RequestKind::Query { .. }, Reply::Success(_)) => {
+                activity.answered_query_at = activity.answered_query_at.max(Some(context.sent_at));
+                if context.sent_at >= activity.avoided_until {
+                    activity.avoidance_duration = Duration::ZERO;
+                }
             }
             _ => {}
         }
@@ -282,6 +287,11 @@ impl Operators {
     /// Returns the latest time such that three operators, so one honest one, have answered a request sent since.
     pub(super) fn get_progress_time(&self) -> Duration {
         select_third_latest(|operator| self.get_activity(operator).answered_request_at)
+    }
+
+    /// Like [`Self::get_progress_time`], for queries. Heads are also quick while every scan is slow.
+    pub(super) fn get_query_progress_time(&self) -> Duration {
+        select_third_latest(|operator| self.get_activity(operator).answered_query_at)
     }
 
     /// Returns five random `candidates`, or `None` if there are fewer. It takes those with the lowest `get_penalty`, and

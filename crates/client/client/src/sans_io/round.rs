@@ -201,7 +201,12 @@ impl Round {
     /// Returns the time after which the outstanding requests count as unanswered.
     pub(super) fn compute_stall_deadline(&self, operators: &Operators) -> Duration {
         let idle_deadline = self.started_at.max(operators.get_transfer_time()) + self.idle_timeout;
-        let Some(latency) = self.get_typical_latency() else { return idle_deadline };
+        let Some(latency) = self.get_typical_latency() else {
+            // Answers to much later queries show that neither the link nor load is the cause.
+            let stalls_at = self.started_at + MIN_STALL_TIMEOUT;
+            let is_passed = self.purpose == Purpose::Answers && operators.get_query_progress_time() >= stalls_at;
+            return if is_passed { stalls_at } else { idle_deadline };
+        };
         let has_refusal = !self.list_version_refusers().is_empty();
         let min_timeout = if has_refusal { MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL } else { MIN_STALL_TIMEOUT };
         idle_deadline.min(self.started_at + min_timeout.max(latency * STALL_LATENCY_FACTOR))

@@ -116,6 +116,8 @@ pub struct Simulation<'a> {
     pub config: ClientConfig,
     pub session: Session,
     pub floor: Floor,
+    /// Returns the floor that another process has stored at a time.
+    pub get_stored_floor: fn(Duration) -> u64,
     pub options: LookupOptions,
     pub rng: StdRng,
     pub now: Duration,
@@ -135,6 +137,7 @@ impl<'a> Simulation<'a> {
             config: create_config(),
             session: Session::new(&create_config(), EndpointPolicy::Sticky).unwrap(),
             floor: Floor::default(),
+            get_stored_floor: |_| 0,
             options: LookupOptions::default(),
             rng: StdRng::seed_from_u64(seed),
             now: START_TIME,
@@ -270,7 +273,8 @@ impl<'a> Simulation<'a> {
         loop {
             match running.lookup.poll(self.now) {
                 Step::Send(request) => self.send_request(lookup_id, &running, request),
-                Step::PersistFloor(_) | Step::Verified(_) => {}
+                Step::PersistFloor(_) => _ = self.floor.raise((self.get_stored_floor)(self.now)),
+                Step::Verified(_) => {}
                 Step::WaitUntil(time) => {
                     assert!(time > self.now, "the lookup would busy-loop");
                     running.wake_at = Some(time);

@@ -161,3 +161,20 @@ fn first_query_goes_to_a_replica_that_has_replied() {
     }
     assert_key_independence(|| create_silent_simulation(1, EndpointPolicy::Sticky), Reader::Cold, 20);
 }
+
+/// The queries of the first attempt are lost, as at replicas that have just been paused.
+fn create_paused_simulation() -> Simulation<'static> {
+    let mut query_count = 0;
+    create_simulation(1, 2, EndpointPolicy::Spread, move |request| {
+        query_count += usize::from(request.is_query());
+        if request.is_query() && query_count <= 5 { Response::SILENCE } else { respond_honestly(request) }
+    })
+}
+
+#[test]
+fn attempt_without_a_third_answer_ends_once_much_later_queries_are_answered() {
+    for completion in create_paused_simulation().run_lookups(40, Duration::from_millis(50)) {
+        assert!(completion.result.is_ok() && completion.latency < Duration::from_secs(3), "{completion:?}");
+    }
+    assert_key_independence(create_paused_simulation, Reader::Same, 40);
+}

@@ -10,6 +10,7 @@ use tpir_protocol::lookup::{HEAD_PATH, METADATA_PATH, REPORT_PATH, Report};
 use crate::driver::{Reader, Response, START_TIME, SentRequest, Simulation};
 use crate::operator::{QUERY_LATENCY, Server, alter_answer, respond_honestly};
 use crate::privacy::assert_key_independence;
+use crate::table::get_version_at;
 
 const LIE_DURATION: Duration = Duration::from_secs(2);
 
@@ -68,6 +69,32 @@ async fn lookups_that_have_waited_only_for_a_permit_query_at_full_concurrency() 
     let client = transport.create_client(tpir_client::ClientOptions { max_concurrent_lookups, ..Default::default() });
     futures::future::try_join_all((0..4 * PERMIT_COUNT).map(|_| client.fetch_row("key-1", 0))).await.unwrap();
     assert!(transport.get_age() < 5 * LATENCY, "{:?}", transport.get_age());
+}
+
+/// Another process stores each version after 150 ms. Above 40 concurrent lookups, as on a busy device, and in the first
+/// 3 s, queries take longer than that.
+fn create_contended_simulation() -> Simulation<'static> {
+    let mut reply_times = Vec::new();
+    let mut simulation = Simulation::new(1, move |request| {
+        if !request.is_query() {
+            return respond_honestly(request);
+        }
+        reply_times.retain(|&time| time > request.time);
+        let is_slow = reply_times.len() > 5 * 40 || request.time < START_TIME + Duration::from_secs(3);
+        let delay = if is_slow { 10 * QUERY_LATENCY } else { QUERY_LATENCY };
+        reply_times.push(request.time + delay);
+        respond_honestly(request).with_delay(delay)
+    });
+    simulation.get_stored_floor = |time| get_version_at(time - Duration::from_millis(150));
+    simulation
+}
+
+#[test]
+fn lookups_that_another_process_keeps_overtaking_repeat_a_few_at_a_time() {
+    for completion in create_contended_simulation().run_lookups(300, Duration::from_millis(10)) {
+        assert!(completion.result.is_ok() && completion.latency < Duration::from_secs(6), "{completion:?}");
+    }
+    assert_key_independence(create_contended_simulation, Reader::Same, 60);
 }
 
 /// The directory changes twice in each round trip.

@@ -12,6 +12,9 @@ use crate::sans_io::request::Request;
 use crate::sans_io::retry::Decision;
 use crate::sans_io::round::{Action, MIN_LATE_MARGIN, Purpose, Round};
 
+/// Other lookups' answers can show that an attempt has stalled, and cause no event for it.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 impl Lookup {
     /// Returns the next phase if some attempt has a quorum that verifies.
     pub(super) fn verify_attempts(&mut self, now: Duration) -> Result<Option<Phase>, RefusalReason> {
@@ -129,7 +132,7 @@ impl Lookup {
         };
         let phase = Phase::AwaitingAnswers { round_id };
         match self.choose_action(&self.attempts[index], now)? {
-            Action::WaitUntil(time) => Ok((phase, Some(Step::WaitUntil(time)))),
+            Action::WaitUntil(time) => Ok((phase, Some(Step::WaitUntil(time.min(now + STALL_CHECK_INTERVAL))))),
             Action::Send(members) => {
                 self.send_queries(index, members, now);
                 Ok((phase, None))
