@@ -18,7 +18,7 @@ A revert by a credential without prefixes applies its usage to the quota of the 
 
 ## Cost
 
-Undoing that revert does not charge the quota again.
+None. See [F286](F286-quota-after-undo.md) for the undo.
 
 ## Test
 

@@ -21,8 +21,7 @@ rows, or if all have enough cells and one cannot be prose. Only a comma or a sem
 
 ## Cost
 
-Of 1,588 real health texts with several lines, saved as two columns, two need `--quoting standard`. Release 0.3.0 refused
-one.
+The first form of this rule refused valid files; see [F287](F287-valid-csv-is-refused.md).
 
 ## Test
 

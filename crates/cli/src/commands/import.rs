@@ -14,7 +14,7 @@ use tpir_editor::{
     check_capacity,
 };
 use tpir_protocol::edit::TableInfo;
-use tpir_protocol::history::{create_import_id, validate_import_id};
+use tpir_protocol::history::{ImportSummary, create_import_id, validate_import_id};
 
 use self::corrections::CorrectionArguments;
 use self::indexing::{WrittenRecords, index_deferred_titles};
@@ -138,7 +138,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             progress.finish_and_clear();
             details.add_edits("later_edits", "keep", &outcome.concurrent_edits);
             counts = plan.counts;
+            let is_earlier_run =
+                |import: &ImportSummary| import.import_id == import_id && import.first_version <= table.version;
+            let may_be_resumed =
+                table.unindexed_record_count > 0 && client.list_imports().await?.imports.iter().any(is_earlier_run);
             let written = WrittenRecords {
+                may_be_resumed,
                 version: outcome.version,
                 has_deferred: outcome.has_deferred_titles,
                 unchanged_count: counts.unchanged,

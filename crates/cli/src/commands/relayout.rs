@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use serde_json::json;
 use tpir_editor::ApiClient;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutJob, RelayoutPhase, RelayoutRequest};
@@ -43,7 +43,8 @@ pub fn run(Arguments { dry_run, row_bytes, allow_missing_operators, editor }: Ar
     run_editor_task(async {
         let client = editor.create_client()?;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let Some(job) = follow_job(&client, request, MissingOperators::Wait).await? else {
+            let job = start_job(&client, request).await?;
+            let Some(job) = follow_job(&client, job, MissingOperators::Wait).await? else {
                 eprintln!("the publisher's leader has changed; starting again");
                 continue;
             };
@@ -71,13 +72,16 @@ pub fn run(Arguments { dry_run, row_bytes, allow_missing_operators, editor }: Ar
     })
 }
 
+pub(super) async fn start_job(client: &ApiClient, request: RelayoutRequest) -> Result<RelayoutJob> {
+    client.start_relayout(request).await?.job.context("the publisher started no relayout")
+}
+
 /// Returns the job's last known state once it has ended or its layout is in use, or `None` if it was lost or abandoned.
 pub(super) async fn follow_job(
     client: &ApiClient,
-    request: RelayoutRequest,
+    mut job: RelayoutJob,
     missing_operators: MissingOperators,
 ) -> Result<Option<RelayoutJob>> {
-    let Some(mut job) = client.start_relayout(request).await?.job else { bail!("the publisher started no relayout") };
     let (progress, mut logged_step) = (start_progress("relayout", None), String::new());
     let mut checked_at = Instant::now();
     while job.phase.is_running() {

@@ -92,7 +92,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         progress.finish_and_clear();
         if !dry_run {
             let has_deferred = client.get_table_info().await?.unindexed_record_count != table.unindexed_record_count;
-            let written = WrittenRecords { version: total.version, has_deferred, unchanged_count: total.unchanged };
+            let written = WrittenRecords {
+                version: total.version,
+                has_deferred,
+                unchanged_count: total.unchanged,
+                may_be_resumed: true,
+            };
             total.version = index_deferred_titles(&client, &table, written)
                 .await
                 .context("every record is reverted, but searches miss some until the next relayout")?;

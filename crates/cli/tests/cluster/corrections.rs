@@ -175,9 +175,22 @@ fn a_feed_that_has_caught_up_with_a_correction_may_change_it() {
     assert_eq!(run_editor(&fixture, "import feed.csv")["version"], report["version"]);
     assert_eq!(list_keys(&run_editor(&fixture, "import table.csv")["later_edits"]), ["dose"]);
 
+    fixture.write_file("title.csv", "id,name,text\ndose,Renamed,650mg\n");
+    assert_eq!(run_editor(&fixture, "import title.csv")["changed"], 1);
     fixture.write_file("feed.csv", TABLE.replace("500", "700"));
     assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv")["overwritten_edits"]), ["dose"]);
     assert_eq!(export_records(&fixture)["dose"]["value"], "700 mg");
+}
+
+/// Asserts the open part of bug K36.
+#[test]
+fn a_feed_that_has_caught_up_with_another_import_still_gets_a_conflict() {
+    let fixture = start_fixture();
+    fixture.write_file("feed.csv", TABLE.replace("500", "650"));
+    run_pharmacy(&fixture, "import feed.csv");
+    run_editor(&fixture, "import feed.csv");
+    fixture.write_file("feed.csv", TABLE.replace("500", "700"));
+    fixture.assert_exit_code("import feed.csv --config editor.toml", 3);
 }
 
 pub fn set_history_limit(fixture: &Fixture, max_bytes: u64) {

@@ -183,6 +183,10 @@ fn a_revert_by_another_credential_returns_the_quota() {
     run_editor(&fixture, "revert --editor es --after-version 1");
     let quota = fixture.run_command("editor quota es --config publisher-0/config.toml");
     assert!(quota.starts_with(b"added 0 of"), "{}", String::from_utf8_lossy(&quota));
+    for (revert_id, expected) in [("revert:@es:1", b"added 1 of"), ("revert:revert:@es:1", b"added 0 of")] {
+        run_editor(&fixture, &format!("revert {revert_id}"));
+        assert!(fixture.run_command("editor quota es --config publisher-0/config.toml").starts_with(expected));
+    }
 }
 
 #[test]
@@ -198,6 +202,7 @@ fn a_revert_makes_its_records_searchable_without_a_relayout() {
     let revert = ChildGuard(fixture.create_command("revert bad --config editor.toml").spawn().unwrap());
     wait_until("the records are restored", || export_records(&fixture).len() == 2102);
     drop(revert);
+    run_editor(&fixture, "put key-7 --value corrected");
     fixture.stop_processes(Signal::KILL, |process| process.name == "mirror-7");
 
     fixture.get_value("asthma", run_editor(&fixture, "revert bad")["version"].as_u64().unwrap());
@@ -318,4 +323,39 @@ fn cursors_and_later_edits_keep_the_form_of_release_0_3_0() {
         let reply = runtime.block_on(client.find_later_edits(&request)).unwrap();
         assert_eq!(reply.later_edits.len(), usize::from(include_reverts));
     }
+}
+
+#[test]
+fn a_restore_preserves_two_reverts_of_exported_imports() {
+    let fixture = start_fixture();
+    let expected = export_records(&fixture);
+    for name in ["first", "second"] {
+        fixture.write_file("feed.csv", TABLE.replace("500", name));
+        run_editor(&fixture, &format!("import feed.csv --import-id {name}"));
+    }
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    for command in ["revert second", "revert first", &format!("import backup.jsonl --keep-edits-after {version}")] {
+        run_editor(&fixture, command);
+    }
+    assert_eq!(export_records(&fixture), expected);
+}
+
+#[test]
+fn expired_reverts_still_cancel_their_targets() {
+    let fixture = start_fixture();
+    let import_feed = |value: &str, options: &str| {
+        fixture.write_file("feed.csv", TABLE.replace("500", value).replace("one", value));
+        run_editor(&fixture, &format!("import feed.csv --import-id {value} {options}"))
+    };
+    import_feed("500", "");
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    for name in ["first", "second"] {
+        import_feed(name, "--overwrite-corrections");
+    }
+    run_editor(&fixture, "revert first");
+    run_editor(&fixture, "revert second");
+    expire_history(&fixture);
+    fixture.write_file("feed.csv", TABLE.replace("one", "uno"));
+    let report = run_editor(&fixture, "import feed.csv");
+    assert_eq!((list_keys(&report["later_edits"]), &report["changed"]), (vec!["dose"], &1.into()));
 }

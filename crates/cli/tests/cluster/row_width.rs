@@ -1,9 +1,13 @@
 //! The checks of matrix size and lookup traffic, and a row width that the owner chose.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::Signal;
 use tpir_editor::ApiClient;
 use tpir_table::synthetic::generate_record;
 
-use crate::fixture::Fixture;
+use crate::fixture::{ChildGuard, Fixture};
 
 /// Returns the number of rows and their width.
 fn read_geometry(fixture: &Fixture) -> (u64, u64) {
@@ -71,4 +75,25 @@ fn a_chosen_row_width_outlasts_growth_and_a_deleted_large_record() {
     keys.iter().for_each(|key| _ = fixture.run_command(&format!("delete {key} --config editor.toml")));
     fixture.run_command("table relayout --config editor.toml");
     assert_eq!(read_geometry(&fixture).1, 1024);
+}
+
+#[test]
+fn an_import_does_not_replace_a_relayout_with_options() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let rows = String::from_iter((0..2100).map(|index| format!("new-{index},Guide {index},text\n")));
+    fixture.write_file("feed.csv", format!("id,name,text\n{rows}"));
+    let spawn_command = |arguments: &str| {
+        let mut command = fixture.create_command(&format!("{arguments} --config editor.toml"));
+        let mut child = ChildGuard(command.stderr(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(child.0.stderr.as_mut().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().contains("waiting until operators")));
+        child
+    };
+    // Each relayout waits for the stopped server.
+    fixture.stop_processes(Signal::KILL, |process| process.name.starts_with("scan-7"));
+    drop(spawn_command("import feed.csv"));
+    let children = ["table relayout --row-bytes 2048", "import feed.csv"].map(spawn_command);
+    fixture.start_cluster("");
+    assert_eq!(children.map(|mut child| child.0.wait().unwrap().success()), [true; 2]);
+    assert_eq!(read_geometry(&fixture).1, 2048);
 }

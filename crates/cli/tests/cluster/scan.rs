@@ -38,7 +38,7 @@ async fn assert_synthetic_records(client: &ScanClient, snapshot: &Snapshot) {
 async fn every_operator_proves_old_and_new_versions_after_rows_are_added_and_widened() {
     let fixture = Fixture::new();
     let options = format!("--synthetic {SYNTHETIC_RECORD_COUNT}x{SYNTHETIC_VALUE_BYTES} --shards 2 --no-start");
-    fixture.run_command(&fixture.format_up_command(&format!("{options} --row-bytes 6000")));
+    fixture.run_command(&fixture.format_up_command(&format!("{options} --row-bytes 8000")));
     // Operator j runs j threads, so each divides its columns differently.
     for process in fixture.list_processes().iter().filter(|process| process.role == Role::Scan) {
         let (path, thread_count) = (format!("{}/config.toml", process.name), process.operator.unwrap());
@@ -50,7 +50,7 @@ async fn every_operator_proves_old_and_new_versions_after_rows_are_added_and_wid
     let (client, editor) = (ScanClient::new(&fixture), create_editor(&fixture));
 
     let mut snapshots = Vec::new();
-    for (record_count, max_value_bytes) in [(0, None), (1_200_000, None), (0, Some(8_000))] {
+    for (record_count, max_value_bytes) in [(0, None), (1_200_000, None), (0, Some(15_000))] {
         let total_bytes = record_count * SYNTHETIC_VALUE_BYTES as u64;
         editor
             .reserve_capacity(ReserveRequest { record_count, total_bytes, max_value_bytes, ..Default::default() })

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use tpir_table::Record;
 
-use crate::history::{EditOrigin, HistoryGap};
+use crate::history::{EditOrigin, HistoryGap, is_reverted_by};
 use crate::standing::EditStatus;
 
 /// `POST` [`ProvenanceRequest`]: [`ProvenanceReply`].
@@ -17,8 +17,10 @@ pub const PROVENANCE_PATH: &str = "/v1/provenance";
 pub const FIELD_COUNT: usize = 4;
 /// The changes by single edits that are retained for each field and editor.
 const RETAINED_SINGLE_EDIT_COUNT: usize = 8;
-/// The same for imports: one, its revert, and the one before.
+/// The same for imports.
 const RETAINED_IMPORT_COUNT: usize = 3;
+/// The same for reverted edits and for reverts.
+pub const RETAINED_REVERTED_COUNT: usize = 16;
 
 /// Eight bytes of the hash of each field. All zero for an absent record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,23 +122,35 @@ impl EditDigest {
 }
 
 /// Sorts the edits of one key, newest first. Of each editor's imports, and of its single edits, it retains for each
-/// status the newest, and the newest few that changed each field. Applying it to a part of `edits` first does not change
-/// the result.
+/// status the newest few that changed each field, and the newest that changed none. It also retains every revert of a
+/// retained edit, so that the statuses can be derived again.
 pub fn retain_needed_digests<T: Borrow<EditDigest>>(edits: &mut Vec<T>) {
     edits.sort_by_key(|edit| edit.borrow().get_position());
     edits.dedup_by_key(|edit| T::borrow(edit).get_position());
-    let mut change_counts = HashMap::<_, [usize; FIELD_COUNT]>::new();
-    edits.retain(|edit| {
+    let mut change_counts = HashMap::<_, ([usize; FIELD_COUNT], bool)>::new();
+    let is_recent = |edit: &T| {
         let EditDigest { origin, before, after, status, .. } = edit.borrow();
         let writer = (origin.editor.clone(), origin.import_id.is_some(), *status);
-        let mut is_needed = !change_counts.contains_key(&writer);
-        let counts = change_counts.entry(writer).or_default();
+        let retained_count =
+            if *status == EditStatus::Standing { get_retained_count(origin) } else { RETAINED_REVERTED_COUNT };
+        let (counts, has_marker) = change_counts.entry(writer).or_default();
+        let mut is_recent = before == after && !std::mem::replace(has_marker, true);
         for index in before.list_different_fields(*after) {
             counts[index] += 1;
-            is_needed |= counts[index] <= get_retained_count(origin);
+            is_recent |= counts[index] <= retained_count;
         }
-        is_needed
-    });
+        is_recent
+    };
+    let flags = Vec::from_iter(edits.iter().map(is_recent));
+    for (edit, is_recent) in std::iter::zip(std::mem::take(edits), flags).rev() {
+        let origin = &edit.borrow().origin;
+        let has_target =
+            |revert_id: &String| edits.iter().any(|older| is_reverted_by(&older.borrow().origin, revert_id));
+        if is_recent || (origin.is_revert() && origin.import_id.iter().any(has_target)) {
+            edits.push(edit);
+        }
+    }
+    edits.reverse();
 }
 
 /// Returns whether [`retain_needed_digests`] may have removed from `edits` one of the same editor and kind as `origin`.

@@ -154,6 +154,11 @@ impl<H: Copy + Default + Eq> Rollback<H> {
         (status, step)
     }
 
+    /// Returns whether the next older edit, if it has `origin`, is reverted and not yet accounted for.
+    pub fn must_undo_edit(&self, origin: &EditOrigin) -> bool {
+        self.tracker.find_oldest_revert(origin).is_some_and(|index| self.revert_index.is_none_or(|other| index < other))
+    }
+
     /// Returns whether an older edit may change the record, although it is not selected.
     pub fn needs_older_edit(&self) -> bool {
         self.has_seen_revert && !self.is_finished

@@ -5,7 +5,7 @@ use tpir_editor::{ApiClient, index_deferred_records};
 use tpir_protocol::edit::TableInfo;
 use tpir_protocol::relayout::{RelayoutPhase, RelayoutRequest};
 
-use crate::commands::relayout::{MAX_ATTEMPT_COUNT, MissingOperators, follow_job};
+use crate::commands::relayout::{MAX_ATTEMPT_COUNT, MissingOperators, follow_job, start_job};
 use crate::editing::start_progress;
 
 /// What a command has done.
@@ -15,6 +15,8 @@ pub struct WrittenRecords {
     pub has_deferred: bool,
     /// The records that needed no write, perhaps because an interrupted run wrote them.
     pub unchanged_count: u64,
+    /// Whether the command is a revert, or continues an import with the same id.
+    pub may_be_resumed: bool,
 }
 
 /// Returns a version in which searches find the `written` records. `old_table` is the table before the command.
@@ -24,8 +26,9 @@ pub async fn index_deferred_titles(client: &ApiClient, old_table: &TableInfo, wr
         return Ok(written.version);
     }
     // The records that were deferred before may be those of an interrupted run of this command.
-    let earlier_count =
-        Some(old_table.unindexed_record_count).filter(|&count| count <= written.unchanged_count).unwrap_or(0);
+    // Some of those may have been corrected since.
+    let max_count = if written.may_be_resumed { u64::MAX } else { 2 }.saturating_mul(written.unchanged_count);
+    let earlier_count = Some(old_table.unindexed_record_count).filter(|&count| count <= max_count).unwrap_or(0);
     if !written.has_deferred && earlier_count == 0 {
         eprintln!(
             "warning: until the next relayout, searches may miss up to {unindexed_count} records of other imports"
@@ -49,10 +52,18 @@ async fn run_relayout(client: &ApiClient, written_version: u64) -> Result<Result
         if !table.can_relayout {
             return Ok(Err("a relayout needs all seven operators, and edits.automatic_relayout".into()));
         }
-        match follow_job(client, RelayoutRequest::default(), MissingOperators::Stop).await?.map(|job| job.phase) {
+        // A default request would replace a job with options, or clear them.
+        let other_job = client.get_relayout_status().await?.job;
+        let other_job = other_job.filter(|job| job.phase.is_running() && job.request != RelayoutRequest::default());
+        let is_own_job = other_job.is_none();
+        let job = match other_job {
+            Some(job) => job,
+            None => start_job(client, RelayoutRequest::default()).await?,
+        };
+        match follow_job(client, job, MissingOperators::Stop).await?.map(|job| job.phase) {
             // The index may still lack the records of an overlapping import.
             Some(RelayoutPhase::Completed { version, .. }) if version >= written_version => return Ok(Ok(version)),
-            Some(RelayoutPhase::Failed { error, is_retryable: false }) => {
+            Some(RelayoutPhase::Failed { error, is_retryable: false }) if is_own_job => {
                 return Ok(Err(format!("the relayout failed: {error}")));
             }
             Some(RelayoutPhase::Failed { .. }) => eprintln!("waiting until there are fewer edits"),

@@ -2,7 +2,9 @@
 
 use tpir_protocol::edit::{Action, Operation};
 use tpir_protocol::history::{EditOrigin, HistoryGap, is_reverted_by};
-use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHashes, KeyProvenance, get_retained_count};
+use tpir_protocol::provenance::{
+    EditDigest, FIELD_COUNT, FieldHashes, KeyProvenance, RETAINED_REVERTED_COUNT, get_retained_count,
+};
 use tpir_protocol::standing::EditStatus::{Reverted, Standing};
 use tpir_table::{Record, SearchHints};
 
@@ -64,16 +66,13 @@ impl<'a> FieldChanges<'a> {
             field_index > 0 && edit.before == FieldHashes::default() && get_field(edit.after) == empty_field
         };
         let mut standing = Vec::from_iter(edits.iter().filter(is_change).filter(|edit| edit.status == Standing));
-        // A revert keeps a record that was edited later, and so may keep the field that a reverted edit wrote.
-        let expected = standing.first().map(|edit| edit.after).or(edits.last().map(|edit| edit.before));
+        // A revert may have kept the field that a reverted edit wrote, or have undone an edit that seems to stand.
+        let expected =
+            standing.first().map(|edit| edit.after).or(edits.iter().rfind(is_change).map(|edit| edit.before));
         if expected.map(get_field) != Some(get_field(*current)) {
-            let mut newer_changes = edits.iter().filter(is_change).take_while(|edit| edit.status != Standing);
-            standing.splice(
-                ..0,
-                newer_changes.find(|edit| {
-                    get_field(edit.after) == get_field(*current) && edit.status == Reverted && !edit.origin.is_revert()
-                }),
-            );
+            let newer_changes = edits.iter().filter(is_change).take_while(|edit| edit.status != Standing);
+            let sources = newer_changes.filter(|edit| get_field(edit.after) == get_field(*current));
+            standing.splice(..0, sources.min_by_key(|edit| edit.origin.is_revert()));
         }
         // The newer changes of the same editor and kind, subtracted from the retained count. At 1, older ones are omitted.
         let count_free_slots = |index: usize| {
@@ -156,6 +155,10 @@ pub(super) fn judge_row<'a>(
             let verdict = if is_replaceable { Verdict::Superseded } else { Verdict::Conflict };
             let verdict = judge_restoration(edit.before, edit.after).unwrap_or(verdict);
             verdicts.push((verdict, Some(&edit.origin)));
+        }
+        // The row may be what an omitted edit wrote.
+        if reverted_edits.len() >= RETAINED_REVERTED_COUNT {
+            verdicts.push((Verdict::Conflict, Some(&reverted_edits[0].0.origin)));
         }
         for (edit, revert) in reverted_edits {
             let is_own =
@@ -270,6 +273,14 @@ mod tests {
             ("500 kim.put=500#3 cms.import=550#3", "500", None),
         ] {
             assert_eq!(judge_history(history, row, None), [expected; 2], "{history}; row {row}");
+        }
+    }
+
+    #[test]
+    fn no_number_of_reverted_imports_lets_the_oldest_return() {
+        for (import_count, expected) in [(4, Verdict::OutdatedRow), (20, Verdict::Conflict)] {
+            let steps = (0..import_count).map(|index| format!(" cms.reverted-import={index} kim.revert=500"));
+            assert_eq!(judge_history(&format!("500{}", String::from_iter(steps)), "0", None)[1], Some(expected));
         }
     }
 

@@ -10,8 +10,8 @@ const MAX_LIKELY_CELL_BYTES: usize = 80;
 /// The same for a line that is the only evidence of a merge.
 const MAX_LIKELY_WORD_COUNT: usize = 4;
 
-/// Fails if most lines of a multi-line `row`, which has `cells`, look like rows, or if all could be rows and one cannot
-/// be prose.
+/// Fails if all lines of a multi-line `row`, which has `cells`, look like rows, if most are rows and no prose, or if one is
+/// and all have the header's width.
 pub(super) fn reject_merged_rows(row: &str, cells: &[Cell], header: &Header, key_index: usize) -> Result<()> {
     // Stray quotes do not enclose every cell.
     if header.dialect.is_quoting_stated || !row.contains('"') || cells.iter().all(Cell::is_quoted) {
@@ -26,12 +26,12 @@ pub(super) fn reject_merged_rows(row: &str, cells: &[Cell], header: &Header, key
     }
     // In prose, a space follows a comma or a semicolon.
     let is_padded = header.dialect.has_padding || header.has_leading_space || !",;".contains(delimiter);
+    let max_cell_bytes = MAX_LIKELY_CELL_BYTES.max(if cells[0].is_quoted() { 0 } else { 2 * first_cells[0].len() });
     let is_row = |line: &str| {
         let is_boundary = |&offset: &usize| is_padded || !line[offset + 1..].starts_with(' ');
         let offsets = Vec::from_iter(line.match_indices(delimiter).map(|(offset, _)| offset).filter(is_boundary));
         let first_cell = &line[..offsets.first().copied().unwrap_or(0)];
-        let is_likely_cell = first_cell.len() <= MAX_LIKELY_CELL_BYTES.max(2 * first_cells[0].len())
-            || (first_cell.is_ascii() && !first_cell.contains(' '));
+        let is_likely_cell = first_cell.len() <= max_cell_bytes || (first_cell.is_ascii() && !first_cell.contains(' '));
         let line_cells = Vec::from_iter(line.split(delimiter));
         (is_likely_cell && offsets.len() + 1 >= field_count)
             || (line_cells.len() >= field_count && is_similar_identifier(line_cells[key_index], first_cells[key_index]))
@@ -45,9 +45,12 @@ pub(super) fn reject_merged_rows(row: &str, cells: &[Cell], header: &Header, key
                 || (left.ends_with(char::is_numeric) && right.starts_with(char::is_numeric))
         })
     };
-    let rows = Vec::from_iter(lines.iter().copied().filter(|line| is_row(line)));
-    let has_second_reading = lines.iter().all(|line| line.split(delimiter).count() >= field_count);
-    let is_merged = 2 * rows.len() > lines.len() || (has_second_reading && !rows.into_iter().all(may_be_prose));
+    let has_header_width = |line: &str| line.split(delimiter).count() == header.cell_count;
+    let evident_count =
+        lines.iter().filter(|line| is_row(line) && has_header_width(line) && !may_be_prose(line)).count();
+    let is_merged = lines.iter().all(|line| is_row(line))
+        || 2 * evident_count > lines.len()
+        || (evident_count > 0 && lines.iter().all(|line| has_header_width(line)));
     ensure!(!is_merged, "quotes enclose lines that could be separate rows; {QUOTING_HINT}");
     Ok(())
 }

@@ -52,7 +52,11 @@ fn stray_quotes_do_not_merge_csv_rows() {
 #[test]
 fn a_csv_cell_may_hold_lines_of_prose() {
     let long_line = format!("Diet:\n{}for every 1,000 calories", "Eat, rest. ".repeat(10));
-    for value in [&long_line, "Wash, dry, cover.\nThen rest, and drink, often.", "Doses:\n1,000 mg\nat most"] {
+    let doses = "Dose\nAdults: at most 4,000 mg\nChildren: at most 2,000 mg\nAsk a doctor.";
+    let syndrome = "Rare.\n48,XXYY affects 1 in 18,000.\n48,XXYY differs from 46,XY.\nIt is not inherited.";
+    for value in
+        [&long_line, doses, syndrome, "Wash, dry, cover.\nThen rest, and drink, often.", "Doses:\n1,000 mg\nat most"]
+    {
         let content = format!("key,value\na,\"{value}\"\n");
         assert_eq!(read_content(".csv", content, &[]).unwrap(), [create_record("a", None, value)]);
     }

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use futures::FutureExt;
 use openraft::ReadPolicy;
+use tokio::sync::OwnedSemaphorePermit;
 use tpir_protocol::edit::{EXPORT_PATH, ErrorCode, ErrorReply};
 use tpir_protocol::scope::KeyScope;
 use tpir_server_runtime::PeerIdentity;
@@ -57,7 +59,8 @@ impl Caller {
         let export_session = state.replica.export_leadership.get_session().filter(|_| parts.uri.path() == EXPORT_PATH);
         let session = state.replica.leadership.get_session().or(export_session);
         let session = session.ok_or_else(|| create_unavailable_error("it is not a leader that accepts edits"))?;
-        let caller = Self { state: state.clone(), session, credential };
+        let state = if credential.is_some() { state.clone() } else { state.to_owner_state() };
+        let caller = Self { state, session, credential };
         if !caller.was_recently_valid().await? {
             // A deposed leader does not know a credential that its successor has issued.
             caller.session.confirm_leadership(ReadPolicy::LeaseRead).await.map_err(create_unavailable_error)?;
@@ -70,6 +73,24 @@ impl Caller {
         match self.credential {
             None => Ok(()),
             Some(_) => Err(ErrorReply::new(ErrorCode::Unauthorized, "this route requires a certificate of the owner")),
+        }
+    }
+
+    /// Like [`ApiState::read_body`], while the credential is valid.
+    pub async fn read_body(&self, body: Body) -> Result<(Vec<u8>, OwnedSemaphorePermit), ErrorReply> {
+        tokio::select! {
+            result = self.state.read_body(body) => result,
+            () = self.wait_until_revoked() => Err(create_unauthorized_error()),
+        }
+    }
+
+    /// Also completes if the credential expires or is replaced.
+    pub async fn wait_until_revoked(&self) {
+        loop {
+            tokio::time::sleep(VERIFICATION_LIFETIME).await;
+            if self.was_recently_valid().await == Ok(false) {
+                return;
+            }
         }
     }
 

@@ -141,7 +141,7 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     let import_id = parse_import_id(request.headers())?;
     let allow_history_expiry = parse_boolean_header(request.headers(), ALLOW_HISTORY_EXPIRY_HEADER)?;
     let request_id = compute_request_id(request.headers(), credential.as_ref())?;
-    let (body, _permit) = state.read_body(request.into_body()).await?;
+    let (body, _permit) = caller.read_body(request.into_body()).await?;
     let store = state.replica.table.store.clone();
     let parse_request = move || {
         let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });

@@ -24,7 +24,7 @@ use crate::rejection::{convert_table_error, create_invalid_error, create_unavail
 use crate::session::{Change, ConditionalEdit, Request};
 
 pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<HistoryReply>> {
-    let (body, _permit) = caller.state.read_body(body).await?;
+    let (body, _permit) = caller.read_body(body).await?;
     let HistoryRequest { key, before_version } = parse_json(&body)?;
     validate_key(key.as_bytes()).map_err(convert_table_error)?;
     let (history, _, scope) = open_history(&caller).await?;
@@ -33,7 +33,7 @@ pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) 
 }
 
 pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
-    let (body, _permit) = caller.state.read_body(body).await?;
+    let (body, _permit) = caller.read_body(body).await?;
     let LaterEditsRequest { mut keys, after_version, include_other_imports, include_deleted_keys, include_reverts } =
         parse_json(&body)?;
     let (history, _, scope) = open_history_of_keys(&caller, &keys, after_version).await?;
@@ -53,7 +53,7 @@ pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) 
 }
 
 pub async fn read_provenance(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
-    let (body, _permit) = caller.state.read_body(body).await?;
+    let (body, _permit) = caller.read_body(body).await?;
     let request: ProvenanceRequest = parse_json(&body)?;
     request.keys.iter().try_for_each(|key| validate_key(key.as_bytes())).map_err(convert_table_error)?;
     let (history, view, _) = open_history_of_keys(&caller, &request.keys, request.after_version).await?;
@@ -90,7 +90,7 @@ pub async fn list_imports(Extension(caller): Extension<Caller>) -> ApiResult<Jso
 }
 
 pub async fn read_activity(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ActivityReply>> {
-    let (body, _permit) = caller.state.read_body(body).await?;
+    let (body, _permit) = caller.read_body(body).await?;
     let request: ActivityRequest = parse_json(&body)?;
     let _scan_permit = caller.state.admit_scan()?;
     let (history, _, scope) = open_history(&caller).await?;

@@ -15,7 +15,7 @@ use crate::index::read_unindexed_count;
 use crate::rejection::convert_table_error;
 
 pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ReadReply>> {
-    let (body, _permit) = caller.state.read_body(body).await?;
+    let (body, _permit) = caller.read_body(body).await?;
     let ReadRequest { key } = parse_json(&body)?;
     validate_key(key.as_bytes()).map_err(convert_table_error)?;
     let (view, scope) = caller.read_scoped_view().await?;

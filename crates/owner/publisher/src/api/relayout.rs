@@ -14,7 +14,7 @@ use crate::rejection::create_invalid_error;
 const MAX_ROW_BYTES: u32 = MAX_ROW_BLOCK_COUNT * PLANE_BYTES as u32;
 
 pub async fn start_relayout(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<RelayoutStatus>> {
-    let (body, _permit) = caller.state.read_body(body).await?;
+    let (body, _permit) = caller.read_body(body).await?;
     let request: RelayoutRequest = parse_json(&body)?;
     if let Some(row_bytes) = request.row_bytes.filter(|&row_bytes| row_bytes > MAX_ROW_BYTES) {
         return Err(create_invalid_error(format!("row_bytes is {row_bytes}; expected 0 to {MAX_ROW_BYTES}")).into());

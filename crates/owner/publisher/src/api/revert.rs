@@ -13,11 +13,12 @@ use super::history::open_history;
 use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::history::{RevertPage, find_added_page, plan_revert_page};
+use crate::quota::create_quota_key;
 use crate::rejection::create_invalid_error;
 use crate::session::Request;
 
 pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<RevertReply>> {
-    let (body, _permit) = caller.state.read_body(body).await?;
+    let (body, _permit) = caller.read_body(body).await?;
     let mut request: RevertRequest = parse_json(&body)?;
     let note = EditNote { author: request.author.clone(), reason: request.reason.clone() };
     note.validate().map_err(create_invalid_error)?;
@@ -28,10 +29,20 @@ pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> Ap
     let (history, view, scope) = open_history(&caller).await?;
     request.defer_index &= caller.state.replica.can_relayout();
     let (record_count, page_request) = (view.get_manifest().matrices.records.record_count, request.clone());
-    let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
     let editor = caller.credential.as_ref().map(|credential| credential.name.clone());
-    let plan_page =
-        move || plan_revert_page(&history, &page_request, editor.as_deref(), &scope, record_count, read_record);
+    let plan_page = move || {
+        let read_record = |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
+        let mut page = plan_revert_page(&history, &page_request, editor.as_deref(), &scope, record_count, read_record)?;
+        if let Some(page) = page.as_mut().ok().filter(|_| scope.is_unrestricted()) {
+            // The undo of a revert changes the quota that the revert changed.
+            for name in page.target_editor.take().into_iter().chain(page.earlier_editors.drain(..)) {
+                if view.read_record(MatrixId::Records, &create_quota_key(&name))?.is_some() {
+                    page.target_editor.get_or_insert(name);
+                }
+            }
+        }
+        Ok(page)
+    };
     let page = run_blocking(plan_page).await??;
     if request.dry_run {
         return Ok(Json(page.reply));

@@ -29,6 +29,7 @@ use super::state::run_blocking;
 use super::validation::parse_json;
 use crate::credentials::{Grant, check_key_scope, parse_credential_key, parse_grant};
 use crate::quota::{Quota, create_quota_key};
+use crate::rejection::create_unavailable_error;
 
 /// The size of the rows that one blocking task reads.
 const CHUNK_BYTES: usize = 512 << 10;
@@ -95,7 +96,7 @@ async fn stream_user_records<T: Serialize + 'static>(
 ) -> ApiResult<Response> {
     let permit = caller.state.admit_scan()?;
     if request.method() == Method::POST {
-        let ListingRequest { key_prefixes } = parse_json(&caller.state.read_body(request.into_body()).await?.0)?;
+        let ListingRequest { key_prefixes } = parse_json(&caller.read_body(request.into_body()).await?.0)?;
         key_prefixes.get_prefixes().iter().try_for_each(|prefix| check_key_scope(&scope, prefix.as_bytes()))?;
         scope = key_prefixes;
     }
@@ -109,6 +110,7 @@ async fn stream_user_records<T: Serialize + 'static>(
                 tracing::debug!(%error, "a listing or export ended early");
             },
             () = sender.closed() => {}
+            () = caller.wait_until_revoked() => {}
         }
     });
     let body = stream::poll_fn(move |context| receiver.poll_recv(context)).map(anyhow::Ok);
@@ -195,7 +197,9 @@ fn scan_records<T: Send + 'static>(
     let tasks = (0..row_count).step_by(chunk_row_count).map(move |first_row_index| {
         let (view, end_row_index) = (view.clone(), row_count.min(first_row_index + chunk_row_count as u32));
         let fold_rows = fold_rows.clone();
-        run_blocking(move || fold_rows(view, first_row_index..end_row_index))
+        // The stream is not polled while its client pauses, and must hold no thread's permit then.
+        let task = tokio::spawn(run_blocking(move || fold_rows(view, first_row_index..end_row_index)));
+        async { task.await.map_err(create_unavailable_error)? }
     });
     stream::iter(tasks).buffered(PARALLEL_CHUNK_COUNT)
 }

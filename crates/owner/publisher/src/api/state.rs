@@ -24,6 +24,13 @@ pub struct ApiState {
     pub replica: Arc<Replica>,
     /// When each token hash was last found valid.
     pub verified_tokens: Arc<Mutex<HashMap<HexHash, Instant>>>,
+    limits: RequestLimits,
+    /// No editor can keep the owner from revoking it.
+    owner_limits: RequestLimits,
+}
+
+#[derive(Clone)]
+struct RequestLimits {
     small_requests: Arc<Semaphore>,
     large_body_bytes: Arc<Semaphore>,
     scans: Arc<Semaphore>,
@@ -31,21 +38,25 @@ pub struct ApiState {
 
 impl ApiState {
     pub fn new(replica: Arc<Replica>) -> Self {
-        Self {
-            replica,
-            verified_tokens: Arc::default(),
+        let create_limits = || RequestLimits {
             small_requests: Arc::new(Semaphore::new(MAX_OPEN_SMALL_REQUEST_COUNT)),
             large_body_bytes: Arc::new(Semaphore::new(MAX_OPEN_LARGE_BODY_BYTES)),
             scans: Arc::new(Semaphore::new(MAX_OPEN_SCAN_COUNT)),
-        }
+        };
+        Self { replica, verified_tokens: Arc::default(), limits: create_limits(), owner_limits: create_limits() }
+    }
+
+    pub fn to_owner_state(&self) -> Self {
+        Self { limits: self.owner_limits.clone(), ..self.clone() }
     }
 
     /// Reads `body`, reserving memory as it arrives, since its length may be undeclared. The caller holds the permit
     /// until it replies.
     pub async fn read_body(&self, body: Body) -> Result<(Vec<u8>, OwnedSemaphorePermit), ErrorReply> {
         check_body_bytes(body.size_hint().lower() as usize)?;
-        let reserve_bytes = |byte_count| acquire_permits(&self.large_body_bytes, byte_count as u32, "large requests");
-        let mut permit = acquire_permits(&self.small_requests, 1, "requests")?;
+        let reserve_bytes =
+            |byte_count| acquire_permits(&self.limits.large_body_bytes, byte_count as u32, "large requests");
+        let mut permit = acquire_permits(&self.limits.small_requests, 1, "requests")?;
         let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
         while let Some(chunk) = chunks.try_next().await.map_err(create_unavailable_error)? {
             let byte_count = bytes.len() + chunk.len();
@@ -61,7 +72,7 @@ impl ApiState {
     }
 
     pub fn admit_scan(&self) -> Result<OwnedSemaphorePermit, ErrorReply> {
-        acquire_permits(&self.scans, 1, "listings and exports")
+        acquire_permits(&self.limits.scans, 1, "listings and exports")
     }
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::history::HistoryGap;
 
 use super::batch::{BatchHeader, Chunk};
-use super::digest::{Digest, compact_digests};
+use super::digest::{Digest, compact_archived_digests};
 use super::reader::HistoryReader;
 use super::store::estimate_stored_bytes;
 use super::tables::{Access, Tables, Writer};
@@ -124,7 +124,7 @@ impl Writer<'_> {
             // The page has the same edit if it is still needed, and perhaps no longer the one that resolves it.
             digests.retain(|digest| digest.is_resolved() || !is_covered(digest));
             digests.extend(new_digests);
-            compact_digests(&mut digests, None);
+            compact_archived_digests(&mut digests, None);
             self.replace_digests(&key, digests)?;
         }
         Ok(())

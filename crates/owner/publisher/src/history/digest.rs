@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
 use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHash, FieldHashes, retain_needed_digests};
-use tpir_protocol::standing::EditStatus;
+use tpir_protocol::standing::{EditStatus, RevertTracker};
 use tpir_table::Record;
 
 use super::batch::Entry;
@@ -85,11 +85,21 @@ pub(super) fn compact_digests(digests: &mut Vec<Digest>, current: Option<&Record
     digests.sort_by_key(|digest| digest.edit.get_position());
 }
 
+/// Like [`compact_digests`], for those of the archive, which stores no status.
+pub(super) fn compact_archived_digests(digests: &mut Vec<Digest>, current: Option<&Record>) {
+    let mut tracker = RevertTracker::default();
+    digests.sort_by_key(|digest| digest.edit.get_position());
+    for Digest { edit, content_hashes } in digests.iter_mut() {
+        edit.status = tracker.add_edit(&edit.origin, *content_hashes);
+    }
+    compact_digests(digests, current);
+}
+
 pub(super) fn hash_record(record: Option<&Record>) -> RecordHashes {
     (shorten_hash(record.map(compute_record_hash)), FieldHashes::new(record))
 }
 
-fn shorten_hash(hash: Option<HexHash>) -> ShortHash {
+pub(super) fn shorten_hash(hash: Option<HexHash>) -> ShortHash {
     hash.map_or_else(ShortHash::default, |hash| std::array::from_fn(|index| hash.0[index]))
 }
 

@@ -6,6 +6,7 @@ use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep, is_marker};
 use tpir_table::Record;
 
 use super::batch::Entry;
+use super::digest::{Digest, shorten_hash};
 use super::selection::RevertTarget;
 use super::tables::ChunkId;
 
@@ -30,6 +31,7 @@ pub(super) struct KeyRevert {
     is_incomplete: bool,
     /// Of the record before the target's oldest edit that no revert has rolled back.
     previous_hash: Option<Option<HexHash>>,
+    oldest_version: u64,
 }
 
 pub(super) struct KeyPlan {
@@ -55,6 +57,7 @@ impl KeyRevert {
             self.max_rank = self.max_rank.max(entry.previous.as_ref().map_or(0, |record| record.hints.rank));
         }
         let is_in_effect = is_selected && !tracker.has_open_revert() && !is_marker(origin, hashes);
+        self.oldest_version = origin.version;
         let (status, step) = self.rollback.add_edit(origin, hashes, is_selected);
         match step {
             RollbackStep::Undo => self.restored = Some(entry.previous),
@@ -71,6 +74,19 @@ impl KeyRevert {
             self.has_other_result |= hashes[1] != self.rollback.content_hash;
         } else if status == EditStatus::Revert && !is_selected && !target.has_written(origin) {
             self.other_revert.get_or_insert_with(|| origin.clone());
+        }
+    }
+
+    /// Keeps and lists the record if the one to restore comes from a reverted edit that has expired.
+    pub fn add_archived_digests(&mut self, digests: &[Digest]) {
+        let is_older_change = |digest: &&Digest| {
+            digest.get_origin().version < self.oldest_version && !is_marker(digest.get_origin(), digest.content_hashes)
+        };
+        if let Some(source) = digests.iter().find(is_older_change)
+            && source.content_hashes[1] == shorten_hash(self.rollback.content_hash)
+            && self.rollback.must_undo_edit(source.get_origin())
+        {
+            (self.restored, self.later_edit, self.is_incomplete) = (None, Some(None), true);
         }
     }
 

@@ -11,7 +11,7 @@ use tpir_protocol::provenance::{
 use tpir_protocol::standing::{EditStatus, RevertTracker, Rollback};
 use tpir_table::Record;
 
-use super::digest::{Digest, RecordHashes, ShortHash, compact_digests, hash_record};
+use super::digest::{Digest, RecordHashes, ShortHash, compact_archived_digests, compact_digests, hash_record};
 use super::reader::HistoryReader;
 
 /// A reply ends with the key that reaches about this size. Each page reads the history of all its request's keys.
@@ -143,10 +143,12 @@ impl HistoryReader {
 
 impl KeyDigests {
     fn new(mut archive: Vec<Digest>, current: Option<&Record>, after_version: u64, editor: Option<&str>) -> Self {
-        compact_digests(&mut archive, current);
+        compact_archived_digests(&mut archive, current);
         // Cancelling all that the archive has of an editor would hide the edits that it omits. Those of the caller's
-        // imports protect nothing.
-        let is_cancellable = |origin: &EditOrigin| origin.is_import_of(editor) || !may_omit_edits(&archive, origin);
+        // imports and reverts protect nothing.
+        let is_cancellable = |origin: &EditOrigin| {
+            (origin.import_id.is_some() && origin.editor.as_deref() == editor) || !may_omit_edits(&archive, origin)
+        };
         let digests = archive.iter().rev().filter(|digest| digest.get_origin().version > after_version);
         let record = hash_record(current);
         Self {
@@ -177,6 +179,7 @@ impl KeyDigests {
         if is_cancellable {
             digest.edit.status = self.tracker.add_edit(&digest.edit.origin, digest.content_hashes);
         } else {
+            digest.edit.status = EditStatus::Standing;
             self.reset_tracker();
         }
         if digest.edit.status == EditStatus::Revert { &mut self.open_reverts } else { &mut self.digests }.push(digest);

@@ -35,6 +35,8 @@ pub struct RevertPage {
     pub reply: RevertReply,
     /// `None` for the owner.
     pub target_editor: Option<String>,
+    /// If the target is a revert, the editors of its target, and so on.
+    pub earlier_editors: Vec<String>,
     pub end: PageEnd,
 }
 
@@ -135,9 +137,18 @@ pub fn plan_revert_page(
         operations.push(Operation { allow_wider_rows, if_unedited_since, ..operation });
     }
     reply.revert_id.extend((!operations.is_empty()).then(|| target.revert_id.clone()));
+    let earlier_editors = target.list_earlier_editors(history)?;
     let RevertTarget { revert_id, selection, .. } = target;
     let end = PageEnd { request_count: history.request_count, run_number };
-    Ok(Ok(RevertPage { operations, marked_keys, revert_id, target_editor: selection.editor, reply, end }))
+    Ok(Ok(RevertPage {
+        operations,
+        marked_keys,
+        revert_id,
+        target_editor: selection.editor,
+        earlier_editors,
+        reply,
+        end,
+    }))
 }
 
 /// Returns the cursor of the edits that the import of `request` has gained since its last page was planned.
@@ -194,6 +205,9 @@ fn read_key_reverts<'a>(
         revert.add_entry(target, chunk_id, origin, entry);
         revert.rollback.needs_older_edit()
     })?;
+    for (key, revert) in reverts.iter_mut().filter(|(_, revert)| revert.rollback.needs_older_edit()) {
+        revert.add_archived_digests(&history.tables.read_digests(key)?);
+    }
     Ok(reverts)
 }
 

@@ -140,6 +140,22 @@ impl RevertTarget {
         parse_editor_revert_id(revert_id) == parse_editor_revert_id(&self.revert_id)
     }
 
+    /// If the target is a revert, returns the editor of that one's target, and so on.
+    pub fn list_earlier_editors(&self, history: &HistoryReader) -> Result<Vec<String>> {
+        let (mut import_id, mut editors) = (self.selection.import_id.as_deref().unwrap_or_default(), Vec::new());
+        while let Some(target) = get_revert_target(import_id) {
+            let imports = history.read_imports(target)?;
+            let (older_id, editor) = match (parse_editor_revert_id(import_id), find_first_editor(&imports)) {
+                (Some((editor, _)), _) => ("", editor),
+                (None, Some(editor)) => (target, format_editor(editor)),
+                (None, None) => target.rsplit_once('@').unwrap_or(("", OWNER_NAME)),
+            };
+            editors.push(editor.to_owned());
+            import_id = older_id;
+        }
+        Ok(editors)
+    }
+
     fn select_import(
         history: &HistoryReader,
         import_id: &str,

@@ -6,6 +6,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use redb::Durability;
 use tpir_protocol::edit::compute_record_hash;
+use tpir_protocol::history::{LaterEdit, RevertRequest};
 use tpir_protocol::provenance::ProvenanceRequest;
 use tpir_table::Record;
 
@@ -191,4 +192,33 @@ fn provenance_is_the_same_from_batches_from_the_archive_and_from_a_copy_onto_a_s
     stale.write(Durability::None, |writer| writer.merge_archive_page(page)).unwrap();
     stale.write(Durability::None, |writer| writer.add_archived_range(range)).unwrap();
     assert_eq!(read_provenance(&stale), expected);
+}
+
+#[test]
+fn a_revert_lists_a_record_whose_earlier_content_is_reverted_and_expired() {
+    let directory = tempfile::tempdir().unwrap();
+    let history = History::open(directory.path(), HistorySettings::default()).unwrap();
+    let insert_import = |index: u64, import_id: &str, values: [&str; 2]| {
+        let [previous, record] = values.map(|value| Some(Record::new("dose", value)));
+        let entry = Entry { key: "dose".into(), previous, content_hash: record.as_ref().map(compute_record_hash) };
+        let mut recorder = Recorder::default();
+        recorder.add_request(
+            Attribution { editor: None, import_id: Some(import_id.into()) },
+            Default::default(),
+            vec![entry],
+        );
+        let batch = recorder.finish(&history.begin_read_at(index + 1, index).unwrap(), index + 2, 1).unwrap().unwrap();
+        history.insert_batches(&[batch], Durability::None).unwrap();
+    };
+    insert_import(0, "first", ["500 mg", "5000 mg"]);
+    history.remove_expired_batches(get_unix_time_ms() + 91 * DAY_MS).unwrap();
+    insert_import(1, "second", ["5000 mg", "5 g"]);
+    insert_import(2, "revert:first", ["5 g", "5 g"]);
+
+    let (reader, request) =
+        (history.begin_read_at(4, 3).unwrap(), RevertRequest { import_id: "second".into(), ..Default::default() });
+    let page =
+        plan_revert_page(&reader, &request, None, &Default::default(), 1, |key| Ok(Some(Record::new(key, "5 g"))));
+    let reply = page.unwrap().unwrap().reply;
+    assert_eq!((reply.reverted, reply.later_edits), (0, vec![LaterEdit { key: "dose".into(), origin: None }]));
 }

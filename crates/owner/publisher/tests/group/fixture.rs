@@ -262,7 +262,7 @@ impl Fixture {
         })
     }
 
-    fn create_http_client(&self, index: usize) -> HttpClient {
+    pub fn create_http_client(&self, index: usize) -> HttpClient {
         let tls = TlsClientConfig::new(&self.deployment.owner_ca_certificate_pem, None).unwrap();
         HttpClient::new(&self.deployment.publishers[index], &tls)
     }

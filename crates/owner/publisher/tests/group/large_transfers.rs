@@ -12,13 +12,15 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_editor::{ApiClient, ApiError};
 use tpir_protocol::edit::{
-    EXPORT_PATH, EditRequest, ErrorCode, HintChanges, Operation, ReplicaStatus, ReserveRequest, STATUS_PATH,
+    CredentialRequest, EXPORT_PATH, EditRequest, ErrorCode, HintChanges, Operation, ReplicaStatus, ReserveRequest,
+    STATUS_PATH, compute_value_hash,
 };
 use tpir_protocol::provenance::{PROVENANCE_PATH, ProvenanceRequest};
 use tpir_protocol::scope::KeyScope;
 use tpir_server_runtime::Node;
+use tpir_table::synthetic::generate_value;
 
-use crate::fixture::{Fixture, RECORD_COUNT, create_put, spawn_node};
+use crate::fixture::{Fixture, RECORD_COUNT, create_client, create_put, spawn_node};
 
 fn count_exported_records(fixture: &Fixture, client: &ApiClient) -> Result<usize, ApiError> {
     fixture.runtime.block_on(async {
@@ -110,4 +112,34 @@ fn each_small_request_with_many_long_titles_fills_a_version() {
         futures::future::try_join_all(requests.iter().map(|request| fixture.client.apply_edits(request, None)));
     let versions = fixture.run_request(replies).unwrap().into_iter().map(|reply| reply.version);
     assert_eq!(std::collections::BTreeSet::from_iter(versions).len(), 4);
+}
+
+#[test]
+fn open_streams_neither_block_the_owner_nor_outlast_their_credential() {
+    let fixture = Fixture::start();
+    for batch_index in 0..8 {
+        let puts =
+            (0..1000).map(|index| Operation::put_value(format!("{batch_index}-{index}"), generate_value(index, 4000)));
+        fixture.apply_edits(puts.collect(), None).unwrap();
+    }
+    let http_client = fixture.create_http_client(fixture.wait_for_leader());
+    let _streams = [(); 64].map(|()| {
+        let request = http::Request::get(EXPORT_PATH).header("authorization", format!("Bearer {}", fixture.token));
+        fixture.runtime.block_on(http_client.send_checked(request.body(Default::default()).unwrap())).unwrap()
+    });
+    let owner = ApiClient::for_owner(&fixture.deployment, &fixture.load_owner_identity()).unwrap();
+    let token = tpir_publisher::generate_editor_token("second").unwrap();
+    let issue = CredentialRequest::Issue {
+        name: "second".into(),
+        token_hash: compute_value_hash(token.as_bytes()),
+        key_prefixes: KeyScope::default(),
+        expiry_unix_time_ms: None,
+    };
+    fixture.run_request(owner.update_credential(&issue)).unwrap();
+    assert_eq!(fixture.send_raw_request("GET", EXPORT_PATH, &token, "").0, 429);
+    assert_eq!(fixture.run_request(owner.list_editors()).unwrap().editors, ["first", "second"]);
+
+    fixture.run_request(owner.update_credential(&CredentialRequest::Revoke { name: "first".into() })).unwrap();
+    let client = create_client(&fixture.deployment, &token).with_timeout(Duration::from_secs(30));
+    assert_eq!(count_exported_records(&fixture, &client).unwrap(), RECORD_COUNT + 8000);
 }
