@@ -16,7 +16,8 @@ A version took 256 index changes, each assumed to touch 30 lists. These touched 
 
 A change counts once for each 64 bytes of title and keywords. A small request that exceeds the count alone has its lists
 placed at once, may write 32 MiB of them, and ends the version. Applying the bulk limit on rows to it was tried first, and
-refused these valid requests.
+refused these valid requests. At first only the limits on bytes and planning time ended the version, so on an idle machine
+two such requests could share one, and the test failed.
 
 ## Cost
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tpir_editor::{
     ApiClient, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
@@ -112,6 +112,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             "the import would delete {deleted_count} of {existing_count} records; if that is intended, pass --max-delete-percent {}",
             (100 * deleted_count).div_ceil(existing_count.max(1))
         );
+        if let Some(max_count) = table.max_added_record_count.filter(|&count| plan.counts.added > count) {
+            bail!(Refusal(format!(
+                "the import would add {} records, and the credential's quota allows {max_count} more; delete records, \
+                 or ask the owner to run `tpir editor quota NAME --max-records N`",
+                plan.counts.added
+            )));
+        }
         if arguments.list_keys {
             details.add_keys(&plan);
         }

@@ -182,6 +182,29 @@ fn a_feed_that_has_caught_up_with_a_correction_may_change_it() {
     assert_eq!(export_records(&fixture)["dose"]["value"], "700 mg");
 }
 
+#[test]
+fn an_import_beyond_the_quota_of_records_is_refused_before_any_effect() {
+    let fixture = start_fixture();
+    fixture.run_command("editor add es --prefix es/ --output es.toml --config publisher-0/config.toml");
+    fixture.run_command("editor quota es --max-records 2 --config publisher-0/config.toml");
+    fixture.run_command("put es/a --value uno --config es.toml");
+    fixture.write_file("feed.csv", "id,text\nes/b,dos\nes/c,tres\n");
+    fixture.assert_exit_code("import feed.csv --dry-run --config es.toml", 3);
+    fixture.run_command("delete es/a --config es.toml");
+    fixture.run_command("import feed.csv --config es.toml");
+}
+
+/// Asserts the open part of bug F195.
+#[test]
+fn only_the_writes_of_an_import_check_the_quota_of_bytes() {
+    let fixture = start_fixture();
+    fixture.run_command("editor add es --prefix es/ --output es.toml --config publisher-0/config.toml");
+    fixture.run_command("editor quota es --max-bytes 2 --config publisher-0/config.toml");
+    fixture.write_file("feed.csv", "id,text\nes/b,dos\n");
+    fixture.run_command("import feed.csv --dry-run --config es.toml");
+    fixture.assert_exit_code("import feed.csv --config es.toml", 3);
+}
+
 /// Asserts the open part of bug K36.
 #[test]
 fn a_feed_that_has_caught_up_with_another_import_still_gets_a_conflict() {

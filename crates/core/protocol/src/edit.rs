@@ -410,6 +410,9 @@ pub struct TableInfo {
     /// An import whose history is larger needs [`crate::history::ALLOW_HISTORY_EXPIRY_HEADER`], or may exceed the share
     /// of a credential with key prefixes.
     pub max_import_history_bytes: Option<u64>,
+    /// The records that the quota of a credential with key prefixes still allows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_added_record_count: Option<u64>,
     /// The keys that the caller's credential covers.
     #[serde(default, skip_serializing_if = "KeyScope::is_unrestricted")]
     pub key_prefixes: KeyScope,

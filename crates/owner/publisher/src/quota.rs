@@ -78,6 +78,10 @@ impl Quota {
         Record::new(create_quota_key(editor), FORMAT.encode(&self))
     }
 
+    pub fn count_free_records(self) -> u64 {
+        self.max_record_count.saturating_add_signed(-self.usage.record_count)
+    }
+
     /// Disregards the limits.
     pub fn add_usage(self, change: Usage) -> Self {
         Self { usage: self.usage + change, ..self }

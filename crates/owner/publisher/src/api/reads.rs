@@ -12,6 +12,7 @@ use super::validation::parse_json;
 use crate::credentials::check_key_scope;
 use crate::history::{HistoryShare, MAX_STORED_SIZE_RATIO};
 use crate::index::read_unindexed_count;
+use crate::quota::{Quota, create_quota_key};
 use crate::rejection::convert_table_error;
 
 pub async fn read_user_record(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ReadReply>> {
@@ -35,12 +36,14 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
     let (history, history_view) = (caller.state.replica.table.history.clone(), view.clone());
     let scoped_credential = caller.credential.clone().filter(|_| !key_prefixes.is_unrestricted());
     let read_import_limit = move || {
-        let Some(credential) = scoped_credential else { return Ok(history.settings.get_max_import_bytes()) };
+        let Some(credential) = scoped_credential else { return Ok((history.settings.get_max_import_bytes(), None)) };
         let reader = history.begin_read(&history_view)?;
         let share = HistoryShare::read(&reader, &history_view, history.settings, &credential.name)?;
-        Ok(share.count_free_bytes(true) / MAX_STORED_SIZE_RATIO)
+        let record = history_view.read_record(MatrixId::Records, &create_quota_key(&credential.name))?;
+        let quota = Quota::load(record, history_view.get_manifest())?;
+        Ok((share.count_free_bytes(true) / MAX_STORED_SIZE_RATIO, Some(quota.count_free_records())))
     };
-    let max_import_history_bytes = run_blocking(read_import_limit).await?;
+    let (max_import_history_bytes, max_added_record_count) = run_blocking(read_import_limit).await?;
     let manifest = view.get_manifest();
     let (matrix, metadata) = (&manifest.matrices.records, &view.get_metadata().records);
     Ok(Json(TableInfo {
@@ -55,6 +58,7 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         unindexed_record_count,
         can_relayout: caller.state.replica.can_relayout(),
         max_import_history_bytes: Some(max_import_history_bytes),
+        max_added_record_count,
         key_prefixes,
     }))
 }

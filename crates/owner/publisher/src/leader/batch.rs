@@ -85,6 +85,8 @@ struct BatchBuilder<'a> {
     history: Recorder,
     /// An upper bound on what all credentials with key prefixes have added to `history`.
     scoped_history_bytes: u64,
+    /// Whether a small request has exceeded [`MAX_PENDING_INDEX_CHANGE_COUNT`] alone, which ends the version.
+    is_index_full: bool,
     /// Up to the version of `view`.
     earlier_history: Arc<HistoryReader>,
     history_settings: HistorySettings,
@@ -112,6 +114,7 @@ pub fn build_batch(
         body_hashes: BTreeMap::new(),
         history: Recorder::default(),
         scoped_history_bytes: 0,
+        is_index_full: false,
         earlier_history: table.history.begin_read(&view)?.into(),
         history_settings: table.history.settings,
         disk_space: table.history.measure_disk_space()?,
@@ -125,6 +128,7 @@ pub fn build_batch(
         let deadline = Instant::now() + MAX_PLANNING_TIME;
         while builder.plan.count_changed_bytes() < byte_limit
             && builder.plan.count_pending_index_changes() < MAX_PENDING_INDEX_CHANGE_COUNT
+            && !builder.is_index_full
             && !builder.history.is_full()
             && Instant::now() < deadline
             && let Some(mut queued) = requests.next()
@@ -379,6 +383,7 @@ impl BatchBuilder<'_> {
             // As many bytes may move to make room.
             let byte_count = prepared.count_written_index_bytes();
             check_rewritten_bytes("search index lists", byte_count, MAX_REQUEST_INDEX_BYTES / 2)?;
+            self.is_index_full = true;
         }
         self.plan.commit_edits(prepared);
         self.scoped_history_bytes += history_bytes;
