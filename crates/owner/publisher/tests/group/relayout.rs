@@ -29,7 +29,8 @@ pub fn start_scan_servers(fixture: &Fixture, loading_count: u8) -> Arc<AtomicU8>
             loop {
                 let request =
                     PollRequest { shard, version: 0, manifest_hash, wait_ms: 0, instance_id: 0, loaded_draft_hash };
-                if let Ok(body) = client.post(POLL_PATH, encode(&request).into(), 1 << 20).await {
+                // With a loaded draft, the reply has the deltas from the start of the log.
+                if let Ok(body) = client.post(POLL_PATH, encode(&request).into(), 1 << 30).await {
                     let draft_hash = decode::<PollReply>(&body).unwrap().draft_hash;
                     loaded_draft_hash = draft_hash.filter(|_| id.get() <= loading_count.load(Ordering::SeqCst));
                 }
@@ -49,8 +50,14 @@ fn get_status(fixture: &Fixture) -> RelayoutStatus {
 }
 
 fn wait_for_phase(fixture: &Fixture, is_expected: impl Fn(&RelayoutPhase) -> bool) -> RelayoutJob {
-    wait_until("the relayout reaches its phase", || get_status(fixture).job.is_some_and(|job| is_expected(&job.phase)));
-    get_status(fixture).job.unwrap()
+    let mut job = None;
+    wait_until("the relayout reaches its phase", || {
+        if std::mem::replace(&mut job, get_status(fixture).job) != job {
+            println!("{job:?}");
+        }
+        job.as_ref().is_some_and(|job| is_expected(&job.phase))
+    });
+    job.unwrap()
 }
 
 fn wait_until_only_operator_7_is_unready(fixture: &Fixture, replica_count: usize) {
