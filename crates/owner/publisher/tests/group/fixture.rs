@@ -119,10 +119,12 @@ impl Fixture {
     }
 
     pub fn kill_publisher(&mut self, index: usize) {
-        self.publishers[index] = None;
-        // The log's writer thread outlives the runtime for a moment.
-        if let Ok(file) = fs::File::open(self.get_data_directory(index).join("raft.redb")) {
-            file.lock().unwrap();
+        let path = self.get_data_directory(index).join("raft.redb");
+        if self.publishers[index].take().is_some() {
+            // The log's writer thread outlives the runtime for a moment, and redb releases several locks in turn.
+            wait_until("the Raft log is closed", || {
+                !matches!(redb::ReadOnlyDatabase::open(&path), Err(redb::DatabaseError::DatabaseAlreadyOpen))
+            });
         }
     }
 
