@@ -353,7 +353,7 @@ impl Lookup {
     fn record_overtaking(&mut self, now: Duration) {
         self.floor.record_overtaking(now);
         if self.attempt_count > 1 && self.floor.is_contended(now) {
-            self.backlog_state = BacklogState::Overtaken;
+            self.backlog_state = self.session.lock().backlog.add_overtaken_lookup();
         }
         if self.get_age(now) >= MIN_STARVATION_AGE {
             self.reserve_floor(now);
@@ -380,6 +380,8 @@ impl Lookup {
         if self.floor.would_overtake_reservation(version, result.end_reservation_id, now) {
             // The results that wait with this one must then return in order of version.
             self.reserve_floor(now);
+            // The reserving operation may need the permit.
+            self.backlog_state = BacklogState::Outside;
             return true;
         }
         now < until && self.floor.would_overtake_lookup(version)
@@ -398,7 +400,9 @@ impl Lookup {
     /// Returns the verified phase, unless a concurrent lookup has pinned another version than that of `manifest`.
     fn accept_content(&mut self, manifest: VerifiedManifest, latency: Duration, now: Duration) -> Phase {
         self.attempts.clear();
-        self.backlog_state = BacklogState::Outside;
+        if !matches!(self.backlog_state, BacklogState::Repeating { .. }) {
+            self.backlog_state = BacklogState::Outside;
+        }
         if self.pin.as_ref().is_some_and(|pin| !pin.try_pin(&manifest, latency, &self.candidates)) {
             return Phase::ChoosingVersion;
         }
@@ -424,7 +428,7 @@ impl Lookup {
     }
 
     fn finish(&mut self, result: Result<FetchedRow, Refusal>) -> Transition {
-        (self.registration, self.reservation) = (None, None);
+        (self.registration, self.reservation, self.backlog_state) = (None, None, BacklogState::Outside);
         (Phase::Refused(RefusalReason::TimedOut), Some(Step::Done(result)))
     }
 }

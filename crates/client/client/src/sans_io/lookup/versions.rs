@@ -169,7 +169,13 @@ impl Lookup {
                 (self.accept_content(snapshot.manifest, Duration::ZERO, now), None)
             }
             Some(snapshot) => (self.start_attempt(snapshot, now), None),
-            None => (Phase::AwaitingMetadata(manifest), Some(Step::WaitUntil(recheck_time))),
+            None => {
+                let delay = self.backlog_state.draw_recheck_delay(&mut self.rng);
+                (
+                    Phase::AwaitingMetadata(manifest),
+                    Some(Step::WaitUntil(delay.map_or(recheck_time, |delay| now + delay))),
+                )
+            }
         })
     }
 
