@@ -17,6 +17,8 @@ pub(crate) struct Coverage {
     pub substituted_words: u16,
     /// The stop words of the term that are designations in the title, as "im" is in "Adrenaline IM".
     pub designation_count: u8,
+    /// Whether the title has some word only joined or split.
+    pub has_joined_word: bool,
 }
 
 fn contains_all(set: u16, subset: u16) -> bool {

@@ -5,7 +5,7 @@ use crate::number::{continues_number, split_quantity};
 use crate::query::{
     INNER_QUALITY, KNOWN_WORD_FACTOR, MAX_WORD_COUNT, PREFIX_QUALITY, QueryWord, get_correction_quality,
 };
-use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit};
+use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, is_stop_word};
 use crate::token::{Token, is_same_word};
 
 /// The quality of a match with another inflection.
@@ -52,7 +52,24 @@ pub(crate) fn changes_meaning(typed: &[Token], title: &[Token]) -> bool {
         let mut occurrences = title.iter().enumerate().filter(|(_, other)| other.text == token.text).peekable();
         occurrences.peek().is_some() && occurrences.all(differs)
     };
-    have_opposite_polarity(typed, title) || typed.iter().enumerate().take(2 * MAX_WORD_COUNT).any(changes_token)
+    // "Haemophilia B" is not "haemophilia a", although "a" is a stop word.
+    let changes_letter = |pair: &[Token]| {
+        let is_letter = |token: &Token| {
+            if pair[1].text == "a" {
+                matches!(token.text.as_bytes(), [b'b'..=b'z'])
+            } else {
+                token.number.is_some_and(|number| number > 1 && !token.has_fixed_notation)
+            }
+        };
+        let list_next_tokens = || title.windows(2).filter(|other| other[0].text == pair[0].text).map(|other| &other[1]);
+        matches!(&*pair[1].text, "a" | "i")
+            && !is_stop_word(&pair[0].text)
+            && list_next_tokens().any(is_letter)
+            && !title.iter().any(|other| other.text == pair[1].text && other.capital_count > 0)
+    };
+    have_opposite_polarity(typed, title)
+        || typed.windows(2).take(2 * MAX_WORD_COUNT).any(changes_letter)
+        || typed.iter().enumerate().take(2 * MAX_WORD_COUNT).any(changes_token)
 }
 
 /// Returns whether one side has only the positive, and the other only the negative form of a stop word.
@@ -95,8 +112,10 @@ pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
 pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) -> (f32, Grade) {
     let token = &word.token;
     let is_number_of_quantity = split_quantity(&other.text).is_some_and(|(number, _)| number == token.text);
-    let (quality, grade) = if token.has_same_number(other) || is_number_of_quantity {
+    let (quality, grade) = if token.has_same_number(other) || is_number_of_quantity || is_same_code(token, other) {
         (1.0, Grade::Whole)
+    } else if may_be_same_number(token, other) {
+        return (PREFIX_QUALITY, Grade::Approximate);
     } else {
         compare_words(word, &other.text, other_stem)
     };
@@ -119,9 +138,26 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     match grade_signs(token, other) {
         _ if quality == 0.0 => (0.0, Grade::Approximate),
         Grade::Contradicted => (quality * MISMATCH_QUALITY, Grade::Contradicted),
+        _ if other.is_digit_group && !token.is_digit_group => (quality * 0.9, Grade::Approximate),
         Grade::Whole => (quality, grade),
         sign_grade => (quality * 0.9, grade.min(sign_grade)),
     }
+}
+
+/// Returns whether two codes differ at most in dots, as `E119` and `E11.9` do.
+fn is_same_code(token: &Token, other: &Token) -> bool {
+    let [letters, other_letters] = [token, other].map(|token| token.text.bytes().filter(|&byte| byte != b'.'));
+    token.is_code() && token.parts.is_empty() != other.parts.is_empty() && letters.eq(other_letters)
+}
+
+/// Returns whether one of two readings makes the numbers equal: "IV" and "4", or "2.500" and "2500".
+fn may_be_same_number(token: &Token, other: &Token) -> bool {
+    let is_grouped = |text: &str, digits: &str| {
+        text.contains('.') && text.split('.').skip(1).all(|group| group.len() == 3) && text.replace('.', "") == digits
+    };
+    (token.number.is_some() && token.number == other.number)
+        || is_grouped(&token.text, &other.text)
+        || is_grouped(&other.text, &token.text)
 }
 
 /// Returns whether one word is the other with `-ic`. The stemmer joins them, but nicotinic acid is not nicotine.

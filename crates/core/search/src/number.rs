@@ -37,12 +37,19 @@ pub(crate) fn format_roman_numeral(number: u32) -> Option<String> {
     (1..=MAX_ROMAN_NUMBER).contains(&number).then(format_numeral)
 }
 
-/// Inserts the separators that decomposition would lose: it turns `1½` into `11⁄2`, and `10⁶` into `106`.
+/// Inserts the separators that decomposition would lose: it turns `1½` into `11⁄2`, and `10⁶` into `106`. An
+/// apostrophe between digits becomes a comma, since `2'5` is 2.5 in Spain and `1'000` is 1000 in Switzerland.
 pub(crate) fn mark_number_separators(text: &str) -> String {
     let mut marked = String::new();
-    for character in text.chars() {
+    for (offset, character) in text.char_indices() {
         match character {
             _ if !marked.ends_with(is_digit) => {}
+            '\'' | '`' | '\u{B4}' | '\u{2BC}' | '\u{2018}' | '\u{2019}'
+                if text[offset + character.len_utf8()..].starts_with(is_digit) =>
+            {
+                marked.push(',');
+                continue;
+            }
             '\u{BC}'..='\u{BE}' | '\u{2150}'..='\u{215E}' => marked.push(' '),
             '\u{B2}' | '\u{B3}' | '\u{B9}' | '\u{2070}' | '\u{2074}'..='\u{2079}' => marked.push('^'),
             '\u{A0}' | '\u{2009}' | '\u{202F}' => {
@@ -56,6 +63,12 @@ pub(crate) fn mark_number_separators(text: &str) -> String {
     marked
 }
 
+/// Returns whether `word` can be the next group of thousands of `text`.
+pub(crate) fn is_digit_group(text: &str, word: &str) -> bool {
+    word.chars().take_while(|&character| is_digit(character)).count() == 3
+        && parse_digits(text).is_some_and(|number| number > 0)
+}
+
 /// Returns what joins `word` to the number at the end of `text`, or `None` if it starts another token. `following` is
 /// the text from the start of `word`.
 pub(crate) fn find_infix(text: &str, separator: &str, word: &str, following: &str) -> Option<&'static str> {
@@ -63,7 +76,7 @@ pub(crate) fn find_infix(text: &str, separator: &str, word: &str, following: &st
         return None;
     }
     let is_integer = parse_digits(text).is_some_and(|number| number > 0);
-    let is_digit_group = is_integer && word.chars().take_while(|&character| is_digit(character)).count() == 3;
+    let is_digit_group = is_digit_group(text, word);
     let mut characters = following.chars();
     let is_proper_fraction = matches!(
         [(); 4].map(|()| characters.next().unwrap_or(' ')),
@@ -71,6 +84,7 @@ pub(crate) fn find_infix(text: &str, separator: &str, word: &str, following: &st
             if is_digit(denominator) && numerator < denominator && !is_digit(next)
     );
     match separator {
+        "." if is_digit_group && word.starts_with("000") => Some(""),
         "." | "\u{B7}" | "\u{66B}" => Some("."),
         // A code, such as `BRCA1/2`, has no other separator.
         _ if !text.starts_with(is_digit) => None,

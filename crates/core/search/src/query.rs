@@ -373,7 +373,9 @@ impl Query {
     /// Adds the lists of adjacent words written as one: "gall stones".
     fn add_joined_words(&mut self, vocabulary: &Vocabulary) {
         let pairs = self.words.windows(2).enumerate();
-        for (index, pair) in pairs.filter(|(_, pair)| !continues_number(&pair[0].token.text, &pair[1].token.text)) {
+        for (index, pair) in pairs.filter(|(_, pair)| {
+            pair[1].token.is_digit_group || !continues_number(&pair[0].token.text, &pair[1].token.text)
+        }) {
             let joined = [&*pair[0].token.text, &pair[1].token.text].concat();
             let stem = stem_word(&joined);
             let likelihood = if vocabulary.find_statistics(&joined, &stem).is_some() { 1.0 } else { 0.14 };

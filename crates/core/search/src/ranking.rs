@@ -65,6 +65,12 @@ impl Rating {
         !self.has_all_words && self.coverages[self.query_index].substituted_words != 0
     }
 
+    /// A record that has its words as beginnings or in its text follows only the first of those that precede it.
+    pub fn follows_all_predecessors(&self) -> bool {
+        let coverage = &self.coverages[self.query_index];
+        coverage.substituted_words != 0 || coverage.has_joined_word || coverage.resembled_words == 0
+    }
+
     /// Takes the better score of this rating and of the same record's for the term with its synonyms replaced.
     pub fn add_synonym_rating(&mut self, other: Self) {
         let bonus = if other.score >= EXACT_TITLE_BONUS { EXACT_TITLE_BONUS } else { 0.0 };
@@ -91,6 +97,8 @@ struct WordMatch {
     is_contradicted: bool,
     /// Whether the text uses the word for words of the title.
     is_abbreviation: bool,
+    /// Whether the title has the word joined or split.
+    is_joined: bool,
 }
 
 impl WordMatch {
@@ -204,13 +212,13 @@ impl Matcher<'_> {
         }
     }
 
-    /// Matches two adjacent words on either side with one word on the other. Two numbers are never one.
+    /// Matches two adjacent words on either side with one word on the other. Two numbers are one only as groups of thousands.
     fn match_compounds(&mut self) {
         let grade_compound = |first: &Token, second: &Token, stem: &str| {
-            let (first, second) = (&*first.text, &*second.text);
+            let (is_digit_group, first, second) = (second.is_digit_group, &*first.text, &*second.text);
             let is_compound = stem.len() > first.len()
                 && stem.starts_with(first)
-                && !continues_number(first, second)
+                && (is_digit_group || !continues_number(first, second))
                 && stem_word(&[first, second].concat()) == stem;
             // "5 mg" is "5mg", and "B 12" is "B12".
             is_compound.then(|| {
@@ -228,6 +236,7 @@ impl Matcher<'_> {
                     let grade = grade.min(grade_signs(&word.token, select_signed(other, next)));
                     self.record_match(query_index, title_index, 1.0, grade);
                     self.record_match(query_index, title_index + 1, 1.0, grade);
+                    self.query_matches[query_index].is_joined = true;
                 }
                 if let Some(next) = query_words.get(query_index + 1)
                     && let Some(grade) = grade_compound(&word.token, &next.token, &self.title_stems[title_index])
@@ -235,6 +244,7 @@ impl Matcher<'_> {
                     let grade = grade.min(grade_signs(select_signed(&word.token, &next.token), other));
                     self.record_match(query_index, title_index, 1.0, grade);
                     self.record_match(query_index + 1, title_index, 1.0, grade);
+                    self.query_matches[query_index].is_joined = true;
                 }
             }
         }
@@ -348,6 +358,7 @@ impl Matcher<'_> {
         };
         Coverage {
             designation_count: self.query.all_tokens.iter().filter(is_designated).take(3).count() as u8,
+            has_joined_word: self.collect_words(|_, word_match| word_match.is_joined) & !whole_words != 0,
             whole_words,
             entry_words: whole_words | self.collect_words(|_, word_match| word_match.grade > Grade::Approximate),
             resembled_words: similar_words & !whole_words,

@@ -75,8 +75,8 @@ pub(crate) fn select_hits(
         };
         let Some((entry, rating)) = take_best(&mut ratings, get_score) else { break };
         awaits_complete_hit &= !rating.has_all_words;
-        for (_, other) in &mut ratings {
-            other.predecessor_count -= usize::from(rating.precedes(other));
+        for (_, other) in ratings.iter_mut().filter(|(_, other)| rating.precedes(other)) {
+            other.predecessor_count = if other.follows_all_predecessors() { other.predecessor_count - 1 } else { 0 };
         }
         let is_affected = |other: &Rating| position < MAX_HIT_COUNT && other.score < EXACT_TITLE_BONUS;
         for (_, other) in ratings.iter_mut().filter(|(_, other)| is_affected(other)) {

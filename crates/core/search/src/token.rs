@@ -4,26 +4,17 @@
 use std::ops::Range;
 
 use crate::number::{
-    find_infix, format_roman_numeral, is_digit, mark_number_separators, normalize_number, parse_digits,
+    find_infix, format_roman_numeral, is_digit, is_digit_group, mark_number_separators, normalize_number, parse_digits,
     parse_roman_numeral, split_quantity,
 };
 use crate::text::{decompose_text, is_stop_word, split_words, visit_word_spans};
 
 /// After these, `a`, `i`, `v` and `x` are designations, as in "type I" and "group A".
-const LABEL_WORDS: [&str; 13] = [
-    "class",
-    "factor",
-    "grade",
-    "group",
-    "hepatitis",
-    "influenza",
-    "level",
-    "nerve",
-    "phase",
-    "schedule",
-    "stage",
-    "type",
-    "vitamin",
+#[rustfmt::skip]
+const LABEL_WORDS: [&str; 26] = [
+    "clase", "class", "classe", "estadio", "factor", "fase", "grade", "grado", "group", "groupe", "grupo",
+    "hepatitis", "influenza", "level", "nerve", "phase", "schedule", "stade", "stadium", "stage", "tipo", "typ",
+    "type", "vitamin", "vitamina", "vitamine",
 ];
 
 /// Before these, "a negative" is a blood group. Before other words, it starts with an article.
@@ -55,6 +46,10 @@ pub(crate) struct Token {
     /// The sign that the next word names: "HER2-negative".
     pub named_sign: Option<char>,
     pub number: Option<u32>,
+    /// Whether it is not known to equal the other notation of `number`: "4 mg", or "IV" without a label.
+    pub has_fixed_notation: bool,
+    /// Whether it may continue the previous number, as "500" may in "3 500".
+    pub is_digit_group: bool,
     /// The `%` or the element of [`UNITS`] that follows a number.
     pub unit: Option<&'static str>,
     /// Whether it is a stop word with a meaning here: "type I", "A+", "IM".
@@ -69,6 +64,11 @@ impl Token {
 
     pub fn is_numeric(&self) -> bool {
         self.text.starts_with(is_digit)
+    }
+
+    /// Returns whether it has the form of `E11.9`. After a longer word, the digits can be a dose.
+    pub fn is_code(&self) -> bool {
+        matches!(self.text.as_bytes(), [b'a'..=b'z', b'0'..=b'9', b'0'..=b'9', ..])
     }
 
     /// Returns the words under which every revision of the index has this token.
@@ -95,7 +95,9 @@ impl Token {
     }
 
     pub fn has_same_number(&self, other: &Self) -> bool {
-        self.number.is_some() && self.number == other.number
+        let is_comparable =
+            self.is_numeric() == other.is_numeric() || !(self.has_fixed_notation || other.has_fixed_notation);
+        is_comparable && self.number.is_some() && self.number == other.number
     }
 
     /// Returns the digits for a Roman or non-ASCII numeral, and the Roman numeral for digits.
@@ -113,11 +115,13 @@ impl Token {
         signed
     }
 
-    /// Returns the term of the list that has a number or a designation as a whole, or a word without its
-    /// [`OPTIONAL_MARKS`], since revision 4.
+    /// Returns the term of the list that has a number or a designation as a whole, a code without its dots, or a
+    /// word without its [`OPTIONAL_MARKS`], since revision 4.
     pub fn get_whole_term(&self) -> Option<String> {
         if self.is_designation || (self.text == "a" && self.named_sign.is_some()) {
             return Some(self.attach_sign(&self.text, self.get_sign()));
+        } else if self.is_code() && self.text.contains('.') {
+            return Some(self.text.replace('.', ""));
         } else if self.text.contains(OPTIONAL_MARKS) {
             return Some(self.text.replace(OPTIONAL_MARKS, ""));
         }
@@ -134,7 +138,11 @@ pub(crate) fn is_same_word(word: &str, other: &str) -> bool {
 }
 
 pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
-    let decomposed = if text.is_ascii() { text } else { &decompose_text(&mark_number_separators(text)) };
+    let decomposed = if text.is_ascii() && !text.contains(['\'', '`']) {
+        text
+    } else {
+        &decompose_text(&mark_number_separators(text))
+    };
     let (mut tokens, spans) = split_unsigned_tokens(decomposed);
     if tokens.is_empty() {
         return split_words(text).into_iter().map(|text| Token { text, ..Token::default() }).collect();
@@ -171,7 +179,9 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
         let unit_text = split_quantity(word).map(|(_, suffix)| if suffix.is_empty() { next } else { suffix });
         let unit = UNITS.into_iter().find(|&unit| Some(unit) == unit_text);
         let unit = tokens[index].unit.or(unit);
+        let has_fixed_notation = unit.is_some() || (word == "iv" && !follows_label);
         let token = &mut tokens[index];
+        token.has_fixed_notation = has_fixed_notation;
         (token.named_sign, token.is_designation, token.number, token.unit) = (named_sign, is_designation, number, unit);
     }
     tokens
@@ -202,10 +212,13 @@ fn split_unsigned_tokens(decomposed: &str) -> (Vec<Token>, Vec<Range<usize>>) {
             return;
         }
         let mut token = Token { text: word.to_owned(), capital_count, ..Token::default() };
+        token.is_digit_group = tokens.last().zip(spans.last()).is_some_and(|(last, previous)| {
+            &decomposed[previous.end..span.start] == " " && is_digit_group(&last.text, word)
+        });
         // ".5" is "0.5".
         if token.is_numeric()
             && let Some(preceding) = decomposed[..span.start].strip_suffix(['.', ',', '\u{66B}'])
-            && !preceding.ends_with(|last: char| last.is_alphanumeric() || matches!(last, '.' | ')'))
+            && (can_start_number(preceding) || preceding.ends_with(|last| parse_sign(last).is_some()))
         {
             (token.text, token.parts, span.start) = (["0.", word].concat(), vec![word.to_owned()], preceding.len());
         }
@@ -253,12 +266,17 @@ fn find_trailing_sign(following: &str) -> Option<char> {
     is_sign.then_some(sign)
 }
 
+/// Returns whether a sign or a decimal separator after `preceding` belongs to the next number, and is no punctuation.
+fn can_start_number(preceding: &str) -> bool {
+    preceding.chars().next_back().is_none_or(|last| last.is_whitespace() || "([<>≤≥=~/:,“«".contains(last))
+}
+
 /// `preceding` is the text before a number.
 fn find_leading_sign(preceding: &str) -> Option<char> {
     let mut characters = preceding.chars();
     match preceding.trim_end_matches([' ', '=']).chars().next_back()? {
         '<' | '≤' => Some('<'),
         '>' | '≥' => Some('>'),
-        _ => parse_sign(characters.next_back()?).filter(|_| !characters.as_str().ends_with(char::is_alphanumeric)),
+        _ => parse_sign(characters.next_back()?).filter(|_| can_start_number(characters.as_str())),
     }
 }

@@ -26,7 +26,7 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 34] = [
+const DIFFERENT_TITLES: [(&str, &str, &str); 48] = [
     ("hodgkin lymphoma", "Hodgkin lymphoma", "Non-Hodgkin lymphoma"),
     ("ibuprofen 5%", "Ibuprofen 5 %", "Ibuprofen 5 mg"),
     ("warfarin 2 mg", "Warfarin 2 mg", "Warfarin 1 mg 2 times"),
@@ -42,7 +42,21 @@ const DIFFERENT_TITLES: [(&str, &str, &str); 34] = [
     ("warfarin 1/2", "Warfarin ½", "Warfarin 1½"),
     ("warfarin 12", "Warfarin 12", "Warfarin 1/2"),
     ("warfarin ٢٫٥", "Warfarin 2.5", "Warfarin ٢٥"),
-    ("heparin 5000", "Heparin 5,000", "Heparin 5.000"),
+    ("heparin 5500", "Heparin 5,500", "Heparin 5.500"),
+    ("heparin 1000", "Heparin 1.000", "Heparin 10.000"),
+    ("heparin 1000", "Heparin 1'000", "Heparin 1"),
+    ("heparin 3500", "Heparin 3 500", "Heparin 4 500"),
+    ("heparin 500", "Heparin 500", "Heparin 2 500"),
+    ("heparin 2 500", "Heparin 2\u{A0}500", "Heparin 12\u{A0}500"),
+    ("prednisona 2'5 mg", "Prednisona 2,5 mg", "Prednisona 25 mg"),
+    ("prednisona 25 mg", "Prednisona 25 mg", "Prednisona 2’5 mg"),
+    ("glucose 5%,50 ml", "Glucose 5%,50 ml", "Glucose 5%,500 ml"),
+    ("sertraline 25 mg", "Sertraline (Zoloft)-25 mg", "Sertraline 100 mg"),
+    ("ondansetron 4", "Ondansetron 4 mg", "Ondansetron 8 mg IV"),
+    ("dexamethasone IV", "Dexamethasone IV", "Dexamethasone 4 mg"),
+    ("haemophilia a treatment", "Haemophilia A: treatment", "Haemophilia B treatment"),
+    ("diabetes tipo I", "Diabetes tipo 1", "Diabetes tipo II"),
+    ("chiari I malformation", "Chiari I malformation", "Chiari II malformation"),
     ("heparin 5", "Heparin 5", "Heparin 5 000"),
     ("interferon 106", "Interferon 106", "Interferon 10⁶"),
     ("adrenaline 1:1000", "Adrenaline 1:1000", "Adrenaline 1:10000"),
@@ -102,6 +116,8 @@ fn other_notation_is_an_exact_match() {
     let cases = [
         ("levothyroxine 100 mcg", "Levothyroxine 100 µg"),
         ("amoxicillin 250mg/5ml", "Amoxicillin 250 mg/5 ml"),
+        ("e119", "E11.9 Diabetes"),
+        ("J45.909", "J45909 Asthma"),
         ("brca1", "BRCA1/2 test"),
         ("covid19", "COVID-19 vaccine"),
         ("שלום", "\u{5E9}\u{5C1}לום בית"),
