@@ -91,7 +91,7 @@ pub(crate) fn find_infix(text: &str, separator: &str, word: &str, following: &st
         "," | THOUSANDS_SEPARATOR if is_digit_group => Some(""),
         // Any other group after a space can be a number by itself: "Omega 3 500 mg".
         " " if is_digit_group && word.starts_with(ZERO_DIGITS) => Some(""),
-        " " | THOUSANDS_SEPARATOR | "_" if is_integer && is_proper_fraction => Some("_"),
+        " " | THOUSANDS_SEPARATOR | "_" | "-" if is_integer && is_proper_fraction => Some("_"),
         "," => Some("."),
         "/" | "\u{2044}" | "\u{2215}" => Some("/"),
         ":" => Some(":"),

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 
 use crate::inner_words::{list_inner_words, starts_syllable};
+use crate::number::is_digit;
 use crate::text::{get_prefix, is_stop_word, stem_word};
 use crate::token::{CONTRACTION_SUFFIXES, OPTIONAL_MARKS, Token, split_tokens};
 
@@ -54,8 +55,9 @@ pub(crate) fn fold_phrase(tokens: &[Token]) -> String {
     phrase
 }
 
-/// Returns the readings at each index of `tokens`.
-fn list_readings(tokens: &[Token]) -> Vec<Vec<Reading>> {
+/// Returns the readings at each index of `tokens`. Unless the index `has_whole_terms`, a phrase may have a number as
+/// several words.
+fn list_readings(tokens: &[Token], has_whole_terms: bool) -> Vec<Vec<Reading>> {
     let list_token_readings = |(index, token): (usize, &Token)| {
         // No phrase starts at the unit of a number, as in "10 kms".
         let is_unit = tokens[..index].last().is_some_and(|previous| previous.unit == Some(&token.text));
@@ -74,9 +76,37 @@ fn list_readings(tokens: &[Token]) -> Vec<Vec<Reading>> {
         if token.text.contains(is_optional) {
             readings.push(create_reading(&token.text.replace(is_optional, ""), 1));
         }
+        if !has_whole_terms && token.parts.len() > 1 {
+            readings.push(create_reading(&token.parts.join(" "), 1));
+        }
         readings
     };
     tokens.iter().enumerate().map(list_token_readings).collect()
+}
+
+/// Keeps the apostrophe after a digit, which can be a decimal separator.
+fn split_at_apostrophes(term: &str) -> String {
+    let mut split_term = String::new();
+    for character in term.chars() {
+        split_term.push(if APOSTROPHES.contains(&character) && !split_term.ends_with(is_digit) {
+            ' '
+        } else {
+            character
+        });
+    }
+    split_term
+}
+
+/// Returns whether the numbers of `token` are too long for a fraction, as in `988/911`.
+fn has_alternatives(token: &Token) -> bool {
+    token.text.contains('/') && token.text.split('/').all(|number| number.len() >= 3)
+}
+
+fn split_alternatives(token: &Token) -> Vec<Token> {
+    if !has_alternatives(token) {
+        return vec![token.clone()];
+    }
+    token.text.split('/').map(|number| Token { text: number.to_owned(), ..Token::default() }).collect()
 }
 
 /// A phrase can start after an attached article, and at any syllable of a script without spaces. Such a `word` is its
@@ -94,20 +124,28 @@ fn list_start_offsets(word: &str) -> Vec<usize> {
 }
 
 /// Returns the number of tokens that the folded `phrase` matches from `offset` in `reading`, which is one of the first
-/// of `readings`. A word without a sign matches any sign, which may be punctuation.
-fn match_phrase(phrase: &str, reading: &Reading, offset: usize, readings: &[Vec<Reading>]) -> Option<usize> {
+/// of `readings`, and the rest of the last token. A word without a sign matches any sign, which may be punctuation.
+fn match_phrase<'a>(
+    phrase: &str,
+    reading: &'a Reading,
+    offset: usize,
+    readings: &'a [Vec<Reading>],
+) -> Option<(usize, &'a str)> {
     let (stem, token_count) = (&reading.stem[offset..], reading.token_count);
     let Some(remainder) = phrase.strip_prefix(stem) else {
         // The last word can end before a syllable.
-        return stem.strip_prefix(phrase.strip_suffix(' ')?)?.starts_with(starts_syllable).then_some(token_count);
+        let suffix = stem.strip_prefix(phrase.strip_suffix(' ')?)?;
+        return suffix.starts_with(starts_syllable).then_some((token_count, suffix));
     };
     let remainder =
         reading.sign.and_then(|sign| remainder.strip_prefix(sign)).unwrap_or(remainder).strip_prefix(' ')?;
     if remainder.is_empty() {
-        return Some(token_count);
+        return Some((token_count, ""));
     }
     let readings = &readings[token_count..];
-    Some(token_count + readings.first()?.iter().rev().find_map(|next| match_phrase(remainder, next, 0, readings))?)
+    let (later_count, suffix) =
+        readings.first()?.iter().rev().find_map(|next| match_phrase(remainder, next, 0, readings))?;
+    Some((token_count + later_count, suffix))
 }
 
 /// The phrases of some rules by their first character, each with the index of its rule. Comparing every phrase with
@@ -117,11 +155,19 @@ struct PhraseTable<'a> {
     buckets: Vec<Vec<(&'a str, usize)>>,
 }
 
-struct PhraseMatch {
+struct PhraseMatch<'a> {
     rule_index: usize,
     token_count: usize,
     /// Whether the phrase ends with a sign.
     is_signed: bool,
+    /// The syllables of its tokens before and after the phrase.
+    affixes: [&'a str; 2],
+}
+
+impl PhraseMatch<'_> {
+    fn count_affix_bytes(&self) -> usize {
+        self.affixes[0].len() + self.affixes[1].len()
+    }
 }
 
 fn get_bucket_index(text: &str) -> Option<usize> {
@@ -140,15 +186,17 @@ impl<'a> PhraseTable<'a> {
     }
 
     /// Returns the phrases at the start of `readings`.
-    fn find_matches(&self, readings: &[Vec<Reading>]) -> Vec<PhraseMatch> {
+    fn find_matches<'b>(&self, readings: &'b [Vec<Reading>]) -> Vec<PhraseMatch<'b>> {
         let mut matches = Vec::new();
         for reading in &readings[0] {
             for &offset in &reading.start_offsets {
                 let Some(bucket_index) = reading.stem.get(offset..).and_then(get_bucket_index) else { continue };
                 for &(phrase, rule_index) in &self.buckets[bucket_index] {
-                    if let Some(token_count) = match_phrase(phrase, reading, offset, readings) {
+                    if let Some((token_count, suffix)) = match_phrase(phrase, reading, offset, readings) {
                         let is_signed = phrase.trim_end().ends_with(['+', '-', '<', '>']);
-                        matches.push(PhraseMatch { rule_index, token_count, is_signed });
+                        let (prefix, remainder) = reading.stem.split_at(offset);
+                        let affixes = [if remainder.starts_with(starts_syllable) { prefix } else { "" }, suffix];
+                        matches.push(PhraseMatch { rule_index, token_count, is_signed, affixes });
                     }
                 }
             }
@@ -160,17 +208,25 @@ impl<'a> PhraseTable<'a> {
     fn replace_phrases(&self, tokens: &[Token], readings: &[Vec<Reading>]) -> Option<(String, bool)> {
         let (mut replaced, mut index, mut has_phrase, mut has_other_words) = (String::new(), 0, false, false);
         while let Some(token) = tokens.get(index) {
-            let get_priority = |other: &PhraseMatch| (other.token_count, other.is_signed, Reverse(other.rule_index));
+            let get_priority = |other: &PhraseMatch| {
+                (other.token_count, Reverse(other.count_affix_bytes()), other.is_signed, Reverse(other.rule_index))
+            };
             let best_match = self.find_matches(&readings[index..]).into_iter().max_by_key(get_priority);
-            if let Some(PhraseMatch { rule_index, token_count, is_signed }) = best_match {
+            if token.starts_clause {
+                replaced.push_str(", ");
+            }
+            if let Some(PhraseMatch { rule_index, token_count, is_signed, affixes: [prefix, suffix] }) = best_match {
                 let meaning = &self.rules[rule_index].text;
                 (index, has_phrase) = (index + token_count, true);
                 // The meaning of "HER2" in "HER2-" keeps the sign.
                 let last = &tokens[index - 1];
-                replaced.push_str(&last.attach_sign(meaning, last.written_sign.filter(|_| !is_signed)));
+                let meaning = last.attach_sign(meaning, last.written_sign.filter(|_| !is_signed));
+                replaced.push_str([prefix, &meaning, suffix].join(" ").trim());
+                has_other_words |= !prefix.is_empty() || !suffix.is_empty();
             } else {
                 let text = if token.is_designation { token.text.to_ascii_uppercase() } else { token.text.clone() };
                 replaced.push_str(&token.attach_sign(&text, token.written_sign));
+                replaced.extend(token.unit.filter(|&unit| unit == "%"));
                 (index, has_other_words) = (index + 1, has_other_words || !is_stop_word(&token.text));
             }
             replaced.push(' ');
@@ -181,21 +237,34 @@ impl<'a> PhraseTable<'a> {
 
 impl PhraseRules {
     /// Returns the key and the title of each record that is pinned to a phrase in `term`, or in a synonym's meaning.
-    pub(crate) fn find_pins(&self, term: &str) -> Vec<(&str, &str)> {
+    pub(crate) fn find_pins(&self, term: &str, has_whole_terms: bool) -> Vec<(&str, &str)> {
         if self.pins.is_empty() {
             return Vec::new();
         }
         let (synonyms, pins) = (PhraseTable::new(&self.synonyms), PhraseTable::new(self.pins.iter().map(|pin| &pin.0)));
         let mut is_pinned = vec![false; self.pins.len()];
+        let mut mark_pins = |readings: &[Vec<Reading>]| {
+            let matches = (0..readings.len()).flat_map(|index| pins.find_matches(&readings[index..]));
+            matches.for_each(|phrase_match| is_pinned[phrase_match.rule_index] = true);
+        };
+        let read_text = |text: &str| list_readings(&split_tokens(text), has_whole_terms);
+        let mut is_meaning_read = vec![false; self.synonyms.len()];
         // An apostrophe can also end a word, as in "l'overdose".
-        let split_term = term.contains(APOSTROPHES).then(|| term.replace(APOSTROPHES, " "));
+        let split_term = term.contains(APOSTROPHES).then(|| split_at_apostrophes(term));
         for tokens in [Some(term), split_term.as_deref()].into_iter().flatten().map(split_tokens) {
-            let readings = list_readings(&tokens);
-            let replaced = synonyms.replace_phrases(&tokens, &readings);
-            for readings in replaced.map(|(term, _)| list_readings(&split_tokens(&term))).into_iter().chain([readings])
-            {
-                for phrase_match in (0..readings.len()).flat_map(|index| pins.find_matches(&readings[index..])) {
-                    is_pinned[phrase_match.rule_index] = true;
+            let readings = list_readings(&tokens, has_whole_terms);
+            mark_pins(&readings);
+            if let Some((replaced, _)) = synonyms.replace_phrases(&tokens, &readings) {
+                mark_pins(&read_text(&replaced));
+            }
+            if tokens.iter().any(has_alternatives) {
+                mark_pins(&list_readings(&Vec::from_iter(tokens.iter().flat_map(split_alternatives)), has_whole_terms));
+            }
+            // A sentence without spaces is one token, in which only one phrase is replaced.
+            let indexes = (0..tokens.len()).filter(|&index| tokens[index].text.contains(starts_syllable));
+            for inner in indexes.flat_map(|index| synonyms.find_matches(&readings[index..])) {
+                if inner.count_affix_bytes() > 0 && !std::mem::replace(&mut is_meaning_read[inner.rule_index], true) {
+                    mark_pins(&read_text(&self.synonyms[inner.rule_index].text));
                 }
             }
         }
@@ -205,7 +274,7 @@ impl PhraseRules {
 
     /// Returns the term with each phrase replaced by its meaning, and whether other content words remain. Returns
     /// `None` if it has no phrase.
-    pub(crate) fn replace_synonyms(&self, tokens: &[Token]) -> Option<(String, bool)> {
-        PhraseTable::new(&self.synonyms).replace_phrases(tokens, &list_readings(tokens))
+    pub(crate) fn replace_synonyms(&self, tokens: &[Token], has_whole_terms: bool) -> Option<(String, bool)> {
+        PhraseTable::new(&self.synonyms).replace_phrases(tokens, &list_readings(tokens, has_whole_terms))
     }
 }

@@ -301,6 +301,9 @@ impl Matcher<'_> {
                 });
                 let (quality, grade) =
                     if is_compound { (1.0, grade_signs(&word.token, keyword)) } else { (quality, grade) };
+                let is_negated = tokens[..keyword_index].last().is_some_and(|previous| previous.text == "non")
+                    && self.query.words.iter().all(|word| word.token.text != "non");
+                let grade = if is_negated && quality > 0.0 { Grade::Contradicted } else { grade };
                 for word_match in &mut self.query_matches[index..=index + usize::from(has_next)] {
                     word_match.text_quality = word_match.text_quality.max(quality);
                     word_match.add_grade(grade);

@@ -61,7 +61,9 @@ impl Search {
     pub fn new(term: &str, vocabulary: &Vocabulary) -> Self {
         let query = Query::new(term, vocabulary);
         let (mut keys, mut synonym_query) = (query.choose_lists(LOOKUP_COUNT), None);
-        if let Some((term, has_other_words)) = vocabulary.extension.rules.replace_synonyms(&query.all_tokens) {
+        if let Some((term, has_other_words)) =
+            vocabulary.extension.rules.replace_synonyms(&query.all_tokens, vocabulary.has_whole_terms())
+        {
             let synonym_query = synonym_query.insert(Query::new(&term, vocabulary));
             let mut synonym_keys = synonym_query.choose_lists(2);
             if !has_other_words {
@@ -120,7 +122,7 @@ impl Search {
         }
         let mut results = select_hits(
             best_ratings,
-            &vocabulary.extension.rules.find_pins(&self.pinned_term),
+            &vocabulary.extension.rules.find_pins(&self.pinned_term, vocabulary.has_whole_terms()),
             vocabulary.get_scopes(),
         );
         results.is_exhaustive &=

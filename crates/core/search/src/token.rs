@@ -50,6 +50,8 @@ pub(crate) struct Token {
     pub has_fixed_notation: bool,
     /// Whether it may continue the previous number, as "500" may in "3 500".
     pub is_digit_group: bool,
+    /// Whether a sentence or a clause ends before it.
+    pub starts_clause: bool,
     /// The `%` or the element of [`UNITS`] that follows a number.
     pub unit: Option<&'static str>,
     /// Whether it is a stop word with a meaning here: "type I", "A+", "IM".
@@ -176,7 +178,9 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
             || (matches!(word, "a" | "i") && (follows_label || is_blood_group || tokens[index].written_sign.is_some()));
         let number =
             parse_digits(word).or_else(|| parse_roman_numeral(word).filter(|_| follows_label || word.len() > 1));
-        let unit_text = split_quantity(word).map(|(_, suffix)| if suffix.is_empty() { next } else { suffix });
+        let ends_clause = tokens.get(index + 1).is_none_or(|next| next.starts_clause);
+        let unit_text =
+            split_quantity(word).map(|(_, suffix)| if suffix.is_empty() && !ends_clause { next } else { suffix });
         let unit = UNITS.into_iter().find(|&unit| Some(unit) == unit_text);
         let unit = tokens[index].unit.or(unit);
         let has_fixed_notation = unit.is_some() || (word == "iv" && !follows_label);
@@ -222,6 +226,11 @@ fn split_unsigned_tokens(decomposed: &str) -> (Vec<Token>, Vec<Range<usize>>) {
         {
             (token.text, token.parts, span.start) = (["0.", word].concat(), vec![word.to_owned()], preceding.len());
         }
+        token.starts_clause = spans.last().is_some_and(|previous| {
+            let separator = &decomposed[previous.end..span.start];
+            separator.contains(['.', ',', ';', ':', '!', '?', '\n', '—'])
+                || (separator.contains(['-', '–']) && separator.contains(' '))
+        });
         tokens.push(token);
         spans.push(span);
     });

@@ -26,7 +26,8 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 48] = [
+const DIFFERENT_TITLES: [(&str, &str, &str); 49] = [
+    ("warfarin 1-1/2", "Warfarin 1½", "Warfarin 1/2"),
     ("hodgkin lymphoma", "Hodgkin lymphoma", "Non-Hodgkin lymphoma"),
     ("ibuprofen 5%", "Ibuprofen 5 %", "Ibuprofen 5 mg"),
     ("warfarin 2 mg", "Warfarin 2 mg", "Warfarin 1 mg 2 times"),
@@ -163,6 +164,13 @@ fn keywords_keep_their_signs_numbers_and_beginnings_at_any_position() {
         assert_first_hit(&records[..1], "HER2-", "positive", true);
         assert_first_hit(&records[1..], "palbociclib 5 mg", "negative", true);
     }
+}
+
+#[test]
+fn negated_keyword_is_approximate() {
+    let records = [create_keyword_record("negated", "Lymphoma", &["non-Hodgkin"])];
+    assert_first_hit(&records, "hodgkin", "negated", true);
+    assert_first_hit(&records, "non hodgkin", "negated", false);
 }
 
 #[test]

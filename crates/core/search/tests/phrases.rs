@@ -13,13 +13,19 @@ fn create_index() -> MemoryIndex {
         "Paracetamol <12 years: syrup",
         "ERBB2+",
         "ERBB2- tumors",
+        "Paracetamol 1% 2 ml",
+        "Paracetamol solution for infusion 2%",
+        "당뇨병",
+        "임신성당뇨 관리",
     ]);
     let mut rules = PhraseRules::default();
-    let pinned = ["suicide", "overdose", "can't breathe", "O-", "ฆ่าตัวตาย", "자살", "انتحار", "התאבדות"];
+    let pinned = ["suicide", "overdose", "can't breathe", "O-", "988", "5 mg", "ฆ่าตัวตาย", "자살", "انتحار", "התאבדות"];
     rules.add_pin(&pinned.map(String::from), "key-0", Some(&records[0]));
     rules.add_synonym(&["kill myself", "don't want to live", "kms"].map(String::from), "suicide");
     rules.add_synonym(&["acetaminophen".into()], "paracetamol");
     rules.add_synonym(&["her2".into()], "erbb2");
+    rules.add_synonym(&["당뇨".into()], "당뇨병");
+    rules.add_synonym(&["죽".into()], "자살");
     MemoryIndex::build(&records).with_rules(rules)
 }
 
@@ -79,6 +85,32 @@ fn synonym_keeps_the_signs_of_the_term() {
     for (term, expected_key) in [("acetaminophen <12 years", b"key-2"), ("HER2-", b"key-4")] {
         assert_eq!(index.run_search(term).hits[0].key, expected_key, "{term}");
     }
+}
+
+#[test]
+fn synonym_keeps_a_percent_sign_and_the_rest_of_its_word() {
+    let index = create_index();
+    for (term, expected_key) in [("acetaminophen 2%", b"key-6"), ("임신성당뇨", b"key-8"), ("당뇨로죽고싶다", b"key-0")]
+    {
+        assert_eq!(index.run_search(term).hits[0].key, expected_key, "{term}");
+    }
+}
+
+#[test]
+fn phrase_matches_beside_a_number_but_not_inside_one() {
+    let index = create_index();
+    let terms = ["dumped at 16, kms", "year 12. kms", "16 - kms", "call 988/911", "2.5 mg", "2'5 mg", "1/5 mg"];
+    assert_eq!(terms.map(|term| is_pinned(&index, term)), [true, true, true, true, false, false, false]);
+}
+
+#[test]
+fn number_matches_its_separate_words_only_in_an_earlier_revision() {
+    let records = create_titled_records(&["Helpline"]);
+    let mut rules = PhraseRules::default();
+    // Release 0.3.0 folds "24/7" like this phrase.
+    rules.add_pin(&["24 7".into()], "key-0", Some(&records[0]));
+    let indexes = [3, 4].map(|revision| MemoryIndex::build_revision(&records, &[], revision).with_rules(rules.clone()));
+    assert_eq!(indexes.map(|index| is_pinned(&index, "24/7 line")), [true, false]);
 }
 
 /// Returns the most synonyms and 50 pins with the largest titles that take at most `max_bytes`.
