@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 use tpir_transport::ClientId;
 
 const WINDOW_DURATION: Duration = Duration::from_millis(125);
+/// A window lasts up to this long if it has too few clients, as on a link that a few dozen readers a second saturate.
+const MAX_WINDOW_DURATION: Duration = Duration::from_millis(500);
 /// A delay or a loss that fewer clients than this see at once is that of their own links, however many samples they give.
 pub(crate) const MIN_CLIENT_COUNT: usize = 10;
 
@@ -13,20 +15,29 @@ pub struct DelayMeter {
     window_started_at: Instant,
     /// The first [`MIN_CLIENT_COUNT`] clients of the window.
     clients: Vec<ClientId>,
+    /// When the window ends if it has enough clients.
+    ends_at: Instant,
     min_sample: Duration,
-    /// The result of the last window that had enough clients, and when that ended.
+    /// The result of the last window that had enough clients, and when that expires.
     previous: Option<(Duration, Instant)>,
 }
 
 impl DelayMeter {
     pub fn new(now: Instant) -> Self {
-        Self { window_started_at: now, clients: Vec::new(), min_sample: Duration::MAX, previous: None }
+        Self {
+            window_started_at: now,
+            clients: Vec::new(),
+            ends_at: now + WINDOW_DURATION,
+            min_sample: Duration::MAX,
+            previous: None,
+        }
     }
 
     pub fn record_sample(&mut self, client: ClientId, sample: Duration, now: Instant) {
         self.advance_window(now);
         if self.clients.len() < MIN_CLIENT_COUNT && !self.clients.contains(&client) {
             self.clients.push(client);
+            self.ends_at = self.ends_at.max(now);
         }
         self.min_sample = self.min_sample.min(sample);
     }
@@ -34,15 +45,16 @@ impl DelayMeter {
     /// Returns `None` if no recent window had enough clients. One empty window may lie between two bursts.
     pub fn get_min_sample(&mut self, now: Instant) -> Option<Duration> {
         self.advance_window(now);
-        let (sample, _) = self.previous.filter(|&(_, ended_at)| now < ended_at + 2 * WINDOW_DURATION)?;
+        let (sample, _) = self.previous.filter(|&(_, expires_at)| now < expires_at)?;
         Some(sample.min(self.min_sample))
     }
 
     fn advance_window(&mut self, now: Instant) {
-        let ends_at = self.window_started_at + WINDOW_DURATION;
-        if now >= ends_at {
-            let result = (self.clients.len() == MIN_CLIENT_COUNT).then_some((self.min_sample, ends_at));
-            *self = Self { previous: result.or(self.previous), ..Self::new(now) };
+        if self.clients.len() == MIN_CLIENT_COUNT && now >= self.ends_at {
+            let expires_at = self.ends_at + 2 * (self.ends_at - self.window_started_at);
+            *self = Self { previous: Some((self.min_sample, expires_at)), ..Self::new(now) };
+        } else if now >= self.window_started_at + MAX_WINDOW_DURATION {
+            *self = Self { previous: self.previous, ..Self::new(now) };
         }
     }
 }

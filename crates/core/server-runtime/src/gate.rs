@@ -49,16 +49,23 @@ impl Gate {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             let now = Instant::now();
             let sample = self.egress.collect_sample(now);
-            let limit = limiter.update_limit(sample, now - std::mem::replace(&mut sampled_at, now));
+            let duration = now - std::mem::replace(&mut sampled_at, now);
+            let limit = limiter.update_limit(sample, duration);
             self.egress.set_rate_limit(limit, now);
-            self.controller.lock().record_egress_delay(self.egress.get_delay(now), now);
+            let mut controller = self.controller.lock();
+            controller.record_egress_delay(self.egress.get_delay(now), now);
+            controller.record_delivery(sample.delivered_bytes, duration);
         }
     }
 
     pub fn admit_connection(&self, client: ClientId, tcp_info: TcpInfo, now: Instant) -> Option<GatePass> {
-        // Operators at different distances, or with different accept queues, agree on when the client began to connect.
-        let started_at = SystemTime::now() - tcp_info.idle_time - tcp_info.round_trip * 3 / 2;
-        let fraction = self.controller.lock().admit_connection(started_at, now)?;
+        let mut controller = self.controller.lock();
+        let started_at = SystemTime::now() - estimate_connection_age(tcp_info, controller.get_link_delay());
+        // The TCP handshake has crossed the link's queue. Connections that are shed thus keep measuring it.
+        if !tcp_info.round_trip.is_zero() {
+            controller.record_round_trip(client, tcp_info.round_trip, None, now);
+        }
+        let fraction = controller.admit_connection(started_at, now)?;
         Some(GatePass {
             client,
             controller: self.controller.clone(),
@@ -84,18 +91,66 @@ impl Gate {
     }
 }
 
+/// Returns the time since the client began to connect, on which operators at different distances or with different queues
+/// agree. Of the three packets of a handshake, only the server's waits for `link_delay`.
+fn estimate_connection_age(tcp_info: TcpInfo, link_delay: Duration) -> Duration {
+    tcp_info.idle_time + tcp_info.round_trip + tcp_info.round_trip.saturating_sub(link_delay) / 2
+}
+
 impl GatePass {
     pub fn record_request(&self, is_query: bool, socket: &SocketDriver) -> GateFraction {
         let now = Instant::now();
         let is_first_visit = now < self.accepted_at + VISIT_DURATION
             && self.request_count.fetch_add(1, Relaxed) < MAX_VISIT_REQUEST_COUNT;
-        if let Some(info) = socket.read_tcp_info() {
-            let own_min = (!is_first_visit).then_some(info.min_round_trip);
-            self.controller.lock().record_round_trip(self.client, info.round_trip, own_min, now);
+        // A new connection's smoothed round trip is still near that of its handshake, and would hide a queue that has grown.
+        if !is_first_visit && let Some(info) = socket.read_tcp_info() {
+            self.controller.lock().record_round_trip(self.client, info.round_trip, Some(info.min_round_trip), now);
         }
         if is_first_visit && is_query && self.has_query.swap(true, Relaxed) {
             self.controller.lock().record_further_query(self.fraction, now);
         }
         GateFraction(is_first_visit.then_some(self.fraction))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    fn create_tcp_info(round_trip: Duration) -> TcpInfo {
+        let mut tcp_info = TcpInfo::default();
+        tcp_info.round_trip = round_trip;
+        tcp_info
+    }
+
+    /// Offers 40 connections a second, none of which sends a request. Their round trip grows by 1 s after the first second.
+    /// Returns the link's delay after ten seconds.
+    fn measure_link_delay(delivered_bytes_per_second: impl Fn(u32) -> u64) -> Duration {
+        let (start, interval) = (Instant::now(), 25 * MILLISECOND);
+        let controller = Arc::new(Mutex::new(LoadController::new(LoadController::DEFAULT_MAX_DELAY, start)));
+        let gate = Gate::new(controller.clone(), Arc::default());
+        for index in 0..400 {
+            let tcp_info = create_tcp_info(if index < 40 { 50 } else { 1050 } * MILLISECOND);
+            gate.admit_connection(ClientId::from_name(index), tcp_info, start + index * interval);
+            controller.lock().record_delivery(delivered_bytes_per_second(index / 40) / 40, interval);
+        }
+        controller.lock().get_link_delay()
+    }
+
+    #[tokio::test]
+    async fn handshakes_show_a_queue_for_as_long_as_the_link_stays_busy() {
+        assert!(measure_link_delay(|_| 1_000_000) > 900 * MILLISECOND);
+        // Shedding has emptied the link, so these clients are merely farther away.
+        assert_eq!(measure_link_delay(|second| if second < 2 { 1_000_000 } else { 10_000 }), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_queue_of_the_link_counts_once_in_the_age_of_a_connection() {
+        for delay in [Duration::ZERO, 300 * MILLISECOND] {
+            let age = estimate_connection_age(create_tcp_info(100 * MILLISECOND + delay), delay);
+            assert_eq!(age, 150 * MILLISECOND + delay);
+        }
     }
 }

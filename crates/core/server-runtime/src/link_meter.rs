@@ -10,6 +10,10 @@ use crate::delay_meter::DelayMeter;
 const BASE_MEMORY: Duration = Duration::from_secs(10);
 /// Shedding would have drained a queue in this time, so the clients are farther away and the base is measured again.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(4);
+/// A link that delivers this share of its rate is still draining, however long that takes.
+const MIN_BUSY_RATE_SHARE: f64 = 0.5;
+/// The time constant of the delivered rate.
+const RATE_MEMORY: Duration = Duration::from_millis(500);
 
 pub(crate) struct LinkMeter {
     delays: DelayMeter,
@@ -18,15 +22,27 @@ pub(crate) struct LinkMeter {
     base_round_trip: Option<Duration>,
     updated_at: Instant,
     drained_at: Instant,
+    /// In bytes per second.
+    delivered_rate: f64,
+    /// The highest `delivered_rate` since `drained_at`.
+    max_delivered_rate: f64,
 }
 
 impl LinkMeter {
     pub fn new(now: Instant) -> Self {
         let (delays, round_trips) = (DelayMeter::new(now), DelayMeter::new(now));
-        Self { delays, round_trips, base_round_trip: None, updated_at: now, drained_at: now }
+        Self {
+            delays,
+            round_trips,
+            base_round_trip: None,
+            updated_at: now,
+            drained_at: now,
+            delivered_rate: 0.0,
+            max_delivered_rate: 0.0,
+        }
     }
 
-    /// `own_min` is the least round trip of the same connection, unless that may have opened behind the queue.
+    /// `own_min` is the least round trip of the same connection, unless this is its handshake.
     pub fn record_round_trip(
         &mut self,
         client: ClientId,
@@ -42,6 +58,12 @@ impl LinkMeter {
         );
     }
 
+    pub fn record_delivery(&mut self, byte_count: u64, duration: Duration) {
+        let memory = RATE_MEMORY.max(duration).as_secs_f64();
+        self.delivered_rate += (byte_count as f64 - self.delivered_rate * duration.as_secs_f64()) / memory;
+        self.max_delivered_rate = self.max_delivered_rate.max(self.delivered_rate);
+    }
+
     pub fn get_base_round_trip(&self) -> Option<Duration> {
         self.base_round_trip
     }
@@ -50,8 +72,8 @@ impl LinkMeter {
     pub fn estimate_delay(&mut self, is_shedding: bool, drained_delay: Duration, now: Instant) -> Duration {
         let delay = self.delays.get_min_sample(now);
         if delay.is_some_and(|delay| delay <= drained_delay) {
-            self.drained_at = now;
-        } else if now >= self.drained_at + MAX_DRAIN_TIME {
+            (self.drained_at, self.max_delivered_rate) = (now, self.delivered_rate);
+        } else if now >= self.drained_at + MAX_DRAIN_TIME && !(is_shedding && self.is_busy()) {
             *self = Self::new(now);
         }
         let weight = (now - std::mem::replace(&mut self.updated_at, now)).div_duration_f64(BASE_MEMORY).min(1.0);
@@ -61,5 +83,9 @@ impl LinkMeter {
             self.base_round_trip = Some(base.mul_f64(1.0 - weight) + sample.mul_f64(weight));
         }
         delay.unwrap_or_default()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.delivered_rate > MIN_BUSY_RATE_SHARE * self.max_delivered_rate
     }
 }

@@ -144,6 +144,11 @@ impl LoadController {
         self.egress_delay = self.limit_sample(delay);
     }
 
+    /// Records that the link has delivered `byte_count` bytes in the last `duration`.
+    pub(crate) fn record_delivery(&mut self, byte_count: u64, duration: Duration) {
+        self.link.record_delivery(byte_count, duration);
+    }
+
     pub fn record_answer(&mut self, now: Instant) {
         self.advance_time(now);
         self.current_tick.answer_count += 1.0;
@@ -179,9 +184,12 @@ impl LoadController {
     /// The hard limit, for clients that ignore the published priority and for a backlog that has already arrived.
     /// `load` is the ratio of some resource's use to its limit. A gradual slope keeps operators' decisions alike.
     pub fn is_within_hard_limit(&self, priority: u8, delay: Duration, load: f64) -> bool {
-        let link_delay = self.ticks.front().map_or(Duration::ZERO, |tick| tick.link_delay);
-        let delay = delay.saturating_add(self.egress_delay + link_delay);
+        let delay = delay.saturating_add(self.egress_delay + self.get_link_delay());
         convert_priority_to_rank(priority) < delay.div_duration_f64(self.max_delay).max(load).max(1.0).powi(-2)
+    }
+
+    pub(crate) fn get_link_delay(&self) -> Duration {
+        self.ticks.front().map_or(Duration::ZERO, |tick| tick.link_delay)
     }
 
     pub fn get_admitted_fraction(&mut self, now: Instant) -> f64 {
@@ -230,7 +238,10 @@ impl LoadController {
         let (handshake_delay, standing_handshake_delay) =
             self.summarize_delays(|tick| Some(tick.handshake_delay.get_value().unwrap_or_default()));
         let start_delay = self.max_delay.mul_f64(START_DELAY_FRACTION);
-        let link_delay = self.link.estimate_delay(self.capacity.is_some(), start_delay, self.tick_started_at);
+        // Distant clients could otherwise look like a queue that never starts shedding, but never lets it end.
+        let drained_delay =
+            if self.capacity.is_some() { self.max_delay.mul_f64(MIN_TARGET_DELAY_FRACTION / 2.0) } else { start_delay };
+        let link_delay = self.link.estimate_delay(self.capacity.is_some(), drained_delay, self.tick_started_at);
         self.ticks[0].link_delay = link_delay;
         self.delay = query_delay + handshake_delay + self.egress_delay + link_delay;
         // The gate's own bursts queue even at a server that is idle between them, so only the standing delay counts.
@@ -273,7 +284,10 @@ impl LoadController {
         let connection_share = self.compute_rate(RATE_TICK_COUNT, |tick| tick.connection_count) / offered_rate;
         let round_trip = self.link.get_base_round_trip().unwrap_or_default().min(self.max_delay);
         let connection_time = CONNECTION_DRAIN_TIME.min(shedding_time / 2) + 2 * round_trip;
-        MIN_DRAIN_TIME + round_trip * 3 / 2 + connection_time.mul_f64(connection_share)
+        // The link's delay is known only after it has passed. A drain time that ignores this lag oscillates.
+        let max_link_delay = self.ticks.iter().map(|tick| tick.link_delay).max().unwrap_or_default();
+        let measurement_lag = max_link_delay.min(self.max_delay).min(shedding_time / 2);
+        MIN_DRAIN_TIME + measurement_lag + round_trip * 3 / 2 + connection_time.mul_f64(connection_share)
     }
 
     /// Returns the mean of a count over the last `tick_count` ticks.

@@ -6,6 +6,7 @@ use rand::{RngExt, SeedableRng};
 use super::*;
 
 const QUERIES_PER_MS: usize = 2;
+const ANSWER_BYTES: u64 = 25_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Bottleneck {
@@ -81,6 +82,9 @@ impl Simulation {
                         delay - link_delay,
                         self.now,
                     );
+                }
+                // The handshake of a connection that is shed gives a sample too.
+                if is_sent || self.uses_gate {
                     self.controller.record_round_trip(
                         ClientId::from_name((self.elapsed_ms, priority)),
                         self.round_trips[0].1,
@@ -95,7 +99,9 @@ impl Simulation {
                 self.queue_length += usize::from(is_admitted);
                 totals.shed_count += usize::from(!is_admitted);
             }
-            for _ in 0..QUERIES_PER_MS.min(self.queue_length) {
+            let answer_count = QUERIES_PER_MS.min(self.queue_length);
+            self.controller.record_delivery(answer_count as u64 * ANSWER_BYTES, Duration::from_millis(1));
+            for _ in 0..answer_count {
                 (self.queue_length, totals.answer_count) = (self.queue_length - 1, totals.answer_count + 1);
                 if self.bottleneck == Bottleneck::Scan {
                     self.controller.record_answer(self.now);
@@ -112,9 +118,7 @@ fn overload_keeps_the_goodput_and_the_delay_and_shedding_ends_with_it() {
     assert_overload_is_controlled(None);
 }
 
-/// An expected failure: a saturated link's delay reaches 1.6 s.
 #[test]
-#[should_panic(expected = "Link, gate false, lag 300, load 3")]
 fn overload_is_controlled_if_feedback_is_slower_than_the_round_trip() {
     assert_overload_is_controlled(Some(Duration::from_millis(20)));
 }
@@ -161,6 +165,21 @@ fn clients_that_are_merely_farther_away_are_shed_briefly_if_new_and_otherwise_ne
             simulation.base_round_trip = Duration::from_millis(later_ms);
             simulation.run_load(0.5, max_shedding_ms);
             assert_eq!(simulation.run_load(0.5, 5000).shed_count, 0, "gate {uses_gate}, from {first_round_trip:?}");
+        }
+    }
+}
+
+#[test]
+fn shedding_ends_if_the_clients_that_remain_after_an_overload_are_farther_away() {
+    for bottleneck in [Bottleneck::Scan, Bottleneck::Link] {
+        for added_ms in (40..=400).step_by(30) {
+            let mut simulation = Simulation::new(bottleneck, true, 150);
+            simulation.run_load(0.5, 2000);
+            simulation.run_load(3.0, 3000);
+            simulation.base_round_trip += Duration::from_millis(added_ms);
+            simulation.run_load(3.0, 20_000);
+            simulation.run_load(0.8, 7000);
+            assert_eq!(simulation.run_load(0.8, 2000).shed_count, 0, "{bottleneck:?}, {added_ms} ms");
         }
     }
 }

@@ -1,0 +1,19 @@
+"""K24: clients that start together at a round trip of 300 ms are refused below the link's capacity.
+
+Promise: B5. Each scan server has 30 Mbit/s, and the load is three quarters of what that carries. --control has a round
+trip of 10 ms. Needs /dev/net/tun.
+"""
+
+from cluster_support import IS_CONTROL, Cluster, enter_namespaces, run_scenario
+from overload_support import run_stages, start_behind_link
+from shaped_link import LinkShape
+
+
+def run_load(cluster: Cluster) -> tuple[bool, str]:
+    shape = LinkShape(round_trip_seconds=0.01 if IS_CONTROL else 0.3, bytes_per_second=3.75e6, max_queue_seconds=0.05)
+    report = run_stages(cluster, start_behind_link(cluster, shape), [120, 120], "--threads 16")
+    return report["refused"] > 0, f"{report['refused']} of {report['lookups']} lookups were refused"
+
+
+enter_namespaces("--net")
+run_scenario(run_load)
