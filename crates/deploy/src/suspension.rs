@@ -1,5 +1,6 @@
 //! Asking every scan server to advise readers to avoid some operators.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -44,7 +45,7 @@ pub async fn send_suspension(config_path: &Path, suspension: &Suspension) -> Res
     Ok(results.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
-async fn list_scan_servers(operator: &OperatorDescriptor, tls: &TlsClientConfig) -> Vec<String> {
+async fn list_scan_servers(operator: &OperatorDescriptor, tls: &TlsClientConfig) -> BTreeSet<String> {
     let fetch_advertised = async |address: &String| {
         let client = HttpClient::new(address, tls);
         let reply = timeout(REQUEST_TIMEOUT, client.post(HEAD_PATH, Default::default(), MAX_HEAD_REPLY_BYTES)).await;
@@ -52,8 +53,13 @@ async fn list_scan_servers(operator: &OperatorDescriptor, tls: &TlsClientConfig)
         Some(endpoints.into_iter().take(MAX_ENDPOINT_COUNT).map(|endpoint| endpoint.address))
     };
     let advertised = join_all(operator.endpoints.iter().map(fetch_advertised)).await.into_iter().flatten().flatten();
-    let mut addresses = Vec::from_iter(advertised.chain(operator.endpoints.iter().cloned()));
-    addresses.sort_unstable();
-    addresses.dedup();
-    addresses
+    let endpoints = BTreeSet::from_iter(advertised.chain(operator.endpoints.iter().cloned()));
+    join_all(endpoints.into_iter().map(resolve_endpoint)).await.into_iter().flatten().collect()
+}
+
+/// Returns each address of a name that has several, since those may be different servers, and otherwise `endpoint`.
+async fn resolve_endpoint(endpoint: String) -> Vec<String> {
+    let addresses = timeout(REQUEST_TIMEOUT, tokio::net::lookup_host(endpoint.clone())).await.ok().and_then(Result::ok);
+    let addresses = BTreeSet::from_iter(addresses.into_iter().flatten().map(|address| address.to_string()));
+    if addresses.len() > 1 { addresses.into_iter().take(MAX_ENDPOINT_COUNT).collect() } else { vec![endpoint] }
 }

@@ -17,6 +17,8 @@ pub const POLL_PATH: &str = "/v1/feed/poll";
 pub const TABLE_ID_HEADER: &str = "tpir-table-id";
 /// The signed manifest of [`PollRequest::version`], in hexadecimal. Status 400 if the owner has disowned it.
 pub const MANIFEST_HEADER: &str = "tpir-manifest";
+/// Present if the sender cannot hold [`PollRequest::version`], and polls only to load a draft.
+pub const DRAFT_ONLY_HEADER: &str = "tpir-draft-only";
 
 /// Groups in each [`LoadChunk`].
 pub const CHUNK_GROUP_COUNT: usize = 32;

@@ -10,7 +10,7 @@ use futures::future::select_all;
 use tokio::time::sleep;
 use tpir_device::DeviceError;
 use tpir_protocol::feed::{
-    MANIFEST_HEADER, POLL_PATH, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER, VersionDelta,
+    DRAFT_ONLY_HEADER, MANIFEST_HEADER, POLL_PATH, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER, VersionDelta,
 };
 use tpir_protocol::{decode, encode};
 use tpir_scan_engine::DeviceTooSmall;
@@ -180,9 +180,12 @@ impl Feed {
             wait_ms: self.local.get_newest_served_version().map_or(0, |_| POLL_WAIT_MS),
         };
         let mirror = self.loader.mirror.get_client();
-        let builder = Request::post(POLL_PATH)
+        let mut builder = Request::post(POLL_PATH)
             .header(TABLE_ID_HEADER, manifest.table_id.to_string())
             .header(MANIFEST_HEADER, hex::encode(manifest.signed().as_bytes()));
+        if self.local.table.borrow().is_none() {
+            builder = builder.header(DRAFT_ONLY_HEADER, "1");
+        }
         let reply = mirror.send_checked(builder.body(encode(&request).into())?).await?;
         Ok(decode(&read_body(reply, MAX_MESSAGE_BYTES).await?)?)
     }

@@ -1,5 +1,6 @@
 //! Discovers the operator's other scan servers and tracks their health and load through heartbeats.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -72,6 +73,14 @@ pub(crate) struct Membership {
     /// This server's heartbeat, of which only the fields that never change are meaningful.
     pub identity: Heartbeat,
     pub peers: RwLock<Vec<Arc<Peer>>>,
+    /// By the `peer_address` of other servers.
+    pub peer_names: Mutex<HashMap<String, PeerName>>,
+}
+
+/// Several servers can give one name, so no connection is made by name: it could reach any of their shards.
+pub(crate) struct PeerName {
+    learned_at: Instant,
+    addresses: Vec<String>,
 }
 
 impl Membership {
@@ -105,7 +114,38 @@ impl Membership {
     /// Starts to monitor the sender of `heartbeat` and the peers that it knows.
     pub fn learn_peers(self: &Arc<Self>, heartbeat: &Heartbeat) {
         for address in heartbeat.peer_address.iter().chain(&heartbeat.known_addresses) {
-            self.add_peer(address);
+            if self.identity.peer_address.as_ref() == Some(address) {
+                continue;
+            }
+            let (mut names, learned_at) = (self.peer_names.lock(), Instant::now());
+            if let Some(name) = names.get_mut(address) {
+                name.learned_at = learned_at;
+            } else {
+                names.insert(address.clone(), PeerName { learned_at, addresses: Vec::new() });
+                let task = self.clone().follow_peer_name(address.clone());
+                tokio::spawn(self.node.shutdown_token().run_until_cancelled_owned(task));
+            }
+        }
+    }
+
+    /// Monitors every address of `name`, until no heartbeat has given that name for [`PEER_EVICTION_TIMEOUT`].
+    async fn follow_peer_name(self: Arc<Self>, name: String) {
+        loop {
+            let addresses = self.resolve_seed(&name).await;
+            {
+                let mut names = self.peer_names.lock();
+                let Some(entry) =
+                    names.get_mut(&name).filter(|entry| entry.learned_at.elapsed() < PEER_EVICTION_TIMEOUT)
+                else {
+                    names.remove(&name);
+                    return;
+                };
+                // Established peers outlast a failure of the resolver.
+                if !addresses.is_empty() {
+                    entry.addresses = addresses;
+                }
+            }
+            tokio::time::sleep(SEED_INTERVAL).await;
         }
     }
 
@@ -120,11 +160,12 @@ impl Membership {
         }
     }
 
-    async fn resolve_seed(self: &Arc<Self>, seed: &str) {
-        match tokio::net::lookup_host(seed).await {
-            Ok(addresses) => addresses.for_each(|address| self.add_peer(&address.to_string())),
-            Err(error) => tracing::debug!(seed, %error, "cannot resolve a seed address"),
-        }
+    /// Monitors the addresses of `seed`, and returns them.
+    async fn resolve_seed(self: &Arc<Self>, seed: &str) -> Vec<String> {
+        let result = tokio::net::lookup_host(seed).await;
+        let result = result.inspect_err(|error| tracing::debug!(seed, %error, "cannot resolve a seed address"));
+        let addresses = result.into_iter().flatten().map(|address| address.to_string());
+        addresses.inspect(|address| self.add_peer(address)).collect()
     }
 
     fn add_peer(self: &Arc<Self>, address: &str) {
@@ -151,17 +192,37 @@ impl Membership {
                 replied_at = report.received_at;
                 self.learn_peers(&report.heartbeat);
             });
-            // A seed may be an alias of this server or of a peer that is listed under its own address. A peer that gives
-            // the same name as this server is not listed under it.
-            let is_alias = |heartbeat: &Heartbeat| {
-                heartbeat.instance_id == self.identity.instance_id
-                    || heartbeat.peer_address != self.identity.peer_address
-                        && heartbeat.peer_address.as_ref().is_some_and(|address| address != peer.client.address())
-            };
-            *peer.report.lock() = report.filter(|report| !is_alias(&report.heartbeat));
+            let report = report.filter(|report| !self.is_alias(&peer, &report.heartbeat));
+            *peer.report.lock() = report;
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
         self.peers.write().retain(|other| !Arc::ptr_eq(other, &peer));
+    }
+
+    /// Returns whether `peer` is this server, or one that is monitored at another address. The addresses of a server's own
+    /// `peer_address` have priority, unless this server gives the same one.
+    fn is_alias(&self, peer: &Arc<Peer>, heartbeat: &Heartbeat) -> bool {
+        let address = peer.client.address();
+        let name = heartbeat.peer_address.as_ref().filter(|_| heartbeat.peer_address != self.identity.peer_address);
+        let has_other_address = name.is_some_and(|name| {
+            name != address
+                && self
+                    .peer_names
+                    .lock()
+                    .get(name)
+                    .is_none_or(|name| name.addresses.iter().all(|other| other != address))
+        });
+        let is_same_server = |other: &Arc<Peer>| {
+            !Arc::ptr_eq(other, peer)
+                && other
+                    .report
+                    .lock()
+                    .as_ref()
+                    .is_some_and(|report| report.heartbeat.instance_id == heartbeat.instance_id)
+        };
+        heartbeat.instance_id == self.identity.instance_id
+            || has_other_address
+            || self.peers.read().iter().any(is_same_server)
     }
 
     async fn exchange_heartbeats(&self, peer: &Peer) -> Result<Report> {

@@ -121,8 +121,15 @@ async fn serve(
         known_addresses: Vec::new(),
     };
     let (drain_token, peers) = (node.drain_token(), RwLock::default());
-    let membership =
-        Arc::new(Membership { node: node.clone(), operator, local: local.clone(), drain_token, identity, peers });
+    let membership = Arc::new(Membership {
+        node: node.clone(),
+        operator,
+        local: local.clone(),
+        drain_token,
+        identity,
+        peers,
+        peer_names: Default::default(),
+    });
     // A key may have been revoked while this server was down.
     node.get_root_state().refresh().await;
     tokio::spawn(node.shutdown_token().run_until_cancelled_owned(membership.clone().follow_seeds(scan.seed_addresses)));

@@ -7,7 +7,7 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use bytes::Bytes;
-use tpir_protocol::feed::{MANIFEST_HEADER, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER};
+use tpir_protocol::feed::{DRAFT_ONLY_HEADER, MANIFEST_HEADER, PollOutcome, PollReply, PollRequest, TABLE_ID_HEADER};
 use tpir_protocol::{decode, encode};
 use tpir_replication::http::RouteError;
 use tpir_replication::run_blocking;
@@ -40,7 +40,7 @@ pub(super) async fn serve_poll(
     if !feed.replica.record_scan_server_version(request.version, manifest.as_ref()) {
         return Err(RouteError::InvalidRequest(format!("the key of version {} is retired", request.version)));
     }
-    feed.scan_servers.record_poll(request.instance_id, request.loaded_draft_hash, Instant::now());
+    feed.scan_servers.record_poll(&request, !headers.contains_key(DRAFT_ONLY_HEADER), Instant::now());
     let (mut positions, mut catch_ups) = (feed.replica.store.subscribe(), feed.replica.subscribe_to_catch_up());
     tokio::select! {
         _ = positions.wait_for(|head| head.is_some_and(|head| head.version > request.version)) => {}
