@@ -14,7 +14,12 @@ TABLE_PATH = ROOT / "bugs.toml"
 README_PATH = ROOT.parent / "README.md"
 STATES = ("open", "unfixable", "fixed")
 # Programs that no other file imports, and that reproduce no single bug.
-TOOLS = {"clients/long_lived_clients.py", "faults/random_faults.py", "scale/generate_text_table.py"}
+TOOLS = {
+    "clients/long_lived_clients.py",
+    "faults/random_faults.py",
+    "recovery/random_procedures.py",
+    "scale/generate_text_table.py",
+}
 SECTION_PATTERN = re.compile(r"(?<=^## Known issues\n).*?(?=^## )", re.MULTILINE | re.DOTALL)
 
 

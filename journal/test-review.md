@@ -1,0 +1,38 @@
+# Review of the tests that changed after release 0.3.0
+
+A model developer who had written none of these changes read each change to an existing test, harness step, planted bug and script since
+338c9c1. The reproduction scripts were compared with the testers' originals, apart from format and type annotations. The rule: a test stays as
+strict, and where a safe rule makes edits wait for the owner, only the owner's documented step may be added.
+
+## Weaker, and restored
+
+| Test | What was weaker | Now |
+|---|---|---|
+| Harness, `delete_marks_on_request` | After the rollback of even one publisher, it deleted all three marks on request. That would hide a group with an intact majority that waits for the owner | Only if a majority is damaged, and only the rolled-back replicas' marks |
+| `page-navigation.test.ts` | "020 7946 0123 to book" had been reworded, because it had lost its link | The text and the link are back |
+| Planted `obey-two-advisers`, `refuse-after-one-head-round`, `revert-later-edits` | They no longer applied | Moved to the new code |
+
+## Changed with the behaviour, and accepted
+
+| Test | Change | Reason |
+|---|---|---|
+| `known_k5_*`, `replica_returns_after_restore`, `intact_replica_after_group_restore` | The missing replicas, or empty replacements, are started | The runbook's step for K5. Same verdict |
+| `known_k10_*` | Mirrors are upgraded one at a time | The runbook's order. The verdict now also fails on a refusal |
+| `raft_log_of_another_table`, `group_shrink_under_edits_loses_history`, `undo_of_revert_republishes_earlier_run` | They take the step that the new error or the runbook names | Same verdict |
+| `corrections.rs`, `verdict.rs` | An import keeps more later edits | F3, F4 |
+| `runbook.rs`, `root.rs` | Four operators confirm a replacement; three still do not | K28 |
+| `a_recovery_replaces_the_batches_of_superseded_versions` | Deleted | It asserted the rule behind F94. `timeline_tests.rs` replaces it |
+| Harness, `run_revert` | The import has an id of the default form | After F10, a custom id needs a confirmation behind any earlier gap |
+| `generated-guides.ts` | It no longer generates "1 - 900", or a detached sign after a word, as one value | F38. `page-layout.test.ts` checks their order |
+| `page-actions.test.ts` | Three numbers that other digits follow expect no link | They have two readings |
+| `table_without_titles_has_no_index` | The public page may have up to 31 bytes | It holds the index's revision |
+| `node.test.ts` (T11) | The package's limit rose from 220 to 260 KB | The fixes need the room, and no size limit may hold one back |
+
+The other changes only follow renamed calls or add assertions. `edit_model.rs` and `standing.rs` are new since the release, and were rewritten with
+the rules of reverts; their rewrite was read only in part. The model that shows the fix of K3 runs only from `scripts/test-large`.
+
+## Limits of the strict forms
+
+- T3: readers keep the decoding deadline, but five misses plus one in 200 are excused, because a busy host preempts the decoder.
+- T6: the model with four rolled-back hosts is back in `scripts/test-large`. It has not been run to its end.
+- T7: a failed relayout is repeated only if its build had reached 99% before the edits.
