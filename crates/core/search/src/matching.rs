@@ -67,9 +67,25 @@ pub(crate) fn changes_meaning(typed: &[Token], title: &[Token]) -> bool {
             && list_next_tokens().any(is_letter)
             && !title.iter().any(|other| other.text == pair[1].text && other.capital_count > 0)
     };
+    let changes_volume =
+        |volume: &str| list_volumes(title).next().is_some() && list_volumes(title).all(|other| other != volume);
     have_opposite_polarity(typed, title)
+        || list_volumes(typed).next().is_some_and(changes_volume)
         || typed.windows(2).take(2 * MAX_WORD_COUNT).any(changes_letter)
         || typed.iter().enumerate().take(2 * MAX_WORD_COUNT).any(changes_token)
+}
+
+/// Returns the millilitres of each concentration: 5 for "10 mg/5 ml", and 1 for "10 mg/ml".
+fn list_volumes(tokens: &[Token]) -> impl Iterator<Item = &str> {
+    tokens.iter().enumerate().filter_map(|(index, token)| {
+        let unit = token.unit.filter(|unit| !matches!(*unit, "%" | "ml" | "мл"))?;
+        let volume = tokens.get(index + if token.text.ends_with(unit) { 1 } else { 2 })?;
+        match (&*volume.text, volume.unit) {
+            ("ml" | "мл", _) => Some("1"),
+            (text, Some("ml" | "мл")) => Some(split_quantity(text)?.0),
+            _ => None,
+        }
+    })
 }
 
 /// Returns whether one side has only the positive, and the other only the negative form of a stop word.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
 use crate::list::{ListKey, OwnedEntry};
-use crate::number::continues_number;
+use crate::number::{continues_number, split_quantity};
 use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, is_paged_stop_word};
 use crate::score::compute_word_weight;
 use crate::text::{STOP_WORDS, get_prefix, select_content_words, split_words, stem_word, visit_words};
@@ -478,7 +478,7 @@ fn list_inner_word_choices(text: &str, is_known: bool, vocabulary: &Vocabulary) 
     };
     let mut choices = Vec::new();
     if can_be_inner_word(text) {
-        let is_unlikely = text.is_ascii() && (is_known || text.bytes().all(|byte| byte.is_ascii_digit()));
+        let is_unlikely = text.is_ascii() && (is_known || split_quantity(text).is_some());
         choices.push((create_key(text), 0.0, if is_unlikely { 0.4 } else { 0.9 }));
     }
     if let Some(word) = strip_article(text) {

@@ -10,7 +10,7 @@ use crate::number::{continues_number, is_digit};
 use crate::query::{ListChoice, Query, QueryWord, normalize_spelling};
 use crate::score::{Overlap, compute_score, compute_word_weight, get_text_quality};
 use crate::text::{find_expansion, is_stop_word, stem_word};
-use crate::token::{Token, parse_sign_word, select_content_tokens, split_tokens};
+use crate::token::{Token, is_same_word, parse_sign_word, select_content_tokens, split_tokens};
 use crate::vocabulary::Vocabulary;
 
 /// Added to the score of a title that has the words of the term, and again if it has the same symbols. It
@@ -219,7 +219,7 @@ impl Matcher<'_> {
             let is_compound = stem.len() > first.len()
                 && stem.starts_with(first)
                 && (is_digit_group || !continues_number(first, second))
-                && stem_word(&[first, second].concat()) == stem;
+                && is_same_word(&stem_word(&[first, second].concat()), stem);
             // "5 mg" is "5mg", and "B 12" is "B12".
             is_compound.then(|| {
                 if first.ends_with(is_digit) || second.starts_with(is_digit) { Grade::Whole } else { Grade::Partial }

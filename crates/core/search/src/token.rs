@@ -20,7 +20,13 @@ const LABEL_WORDS: [&str; 26] = [
 /// Before these, "a negative" is a blood group. Before other words, it starts with an article.
 const BLOOD_GROUP_WORDS: [&str; 5] = ["blood", "donor", "group", "rh", "type"];
 
-const UNITS: [&str; 13] = ["g", "iu", "kg", "km", "kms", "l", "mcg", "mg", "ml", "mmol", "ng", "ug", "μg"];
+const UNITS: [&str; 20] = [
+    "g", "iu", "kg", "km", "kms", "l", "mcg", "mg", "ml", "mmol", "ng", "ug", "μg", "г", "ме", "мг", "мкг", "мл", "مل",
+    "ملغ",
+];
+
+const BLOOD_GROUPS: [&str; 6] = ["a", "ab", "b", "o", "rh", "rhd"];
+const RECEPTORS: [&str; 4] = ["er", "her2", "hr", "pr"];
 
 const MICROGRAM_SYMBOLS: [&str; 3] = ["mcg", "ug", "μg"];
 
@@ -136,7 +142,11 @@ impl Token {
 pub(crate) fn is_same_word(word: &str, other: &str) -> bool {
     let [letters, other_letters] =
         [word, other].map(|text| text.chars().filter(|character| !OPTIONAL_MARKS.contains(character)));
-    letters.eq(other_letters) || (MICROGRAM_SYMBOLS.contains(&word) && MICROGRAM_SYMBOLS.contains(&other))
+    let [number, other_number] = [word, other].map(|text| {
+        let number = MICROGRAM_SYMBOLS.iter().find_map(|symbol| text.strip_suffix(symbol));
+        number.filter(|number| number.is_empty() || number.ends_with(is_digit))
+    });
+    letters.eq(other_letters) || (number.is_some() && number == other_number)
 }
 
 pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
@@ -152,7 +162,7 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
     for (token, span) in tokens.iter_mut().zip(spans) {
         let leading_sign = token.is_numeric().then(|| find_leading_sign(&decomposed[..span.start])).flatten();
         token.is_sign_leading = leading_sign.is_some();
-        token.written_sign = leading_sign.or_else(|| find_trailing_sign(&decomposed[span.end..]));
+        token.written_sign = leading_sign.or_else(|| find_trailing_sign(&token.text, &decomposed[span.end..]));
         token.unit = decomposed[span.end..].trim_start().starts_with('%').then_some("%");
         if !token.parts.is_empty() {
             token.text = normalize_number(&token.text);
@@ -259,8 +269,8 @@ fn parse_sign(character: char) -> Option<char> {
     }
 }
 
-/// `following` is the text after a word.
-fn find_trailing_sign(following: &str) -> Option<char> {
+/// `following` is the text after `word`.
+fn find_trailing_sign(word: &str, following: &str) -> Option<char> {
     let mut characters = following.trim_start_matches([' ', '(']).chars();
     let sign = parse_sign(characters.next()?)?;
     let remainder = characters.as_str();
@@ -268,9 +278,14 @@ fn find_trailing_sign(following: &str) -> Option<char> {
         // Elsewhere, a detached sign is a dash or a conjunction.
         remainder.trim_start().chars().next().is_none_or(|next| matches!(next, ')' | ',' | '/' | '?'))
     } else {
-        // A hyphen joins two words, except in "O-ve".
+        // A hyphen joins two words, except in "O-ve", "O-型" and "ER-HER2+".
         let remainder = remainder.strip_prefix("ve").unwrap_or(remainder);
-        sign == '+' || !remainder.starts_with(char::is_alphanumeric)
+        let next_word = remainder.split(|character: char| !character.is_alphanumeric()).next().unwrap_or_default();
+        // Thai and the East Asian scripts start at U+0E00.
+        sign == '+'
+            || next_word.is_empty()
+            || ((BLOOD_GROUPS.contains(&word) || RECEPTORS.contains(&word)) && next_word >= "\u{E00}")
+            || (RECEPTORS.contains(&word) && RECEPTORS.iter().any(|other| other.eq_ignore_ascii_case(next_word)))
     };
     is_sign.then_some(sign)
 }

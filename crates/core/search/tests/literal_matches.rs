@@ -26,7 +26,14 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 49] = [
+const DIFFERENT_TITLES: [(&str, &str, &str); 56] = [
+    ("O-型血", "O-型血", "O+型血"),
+    ("RH-형", "RH-형", "RH+형"),
+    ("tumor ER-HER2+", "Tumor ER-HER2+", "Tumor ER+HER2+"),
+    ("morphine 10 mg/ml", "Morphine 10 mg/1 ml", "Morphine 10 mg/5 ml"),
+    ("варфарин 2 мг", "Варфарин 2 мг", "Варфарин 1 мг 2 раза"),
+    ("fentanyl 50mcg", "Fentanyl 50 µg", "Fentanyl 50 mg"),
+    ("fentanyl 50mcg", "Fentanyl 50µg", "Fentanyl 50mg"),
     ("warfarin 1-1/2", "Warfarin 1½", "Warfarin 1/2"),
     ("hodgkin lymphoma", "Hodgkin lymphoma", "Non-Hodgkin lymphoma"),
     ("ibuprofen 5%", "Ibuprofen 5 %", "Ibuprofen 5 mg"),
