@@ -10,6 +10,8 @@ strict, and where a safe rule makes edits wait for the owner, only the owner's d
 |---|---|---|
 | Harness, `delete_marks_on_request` | After the rollback of even one publisher, it deleted all three marks on request. That would hide a group with an intact majority that waits for the owner | Only if a majority is damaged, and only the rolled-back replicas' marks |
 | `page-navigation.test.ts` | "020 7946 0123 to book" had been reworded, because it had lost its link | The text and the link are back |
+| `scan.rs`, widened rows | The value had shrunk from 15,000 to 8,000 bytes | 15,000 again. The table starts with rows of 8,000 instead of 6,000 bytes, since growth no longer widens a chosen width (F19) |
+| Planted `acknowledge-before-fsync` (T5) | It was missed: the mirrors' stored acknowledgments made the leader wait, so no edit was audited | It also drops those. The harness reports 10 lost edits |
 | Planted `obey-two-advisers`, `refuse-after-one-head-round`, `revert-later-edits` | They no longer applied | Moved to the new code |
 
 ## Changed with the behaviour, and accepted
@@ -18,7 +20,9 @@ strict, and where a safe rule makes edits wait for the owner, only the owner's d
 |---|---|---|
 | `known_k5_*`, `replica_returns_after_restore`, `intact_replica_after_group_restore` | The missing replicas, or empty replacements, are started | The runbook's step for K5. Same verdict |
 | `known_k10_*` | Mirrors are upgraded one at a time | The runbook's order. The verdict now also fails on a refusal |
-| `raft_log_of_another_table`, `group_shrink_under_edits_loses_history`, `undo_of_revert_republishes_earlier_run` | They take the step that the new error or the runbook names | Same verdict |
+| `raft_log_of_another_table`, `group_shrink_under_edits_loses_history`, `undo_of_revert_republishes_earlier_run`, `rebuilt_deployment_loses_corrections` | They take the step that the new error or the runbook names | Same verdict |
+| `lagging_replica_copies_forgery` | The rate limit ends after the retirement | That is no step of the owner's. It follows the trigger, and only shortens eight copies of the table. Same verdict |
+| `transient_read_errors_delete_history` | Replicas restart after 1 s instead of 3 s | The tester showed the bug with both |
 | `corrections.rs`, `verdict.rs` | An import keeps more later edits | F3, F4 |
 | `runbook.rs`, `root.rs` | Four operators confirm a replacement; three still do not | K28 |
 | `a_recovery_replaces_the_batches_of_superseded_versions` | Deleted | It asserted the rule behind F94. `timeline_tests.rs` replaces it |
@@ -36,3 +40,13 @@ the rules of reverts; their rewrite was read only in part. The model that shows 
 - T3: readers keep the decoding deadline, but five misses plus one in 200 are excused, because a busy host preempts the decoder.
 - T6: the model with four rolled-back hosts is back in `scripts/test-large`. It has not been run to its end.
 - T7: a failed relayout is repeated only if its build had reached 99% before the edits.
+
+## Planted bugs
+
+Ten of the 18 were built and run, at 60 lookups a second on two cores (150 for `obey-two-advisers`), and each was caught with its expected
+finding: `accept-old-migration-source` (T14), `acknowledge-before-fsync`, `forget-floor`, `ignore-suspension`, `obey-two-advisers`,
+`recover-with-five-mirrors`, `refuse-after-one-head-round`, `revert-later-edits`, `skip-known-answers` and `wait-for-intact-mirrors`. The other eight
+patches are unchanged and apply.
+
+A store that never fsyncs its data directory loses all seven mirrors' tables in `torn-writes`, and the real one loses no entry. The schedule still
+passes, because the mirrors copy the table again, so that is not among the planted bugs.
