@@ -21,7 +21,7 @@ two such requests could share one, and the test failed.
 
 ## Cost
 
-Such requests take a version each.
+Such requests take a version each, and are queued as bulk requests, so a single edit waits for at most one of them.
 
 ## Test
 

@@ -38,7 +38,9 @@ def undo_bad_edit() -> tuple[bool, str]:
         if (correction.result() == bad_edit.result()) == IS_CONTROL or cluster.look_up_value("dose") != "draft":
             raise SetupError(f"the puts have versions {correction.result()} and {bad_edit.result()}")
         cluster.run_as_editor("admin", "history", "dose")
-        cluster.run_as_editor("admin", "put", "dose", "--as-before", bad_edit.result())
+        command = ("put", "dose", "--as-before", bad_edit.result())
+        if cluster.run_as_editor("admin", *command, check=False).returncode != 0:
+            cluster.run_as_editor("admin", *command, "--edit-number", 2)
         value = cluster.look_up_value("dose")
         return value != "500 mg", f"a reader gets {value!r}; expected '500 mg'"
 

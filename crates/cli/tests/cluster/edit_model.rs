@@ -6,14 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::fixture::Fixture;
 
 const EDITORS: [&str; 3] = ["cms", "pharmacy", "safety"];
-const KEY_COUNT: usize = 3;
+const KEY_COUNT: usize = 4;
 const SEED_COUNT: u64 = 8;
 const STEP_COUNT: usize = 40;
 
@@ -231,21 +231,46 @@ impl Run<'_> {
     }
 
     fn import_feed(&mut self, editor: &'static str) {
-        let (mut rows, mut lines) = (BTreeMap::new(), format!("{}\n", create_constant_row(&self.prefix)));
+        let mut rows = BTreeMap::new();
         for key in Vec::from_iter(self.keys.keys().cloned()) {
             let row = match self.rng.random_range(0..3) {
                 0 => Some(self.change_record(&key)),
                 1 => self.keys[&key].log.choose(&mut self.rng).and_then(|edit| edit.after.clone()),
                 _ => self.keys[&key].get_record(),
             };
+            rows.insert(key, row);
+        }
+        let option = *["", "", "--keep-corrections", "--overwrite-corrections"].choose(&mut self.rng).unwrap();
+        self.import_rows(editor, &rows, option);
+    }
+
+    /// Imports some releases, has any editors revert them in any order, and imports one of them again.
+    fn revert_releases(&mut self, editor: &'static str) {
+        let (keys, mut releases) = (Vec::from_iter(self.keys.keys().cloned()), Vec::new());
+        for _ in 0..self.rng.random_range(2..4) {
+            let rows = BTreeMap::from_iter(keys.iter().map(|key| (key.clone(), Some(self.change_record(key)))));
+            self.import_rows(editor, &rows, "--overwrite-corrections");
+            releases.push((self.targets.last().unwrap().clone(), rows));
+        }
+        releases.shuffle(&mut self.rng);
+        for (target, _) in &releases {
+            let reverting_editor = *EDITORS.choose(&mut self.rng).unwrap();
+            self.revert_edits(reverting_editor, target.clone());
+        }
+        let (_, rows) = releases.choose(&mut self.rng).unwrap();
+        let option = *["", "--keep-corrections"].choose(&mut self.rng).unwrap();
+        self.import_rows(editor, rows, option);
+    }
+
+    fn import_rows(&mut self, editor: &'static str, rows: &BTreeMap<String, Record>, option: &str) {
+        let mut lines = format!("{}\n", create_constant_row(&self.prefix));
+        for (key, row) in rows {
             lines.extend(
                 row.iter().map(|[value, title]| format!("{}\n", json!({"key": key, "value": value, "title": title}))),
             );
-            rows.insert(key, row);
         }
         eprint!("{lines}");
         self.fixture.write_file("feed.jsonl", lines);
-        let option = *["", "", "--keep-corrections", "--overwrite-corrections"].choose(&mut self.rng).unwrap();
         let (result, origin) = self.run_import(editor, &format!("feed.jsonl {option}"));
         let report = match result {
             Ok(report) => report,
@@ -266,6 +291,19 @@ impl Run<'_> {
             } else if records[key] != *row {
                 self.outcomes.insert("keep");
                 assert!(option != "--overwrite-corrections" && is_listed(&report, "later_edits", key), "{key}");
+                let listed = report["later_edits"].as_array().unwrap().iter().find(|edit| edit["key"] == *key).unwrap();
+                let named_edit = model.log.iter().find(|edit| listed["origin"]["version"] == edit.version);
+                if let Some(named) =
+                    named_edit.filter(|edit| edit.target.is_some() && model.list_reverts(edit).is_empty())
+                {
+                    let wrote_row = |edit: &&Edit| {
+                        (0..2).any(|index| {
+                            edit.changes_field(index) && get_field(&edit.after, index) == get_field(row, index)
+                        })
+                    };
+                    let mut reverts = model.log.iter().filter(wrote_row).flat_map(|edit| model.list_reverts(edit));
+                    assert!(reverts.any(|revert| revert.version == named.version), "{key}: {model:?}");
+                }
                 let has_reverted_edit = model.log.iter().any(|edit| edit.target.is_some());
                 assert!(!corrections.is_empty() || has_reverted_edit, "{key} has no correction: {model:?}");
             } else if old_record != *row {
@@ -321,8 +359,7 @@ impl Run<'_> {
         target
     }
 
-    fn revert_edits(&mut self, editor: &'static str) {
-        let (target, arguments) = self.choose_target();
+    fn revert_edits(&mut self, editor: &'static str, (target, arguments): (Target, String)) {
         let report = self.run_command(editor, &format!("revert {arguments}")).unwrap();
         let revert = Edit { target: Some(target.clone()), ..self.create_origin(editor, report["revert_id"].as_str()) };
         for (key, model) in &mut self.keys {
@@ -346,6 +383,8 @@ impl Run<'_> {
             }
         }
         if let Some(revert_id) = revert.import_id {
+            let mut edits = self.keys.values().flat_map(|model| &model.log);
+            assert!(edits.all(|edit| edit.import_id.as_ref() != Some(&revert_id) || edit.target == revert.target));
             let arguments = format!("{} --editor {editor}", format_name(&revert_id, &target));
             self.targets.push((Target::Import(editor, revert_id), arguments));
         }
@@ -354,11 +393,15 @@ impl Run<'_> {
     fn run_step(&mut self) {
         self.step_versions.push(self.version);
         let editor = *EDITORS.choose(&mut self.rng).unwrap();
-        match self.rng.random_range(0..15) {
+        match self.rng.random_range(0..16) {
             0..3 => self.edit_record(editor),
             3..7 => self.import_feed(editor),
-            7..12 => self.revert_edits(editor),
+            7..12 => {
+                let target = self.choose_target();
+                self.revert_edits(editor, target);
+            }
             12..14 => self.restore_export(editor),
+            14 => self.revert_releases(editor),
             _ => self.export_records(),
         }
         let expected = self.keys.iter().map(|(key, model)| (key.clone(), model.get_record()));

@@ -28,6 +28,9 @@ use crate::quota::create_quota_key;
 use crate::rejection::{convert_table_error, create_invalid_error};
 use crate::session::{Change, ConditionalEdit, EditAction, Put, Request};
 
+/// A request with more bytes of titles and keywords is queued behind single edits.
+const MAX_INTERACTIVE_TITLE_BYTES: usize = 4 << 10;
+
 pub async fn apply_edits(Extension(caller): Extension<Caller>, request: HttpRequest) -> ApiResult<Json<EditReply>> {
     submit_change(caller, request, convert_edits).await
 }
@@ -77,6 +80,11 @@ pub fn convert_edits(
             return Err(error.with_operation_index(index));
         }
     }
+    let count_indexed_bytes = |operation: &Operation| match &operation.action {
+        Action::Put { title, hints, .. } => title.iter().chain(hints.keywords.iter().flatten()).map(String::len).sum(),
+        Action::Delete => 0,
+    };
+    let has_long_titles = operations.iter().map(count_indexed_bytes).sum::<usize>() > MAX_INTERACTIVE_TITLE_BYTES;
     let edits = operations.into_iter().map(|operation| {
         let Operation { key, action, precondition, if_unedited_since, allow_wider_rows, defer_index } = operation;
         let action = match action {
@@ -87,7 +95,7 @@ pub fn convert_edits(
         };
         ConditionalEdit { action, precondition, if_unedited_since, allow_wider_rows, defer_index }
     });
-    Ok(Request { note, ..Request::new(Change::Edits(edits.collect())) })
+    Ok(Request { note, has_long_titles, ..Request::new(Change::Edits(edits.collect())) })
 }
 
 fn convert_credential(request: CredentialRequest) -> Result<Request, ErrorReply> {
@@ -206,5 +214,21 @@ impl<'a> GaugeGuard<'a> {
 impl Drop for GaugeGuard<'_> {
     fn drop(&mut self) {
         self.0.dec();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::session::RequestClass;
+
+    #[test]
+    fn a_few_long_titles_are_queued_behind_single_edits() {
+        for (title_bytes, expected) in [(64, RequestClass::Interactive), (512, RequestClass::Bulk)] {
+            let create_put = |index: u8| Operation::put(index.to_string(), Some("a".repeat(title_bytes)), Vec::new());
+            let request =
+                AnnotatedEditRequest { operations: (0..16).map(create_put).collect(), author: None, reason: None };
+            assert_eq!(convert_edits(request).unwrap().get_class(), expected);
+        }
     }
 }

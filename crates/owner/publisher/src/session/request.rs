@@ -30,6 +30,8 @@ pub struct Request {
     pub rejection: Option<ErrorReply>,
     /// Set once a version holds a step of this request, which is then a reservation.
     pub is_partly_applied: bool,
+    /// Indexing its titles and keywords takes as long as a bulk request.
+    pub has_long_titles: bool,
 }
 
 pub enum Change {
@@ -77,11 +79,13 @@ impl Request {
             reverted_editor: None,
             rejection: None,
             is_partly_applied: false,
+            has_long_titles: false,
         }
     }
 
     pub fn get_class(&self) -> RequestClass {
         match &self.change {
+            Change::Edits(_) if self.has_long_titles => RequestClass::Bulk,
             Change::Edits(edits) => RequestClass::from_operation_count(edits.len()),
             Change::Reserve(_) | Change::Index(_) => RequestClass::Bulk,
             Change::SetQuota { .. } | Change::Barrier => RequestClass::Interactive,
