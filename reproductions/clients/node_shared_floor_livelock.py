@@ -9,13 +9,14 @@ The control gives each process its own floor_file.
 
 import concurrent.futures
 import statistics
+import sys
 
 from client_test_support import IS_CONTROL, generate_edits, run_main, run_node, start_cluster
 
 DURATION_SECONDS = 45
 BUSY_LOOKUPS_PER_SECOND = 100
 QUIET_LOOKUPS_PER_SECOND = 20
-BURST_LOOKUP_COUNT = 300
+BURST_LOOKUP_COUNT = 1500 if "--large-burst" in sys.argv[1:] else 300
 
 READER_SOURCE = """
 const client = await createClient(await loadConfig(parameters[0]));

@@ -110,7 +110,8 @@ const url = await startServer(async ({ url }, response) => {
   response.setHeader("content-type", url.endsWith(".js") ? "text/javascript" : "text/html");
   response.end(/^.(lib|wasm).[-\\w]+\\.\\w+$/.test(url) ? await readFile(`${checkout}/web${url}`) : "");
 });
-const browser = await launchBrowser(BROWSER_NAME);
+// Network inspection would keep every request.
+const browser = await launchBrowser(BROWSER_NAME, undefined, false);
 const page = await browser.newPage();
 await page.goto(url);
 // The browser's console would keep every line.

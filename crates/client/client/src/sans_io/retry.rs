@@ -94,6 +94,15 @@ impl RetryPolicy {
         let recently_shedding = operators.list_shedding(self.priority, MAX_SHEDDING_ADVICE_AGE, now);
         self.shedding = self.shedding & operators.list_overloaded(now) | recently_shedding;
         let down = operators.list_down(self.min_failure_time, now);
+        let busy = self.shedding | self.overloaded;
+        let may_have_returned = down.filter(|operator| {
+            let pool = operators.get_endpoint_pool(operator);
+            self.failover_count < pool.count_endpoints() && pool.has_untried_endpoint(self.min_failure_time)
+        }) - operators.excluded;
+        if lacks_quorum(busy, down) && !lacks_quorum(busy, down - may_have_returned) {
+            self.failover_count += 1;
+            return Decision::Probe(now);
+        }
         if lacks_quorum(self.shedding & operators.list_advising_since(self.started_at) | self.overloaded, down) {
             return Decision::Shed;
         }

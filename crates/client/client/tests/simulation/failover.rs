@@ -178,3 +178,26 @@ fn attempt_without_a_third_answer_ends_once_much_later_queries_are_answered() {
     }
     assert_key_independence(create_paused_simulation, Reader::Same, 40);
 }
+
+/// Every replica of operator 3 has failed. Then its first one returns, and two liars advise overload.
+fn create_returning_simulation(seed: u64) -> Simulation<'static> {
+    const RETURN_TIME: Duration = START_TIME.saturating_add(Duration::from_secs(12));
+    let mut simulation = create_simulation(seed, 4, EndpointPolicy::Sticky, |request| match request.operator.get() {
+        3 if request.time < RETURN_TIME => Response::CONNECTION_REFUSED,
+        ..=3 if request.time >= RETURN_TIME => respond_from_one_replica(2, request),
+        _ => respond_honestly(request),
+    });
+    simulation.run_lookups(110, Duration::from_millis(100));
+    simulation.now = RETURN_TIME;
+    simulation
+}
+
+#[test]
+fn operator_with_an_untried_endpoint_does_not_help_two_liars_to_shed() {
+    for seed in 0..10 {
+        for completion in create_returning_simulation(seed).run_lookups(20, Duration::from_millis(100)) {
+            assert!(completion.result.is_ok(), "seed {seed}: {completion:?}");
+        }
+    }
+    assert_key_independence(|| create_returning_simulation(1), Reader::Same, 10);
+}
