@@ -147,7 +147,7 @@ rate. On a host with less, lookups time out and the report shows that the genera
 | Fault | Mechanism |
 |---|---|
 | Kill, graceful stop, pause | SIGKILL, SIGTERM, SIGSTOP |
-| Power loss | A preloaded library saves each file at its fsyncs, and the files revert. Directory operations and torn writes are not simulated. |
+| Power loss | A preloaded library saves each file at its fsyncs, and the files revert. Only `torn-writes` simulates torn writes and lost directory entries. |
 | Partitions, one-way too; delays | A TCP relay for each ordered pair of publishers and mirrors, and from each scan server to its mirror. Links between scan servers have none. |
 | Clients cut from an operator | The clients' transport holds the requests. |
 | Constant lag | A proxy withholds versions from an operator's scan servers. |

@@ -335,3 +335,24 @@ lists addresses only after a detection. The matrix probably moved after that, wh
 The harness now passes the option that the refusal names, and lists addresses again after 64 corruptions. No check or limit
 changed. With that, on the product code of `fdf88f3`, these eight seeds ran once more and passed. One pass does not prove the
 cause of seed 15. Seeds 101 and 120 were not repeated.
+
+## After the fixes that followed release 0.3.0
+
+No idle host was available, so this is not the campaign as specified. 57 schedules ran at 40 lookups a second, from debug builds of two
+commits in the middle of the fixes, on cores that compilers shared. None had a wrong, stale, lost, backward or twice-applied result.
+
+| Set-up | Passed | Failed |
+|---|---|---|
+| Seeds 1 to 45 and 48, three at a time on four cores | 26 | 4 to 6, 11 to 14, 28 to 34, 40 to 44, 48 |
+| Six of those failures again, alone on four cores | 31 to 33, 41, 43, 44 | |
+| Alone on two cores | 49, 102, 103, 120, 126, 128, 129 | 46, 47, 101, 127 |
+
+Three failures had a cause of their own, and each was fixed:
+
+- Seed 14: a quorum with three paused replicas waited 10 s.
+- Seed 101: two liars' overload advice shed one search (F390).
+- Seed 32: the harness restored one publisher 40 ms before it had stopped another, so the restored one caught up.
+
+The others missed time limits, or the flash crowd's minimum goodput (46). Starvation is the likely cause: concurrent schedules failed at the same
+moments, latencies were seconds even between faults, and one schedule's flash crowd stalls the relays of all. That is shown only for the five that
+passed alone without a change. The campaign still needs a run on idle hosts.

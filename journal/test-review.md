@@ -20,7 +20,7 @@ strict, and where a safe rule makes edits wait for the owner, only the owner's d
 |---|---|---|
 | `known_k5_*`, `replica_returns_after_restore`, `intact_replica_after_group_restore` | The missing replicas, or empty replacements, are started | The runbook's step for K5. Same verdict |
 | `known_k10_*` | Mirrors are upgraded one at a time | The runbook's order. The verdict now also fails on a refusal |
-| `raft_log_of_another_table`, `group_shrink_under_edits_loses_history`, `undo_of_revert_republishes_earlier_run`, `rebuilt_deployment_loses_corrections` | They take the step that the new error or the runbook names | Same verdict |
+| `raft_log_of_another_table`, `group_shrink_under_edits_loses_history`, `undo_of_revert_republishes_earlier_run`, `rebuilt_deployment_loses_corrections`, `as_before_undoes_other_editors_edit` | They take the step that the new error or the runbook names | Same verdict |
 | `lagging_replica_copies_forgery` | The rate limit ends after the retirement | That is no step of the owner's. It follows the trigger, and only shortens eight copies of the table. Same verdict |
 | `transient_read_errors_delete_history` | Replicas restart after 1 s instead of 3 s | The tester showed the bug with both |
 | `corrections.rs`, `verdict.rs` | An import keeps more later edits | F3, F4 |
@@ -30,6 +30,8 @@ strict, and where a safe rule makes edits wait for the owner, only the owner's d
 | `generated-guides.ts` | It no longer generates "1 - 900", or a detached sign after a word, as one value | F38. `page-layout.test.ts` checks their order |
 | `page-actions.test.ts` | Three numbers that other digits follow expect no link | They have two readings |
 | `table_without_titles_has_no_index` | The public page may have up to 31 bytes | It holds the index's revision |
+| `literal_matches.rs` | "5000" need no longer rank "5,000" above "5.000" | Both can mean it. Six rows about thousands were added |
+| `load_controller/tests.rs` (T4) | A shed connection gives a round-trip sample too | The server now measures handshakes. The limits are the old, strict ones |
 | `node.test.ts` (T11) | The package's limit rose from 220 to 260 KB | The fixes need the room, and no size limit may hold one back |
 
 The other changes only follow renamed calls or add assertions. `edit_model.rs` and `standing.rs` are new since the release, and were rewritten with
