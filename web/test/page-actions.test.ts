@@ -21,6 +21,7 @@ const PHONE_TEXTS: [string, string?][] = [
   ["Helpline: *4141", "*4141"],
   ["Helpline: ***4141**"],
   ["**Phone:**1-800-222-1222"],
+  ["*Phone: *1-800-222-1222"],
   ["*電話：*119"],
   ["Call 911. 1-800-222-1222 for poison control"],
   ["Then call 1 800 222\n1222 for advice"],

@@ -30,6 +30,8 @@ const EXAMPLE_LINES = [
   "الطفل {12} {(250 mg)} فقط",
   "يعطى {500 mg every 8 hours} فقط",
   "هاتف: {22 33 44 55}",
+  "תרופות {Warfarin - 5 mg, Vitamin B6 - 75 - 100 mg}",
+  "ערכים {Ca - 9.5 mg/dL, Mg - 2 mg/dL}",
   "ויטמין {B}-קומפלקס",
   "- {٥} ملغ\n- {10} غرام",
 ];
@@ -51,6 +53,8 @@ const TABLE_CELLS = {
   "empty-cells": ["Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7", "Drug,AM,PM,Simvastatin,,5,Ramipril,7,"],
   "blank-line": ["Drug   AM   PM\nASA    1    2\n\nIron        3\nZinc        4", "Drug,AM,PM,ASA,1,2,Iron,,3,Zinc,,4"],
   "leading-dash": ["AM\tPM\n1\t2\n-\t5", "AM,PM,1,2,-,5"],
+  subheading: ["Drug\tAM\tPM\nASA\t1\t2\n## Salts\nIron\t\t3", "Drug,AM,PM,ASA,1,2,## Salts,,,Iron,,3"],
+  signs: ["A | B\n+++ | ---\n+ | +", "A,B,+++,---,+,+"],
   "two-readings": ["Medication\tAM\tPM\nASA\t\t5", ""],
   "equal-gaps": ["Drug  AM  PM\nASA 100  5  6", "Drug,AM,PM,ASA 100,5,6"],
   "right-aligned": ["Drug   Morning   Evening\nASA                    5", "Drug,Morning,Evening,ASA,,5"],
@@ -66,7 +70,7 @@ const RECORDS = [
   ]),
   ...Object.entries(TABLE_CELLS).map(([key, [value]]) => ({ key, value })),
   { key: "two-tables", value: "Drug\tChildren\nASA\t250 mg\nMaximum\nDrug\tAdults\nASA\t4000 mg" },
-  { key: "two-sections", value: "Drug\tChildren\nASA\t250 mg\n## Maximum\nDrug\tAdults\nASA\t4000 mg" },
+  { key: "table-and-note", value: "Drug\tChildren\nASA\t250 mg\n•\tMax 4000 mg" },
   { key: "one-or-two-numbers", value: 'עד גיל 12 250 מ"ג' },
   ...LAYOUTS.map(({ key, title, value }) => ({ key, title, value })),
   ...EXAMPLE_LINES.map((line, index) => ({ key: `example/${index}`, value: line.replaceAll(/[{}]/g, "") })),
@@ -225,8 +229,8 @@ describe("the layout of a guide", () => {
       test("gives no row the headings of an earlier table", async () => {
         await readGlyphs("two-tables");
         assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
-        await readGlyphs("two-sections");
-        assert.deepEqual(await getReader().listTexts("#guide-text thead"), ["DrugChildren", "DrugAdults"]);
+        await readGlyphs("table-and-note");
+        assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
       });
 
       test("keeps generated prose with stray white space readable on a phone", async () => {

@@ -11,8 +11,8 @@ export interface PositionedCell {
 const TAB_WIDTH = 8;
 /** Each cell is compared with each heading, so this limit keeps the time linear. */
 const MAX_HEADER_LENGTH = 2000;
-/** A line that only draws a border. */
-const RULE_PATTERN = /^(?=.*(?:[-=_]{4}|-\s?\||\|\s?:?--))(?=.*[-=_]{3})[-=_+|:\s]+$/;
+/** A line that only draws a border. Plus signs alone are a result. */
+const RULE_PATTERN = /^(?!(?:.*[\s|])?\++(?:[\s|]|$))(?=.*(?:[-=_]{4}|-\s?\||\|\s?:?--))(?=.*[-=_]{3})[-=_+|:\s]+$/;
 /** Words with single spaces between them, or one white space character. */
 const TOKEN_PATTERN = /\S+(?:[^\S\t]\S+)*|\s/g;
 const VISIBLE_CHARACTER_PATTERN = /[^\p{Mn}\p{Cf}]/gu;

@@ -54,8 +54,9 @@ export function linkPhoneNumbers(text: string, precedingText: string, followingT
       index < MAX_LABEL_LENGTH ? precedingText + text.slice(0, index) : text.slice(index - MAX_LABEL_LENGTH, index);
     const isFullNumber = digits.length >= MIN_FULL_NUMBER_LENGTH;
     const isLabelled = hasPhoneLabel(context) && (isFullNumber || /[:：][*_\s]*$/.test(context));
+    const hasOpenEmphasis = context.split(/\*+/).length % 2 === 0;
     // Three asterisks are strong emphasis and the star of a code. One that touches its label ends emphasis.
-    const hasDoubtfulStar = number.startsWith("*") ? /\S$/.test(context) : context.endsWith("***");
+    const hasDoubtfulStar = number.startsWith("*") ? /\S$/.test(context) || hasOpenEmphasis : context.endsWith("***");
     const link = isLabelled && !hasDoubtfulStar && createLink(`tel:${digits}`, [number]);
     if (!link) continue;
     link.className = "phone";

@@ -15,7 +15,6 @@ const ITEM_PREFIX_PATTERN = /^\s*(?:(?:[-+*•]|\d{1,9}[.)])\s+)?/;
 const GAP_PATTERN = /[^\s.!?:][ \u00a0]{2,}\S|\S[ \u00a0]{3,}\S/;
 /** Beside rows, the marker of such a list item is a cell. */
 const ITEM_ROW_PATTERN = /^\s*(?:[-+*•]|\d{1,9}[.)])(?:\t|\s{2})/;
-const HEADING_PATTERN = /^#{1,6} /;
 const DELIMITER_ROW_PATTERN = /^(?=.*\|)(?=.*-)[-|:\s]+$/;
 
 export function splitBlocks(text: string): Block[] {
@@ -67,8 +66,7 @@ function listRowRanges(lines: string[], skipsMarkdownTables: boolean): RowRange[
   const ranges: RowRange[] = [];
   let paragraphStart = 0;
   for (let paragraphEnd = 0; paragraphEnd <= lines.length; paragraphEnd++) {
-    const line = lines[paragraphEnd] ?? "";
-    if (line.trim() && (!HEADING_PATTERN.test(line) || isRow(line))) continue;
+    if (lines[paragraphEnd]?.trim()) continue;
     const [offset, paragraph] = [paragraphStart, lines.slice(paragraphStart, paragraphEnd)];
     paragraphStart = paragraphEnd + 1;
     const rowIndexes = paragraph.flatMap((line, index) => (isRow(line) ? [index] : []));

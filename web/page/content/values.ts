@@ -32,6 +32,7 @@ const RTL_QUANTITY_PATTERN = new RegExp(`\\p{N} ?[${RTL_RANGES}"']+$`, "u");
 const LABEL_PATTERN = new RegExp(`(?:^|\\P{L})${RTL_PREFIXES}${RTL_LABELS}\\s?\\p{N}+\\s:$`, "u");
 const UNIT_PATTERN = new RegExp(`^${LATIN_UNITS}(?!\\p{L})`, "iu");
 const ENDS_WITH_QUANTITY_PATTERN = new RegExp(`\\p{N}\\s?${LATIN_UNITS}(?:/\\p{L}+)*$`, "iu");
+const QUANTITY_PATTERN = new RegExp(`\\p{N}\\s?(?:${LATIN_UNITS}|x)(?:/\\p{L}+)*(?!\\p{L})`, "giu");
 const STARTS_WITH_DOSE_PATTERN = new RegExp(
   `^[\\p{N}.,٫٬]+\\s?(?:${LATIN_UNITS}|${RTL_UNITS})(?![\\p{L}\\p{M}])`,
   "iu",
@@ -72,21 +73,21 @@ export function findValues(line: string): ValueRange[] {
 function joinLatinText(line: string, values: ValueRange[]): ValueRange[] {
   const joinedValues: ValueRange[] = [];
   let latinValue: ValueRange | undefined;
-  let endsWithName = false;
+  // Whether `latinValue` has a number, and a word after that.
+  let [hasNumber, isList] = [false, false];
   for (const value of values) {
-    const [gap, text] = [line.slice(joinedValues.at(-1)?.end, value.start), line.slice(value.start, value.end)];
+    const gap = line.slice(joinedValues.at(-1)?.end, value.start);
+    const text = line.slice(value.start, value.end).replace(QUANTITY_PATTERN, "0");
     if (!/^ ?[.,;:!?=>−\p{Pd}]* ?$/u.test(gap) || gap === "  ") latinValue = undefined;
-    const words = (text.match(/\/?\p{L}+/gu) ?? []).filter(
-      (word) => !/^(?:\/|x$)/.test(word) && !UNIT_PATTERN.test(word),
-    );
-    if (latinValue && (words.length > 0 || (endsWithName && /[:=\p{Pd}]/u.test(gap)))) {
+    if (latinValue && (/\p{L}/u.test(text) || (isList && /[:=\p{Pd}]/u.test(gap)))) {
       joinedValues.length = joinedValues.lastIndexOf(latinValue) + 1;
       latinValue.end = value.end;
     } else {
       joinedValues.push(value);
-      if (words[0] && text.startsWith(words[0])) latinValue = value;
+      if (/^\p{L}/u.test(text)) [latinValue, hasNumber, isList] = [value, false, false];
     }
-    endsWithName = /\p{N}/u.test(text) && words.some((word) => text.endsWith(word));
+    isList ||= (hasNumber ? /\p{L}/u : /\p{N}[^\p{L}\p{N}]*\p{L}/u).test(text);
+    hasNumber ||= /\p{N}/u.test(text);
   }
   return joinedValues;
 }

@@ -197,11 +197,11 @@ impl Client {
         let Shared { clock_origin, lookup_permits, request_tasks, .. } = &*self.shared;
         // Without a permit the deadline has passed, so the first poll refuses the lookup.
         // A verified result needs none, and may be waiting for an operation that does.
-        let acquire_permit =
-            |deadline: Duration| timeout(deadline.saturating_sub(self.get_time()), lookup_permits.acquire());
-        let mut permit = match planner.get_verified_version() {
+        let _permit = match planner.get_verified_version() {
             Some(_) => None,
-            None => acquire_permit(planner.get_deadline()).await.ok(),
+            None => {
+                timeout(planner.get_deadline().saturating_sub(self.get_time()), lookup_permits.acquire()).await.ok()
+            }
         };
         let (event_sender, mut events) = mpsc::unbounded_channel();
         loop {
@@ -222,10 +222,6 @@ impl Client {
                     let result = result.unwrap_or_else(|_| Err(format!("the update timed out after {duration:.1?}")));
                     let attempt_count = planner.get_attempt_count();
                     result.map_err(|message| Refusal::new(RefusalReason::FloorStorage(message), attempt_count))?;
-                    // The lookup is about to repeat.
-                    if permit.is_none() && self.get_floor() > version {
-                        permit = acquire_permit(planner.get_deadline()).await.ok();
-                    }
                 }
                 PlannerStep::Refuse(refusal) => return Err(refusal),
                 step => return Ok(step),
