@@ -149,6 +149,14 @@ impl MirrorTally {
         }
     }
 
+    /// Returns whether the leader may export its head before it has a quorum. Its own mark is not enough: it may have been
+    /// left behind by replicas that have since lost their disks.
+    pub fn may_export_head(&self) -> bool {
+        self.get_publisher_log() == PublisherLog::Complete
+            && !self.are_most_marks_incomplete()
+            && self.intact_count >= MIN_INTACT_COUNT
+    }
+
     /// Returns whether so many mirrors hold a newer signed version that the head cannot get `ack_quorum` receipts.
     pub fn is_head_superseded(&self, ack_quorum: usize) -> bool {
         self.newest_signed_version > self.head.version

@@ -41,7 +41,7 @@ pub(crate) struct Replica {
     /// The version that the table must have for the replica to be ready.
     pub catch_up_target: OnceLock<u64>,
     pub recovery_override: Arc<RecoveryOverride>,
-    pub disk_space: DiskSpaceMonitor,
+    disk_space: DiskSpaceMonitor,
     pub metrics: Metrics,
 }
 

@@ -156,10 +156,7 @@ async fn search_replicas(replica: &Replica, gaps: &Gaps, quarantine: &mut Quaran
             Err(_) => Outcome::Unanswered,
         };
         if outcome == Outcome::Copied {
-            // The disk has no room for two copies, and this peer has one.
-            if replica.disk_space.is_full() {
-                quarantine.delete_files().await;
-            }
+            quarantine.delete_files_if_disk_is_full(replica).await?;
             return Ok(true);
         }
         has_every_answer &= outcome == Outcome::Absent;

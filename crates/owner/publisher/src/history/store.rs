@@ -21,7 +21,7 @@ use crate::config::HistorySettings;
 use crate::damaged_file::open_or_replace;
 use crate::disk_space::DiskSpace;
 
-const FILE_NAME: &str = "history.redb";
+pub(super) const FILE_NAME: &str = "history.redb";
 const CACHE_BYTES: usize = 32 << 20;
 const PARTITION_KEY_COUNT: u64 = 1 << 16;
 /// What a row costs beside its value, in a half-full page.

@@ -64,7 +64,7 @@ pub async fn compare_with_mirrors(replica: &Replica, raft: &Raft, leader_id: Lea
                 next_warning_at = Instant::now() + WARNING_INTERVAL;
             }
             recovery.report_stall(stall);
-            if tally.get_publisher_log() == PublisherLog::Complete {
+            if tally.may_export_head() {
                 export_session.get_or_insert_with(|| replica.export_leadership.begin_session(raft.clone(), leader_id));
             } else {
                 export_session = None;

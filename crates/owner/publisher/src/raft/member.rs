@@ -106,8 +106,11 @@ impl Member {
     }
 
     pub fn is_disk_stalled(&self) -> bool {
-        let is_read_stalled = |view: View| view.measure_longest_read() > WRITE_TIMEOUT;
-        self.log.disk_monitor.is_stalled() || self.sources.table.store.get_view().is_ok_and(is_read_stalled)
+        let (store, is_read_stalled) =
+            (&self.sources.table.store, |view: &View| view.measure_longest_read() > WRITE_TIMEOUT);
+        self.log.disk_monitor.is_stalled()
+            || store.get_view().is_ok_and(|view| is_read_stalled(&view))
+            || store.get_draft().is_some_and(|draft| is_read_stalled(draft.get_view()))
     }
 
     /// Returns whether this leader's entries fail to reach so many replicas that it cannot commit them.

@@ -79,3 +79,22 @@ fn a_table_without_edits_needs_neither_its_creator_nor_all_mirrors() {
     fixture.kill_publisher(0);
     fixture.put_value("a", "1");
 }
+
+#[test]
+fn a_replica_that_a_lost_majority_left_behind_exports_nothing() {
+    let mut fixture = Fixture::start();
+    let version = fixture.wait_until_all_joined();
+    (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
+    let old_leader = fixture.wait_for_leader();
+    fixture.kill_publisher(old_leader);
+    (5..7).for_each(|index| fixture.kill_mirror(index));
+    fixture.put_value("dose", "5 mg");
+
+    (0..5).for_each(|index| fixture.kill_mirror(index));
+    (1..3).for_each(|offset| fixture.erase_publisher((old_leader + offset) % 3));
+    (1..3).for_each(|offset| remove_high_water_mark(fixture.get_data_directory((old_leader + offset) % 3)));
+    (0..3).for_each(|index| fixture.start_publisher(index));
+    (5..7).for_each(|index| fixture.start_mirror(index));
+    wait_for_stall(&fixture, version, &[1, 2, 3, 4, 5], None);
+    assert!((0..3).all(|index| !fixture.get_status(index).unwrap().is_export_leader));
+}

@@ -1,7 +1,7 @@
 //! The history after crashes, restores and replaced files.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -44,6 +44,11 @@ fn is_ready(fixture: &Fixture, index: usize) -> bool {
 fn list_quarantined_files(fixture: &Fixture, index: usize) -> Vec<PathBuf> {
     let paths = fs::read_dir(fixture.get_data_directory(index)).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.to_string_lossy().contains("damaged-history-")).collect()
+}
+
+fn flip_first_byte(path: &Path) {
+    let first_byte = fs::read(path).unwrap()[0];
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[!first_byte], 0).unwrap();
 }
 
 fn delete_file(fixture: &Fixture, index: usize, name: &str) {
@@ -162,10 +167,6 @@ fn a_leader_with_a_damaged_history_stops_and_copies_it_at_its_next_start() {
 fn a_history_that_every_replica_failed_to_read_returns_once_one_file_is_readable() {
     let mut fixture = Fixture::start();
     let expected = edit_key(&fixture, "a", 60);
-    let flip_first_byte = |path: &Path| {
-        let first_byte = fs::read(path).unwrap()[0];
-        fs::File::options().write(true).open(path).unwrap().write_all_at(&[!first_byte], 0).unwrap();
-    };
     (0..3).for_each(|index| fixture.kill_publisher(index));
     (0..3).for_each(|index| flip_first_byte(&fixture.get_data_directory(index).join("history.redb")));
     (0..3).for_each(|index| fixture.start_publisher(index));
@@ -213,4 +214,32 @@ fn a_history_file_with_the_same_numbers_and_other_edits_is_replaced_from_the_oth
         assert_history(&fixture, "a", &expected);
         assert_eq!(read_history(&fixture, "abandoned").edits, []);
     }
+}
+
+#[test]
+fn a_former_history_whose_copy_would_not_fit_is_moved_back() {
+    let mut fixture = Fixture::create_with_replica_count(1).start_nodes();
+    let expected = edit_key(&fixture, "a", 2);
+    for _ in 0..30 {
+        let create_put =
+            |index| Operation::put(format!("large-{index}"), None, generate_record(rand::random(), 3000).value);
+        fixture.apply_edits((0..100).map(create_put).collect(), None).unwrap();
+    }
+    fixture.kill_publisher(0);
+    let path = fixture.get_data_directory(0).join("history.redb");
+    let inode = path.metadata().unwrap().ino();
+    flip_first_byte(&path);
+    fixture.start_publisher(0);
+    fixture.put_value("b", "1");
+
+    fixture.kill_publisher(0);
+    flip_first_byte(&list_quarantined_files(&fixture, 0)[0]);
+    fixture.publisher_configs[0].edits.min_free_disk_bytes = Some(u64::MAX);
+    fixture.start_publisher(0);
+    wait_until("the file is moved back", || path.metadata().is_ok_and(|metadata| metadata.ino() == inode));
+    fixture.kill_publisher(0);
+    fixture.start_publisher(0);
+    wait_until("the smaller file is merged", || list_quarantined_files(&fixture, 0).is_empty());
+    assert_history(&fixture, "a", &expected);
+    assert_eq!(read_history(&fixture, "b").edits.len(), 1);
 }
