@@ -18,7 +18,9 @@ Nothing is deleted before its replacement is complete, as for the table. The fil
 opens. A start at which a new file fails too replaces neither the history nor the Raft log, which also keeps a restart loop from
 piling up files.
 
-Moving the file back was rejected: it would lose the batches that arrived meanwhile.
+The migration's test of power losses then showed that a half-created file was quarantined too. A new history now gets its name by rename.
+
+Simply moving the file back was rejected: it would lose the batches that arrived meanwhile.
 
 ## Cost
 

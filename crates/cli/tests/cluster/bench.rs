@@ -181,9 +181,11 @@ fn a_control_moves_the_bytes_of_browsers_without_a_scan() {
     fixture.write_file("ca.pem", String::from_iter(operators.iter().map(|operator| &*operator.ca_certificate_pem)));
     let control = fixture.run_json_command(&format!("{bench} --control-port {port} --browser-ca ca.pem"));
     assert_eq!((&control["unchecked"], &control["refused"]), (&control["lookups"], &0.into()));
+    // On a busy host, real lookups repeat their queries. The control never does.
+    let min_ratio = 0.7 / real["attempts_per_lookup"].as_f64().unwrap();
     for field in ["bytes_up", "bytes_down"] {
         let ratio = control[field].as_f64().unwrap() / real[field].as_f64().unwrap();
-        assert!((0.7..1.3).contains(&ratio), "{field}: {control} {real}");
+        assert!((min_ratio..1.3).contains(&ratio), "{field}: {control} {real}");
     }
 }
 

@@ -61,7 +61,21 @@ impl History {
             tracing::error!(path = %path.display(), error = format!("{error:#}"), "replacing a corrupt history");
             quarantine_file(&path)
         };
-        open_or_replace(&path, || Self::open_file(&path, settings), remove_file)
+        let open_file = || {
+            if !path.try_exists()? {
+                Self::create_file(&path, settings)?;
+            }
+            Self::open_file(&path, settings)
+        };
+        open_or_replace(&path, open_file, remove_file)
+    }
+
+    /// A power loss leaves no partial file at `path`, which would be quarantined like a damaged one.
+    fn create_file(path: &Path, settings: HistorySettings) -> Result<()> {
+        let temporary_path = path.with_extension("new");
+        std::fs::File::create(&temporary_path)?;
+        drop(Self::open_file(&temporary_path, settings)?);
+        Ok(std::fs::rename(temporary_path, path)?)
     }
 
     pub(super) fn open_file(path: &Path, settings: HistorySettings) -> Result<Self> {
