@@ -62,6 +62,7 @@ def check_behavior() -> tuple[bool, str]:
             assert other_reader.stdout
             other_reader.stdout.readline()
             with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+                assert reader.stdout
                 reader.stdout.readline()
                 with generate_edits(cluster, 8) as versions:
                     time.sleep(CONTENTION_SECONDS)
