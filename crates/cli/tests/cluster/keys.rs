@@ -216,6 +216,7 @@ fn keys_rotate_after_the_root_chain_has_reached_its_size_limit() {
         }
     };
     let first_key = load_deployment(&fixture).publisher_key;
+    fixture.write_file("first-client.toml", fixture.read_file("client.toml").replace("client.floor", "first.floor"));
     rotate_root_keys(100);
     fixture.write_file("client.toml", fixture.read_file("keys/owner/client.toml"));
     for process in fixture.list_processes() {
@@ -232,4 +233,6 @@ fn keys_rotate_after_the_root_chain_has_reached_its_size_limit() {
         assert_eq!(fixture.run_command(&format!("get rotated --config {config}")), b"value");
         fixture.run_command(&format!("status --config {config}"));
     }
+    // K37, an expected failure: the chain no longer reaches the root key of this file.
+    fixture.assert_exit_code("get rotated --config first-client.toml --timeout 2", 3);
 }
