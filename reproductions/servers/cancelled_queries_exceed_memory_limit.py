@@ -1,7 +1,7 @@
 """C21 ("query memory is bounded"): queries that their client cancels stay in the scan, outside every limit.
 
-The table allows records of 1 MiB, so its rows are wide. One anonymous connection sends BATCH_COUNT batches of eight
-full queries of 87 bytes each, and cancels each batch after 5 ms, so at most eight requests are ever open. The
+The rows are wide enough for records of 1 MiB. One anonymous connection sends BATCH_COUNT batches of eight
+full queries of under 100 bytes each, and cancels each batch after 5 ms, so at most eight requests are ever open. The
 scan server's resident size grows far beyond `max_query_memory_mib` + `max_buffer_mib`, and without bound while the
 client continues. The script stops sending at ABORT_GROWTH_MIB.
 
@@ -25,7 +25,6 @@ from cluster_support import (
     encode_query,
     fetch_head,
     run_scenario,
-    run_tpir,
 )
 
 SERVER = "scan-1-r0-s0"
@@ -45,13 +44,9 @@ def discard_replies(connection):
 
 
 def run(cluster):
-    cluster.create_local("--synthetic", "2000x256", "--max-value-bytes", 1 << 20)
+    cluster.create_local("--synthetic", "2000x256", "--row-bytes", 1769600)
     cluster.use_default_core_share()
     cluster.start_nodes()
-    (cluster.directory / "value").write_bytes(os.urandom(1 << 20))
-    run_tpir(
-        "put", "large", "--file", cluster.directory / "value", "--allow-wider-rows", "--config", cluster.editor_config
-    )
     time.sleep(3)
     connection = Http2Connection(cluster.get_address(SERVER))
     version, manifest_hash, share_bytes, row_bytes = fetch_head(connection)

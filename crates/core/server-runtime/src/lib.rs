@@ -6,6 +6,7 @@
 
 mod activity;
 mod buffer_budget;
+mod cache_file;
 mod certificates;
 mod client_policy;
 mod config;

@@ -157,21 +157,25 @@ impl Node {
 
     /// Adopts the root documents that `source` learns, until shutdown.
     pub fn follow_root(&self, source: HttpClient) {
-        self.spawn_root_poll(Arc::new(move || source.clone()), POLL_INTERVAL);
+        self.spawn_root_poll(Arc::new(move || source.clone()), POLL_INTERVAL, u64::MAX);
     }
 
     /// Adopts the root documents of the mirror that `get_mirror` returns. Also polls every publisher and mirror, less
     /// often, since that mirror may be down or may be the holder of a revoked key.
     pub fn follow_root_of_mirror(&self, get_mirror: impl Fn() -> HttpClient + Send + Sync + 'static) -> Result<()> {
-        self.spawn_root_poll(Arc::new(get_mirror), POLL_INTERVAL);
+        self.spawn_root_poll(Arc::new(get_mirror), POLL_INTERVAL, u64::MAX);
         for source in self.0.root.create_anonymous_sources()? {
-            self.spawn_root_poll(source, SECONDARY_POLL_INTERVAL);
+            self.spawn_root_poll(
+                source,
+                SECONDARY_POLL_INTERVAL,
+                2 * tpir_protocol::root::MAX_ROOT_MESSAGE_BYTES as u64,
+            );
         }
         Ok(())
     }
 
-    fn spawn_root_poll(&self, source: RootSource, interval: Duration) {
-        let poll = self.0.root.clone().follow_source(source, interval);
+    fn spawn_root_poll(&self, source: RootSource, interval: Duration, max_received_bytes: u64) {
+        let poll = self.0.root.clone().follow_source(source, interval, max_received_bytes);
         tokio::spawn(self.shutdown_token().run_until_cancelled_owned(poll));
     }
 

@@ -24,8 +24,11 @@ use tpir_protocol::{StorageFormat, decode, encode};
 use tpir_table::{ManifestVerifier, RootChain, RootDocument, TableError};
 use tpir_transport::{HttpClient, Revocations, TlsClientConfig};
 
+use crate::cache_file::CacheFile;
+
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+const BYTE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Of the [`RootUpdate`] in the root file.
 const FILE_FORMAT: StorageFormat = StorageFormat(2);
@@ -33,10 +36,10 @@ const FILE_FORMAT: StorageFormat = StorageFormat(2);
 /// Returns the current client of a node that is polled for root documents.
 pub(crate) type RootSource = Arc<dyn Fn() -> HttpClient + Send + Sync>;
 
-struct RootFile {
-    path: PathBuf,
-    /// Whether an update is rejected if it cannot be written. A store keeps versions that only the update verifies.
-    is_required: bool,
+enum RootFile {
+    /// An update is rejected if it cannot be written. A store keeps versions that only the update verifies.
+    Required(PathBuf),
+    Cache(CacheFile),
 }
 
 pub struct RootState {
@@ -86,7 +89,7 @@ impl RootState {
     /// Adopts the update in the file at `path`, if there is one, and writes later updates to it. Blocks.
     pub(crate) fn attach_file(&self, path: PathBuf) -> Result<()> {
         self.load_file(&path)?;
-        *self.file.lock() = Some(RootFile { path, is_required: true });
+        *self.file.lock() = Some(RootFile::Required(path));
         Ok(())
     }
 
@@ -98,7 +101,7 @@ impl RootState {
             }
             result => result?,
         }
-        *self.file.lock() = Some(RootFile { path, is_required: false });
+        *self.file.lock() = Some(RootFile::Cache(CacheFile::new(path)));
         Ok(())
     }
 
@@ -134,6 +137,7 @@ impl RootState {
     }
 
     /// Returns a source for each publisher and mirror. They are anonymous, so they use none of an operator's connections.
+    /// Each poll has a new connection, so a faulty node can send nothing between two polls.
     pub(crate) fn create_anonymous_sources(&self) -> Result<Vec<RootSource>> {
         let Deployment { publishers, owner_ca_certificate_pem, operators, .. } = &self.get_newest_deployment();
         let groups =
@@ -141,8 +145,8 @@ impl RootState {
         let mut sources = Vec::<RootSource>::new();
         for (ca_certificate_pem, addresses) in groups.chain([(owner_ca_certificate_pem, &publishers[..])]) {
             let tls = TlsClientConfig::new(ca_certificate_pem, None)?;
-            for client in addresses.iter().map(|address| HttpClient::new(address, &tls)) {
-                sources.push(Arc::new(move || client.clone()));
+            for (address, tls) in addresses.iter().map(|address| (address.clone(), tls.clone())) {
+                sources.push(Arc::new(move || HttpClient::new(&address, &tls)));
             }
         }
         Ok(sources)
@@ -161,22 +165,33 @@ impl RootState {
         Router::new().route(ROOT_PATH, route).with_state(self)
     }
 
-    /// Adopts every newer document that `source` learns. Never returns.
-    pub(crate) fn follow_source(self: Arc<Self>, source: RootSource, interval: Duration) -> impl Future<Output = ()> {
+    /// Adopts every newer document that `source` learns. A poll ends once its client has received `max_received_bytes`.
+    /// Never returns.
+    pub(crate) fn follow_source(
+        self: Arc<Self>,
+        source: RootSource,
+        interval: Duration,
+        max_received_bytes: u64,
+    ) -> impl Future<Output = ()> {
         self.add_source(source.clone());
-        self.poll_repeatedly(source, interval)
+        self.poll_repeatedly(source, interval, max_received_bytes)
     }
 
-    async fn poll_repeatedly(self: Arc<Self>, get_source: RootSource, interval: Duration) {
+    async fn poll_repeatedly(self: Arc<Self>, get_source: RootSource, interval: Duration, max_received_bytes: u64) {
         loop {
             let source = get_source();
-            if let Err(error) = self.clone().poll_source(&source).await {
+            let result = tokio::select! {
+                result = self.clone().poll_source(&source) => result,
+                error = wait_for_excess_bytes(&source, max_received_bytes) => Err(error),
+            };
+            if let Err(error) = result {
                 tracing::debug!(
                     source = source.address(),
                     error = format!("{error:#}"),
                     "cannot poll the root document"
                 );
             }
+            drop(source);
             sleep(interval).await;
         }
     }
@@ -207,13 +222,15 @@ impl RootState {
             starts_at(&first) || update.chain.may_be_trimmed() && starts_at(&self.configured),
             "the root chain does not start at publisher_key; install the owner's newest deployment file"
         );
-        if let Some(RootFile { path, is_required }) = &*file {
-            match replace_file(path, DEFAULT_MODE, |file| file.write_all(&FILE_FORMAT.encode(&update))) {
-                Err(error) if !is_required => tracing::warn!(%error, ?path, "cannot store the root document"),
-                result => result.with_context(|| format!("cannot write {}", path.display()))?,
-            }
+        let bytes = FILE_FORMAT.encode(&update);
+        if let Some(RootFile::Required(path)) = &*file {
+            replace_file(path, DEFAULT_MODE, |file| file.write_all(&bytes))
+                .with_context(|| format!("cannot write {}", path.display()))?;
         }
         tracing::info!(serial = document.serial, "adopted a root document");
+        if let Some(RootFile::Cache(cache)) = &*file {
+            cache.replace_content(bytes);
+        }
         self.apply_update(update, true)
     }
 
@@ -226,6 +243,14 @@ impl RootState {
         *current = (update, is_signed_list);
         Ok(())
     }
+}
+
+/// Frames outside the reply's body count towards no other limit.
+async fn wait_for_excess_bytes(client: &HttpClient, max_received_bytes: u64) -> anyhow::Error {
+    while client.count_received_bytes() <= max_received_bytes {
+        sleep(BYTE_CHECK_INTERVAL).await;
+    }
+    anyhow::anyhow!("the source has sent more than {max_received_bytes} bytes")
 }
 
 async fn exchange_root(State(state): State<Arc<RootState>>, body: Bytes) -> Result<Vec<u8>, (StatusCode, String)> {
@@ -244,4 +269,29 @@ async fn exchange_root(State(state): State<Arc<RootState>>, body: Bytes) -> Resu
         anyhow::Ok(encode(&RootReply { serial, document_hash, update }))
     };
     exchange.await.map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tpir_fixtures::deployment::TestDeployment;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_poll_that_receives_too_many_bytes_ends_and_the_next_has_a_new_connection() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut deployment = TestDeployment::generate().deployment.clone();
+        deployment.operators[0].mirror_address = listener.local_addr().unwrap().to_string();
+        let state = Arc::new(RootState::new(&deployment).unwrap());
+        let source = state.create_anonymous_sources().unwrap().remove(0);
+        tokio::spawn(state.follow_source(source, Duration::ZERO, 100));
+        let (mut first, _) = listener.accept().await.unwrap();
+        // The start of a TLS handshake record of 4,096 bytes.
+        first.write_all(&[&[22, 3, 3, 16, 0][..], &[0; 200]].concat()).await.unwrap();
+        listener.accept().await.unwrap();
+        // The first attempt is still open, so no timeout has ended its poll.
+        let result = std::io::copy(&mut first.into_std().unwrap(), &mut std::io::sink());
+        assert_eq!(result.unwrap_err().kind(), ErrorKind::WouldBlock);
+    }
 }

@@ -1,7 +1,7 @@
 //! Tells a server's clients apart, so that one client's delays, losses and reports count as one client's.
 
 use std::hash::{BuildHasher, Hash, RandomState};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::LazyLock;
 
 /// Equal for the connections of one client. It is a hash with a key that lasts as long as the process, and has no
@@ -14,7 +14,12 @@ impl ClientId {
     /// server, so each of its connections is a client of its own.
     pub fn identify_connection(address: IpAddr) -> Self {
         match address.to_canonical() {
-            IpAddr::V4(address) if !(address.is_loopback() || address.is_private() || address.is_link_local()) => {
+            IpAddr::V4(address)
+                if !(address.is_loopback()
+                    || address.is_private()
+                    || address.is_link_local()
+                    || is_shared_address(address)) =>
+            {
                 Self::from_name(address)
             }
             IpAddr::V6(address)
@@ -33,6 +38,11 @@ impl ClientId {
     }
 }
 
+/// Returns whether `address` is in 100.64.0.0/10 (RFC 6598). `Ipv4Addr::is_shared` is unstable.
+fn is_shared_address(address: Ipv4Addr) -> bool {
+    matches!(address.octets(), [100, 64..=127, ..])
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -46,6 +56,8 @@ mod tests {
             ("2001:db8::1", "2001:db8:0:1::1", false),
             ("127.0.0.1", "127.0.0.1", false),
             ("10.0.0.1", "10.0.0.1", false),
+            ("100.127.0.1", "100.127.0.1", false),
+            ("100.128.0.1", "100.128.0.1", true),
             ("fd00::1", "fd00::1", false),
         ] {
             let [first_id, second_id] =
