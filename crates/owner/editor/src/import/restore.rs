@@ -48,8 +48,7 @@ impl ImportPlan {
             );
         }
         reply.later_edits.retain(|edit| scope.contains_key(edit.key.as_bytes()));
-        let repetitions =
-            stream::iter(&reply.later_edits).map(|edit| plan_repetition(client, &edit.key, after_version));
+        let repetitions = stream::iter(&reply.later_edits).map(|edit| plan_repetition(client, edit, after_version));
         let repetitions: Vec<_> = repetitions.buffered(CONCURRENT_KEY_COUNT).try_collect().await?;
 
         let removed_keys = self.remove_edits(&reply.later_edits);
@@ -122,7 +121,15 @@ fn repeat_edit(record: Option<UserRecord>, (result, changes): SingleEdit) -> Opt
 }
 
 /// Returns what repeats the edits of `key` outside imports, unless the record is still what they made it.
-async fn plan_repetition(client: &ApiClient, key: &str, after_version: u64) -> Result<Option<PendingEdit>> {
+async fn plan_repetition(
+    client: &ApiClient,
+    LaterEdit { key, origin }: &LaterEdit,
+    after_version: u64,
+) -> Result<Option<PendingEdit>> {
+    // The exported record is reverted, and the one before it has expired.
+    if origin.is_none() {
+        return Ok(None);
+    }
     // An edit after this read fails the import's precondition.
     let current = client.read_record(key).await?;
     let (base, single_edits) = read_standing_edits(client, key, &current, after_version).await?;
@@ -134,7 +141,7 @@ async fn plan_repetition(client: &ApiClient, key: &str, after_version: u64) -> R
     let content_bytes =
         record.as_ref().map_or(0, |record| record.value.len() + record.title.as_ref().map_or(0, String::len));
     Ok(Some(PendingEdit {
-        key: key.into(),
+        key: key.as_str().into(),
         is_addition,
         content_bytes: (key.len() + content_bytes) as u32,
         title_change_count: 2,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
 use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHash, FieldHashes, retain_needed_digests};
-use tpir_protocol::standing::{EditStatus, RevertTracker};
+use tpir_protocol::standing::{EditStatus, RevertTracker, is_marker};
 use tpir_table::Record;
 
 use super::batch::Entry;
@@ -93,6 +93,13 @@ pub(super) fn compact_archived_digests(digests: &mut Vec<Digest>, current: Optio
         edit.status = tracker.add_edit(&edit.origin, *content_hashes);
     }
     compact_digests(digests, current);
+}
+
+/// Returns the origin of the newest change among `digests` before `end_version`, if it wrote the record of `content_hash`.
+pub(super) fn find_source(digests: &[Digest], end_version: u64, content_hash: ShortHash) -> Option<&EditOrigin> {
+    let mut older_digests = digests.iter().filter(|digest| digest.get_origin().version < end_version);
+    let change = older_digests.find(|digest| !is_marker(digest.get_origin(), digest.content_hashes))?;
+    (change.content_hashes[1] == content_hash).then(|| change.get_origin())
 }
 
 pub(super) fn hash_record(record: Option<&Record>) -> RecordHashes {

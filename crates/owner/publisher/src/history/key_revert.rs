@@ -6,7 +6,7 @@ use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep, is_marker};
 use tpir_table::Record;
 
 use super::batch::Entry;
-use super::digest::{Digest, shorten_hash};
+use super::digest::{Digest, find_source, shorten_hash};
 use super::selection::RevertTarget;
 use super::tables::ChunkId;
 
@@ -79,13 +79,8 @@ impl KeyRevert {
 
     /// Keeps and lists the record if the one to restore comes from a reverted edit that has expired.
     pub fn add_archived_digests(&mut self, digests: &[Digest]) {
-        let is_older_change = |digest: &&Digest| {
-            digest.get_origin().version < self.oldest_version && !is_marker(digest.get_origin(), digest.content_hashes)
-        };
-        if let Some(source) = digests.iter().find(is_older_change)
-            && source.content_hashes[1] == shorten_hash(self.rollback.content_hash)
-            && self.rollback.must_undo_edit(source.get_origin())
-        {
+        let source = find_source(digests, self.oldest_version, shorten_hash(self.rollback.content_hash));
+        if source.is_some_and(|origin| self.rollback.must_undo_edit(origin)) {
             (self.restored, self.later_edit, self.is_incomplete) = (None, Some(None), true);
         }
     }

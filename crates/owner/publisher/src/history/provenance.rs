@@ -11,7 +11,9 @@ use tpir_protocol::provenance::{
 use tpir_protocol::standing::{EditStatus, RevertTracker, Rollback};
 use tpir_table::Record;
 
-use super::digest::{Digest, RecordHashes, ShortHash, compact_archived_digests, compact_digests, hash_record};
+use super::digest::{
+    Digest, RecordHashes, ShortHash, compact_archived_digests, compact_digests, find_source, hash_record,
+};
 use super::reader::HistoryReader;
 
 /// A reply ends with the key that reaches about this size. Each page reads the history of all its request's keys.
@@ -43,8 +45,11 @@ struct LaterEditSearch {
     rollback: Rollback<ShortHash>,
     /// Of the record at that version.
     first_hash: ShortHash,
+    oldest_version: u64,
     edit: Option<EditOrigin>,
     revert: Option<EditOrigin>,
+    /// Whether the record of `rollback` comes from a reverted edit that has expired.
+    has_expired: bool,
 }
 
 impl HistoryReader {
@@ -94,7 +99,8 @@ impl HistoryReader {
     }
 
     /// Returns the newest standing edit of each of `keys` that follows `after_version` and passes `is_selected`.
-    /// Without one, it returns the newest revert if the reverts change the record of that version.
+    /// Without one, it returns the newest revert if the reverts change the record of that version. The origin is
+    /// `None` if they change it to a record that has expired.
     pub fn find_later_edits(
         &self,
         keys: &[&str],
@@ -106,21 +112,33 @@ impl HistoryReader {
         self.visit_digests(&keys, after_version, |key, Digest { edit, content_hashes }| {
             let create_search = || LaterEditSearch { rollback: Rollback::new(content_hashes[1]), ..Default::default() };
             let (search, origin) = (searches.entry(key).or_insert_with(create_search), edit.origin);
-            search.first_hash = content_hashes[0];
+            (search.first_hash, search.oldest_version) = (content_hashes[0], origin.version);
             match search.rollback.add_edit(&origin, content_hashes, !origin.is_revert()).0 {
                 EditStatus::Standing if is_selected(&origin) => _ = search.edit.get_or_insert(origin),
                 EditStatus::Revert if is_selected(&origin) => _ = search.revert.get_or_insert(origin),
                 _ => {}
             }
         })?;
-        let is_open = |search: &LaterEditSearch| search.edit.is_none() && search.rollback.needs_older_edit();
+        let is_open = |search: &LaterEditSearch| search.revert.is_some() && search.rollback.needs_older_edit();
         let keys = Vec::from_iter(keys.into_iter().filter(|&key| searches.get(key).is_some_and(is_open)));
         self.visit_older_entries(&keys, after_version.saturating_add(1), |(_, chunk_index), origin, entry| {
-            let rollback = &mut searches.get_mut(&entry.key).expect("only `keys` are visited").rollback;
-            rollback.add_edit(origin, Digest::new(origin.clone(), chunk_index, &entry).content_hashes, false);
-            rollback.needs_older_edit()
+            let search = searches.get_mut(&entry.key).expect("only `keys` are visited");
+            search.oldest_version = origin.version;
+            search.rollback.add_edit(origin, Digest::new(origin.clone(), chunk_index, &entry).content_hashes, false);
+            search.rollback.needs_older_edit()
         })?;
+        for key in keys {
+            let search = searches.get_mut(key).expect("`keys` are those with a search");
+            if search.rollback.needs_older_edit() {
+                let digests = self.tables.read_digests(key)?;
+                let source = find_source(&digests, search.oldest_version, search.rollback.content_hash);
+                search.has_expired = source.is_some_and(|origin| search.rollback.must_undo_edit(origin));
+            }
+        }
         let later_edits = searches.into_iter().filter_map(|(key, search)| {
+            if search.has_expired {
+                return Some(LaterEdit { key, origin: None });
+            }
             let revert = search.revert.filter(|_| search.rollback.content_hash != search.first_hash);
             Some(LaterEdit { key, origin: Some(search.edit.or(revert)?) })
         });

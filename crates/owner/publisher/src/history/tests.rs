@@ -220,5 +220,7 @@ fn a_revert_lists_a_record_whose_earlier_content_is_reverted_and_expired() {
     let page =
         plan_revert_page(&reader, &request, None, &Default::default(), 1, |key| Ok(Some(Record::new(key, "5 g"))));
     let reply = page.unwrap().unwrap().reply;
+    let restore_reply = reader.find_later_edits(&["dose"], 2, |origin| origin.is_outside_imports()).unwrap();
+    assert_eq!(restore_reply.later_edits, reply.later_edits);
     assert_eq!((reply.reverted, reply.later_edits), (0, vec![LaterEdit { key: "dose".into(), origin: None }]));
 }
