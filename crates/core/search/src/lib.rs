@@ -8,6 +8,7 @@
 //! A reader runs a [`Search`]. The publisher uses [`VocabularyTrainer`], [`IndexBuilder`] and [`update_index`].
 
 mod coverage;
+mod digit_groups;
 mod editor_scopes;
 mod entry_codec;
 mod inner_words;

@@ -1,7 +1,7 @@
 //! Comparing one typed word with one word of a record.
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
-use crate::number::{continues_number, split_quantity};
+use crate::number::{continues_number, join_digit_groups, split_quantity};
 use crate::query::{
     INNER_QUALITY, KNOWN_WORD_FACTOR, MAX_WORD_COUNT, PREFIX_QUALITY, QueryWord, get_correction_quality,
 };
@@ -113,11 +113,12 @@ fn have_opposite_polarity(typed: &[Token], title: &[Token]) -> bool {
     })
 }
 
-/// Returns the best grade that the signs and units of `token` and `other` allow.
+/// Returns the best grade that the signs, units and leading digit groups of `token` and `other` allow.
 pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
     let lacks_sign = token.written_sign.is_some() && other.get_sign().is_none();
     match lacks_sign {
         _ if token.contradicts(other) => Grade::Contradicted,
+        _ if other.is_digit_group && token.preceding_number != other.preceding_number => Grade::Approximate,
         true if token.requires_sign() => Grade::Approximate,
         true => Grade::Partial,
         false => Grade::Whole,
@@ -154,7 +155,6 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     match grade_signs(token, other) {
         _ if quality == 0.0 => (0.0, Grade::Approximate),
         Grade::Contradicted => (quality * MISMATCH_QUALITY, Grade::Contradicted),
-        _ if other.is_digit_group && !token.is_digit_group => (quality * 0.9, Grade::Approximate),
         Grade::Whole => (quality, grade),
         sign_grade => (quality * 0.9, grade.min(sign_grade)),
     }
@@ -168,12 +168,15 @@ fn is_same_code(token: &Token, other: &Token) -> bool {
 
 /// Returns whether one of two readings makes the numbers equal: "IV" and "4", or "2.500" and "2500".
 fn may_be_same_number(token: &Token, other: &Token) -> bool {
-    let is_grouped = |text: &str, digits: &str| {
-        text.contains('.') && text.split('.').skip(1).all(|group| group.len() == 3) && text.replace('.', "") == digits
+    let has_same_groups = |((number, _), (other_number, _)): ((&str, &str), (&str, &str))| {
+        let [digits, other_digits] = [number, other_number].map(|text| text.bytes().filter(|&byte| byte != b'.'));
+        digits.eq(other_digits)
+            && number.contains('.') != other_number.contains('.')
+            && join_digit_groups(number).and(join_digit_groups(other_number)).is_some()
+            && !token.contradicts(other)
     };
     (token.number.is_some() && token.number == other.number)
-        || is_grouped(&token.text, &other.text)
-        || is_grouped(&other.text, &token.text)
+        || split_quantity(&token.text).zip(split_quantity(&other.text)).is_some_and(has_same_groups)
 }
 
 /// Returns whether one word is the other with `-ic`. The stemmer joins them, but nicotinic acid is not nicotine.

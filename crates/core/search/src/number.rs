@@ -38,16 +38,20 @@ pub(crate) fn format_roman_numeral(number: u32) -> Option<String> {
 }
 
 /// Inserts the separators that decomposition would lose: it turns `1½` into `11⁄2`, and `10⁶` into `106`. An
-/// apostrophe between digits becomes a comma, since `2'5` is 2.5 in Spain and `1'000` is 1000 in Switzerland.
+/// apostrophe between digits becomes a comma, since `2'5` is 2.5 in Spain and `1'000` is 1000 in Switzerland. Before
+/// `10` it becomes a prime, since the height `5'10` would otherwise equal `5'1`.
 pub(crate) fn mark_number_separators(text: &str) -> String {
     let mut marked = String::new();
     for (offset, character) in text.char_indices() {
         match character {
             _ if !marked.ends_with(is_digit) => {}
-            '\'' | '`' | '\u{B4}' | '\u{2BC}' | '\u{2018}' | '\u{2019}'
+            '\'' | '`' | '\u{B4}' | '\u{2BC}' | '\u{2018}' | '\u{2019}' | '′'
                 if text[offset + character.len_utf8()..].starts_with(is_digit) =>
             {
-                marked.push(',');
+                let remainder = text[offset + character.len_utf8()..].strip_prefix("10");
+                let is_height = marked.ends_with(|feet| matches!(feet, '1'..='7'))
+                    && remainder.is_some_and(|remainder| !remainder.starts_with(is_digit));
+                marked.push(if is_height { '′' } else { ',' });
                 continue;
             }
             '\u{BC}'..='\u{BE}' | '\u{2150}'..='\u{215E}' => marked.push(' '),
@@ -96,6 +100,7 @@ pub(crate) fn find_infix(text: &str, separator: &str, word: &str, following: &st
         "/" | "\u{2044}" | "\u{2215}" => Some("/"),
         ":" => Some(":"),
         "^" => Some("^"),
+        "′" => Some("′"),
         _ => None,
     }
 }
@@ -104,6 +109,14 @@ pub(crate) fn find_infix(text: &str, separator: &str, word: &str, following: &st
 pub(crate) fn split_quantity(text: &str) -> Option<(&str, &str)> {
     let (number, suffix) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
     (number.starts_with(is_digit) && !suffix.contains(is_digit)).then_some((number, suffix))
+}
+
+/// Returns the ASCII digits of `number`, if it is an integer or each of its dots precedes three digits.
+pub(crate) fn join_digit_groups(number: &str) -> Option<String> {
+    let is_grouped = !number.starts_with(ZERO_DIGITS)
+        && number.chars().all(|character| character == '.' || is_digit(character))
+        && number.split('.').skip(1).all(|group| group.len() == 3);
+    is_grouped.then(|| normalize_number(&number.replace('.', "")))
 }
 
 /// Converts the digits of `text` to ASCII, and drops the trailing zeros of a decimal number. Three decimals stay,

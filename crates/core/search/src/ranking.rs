@@ -3,11 +3,12 @@
 use std::slice::from_ref;
 
 use crate::coverage::Coverage;
+use crate::digit_groups::list_grouped_numbers;
 use crate::inner_words::{has_inner_word, strip_article};
 use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH};
 use crate::matching::{Grade, STEM_QUALITY, are_equivalent, changes_meaning, compare_tokens, grade_signs};
 use crate::number::{continues_number, is_digit};
-use crate::query::{ListChoice, Query, QueryWord, normalize_spelling};
+use crate::query::{ListChoice, PREFIX_QUALITY, Query, QueryWord, normalize_spelling};
 use crate::score::{Overlap, compute_score, compute_word_weight, get_text_quality};
 use crate::text::{find_expansion, is_stop_word, stem_word};
 use crate::token::{Token, is_same_word, parse_sign_word, select_content_tokens, split_tokens};
@@ -99,6 +100,8 @@ struct WordMatch {
     is_abbreviation: bool,
     /// Whether the title has the word joined or split.
     is_joined: bool,
+    /// Whether the title has the number only if a dot and another separator mean the same.
+    is_ambiguous: bool,
 }
 
 impl WordMatch {
@@ -140,6 +143,7 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     matcher.match_stop_words(&all_title_tokens);
     matcher.match_keywords(candidate.entry.keywords);
     candidate.other_keywords.iter().for_each(|keywords| matcher.match_keywords(keywords));
+    matcher.match_grouped_numbers();
     matcher.match_lists(candidate);
 
     let is_in_title = |word: &QueryWord| {
@@ -169,7 +173,8 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
         |token: &&Token| all_title_tokens.iter().any(|other| are_equivalent(from_ref(token), from_ref(other)));
     let has_later_words = select_content_tokens(&query.all_tokens)[query.words.len()..].iter().all(has_later_word);
     let is_opposite = changes_meaning(&query.all_tokens, &all_title_tokens);
-    let has_word = |word_match: &WordMatch| word_match.get_best_grade() > Grade::Approximate;
+    let has_word =
+        |word_match: &WordMatch| word_match.get_best_grade() > Grade::Approximate && !word_match.is_ambiguous;
     let has_all_words = is_exact || (has_later_words && !is_opposite && matcher.query_matches.iter().all(has_word));
     let mut coverage = matcher.measure_coverage();
     coverage.add_polarity(is_opposite);
@@ -245,6 +250,37 @@ impl Matcher<'_> {
                     self.record_match(query_index, title_index, 1.0, grade);
                     self.record_match(query_index + 1, title_index, 1.0, grade);
                     self.query_matches[query_index].is_joined = true;
+                }
+            }
+        }
+    }
+
+    /// Matches numbers that have the same digits with other separators, and their units: "2 500IU" and "2,500 IU".
+    fn match_grouped_numbers(&mut self) {
+        let typed_numbers = list_grouped_numbers(&Vec::from_iter(self.query.words.iter().map(|word| &word.token)));
+        let title_numbers = list_grouped_numbers(self.title_tokens);
+        for typed in &typed_numbers {
+            for other in &title_numbers {
+                let Some(grade) = typed.grade_match(other) else { continue };
+                let quality = if grade == Grade::Whole { 1.0 } else { PREFIX_QUALITY };
+                for query_index in typed.token_indexes.clone() {
+                    let word_match = &mut self.query_matches[query_index];
+                    if word_match.grade < grade {
+                        word_match.is_ambiguous = typed.is_ambiguous_with(other);
+                    }
+                    for title_index in other.token_indexes.clone() {
+                        self.record_match(query_index, title_index, quality, grade);
+                    }
+                }
+                if typed.has_same_unit(other) && typed.has_attached_unit() != other.has_attached_unit() {
+                    self.record_match(typed.unit_index, other.unit_index, quality, grade);
+                }
+            }
+            // A title with only some of the groups has another number: "500" for "2 500".
+            let word_matches = &mut self.query_matches[typed.token_indexes.clone()];
+            if word_matches.iter().any(|word_match| word_match.title_quality > 0.0) {
+                for word_match in word_matches.iter_mut().filter(|word_match| word_match.title_quality == 0.0) {
+                    word_match.is_contradicted = true;
                 }
             }
         }

@@ -39,6 +39,8 @@ pub(crate) const CONTRACTION_SUFFIXES: [&str; 7] = ["d", "ll", "m", "re", "s", "
 /// Decomposed characters that people type for an apostrophe, and at which an index word ends.
 const OTHER_APOSTROPHES: [&str; 5] = ["`", " \u{301}", "\u{2018}", "\u{201B}", "\u{2032}"];
 
+const QUOTATION_MARKS: &str = "\"'`‘’‚‛“”„‟«»‹›";
+
 /// One word of [`split_words`], or the words of one number.
 #[derive(Clone, Default)]
 pub(crate) struct Token {
@@ -56,6 +58,8 @@ pub(crate) struct Token {
     pub has_fixed_notation: bool,
     /// Whether it may continue the previous number, as "500" may in "3 500".
     pub is_digit_group: bool,
+    /// The digits that end the previous token: 6 for the "100" of both "B6 100" and "B 6 100".
+    pub preceding_number: Option<u32>,
     /// Whether a sentence or a clause ends before it.
     pub starts_clause: bool,
     /// The `%` or the element of [`UNITS`] that follows a number.
@@ -226,9 +230,15 @@ fn split_unsigned_tokens(decomposed: &str) -> (Vec<Token>, Vec<Range<usize>>) {
             return;
         }
         let mut token = Token { text: word.to_owned(), capital_count, ..Token::default() };
-        token.is_digit_group = tokens.last().zip(spans.last()).is_some_and(|(last, previous)| {
-            &decomposed[previous.end..span.start] == " " && is_digit_group(&last.text, word)
-        });
+        if let Some((last, previous)) = tokens.last().zip(spans.last()).filter(|_| token.is_numeric()) {
+            // The number of "Omega-3" belongs to the name.
+            let name = decomposed[..previous.start].strip_suffix(['-', '\u{2010}']);
+            token.is_digit_group = &decomposed[previous.end..span.start] == " "
+                && is_digit_group(&last.text, word)
+                && last.list_index_words()[0].chars().count() <= 3
+                && !name.is_some_and(|name| name.ends_with(char::is_alphabetic));
+            token.preceding_number = parse_digits(&last.text[last.text.trim_end_matches(is_digit).len()..]);
+        }
         // ".5" is "0.5".
         if token.is_numeric()
             && let Some(preceding) = decomposed[..span.start].strip_suffix(['.', ',', '\u{66B}'])
@@ -292,7 +302,14 @@ fn find_trailing_sign(word: &str, following: &str) -> Option<char> {
 
 /// Returns whether a sign or a decimal separator after `preceding` belongs to the next number, and is no punctuation.
 fn can_start_number(preceding: &str) -> bool {
-    preceding.chars().next_back().is_none_or(|last| last.is_whitespace() || "([<>≤≥=~/:,“«".contains(last))
+    // Languages differ in which quotation marks open, so the character before them decides. Thai and the East Asian
+    // scripts, from U+0E00, have no space there.
+    let unquoted = preceding.trim_end_matches(|character| QUOTATION_MARKS.contains(character));
+    unquoted.chars().next_back().is_none_or(|last| {
+        last.is_whitespace()
+            || "([{<>≤≥=~/:;,—¿¡「『【".contains(last)
+            || (preceding.ends_with(['“', '‘']) && last >= '\u{E00}')
+    })
 }
 
 /// `preceding` is the text before a number.

@@ -26,7 +26,27 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 56] = [
+const DIFFERENT_TITLES: [(&str, &str, &str); 76] = [
+    ("lorazepam;.5 mg", "Lorazepam 0.5 mg", "Lorazepam 5 mg"),
+    ("lorazepam 5 mg", "Lorazepam—5 mg", "Lorazepam—.5 mg"),
+    ("左洛复 25 mg", "“左洛复”-25 mg", "左洛复 100 mg"),
+    ("储存“-20”", "储存 -20", "储存 20"),
+    ("dalteparin 2 500IU", "Dalteparin 2,500 IU", "Dalteparin 500 IU"),
+    ("dalteparin 2500iu", "Dalteparin 2 500 IU", "Dalteparin 2 500 mg"),
+    ("dalteparin 2 500 IU", "Dalteparin 2 500 IU", "Dalteparin 500 IU"),
+    ("dalteparin 500iu", "Dalteparin 500 IU", "Dalteparin 2 500 IU"),
+    ("penicillin 1250500", "Penicillin 1 250 500", "Penicillin 1 250"),
+    ("vitamin b6 100", "Vitamin B-6 100 mg", "Vitamin B-6 25 mg"),
+    ("vitamin b6 100", "Vitamin B 6 100 mg", "Vitamin B6 2 100 mg"),
+    ("omega 500", "Omega-3 500 mg", "Omega-3 1 500 mg"),
+    ("omega-3 500", "Omega 3 500 mg", "Omega 3 1000 mg"),
+    ("lorazepam \".5 mg\"", "Lorazepam 0.5 mg", "Lorazepam 5 mg"),
+    ("lorazepam '.5 mg'", "Lorazepam ‘.5 mg’", "Lorazepam 5 mg"),
+    ("storage „-20 C“", "Storage at '-20 C'", "Storage at 20 C"),
+    ("sertraline 25 mg", "Sertraline „Zoloft“-25 mg", "Sertraline 100 mg"),
+    ("sertraline 25 mg", "Sertraline \"Zoloft\",25 mg", "Sertraline 0.25 mg"),
+    ("weight 5'10\"", "Weight 5′10″", "Weight 5'1\""),
+    ("weight 5'1", "Weight 5′1″", "Weight 5’10”"),
     ("O-型血", "O-型血", "O+型血"),
     ("RH-형", "RH-형", "RH+형"),
     ("tumor ER-HER2+", "Tumor ER-HER2+", "Tumor ER+HER2+"),
@@ -138,6 +158,22 @@ fn other_notation_is_an_exact_match() {
 }
 
 #[test]
+fn same_digit_groups_with_a_dot_are_first_and_approximate() {
+    for (dose, same_dose, other_dose) in [
+        ("2 500 IE", "2.500 IE", "5.000 IE"),
+        ("2 500 IE", "2.500 IE", "500 IE"),
+        ("3.500 UI", "3 500 UI", "4 500 UI"),
+        ("2.400.000 UI", "2 400 000 UI", "600 000 UI"),
+        ("3.125mg", "3,125 mg", "25 mg"),
+        ("3,125 mg", "3.125mg", "25 mg"),
+        ("3,125mg", "3.125mg", "3.125ml"),
+    ] {
+        let records = create_titled_records(&[&format!("Drug {same_dose}{SUBTITLE}"), &format!("Drug {other_dose}")]);
+        assert_first_hit(&records, &format!("drug {dose}"), "key-0", true);
+    }
+}
+
+#[test]
 fn number_of_a_ratio_is_a_close_approximate_match() {
     let records = create_titled_records(&["Co-codamol 8/500", "Co-codamol 30/500 tablets"]);
     assert_first_hit(&records, "co-codamol 30", "key-1", true);
@@ -171,6 +207,13 @@ fn keywords_keep_their_signs_numbers_and_beginnings_at_any_position() {
         assert_first_hit(&records[..1], "HER2-", "positive", true);
         assert_first_hit(&records[1..], "palbociclib 5 mg", "negative", true);
     }
+}
+
+#[test]
+fn keyword_with_the_same_digit_groups_is_first() {
+    let records =
+        [create_keyword_record("other", "Coreg", &["25 mg"]), create_keyword_record("same", "Coreg", &["3,125 mg"])];
+    assert_first_hit(&records, "coreg 3.125mg", "same", true);
 }
 
 #[test]
