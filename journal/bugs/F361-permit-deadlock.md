@@ -3,6 +3,6 @@
 - **Found by:** An independent model tester.
 - **Symptom:** A Rust client with a shared floor file returns nothing until its timeouts after a burst of over 1,040 lookups.
 - **Cause:** The first fix of F227 made an overtaken lookup wait for the driver's permit while it held the backlog's.
-- **Fix:** That part is undone.
+- **Fix:** That part is undone, and the limit of 16 ends with the contention.
 - **Cost:** An overtaken lookup repeats outside `max_concurrent_lookups`.
 - **Test:** Only its script; CI has none.

@@ -24,3 +24,8 @@ A client with over 128 new lookups on a very slow link sends them in turns.
 
 `recovery::lookups_that_have_waited_for_metadata_query_a_few_at_a_time`, which also compares the traffic of different
 keys.
+
+## State
+
+Still open. Seed 101 passes at 40 lookups a second, but the script had 547 and 848 refusals on four busy cores, where its
+control passes. It has not run on the six idle cores that it needs.

@@ -157,7 +157,9 @@ impl Lookup {
         }
         let has_waited =
             self.attempt_count == 0 && self.first_polled_at.is_some_and(|time| now >= time + MIN_BACKLOG_AGE);
-        if has_waited && matches!(self.backlog_state, BacklogState::Outside) {
+        let has_outlasted_contention =
+            matches!(self.backlog_state, BacklogState::Overtaken { .. }) && !self.floor.is_contended(now);
+        if has_outlasted_contention || has_waited && matches!(self.backlog_state, BacklogState::Outside) {
             self.backlog_state = BacklogState::Waiting;
         }
         let snapshot =
