@@ -32,6 +32,8 @@ strict, and where a safe rule makes edits wait for the owner, only the owner's d
 | `table_without_titles_has_no_index` | The public page may have up to 31 bytes | It holds the index's revision |
 | `literal_matches.rs` | "5000" need no longer rank "5,000" above "5.000" | Both can mean it. Six rows about thousands were added |
 | `load_controller/tests.rs` (T4) | A shed connection gives a round-trip sample too | The server now measures handshakes. The limits are the old, strict ones |
+| `a_control_moves_the_bytes_of_browsers_without_a_scan` | The lower bound is divided by the real run's attempts per lookup | The control never retries, so the test was wrong on a busy host. It is the same at one attempt, and looser above |
+| `cancelled_queries_exceed_memory_limit` | `--row-bytes` makes the wide rows, instead of a large record | It still shows F57 on release 0.3.0 |
 | `node.test.ts` (T11) | The package's limit rose from 220 to 260 KB | The fixes need the room, and no size limit may hold one back |
 
 The other changes only follow renamed calls or add assertions. `edit_model.rs` and `standing.rs` are new since the release, and were rewritten with

@@ -1,0 +1,25 @@
+# K40: tests that had never run, or not on two cores
+
+## Found by
+
+A model reviewer of release 0.3.0.
+
+## Change
+
+`scripts/test` runs the labelled searches with the real data, and `scripts/test-large` the ignored models and simulation.
+
+## Two cores
+
+The Rust tests of commit f74728f ran once, one at a time on two cores of a busy host, in about 45 minutes of test time. Two failed, and later
+commits had already addressed both:
+
+| Test | Cause | Commit |
+|---|---|---|
+| `revert_and_restore_undo_a_release_and_keep_a_later_correction`, always | A restore no longer listed reverts | 45d9e05 |
+| `readers_avoid_liars_that_other_readers_have_reported`, in 3 of 7 runs | After F88 and K17, too few readers reported a liar | f3a2b93 |
+
+Neither was repeated on two cores. One model, which has since moved to `scripts/test-large`, was stopped before its end.
+
+## Still open
+
+The web, binding and documentation tests have not run on two cores. The overload simulations still pass narrowly.
