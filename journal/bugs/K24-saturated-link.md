@@ -34,6 +34,10 @@ their handshakes never stopped. A delay above 40 ms now also leads to a new base
 
 Ten distant new readers within 500 ms, with no nearer one, can look like a queue. It was 125 ms.
 
+`tpir-harness overload` ran once for each build, on four shared cores instead of the eight idle ones that it needs. With seven
+operators the goodput was 81% of the peak (0.3.0: 79%), and recovery took 3 s (1 s). With five, both builds failed: 75% (67%), and
+no recovery within 15 s.
+
 ## What remains
 
 Warm clients behind that queue time out as in 0.3.0: 617 and 404 timeouts in one run of each, and no recovery within 10 s. The
@@ -41,7 +45,8 @@ likely cause is that a round trip is read when a request arrives, and so describ
 the sockets that are receiving acknowledgments.
 
 Clients that start together at a round trip of 300 ms send their first second of queries at once. The link then loses most
-packets, and the server sheds for several seconds. The separate hosts were not measured again.
+packets, and the server sheds for several seconds. At 75% of the capacity, two of four runs at a round trip of 10 ms had
+refusals too, so that script's control can fail. The separate hosts were not measured again.
 
 ## Test
 
