@@ -1,4 +1,4 @@
-# F144: records of a revert or resumed import stay unsearchable
+# F144: records of a revert or resumed import stay unsearchable (also F102)
 
 ## Found by
 
