@@ -3,20 +3,23 @@
 use std::convert::Infallible;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::time::Instant;
 
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream};
+use axum::http::Request;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use bytes::Bytes;
+use futures::StreamExt;
 use tokio::sync::Barrier;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tpir_fixtures::deployment::TestDeployment;
 pub use tpir_fixtures::deployment::{OUTSIDER, OWNER};
-use tpir_fixtures::wait_until;
+use tpir_fixtures::{WAIT_TIMEOUT, wait_until};
 use tpir_protocol::lookup::{HEAD_PATH, QUERY_PATH};
-use tpir_server_runtime::{Node, NodeConfig, PeerIdentity};
+use tpir_server_runtime::{LoadController, Node, NodeConfig, PeerIdentity};
 use tpir_transport::tls::{ANONYMOUS_SERVER_NAME, get_crypto_provider, parse_authority};
 use tpir_transport::{HttpClient, NetError, create_frame_body};
 
@@ -69,10 +72,21 @@ impl Fixture {
             .route("/large", get(async || vec![0u8; LARGE_REPLY_BYTES]))
             .route("/endless", get(send_endless_reply))
             .route("/blocked", get(reply_after_barrier));
+        self.serve_router(router).await
+    }
+
+    pub async fn serve_router(&self, router: Router) -> (Node, JoinHandle<anyhow::Result<()>>) {
         let node = Node::start("test", &self.config).await.unwrap();
+        // By default a node sheds a handshake that a busy host has delayed. The controller has tests of its own.
+        *node.load_controller().lock() = LoadController::new(WAIT_TIMEOUT, Instant::now());
         let serving_node = node.clone();
         let task = tokio::spawn(async move { serving_node.serve(router).await });
         wait_until("the node listens", || TcpStream::connect(self.config.listen).is_ok());
+        if self.config.metrics_listen.is_some() {
+            wait_until("the probe connection has released its slot", || {
+                self.fetch_metric("tpir_tls_handshake_failures_total") == 1.0
+            });
+        }
         (node, task)
     }
 
@@ -103,9 +117,20 @@ impl Fixture {
         sender
     }
 
+    pub fn count_slow_evictions(&self) -> usize {
+        self.fetch_metric("tpir_slow_clients_evicted_total") as usize
+    }
+
     pub fn fetch_metric(&self, name: &str) -> f64 {
         tpir_fixtures::fetch_metric(self.config.metrics_listen.unwrap(), name).unwrap()
     }
+}
+
+/// Requests `/large` and reads only the first chunk. Returns `None` if the server refuses or resets the stream.
+pub async fn start_large_download(client: &HttpClient) -> Option<BodyDataStream> {
+    let request = Request::get("/large").body(Bytes::new()).unwrap();
+    let mut chunks = Body::new(client.send_checked(request).await.ok()?).into_data_stream();
+    chunks.next().await?.ok().map(|_| chunks)
 }
 
 pub async fn fetch_peer_name(client: &HttpClient) -> Result<Bytes, NetError> {

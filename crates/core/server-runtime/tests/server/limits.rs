@@ -3,31 +3,20 @@ use std::net::TcpStream;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use axum::body::{Body, BodyDataStream};
 use axum::http::Request;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use tpir_fixtures::wait_until;
+use tpir_transport::NetError;
 use tpir_transport::tls::ANONYMOUS_SERVER_NAME;
-use tpir_transport::{HttpClient, NetError};
 
-use crate::fixture::{Fixture, LARGE_REPLY_BYTES, OWNER, SERVER_OPERATOR, fetch_peer_name};
-
-/// Requests `/large` and reads only the first chunk. Returns `None` if the server refuses or resets the stream.
-async fn start_large_download(client: &HttpClient) -> Option<BodyDataStream> {
-    let request = Request::get("/large").body(Bytes::new()).unwrap();
-    let mut chunks = Body::new(client.send_checked(request).await.ok()?).into_data_stream();
-    chunks.next().await?.ok().map(|_| chunks)
-}
+use crate::fixture::{Fixture, LARGE_REPLY_BYTES, OWNER, SERVER_OPERATOR, fetch_peer_name, start_large_download};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn server_full_of_open_requests_rejects_anonymous_clients_and_accepts_nodes() {
     let mut fixture = Fixture::new();
     fixture.config.limits.max_connections = NonZeroU32::MIN;
     fixture.start_node().await;
-    wait_until("the fixture's probe connection closes", || {
-        fixture.fetch_metric("tpir_tls_handshake_failures_total") == 1.0
-    });
     let first_client = fixture.create_anonymous_client();
     let request = tokio::spawn(async move { first_client.get("/blocked", 100).await });
     fixture.barrier.wait().await;
@@ -100,9 +89,11 @@ async fn unread_replies_are_bounded_and_one_connection_cannot_use_the_whole_budg
     fixture.start_node().await;
     let clients = [(); 3].map(|()| fixture.create_anonymous_client());
     let first_download = start_large_download(&clients[0]).await.unwrap();
-    assert!(start_large_download(&clients[0]).await.is_none());
+    // A download that is unread for two seconds may be evicted to admit the next.
+    let is_bounded = async |client| start_large_download(client).await.is_none() || fixture.count_slow_evictions() > 0;
+    assert!(is_bounded(&clients[0]).await);
     let second_download = start_large_download(&clients[1]).await.unwrap();
-    assert!(start_large_download(&clients[2]).await.is_none());
+    assert!(is_bounded(&clients[2]).await);
     fetch_peer_name(&clients[2]).await.unwrap();
 
     drop((first_download, second_download, clients));
@@ -140,7 +131,9 @@ async fn another_operator_exhausts_only_its_own_buffers_and_connections() {
     for client in &clients {
         downloads.extend(start_large_download(client).await);
     }
-    assert_eq!(downloads.len(), (256 << 20) / LARGE_REPLY_BYTES);
+    // A download that is unread for two seconds may be evicted to admit the next.
+    let expected_count = (256 << 20) / LARGE_REPLY_BYTES;
+    assert!((expected_count..=expected_count + fixture.count_slow_evictions()).contains(&downloads.len()));
     for issuer_index in [OWNER, SERVER_OPERATOR, FAULTY_OPERATOR + 1] {
         assert!(start_large_download(&create_client(issuer_index)).await.is_some());
     }

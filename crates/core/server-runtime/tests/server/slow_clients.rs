@@ -26,9 +26,13 @@ async fn start_stalled_uploads(fixture: &Fixture, connection_count: usize, strea
         let sender = fixture.connect_http2(1 << 20).await;
         for _ in 0..stream_count {
             let (response, mut body) = start_upload(&sender).await;
-            body.send_data(Bytes::from_static(b"x"), false).unwrap();
+            // A server whose buffers are full may already have refused the request.
+            let _ = body.send_data(Bytes::from_static(b"x"), false);
             uploads.push((sender.clone(), response, body));
         }
+        // A reply of any status shows that the server has received the uploads, and so observes them.
+        let request = Request::get(format!("https://{ANONYMOUS_SERVER_NAME}/absent")).body(()).unwrap();
+        sender.ready().await.unwrap().send_request(request, true).unwrap().0.await.unwrap();
     }
     tokio::time::sleep(OBSERVATION_TIME).await;
     uploads
@@ -50,6 +54,8 @@ async fn stalled_uploads_that_fill_the_buffers_are_evicted_and_a_phone_is_not() 
     // One of the five connections of a phone that sends 20 KB/s, while more stalled uploads arrive.
     let phone = fixture.connect_http2(1 << 20).await;
     let (response, mut body) = start_upload(&phone).await;
+    // A request that arrives while another one's eviction is still running finds the buffers full.
+    tpir_fixtures::wait_until("the phone's request evicts slow clients", || fixture.count_slow_evictions() > 0);
     let upload = async {
         for index in 0..40 {
             body.send_data(vec![0; 400].into(), index == 39).unwrap();
@@ -58,7 +64,6 @@ async fn stalled_uploads_that_fill_the_buffers_are_evicted_and_a_phone_is_not() 
     };
     let ((), _uploads) = tokio::join!(upload, start_stalled_uploads(&fixture, 2, 30));
     assert_eq!(response.await.unwrap().status(), 200);
-    assert!(fixture.fetch_metric("tpir_slow_clients_evicted_total") > 0.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

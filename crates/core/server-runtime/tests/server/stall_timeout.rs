@@ -7,7 +7,6 @@ use axum::routing::post;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tpir_fixtures::slow_link::{RateLimits, bind_with_small_buffer, run_slow_link};
-use tpir_server_runtime::Node;
 use tpir_transport::{HttpClient, NetError, read_body};
 
 use crate::fixture::{Fixture, OWNER, SERVER_OPERATOR};
@@ -21,9 +20,7 @@ async fn start_node(fixture: &Fixture) {
         .route("/echo", post(echo))
         .route("/prefix", post(send_prefix))
         .route("/silent", post(std::future::pending::<()>));
-    let node = Node::start("test", &fixture.config).await.unwrap();
-    tokio::spawn(async move { node.serve(router).await });
-    tpir_fixtures::wait_until("the node listens", || std::net::TcpStream::connect(fixture.config.listen).is_ok());
+    fixture.serve_router(router).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

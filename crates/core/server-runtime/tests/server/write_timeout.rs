@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 use tpir_fixtures::wait_until;
 
-use crate::fixture::{Fixture, LARGE_REPLY_BYTES, SERVER_OPERATOR};
+use crate::fixture::{Fixture, LARGE_REPLY_BYTES, SERVER_OPERATOR, start_large_download};
 
 async fn start_server(write_timeout_seconds: u32) -> Fixture {
     let mut fixture = Fixture::new();
@@ -41,7 +41,8 @@ async fn withheld_http2_or_tcp_window_closes_the_connection() {
 async fn other_traffic_does_not_keep_an_unread_reply_and_its_buffers_are_released() {
     let mut fixture = Fixture::new();
     fixture.config.limits.write_timeout_seconds = NonZeroU32::new(1);
-    fixture.config.limits.max_buffer_mib = NonZeroU32::new(60).unwrap();
+    // One connection cannot hold two replies. One reply is no shortage, in which eviction would race with the timeout.
+    fixture.config.limits.max_buffer_mib = NonZeroU32::new(128).unwrap();
     fixture.start_node().await;
     let client = fixture.create_anonymous_client();
     let _reply = client.send(Request::get("/large").body(Bytes::new()).unwrap()).await.unwrap();
@@ -52,7 +53,12 @@ async fn other_traffic_does_not_keep_an_unread_reply_and_its_buffers_are_release
         let _ = client.post("/echo", vec![0; 100_000].into(), 100_000).await;
         sleep(Duration::from_millis(50)).await;
     }
-    assert!(fixture.fetch_metric("tpir_write_timeouts_total") >= 1.0);
+    wait_until("the write times out", || fixture.fetch_metric("tpir_write_timeouts_total") >= 1.0);
+
+    // The budget holds two replies, but not three.
+    let _first_download = start_large_download(&fixture.create_anonymous_client()).await.unwrap();
+    assert!(start_large_download(&fixture.create_anonymous_client()).await.is_some());
+    assert_eq!(fixture.count_slow_evictions(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
