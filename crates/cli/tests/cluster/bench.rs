@@ -1,6 +1,6 @@
 //! `tpir bench` and `tpir check`.
 
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -173,7 +173,7 @@ fn a_control_moves_the_bytes_of_browsers_without_a_scan() {
     assert_eq!((&real["checked"], &real["wrong"]), (&real["lookups"], &0.into()));
 
     // All hosts of a local cluster are one, and a control has one port, so one server presents operator 1's chain for all.
-    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let port = fixture.ports.get_address(100).port();
     let server_command = format!("bench-control --config scan-1-r0-s0/config.toml --port {port}");
     let _server = ChildGuard(fixture.create_command(&server_command).spawn().unwrap());
     wait_until("the control server listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());

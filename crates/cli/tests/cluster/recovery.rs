@@ -8,17 +8,21 @@ use tpir_fixtures::files::copy_directory;
 use tpir_fixtures::wait_until;
 
 use crate::fixture::Fixture;
+use crate::scan_client::ScanClient;
 
 #[test]
 fn edit_is_visible_while_the_operators_with_stopped_mirrors_still_serve_the_old_version() {
     let fixture = Fixture::with_synthetic_cluster("");
-    fixture.get_value("a", fixture.put_value("a", b"old"));
+    let (runtime, old_version) = (tokio::runtime::Runtime::new().unwrap(), fixture.put_value("a", b"old"));
+    fixture.get_value("a", old_version);
+    // A lookup proves that only five operators have `old_version`.
+    runtime.block_on(ScanClient::new(&fixture).fetch_snapshot(old_version));
     fixture.stop_processes(Signal::KILL, |process| ["mirror-6", "mirror-7"].contains(&&*process.name));
     fixture.put_value("a", b"new");
     wait_until("the edit is visible", || fixture.run_command("get a --config client.toml") == b"new");
     // Their leases have not expired yet, so they can replace two other operators for a new client.
     fixture.kill_operators(&[1, 2]);
-    let outcome = tokio::runtime::Runtime::new().unwrap().block_on(fixture.create_client().get("a")).unwrap();
+    let outcome = runtime.block_on(fixture.create_client().get("a")).unwrap();
     assert_eq!(outcome.record().unwrap().value, b"old");
 }
 

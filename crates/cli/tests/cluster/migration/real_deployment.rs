@@ -136,7 +136,9 @@ fn override_continues_without_a_mirror_and_all_newer_data_is_kept() {
     let keeping_nodes = Vec::from_iter(list_durable_nodes().filter(|node| wait_for_retirement(&fixture, node)));
     assert_eq!(keeping_nodes, ["publisher-1", "publisher-2", "mirror-5"]);
     let metrics_address = crate::fixture::get_metrics_address(&fixture.find_process("mirror-5"));
-    assert_eq!(tpir_fixtures::fetch_metric(metrics_address, "tpir_mirror_superseded_tables"), Some(1.0));
+    wait_until("the mirror has started and counts its superseded table", || {
+        tpir_fixtures::fetch_metric(metrics_address, "tpir_mirror_superseded_tables") == Some(1.0)
+    });
 }
 
 #[test]
