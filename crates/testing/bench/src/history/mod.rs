@@ -158,7 +158,7 @@ impl History {
     /// Removes the lookups that were refused as `decoding_timed_out`, and returns their number.
     ///
     /// On a busy host, a preemption of the decoding thread causes a few. Fails, and removes none, if there are more than five
-    /// plus one in 200 lookups.
+    /// plus one in 20,000 lookups.
     pub fn remove_late_decodings(&mut self) -> anyhow::Result<usize> {
         let late_code = RefusalReason::DecodingTimedOut.get_code();
         let is_late =
@@ -166,7 +166,7 @@ impl History {
         let (late_count, lookup_count) =
             (self.lookups.iter().filter(|lookup| is_late(lookup)).count(), self.lookups.len());
         anyhow::ensure!(
-            late_count <= 5 + lookup_count / 200,
+            late_count <= 5 + lookup_count / 20_000,
             "{late_count} of {lookup_count} lookups were refused as {late_code}"
         );
         self.lookups.retain(|lookup| !is_late(lookup));

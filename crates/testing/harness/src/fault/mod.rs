@@ -170,7 +170,7 @@ impl Injector<'_> {
                 process.stop(Signal::KILL).await?;
                 sleep(duration).await;
                 for path in tokio::task::block_in_place(|| power_loss::undo_unsynced_entries(process))? {
-                    cluster.log.write_line("harness", format_args!("the entry {} is lost", path.display()));
+                    cluster.log.write_line("harness", format_args!("the entry {} is reverted", path.display()));
                 }
                 tokio::task::block_in_place(|| power_loss::tear_unsynced_writes(process, &mut rng))?;
                 process.start()

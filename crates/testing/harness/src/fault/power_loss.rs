@@ -1,7 +1,8 @@
 //! Simulated power loss. A killed process keeps its page cache, so a kill alone cannot reveal a missing fsync.
 //!
 //! A preloaded library saves each file's contents at every fsync, and a power loss restores those contents.
-//! Directory operations are durable at once, except to [`undo_unsynced_entries`].
+//! Directory operations are durable at once, except to [`undo_unsynced_entries`]. That needs a file system which does not
+//! reuse the inode numbers of directories, such as tmpfs.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -79,18 +80,13 @@ pub fn tear_unsynced_writes(node: &NodeProcess, rng: &mut SeededRng) -> Result<(
     mark_files_durable(node)
 }
 
-/// Undoes each creation and renaming among a stopped node's files that no fsync of the directory has followed. Returns
-/// the affected paths. Deletions stay.
+/// Undoes each creation, renaming and deletion among a stopped node's files that no fsync of the directory has followed.
+/// Returns the affected paths.
 pub fn undo_unsynced_entries(node: &NodeProcess) -> Result<Vec<PathBuf>> {
     let paths = list_state_paths(node)?;
     let mut durable_inodes = BTreeMap::new();
     for directory in paths.iter().filter_map(|path| path.parent()) {
-        let listing = String::from_utf8(read_or_empty(&get_listing_path(node, directory)?)?)?;
-        for (inode, name) in listing.lines().filter_map(|line| line.split_once(' ')) {
-            if !matches!(name, "." | "..") {
-                durable_inodes.insert(directory.join(name), inode.parse::<u64>()?);
-            }
-        }
+        durable_inodes.extend(read_listing(&get_listing_path(node, directory)?, directory)?);
     }
     let mut undone_paths = Vec::new();
     for path in paths.into_iter().rev() {
@@ -110,7 +106,37 @@ pub fn undo_unsynced_entries(node: &NodeProcess) -> Result<Vec<PathBuf>> {
         }
         undone_paths.push(path);
     }
+    let data_directory = node.get_data_directory()?;
+    for (path, inode) in durable_inodes {
+        if path.starts_with(data_directory) && !path.exists() && path.parent().is_some_and(Path::exists) {
+            restore_entry(&get_durable_directory(node), &path, inode)?;
+            undone_paths.push(path);
+        }
+    }
     Ok(undone_paths)
+}
+
+/// Recreates the deleted file or directory `inode` at `path`, unless it was never fsynced.
+fn restore_entry(durable_directory: &Path, path: &Path, inode: u64) -> Result<()> {
+    let [listing_path, link_path] =
+        ["entries", "link"].map(|suffix| durable_directory.join(format!("{inode}.{suffix}")));
+    if listing_path.exists() {
+        fs::create_dir(path)?;
+        for (entry_path, entry_inode) in read_listing(&listing_path, path)? {
+            restore_entry(durable_directory, &entry_path, entry_inode)?;
+        }
+    } else if link_path.exists() {
+        fs::hard_link(link_path, path)?;
+    }
+    Ok(())
+}
+
+/// Returns the path under `directory` and the inode number of each entry in the file `listing_path`.
+fn read_listing(listing_path: &Path, directory: &Path) -> Result<Vec<(PathBuf, u64)>> {
+    let listing = String::from_utf8(read_or_empty(listing_path)?)?;
+    let entries =
+        listing.lines().filter_map(|line| line.split_once(' ')).filter(|(_, name)| !matches!(*name, "." | ".."));
+    entries.map(|(inode, name)| Ok((directory.join(name), inode.parse()?))).collect()
 }
 
 /// `choose_content` takes a file's fsynced and newest contents.

@@ -1,0 +1,33 @@
+# Intermittent failures of the cluster tests and the fault schedule
+
+A model developer read the tests of `crates/cli/tests/cluster`, apart from the editing ones, and repeated them on 14 cores at a load average of 120 to
+450.
+
+## Races found by reading
+
+None of them was seen to fail.
+
+| Test | Race | Now |
+|---|---|---|
+| `edit_is_visible_while_the_operators_with_stopped_mirrors_still_serve_the_old_version` | It killed mirrors 6 and 7 after a lookup, which proves only that five operators have the old value | It waits for all seven |
+| `override_continues_without_a_mirror_and_all_newer_data_is_kept` | It read a mirror's gauge once its files had moved, which precedes its listener | It waits for the same value |
+| `a_control_moves_the_bytes_of_browsers_without_a_scan` | It released an ephemeral port for its server to bind | A port of its reserved range |
+
+## Failures without CPU time
+
+At a load average above 300, the three tests in `runbook.rs` that restart or replace nodes under load had refusals. Their generators started lookups
+1.7 to 14 s late. They assert P5, which holds only below capacity, so they are unchanged.
+`readers_avoid_liars_that_other_readers_have_reported` failed once at that load, and its output was lost. Its ratio was 0.17 to 0.25 in four runs at a
+load average of 240, against a limit of 0.5. Lookups that start before the first reports arrive raise it, so latencies of seconds would explain that.
+
+`scripts/test` ran the Rust tests beside the browsers, the Kotlin compiler, the real data and the fault schedule. Now only the last two overlap. No
+test's limits or workload changed.
+
+## What tests share
+
+| Resource | Finding |
+|---|---|
+| Ports 20000 to 31999 | A file lock reserves 200 until the test ends, also while its nodes are stopped. The locks are in `TMPDIR`, so concurrent runs must share that |
+| Ports from 7700 | The web tests, the bindings and one Rust test let `tpir cluster up` choose. It takes only a range that is wholly free, and none of them restarts a stopped cluster |
+| The target directory | Later stages run `cargo test` with the first build's features, so they replace no file |
+| Installed packages | Only one stage installs at a time |
