@@ -1,5 +1,5 @@
 use tpir_fixtures::deployment::{OWNER, TestDeployment};
-use tpir_fixtures::files::{copy_directory, flip_bit};
+use tpir_fixtures::files::{copy_directory, flip_bit, snapshot_directory};
 use tpir_fixtures::table::open_store;
 use tpir_fixtures::wait_until;
 use tpir_mirror::Config;
@@ -43,7 +43,7 @@ fn isolated_mirror_keeps_its_head_until_it_restarts() {
 #[test]
 fn old_disk_catches_up_with_four_mirrors_without_the_publisher() {
     let mut cluster = Cluster::start(1..=5);
-    copy_directory(&cluster.get_data_directory(1), &cluster.get_data_directory("backup"));
+    snapshot_directory(&cluster.get_data_directory(1), &cluster.get_data_directory("backup"));
     let version = cluster.publish_versions(5);
     cluster.wait_for_heads(1..=5);
     (OWNER..=5).for_each(|index| cluster.stop_node(index));

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use axum::Router;
 use tokio::runtime::{Builder, Runtime};
 use tpir_fixtures::deployment::{OWNER, TestDeployment};
-use tpir_fixtures::files::copy_directory;
+use tpir_fixtures::files::{copy_directory, snapshot_directory};
 use tpir_fixtures::slow_link::{RateLimits, run_slow_link};
 use tpir_fixtures::table::{TestTable, open_store, sign_acknowledgment};
 use tpir_fixtures::{fetch_metric, wait_until};
@@ -104,7 +104,7 @@ impl Cluster {
 
     /// Copies the data directory and the high-water mark of an idle mirror.
     pub fn back_up_mirror(&self, index: usize) {
-        copy_directory(&self.get_data_directory(index), &self.get_data_directory(format!("backup-{index}")));
+        snapshot_directory(&self.get_data_directory(index), &self.get_data_directory(format!("backup-{index}")));
         fs::copy(self.get_mark_path(index), self.get_mark_path(format!("backup-{index}"))).unwrap();
     }
 

@@ -71,10 +71,7 @@ fn a_table_without_edits_needs_neither_its_creator_nor_all_mirrors() {
     (1..3).for_each(|index| fixture.publisher_configs[index].raft.leader_lease_ms = 5000);
     let mut fixture = fixture.start_nodes();
     (0..7).for_each(|index| fixture.wait_for_mirror(index, 1));
-    for index in 1..3 {
-        let origin_path = fixture.get_data_directory(index).join("raft-origin");
-        wait_until("the mark is complete", || std::fs::read(&origin_path).is_ok_and(|text| text.ends_with(b"true\n")));
-    }
+    (1..3).for_each(|index| fixture.wait_for_complete_mark(index));
     fixture.kill_mirror(6);
     fixture.kill_publisher(0);
     fixture.put_value("a", "1");

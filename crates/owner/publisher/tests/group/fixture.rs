@@ -9,7 +9,7 @@ use http::Request;
 use tokio::runtime::Runtime;
 use tpir_editor::{ApiClient, ApiError};
 use tpir_fixtures::deployment::{OWNER, TestDeployment};
-use tpir_fixtures::files::copy_directory;
+use tpir_fixtures::files::{copy_directory, snapshot_directory};
 use tpir_fixtures::table::get_signing_key;
 use tpir_fixtures::{fetch_http, wait_until};
 use tpir_protocol::deployment::Deployment;
@@ -146,7 +146,7 @@ impl Fixture {
     /// Copies the data directory of an idle replica.
     pub fn back_up_publisher(&self, index: usize) {
         let data_directory = self.get_data_directory(index);
-        copy_directory(data_directory, &data_directory.with_extension("backup"));
+        snapshot_directory(data_directory, &data_directory.with_extension("backup"));
     }
 
     /// Kills the replica and replaces its data directory with the backup.
@@ -191,8 +191,15 @@ impl Fixture {
         for index in 0..self.publisher_configs.len() {
             self.wait_until_ready(index);
             self.wait_for_version(index, version);
+            self.wait_for_complete_mark(index);
         }
         version
+    }
+
+    /// Until then, the other nodes treat the replica like one that has lost its disk.
+    pub fn wait_for_complete_mark(&self, index: usize) {
+        let origin_path = self.get_data_directory(index).join("raft-origin");
+        wait_until("the mark is complete", || fs::read(&origin_path).is_ok_and(|text| text.ends_with(b"true\n")));
     }
 
     /// Waits until the mirror has caught up, at exactly `version`.

@@ -260,7 +260,8 @@ fn a_leader_whose_entries_do_not_arrive_transfers_leadership() {
 #[test]
 fn an_export_works_after_a_failover_while_three_mirrors_are_unreachable() {
     let mut fixture = Fixture::start();
-    fixture.wait_until_all_joined();
+    let version = fixture.wait_until_all_joined();
+    (3..7).for_each(|index| fixture.wait_for_mirror(index, version));
     let leader = fixture.wait_for_leader();
     (0..3).for_each(|index| fixture.kill_mirror(index));
     fixture.kill_publisher(leader);

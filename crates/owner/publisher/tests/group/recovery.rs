@@ -5,7 +5,7 @@ use std::path::Path;
 
 use axum::Router;
 use axum::routing::post;
-use tpir_fixtures::files::copy_directory;
+use tpir_fixtures::files::{copy_directory, snapshot_directory};
 use tpir_fixtures::wait_until;
 use tpir_protocol::edit::{EDITS_PATH, EditReply, EditRequest};
 use tpir_protocol::encode;
@@ -101,7 +101,7 @@ fn lose_all_copies_but_two() -> (Fixture, u64) {
     (0..7).for_each(|index| fixture.wait_for_mirror(index, 1));
     let get_directory = |fixture: &Fixture, index: usize| fixture.mirror_configs[index].data_directory.clone();
     for directory in (0..3).map(|index| get_directory(&fixture, index)) {
-        copy_directory(&directory, &directory.with_extension("backup"));
+        snapshot_directory(&directory, &directory.with_extension("backup"));
     }
     (5..7).for_each(|index| fixture.kill_mirror(index));
     // Without an idempotency key.
