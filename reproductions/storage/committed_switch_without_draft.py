@@ -2,12 +2,13 @@
 
 Promises: R6 (a replica with a damaged or empty disk copies what it lacks), R2, R4.
 
-Cause: `Shared::load_draft` deletes an undamaged draft if the table beside it fails to open. `StateMachine::append_version`
-then waits for a snapshot of a version that no node has. That precedes the comparison, so `tpir table recover` cannot end it.
+Cause: without a draft, `StateMachine::append_version` waits for a snapshot of a version that no node has. That precedes the
+comparison, so `tpir table recover` cannot end it.
 
 Needs cc. The replicas are killed during the switch; a blocked write to the draft fixes that moment. At their restart, reads of
 their tables' segments fail for 3 s. No byte changes. With --lost-disk, there are no read errors: one replica is down during
-the relayout, the leader loses its disk, and the third has a truncated segment. With --control, they are only killed.
+the relayout, the leader loses its disk, and the third has a truncated segment. With --damaged-drafts, every draft has
+one instead. With --control, they are only killed.
 """
 
 import os
@@ -53,6 +54,9 @@ def run_interrupted_switch(is_control: bool) -> tuple[bool, str]:
         if not is_control and HAS_LOST_DISK:
             cluster.replace_disk(leader)
             os.truncate(next(cluster.get_data_directory(holders[1]).glob("table-*/*.segment")), 100)
+        elif not is_control and "--damaged-drafts" in sys.argv:
+            for name in holders:
+                os.truncate(next(cluster.get_data_directory(name).glob("draft-*/*.segment")), 100)
         elif not is_control:
             for name in holders:
                 segment_path = next(cluster.get_data_directory(name).glob("table-*/*.segment"))

@@ -32,9 +32,10 @@ pub async fn fetch_retirement_position(key_directory: &Path) -> Result<Position>
         .context("no operator serves a version of the newest signing key; give it to every publisher and make one edit")
 }
 
-/// Returns the head of the table in a stopped node's `data_directory`, after verifying every row.
+/// Returns the head of the table in a stopped node's `data_directory`, after verifying every row. An earlier retirement
+/// may have disowned it by mistake.
 pub fn read_retirement_position(key_directory: &Path, data_directory: &Path) -> Result<Position> {
     let deployment: Deployment = tpir_files::load_toml(&key_directory.join(DEPLOYMENT))?;
-    let store = Store::open(data_directory, deployment.create_verifier())?;
+    let store = Store::open(data_directory, deployment.create_verifier().ignore_retirements())?;
     store.get_position().with_context(|| format!("{} has no valid table", data_directory.display()))
 }

@@ -214,3 +214,15 @@ fn recover_from_forgery(are_publishers_intact: bool) {
     fs::remove_file(fixture.get_path("client.floor")).unwrap();
     assert_eq!(fixture.get_value("dosage", version), b"genuine");
 }
+
+#[test]
+fn a_table_that_a_retirement_has_disowned_can_be_named_in_the_next_one() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    wait_for_mirror(&fixture, "mirror-1", fixture.put_value("dose", b"5 mg"));
+    fixture.stop_processes(Signal::TERM, |_| true);
+    let find_manifest = || fixture.run_command("owner find-manifest --keys keys/owner --data-directory mirror-1/data");
+    let position = find_manifest();
+    fixture.run_command("owner rotate-signing-key --keys keys/owner");
+    fixture.run_command(&format!("owner retire-signing-keys --keys keys/owner --manifest 1:{}", "0".repeat(64)));
+    assert_eq!(find_manifest(), position);
+}

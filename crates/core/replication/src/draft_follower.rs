@@ -69,7 +69,8 @@ impl DraftFollower {
     }
 
     async fn follow_order(&self, ReceivedOrder { order, source, min_version }: ReceivedOrder) {
-        drop(self.store.subscribe().wait_for(|head| head.is_some_and(|head| head.version >= min_version)).await);
+        // A store without a table gets a snapshot, which may need the draft's disk space.
+        drop(self.store.subscribe().wait_for(|head| head.is_none_or(|head| head.version >= min_version)).await);
         let store = self.store.clone();
         // A failed write reaches the node through `Store::wait_for_failure`.
         if self.get_draft_hash().is_some_and(|hash| order != DraftOrder::Load(hash)) {

@@ -12,9 +12,9 @@ const MIN_INTACT_COUNT: usize = OPERATOR_COUNT - QUORUM_SIZE + 1;
 /// What the publishers' own disks show about the leader's head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PublisherLog {
-    /// The head is the Raft group's newest version, and a replica's complete high-water mark confirms that.
+    /// The head is the Raft group's newest version, and complete high-water marks in every majority confirm that.
     Complete,
-    /// The head is the Raft group's newest version, but every disk may be a backup.
+    /// The head is the Raft group's newest version, but a majority may have lost its disks.
     Unverified,
     /// The Raft group has lost versions.
     Lost,
@@ -111,7 +111,8 @@ impl MirrorTally {
     pub fn get_publisher_log(&self) -> PublisherLog {
         if !self.is_head_committed() || self.newest_signed_version > self.head.version {
             PublisherLog::Lost
-        } else if self.is_head_a_high_water_mark {
+        } else if self.is_head_a_high_water_mark && (self.committed_position.is_none() || !self.may_majority_be_lost())
+        {
             PublisherLog::Complete
         } else {
             PublisherLog::Unverified
@@ -135,11 +136,9 @@ impl MirrorTally {
     /// Returns whether the leader may sign.
     pub fn has_quorum(&self) -> bool {
         let do_all_agree = self.agreeing_indices.len() == OPERATOR_COUNT;
-        // It may have been rolled back with its volume, or belong to a replica that the lost majority had left behind.
-        let may_mark_be_outdated = self.is_cold_start || self.are_most_marks_incomplete();
         match self.get_publisher_log() {
-            // A new table has no intact mirror yet.
-            PublisherLog::Complete if may_mark_be_outdated && self.committed_position.is_some() => {
+            // The marks may have been rolled back with their volumes. A new table has no intact mirror yet.
+            PublisherLog::Complete if self.is_cold_start && self.committed_position.is_some() => {
                 do_all_agree || self.has_enough_mirrors_for_receipts() && self.intact_count >= MIN_INTACT_COUNT
             }
             // Mirrors with lost disks need this leader in order to become intact.
@@ -197,6 +196,11 @@ impl MirrorTally {
         }
     }
 
+    /// A replica that has not replied may have lost its disk too.
+    fn may_majority_be_lost(&self) -> bool {
+        2 * self.complete_mark_count < self.replica_count
+    }
+
     /// The group loses a committed version only if a majority loses it.
     fn are_most_marks_incomplete(&self) -> bool {
         2 * self.incomplete_mark_count > self.replica_count
@@ -205,5 +209,33 @@ impl MirrorTally {
     /// Five receipts include three from honest mirrors.
     fn may_have_lost_every_copy(&self) -> bool {
         self.rolled_back_count > OPERATOR_COUNT - QUORUM_SIZE || self.acknowledged_version > self.head.version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_complete_mark_of_three_needs_five_intact_mirrors() {
+        let head = Position { version: 9, manifest_hash: [1; 32] };
+        let evidence = Evidence { head: Some(head), high_water_mark: Some(head) };
+        for is_cold_start in [false, true] {
+            let has_quorum = |marks: [Option<bool>; 3], intact_count| {
+                let mut tally = MirrorTally::new(head, Some(head), 0, marks.len(), is_cold_start);
+                marks.into_iter().for_each(|is_complete| tally.add_replica(evidence, is_complete));
+                for index in 0..OPERATOR_COUNT - 1 {
+                    let mut reply = HeadReply { position: Some(head), ..HeadReply::default() };
+                    reply.status.is_disk_intact = index < intact_count;
+                    tally.add_mirror(index, &reply, evidence);
+                }
+                tally.has_quorum()
+            };
+            for third_mark in [None, Some(false)] {
+                assert!(!has_quorum([Some(true), Some(false), third_mark], 4));
+                assert!(has_quorum([Some(true), Some(false), third_mark], 5));
+                assert!(has_quorum([Some(true), Some(true), third_mark], if is_cold_start { 3 } else { 0 }));
+            }
+        }
     }
 }

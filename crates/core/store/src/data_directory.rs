@@ -17,6 +17,8 @@ const DRAFT_PREFIX: &str = "draft-";
 const SUPERSEDED_PREFIX: &str = "superseded-";
 /// A file in a table directory that must be kept when it is replaced.
 const KEEP_MARKER: &str = "keep";
+/// A file in a draft that has copied no requests, and therefore passes to the table's replacement.
+const DETACHED_MARKER: &str = "detached";
 
 pub(crate) struct DataDirectory {
     path: PathBuf,
@@ -41,6 +43,7 @@ impl DataDirectory {
         for suffix in directory.list_suffixes(STAGING_PREFIX)? {
             fs::remove_dir_all(path.join(format!("{STAGING_PREFIX}{suffix}")))?;
         }
+        directory.attach_draft()?;
         directory.remove_replaced_tables()?;
         Ok(directory)
     }
@@ -93,11 +96,29 @@ impl DataDirectory {
     }
 
     /// Durably makes the directory `source_path`, whose files are fsynced, the current table. Returns its new path.
-    pub fn promote_table(&self, source_path: &Path) -> io::Result<PathBuf> {
+    pub fn promote_table(&self, source_path: &Path, keeps_draft: bool) -> io::Result<PathBuf> {
         let table_path = self.get_table_path(self.list_generations()?.last().map_or(1, |newest| newest + 1));
+        if keeps_draft {
+            create_marker(&self.get_draft_path()?, DETACHED_MARKER)?;
+        }
         fs::rename(source_path, &table_path)?;
         self.handle.sync_all()?;
+        self.attach_draft()?;
         Ok(table_path)
+    }
+
+    /// Makes a detached draft, if there is one, that of the current table.
+    fn attach_draft(&self) -> io::Result<()> {
+        let draft_path = self.get_draft_path()?;
+        for suffix in self.list_suffixes(DRAFT_PREFIX)? {
+            let path = self.path.join(format!("{DRAFT_PREFIX}{suffix}"));
+            if path.join(DETACHED_MARKER).try_exists()? && (path == draft_path || !draft_path.try_exists()?) {
+                fs::rename(path, &draft_path)?;
+                self.handle.sync_all()?;
+                fs::remove_file(draft_path.join(DETACHED_MARKER))?;
+            }
+        }
+        Ok(())
     }
 
     /// Also removes their drafts.
@@ -128,8 +149,7 @@ impl DataDirectory {
 
     /// Durably exempts the table in `table_path` from deletion.
     pub fn keep_table(&self, table_path: &Path) -> io::Result<()> {
-        File::create(table_path.join(KEEP_MARKER))?.sync_all()?;
-        sync_directory(table_path)
+        create_marker(table_path, KEEP_MARKER)
     }
 
     pub fn count_superseded_tables(&self) -> io::Result<usize> {
@@ -165,4 +185,9 @@ impl DataDirectory {
         }
         Ok(suffixes)
     }
+}
+
+fn create_marker(directory: &Path, name: &str) -> io::Result<()> {
+    File::create(directory.join(name))?.sync_all()?;
+    sync_directory(directory)
 }

@@ -58,6 +58,15 @@ impl Draft {
         Ok((Self::new(view, state), staging))
     }
 
+    /// Returns the draft without its copied requests, which a replacement of the table may not have.
+    pub(crate) fn remove_requests(&self) -> Result<Self> {
+        let Inner { view, state } = &*self.0;
+        let log_writer = view.files().log.begin_write()?;
+        log_writer.remove_all_requests()?;
+        log_writer.commit()?;
+        Ok(Self::new(view.refresh(view.segments().clone())?, state.clone()))
+    }
+
     /// Adds the requests of `current` that [`Self::open`] did not copy.
     pub(crate) fn complete_requests(&self, current: &View, log_writer: &LogWriter) -> Result<()> {
         let newest_batch = self.0.view.log().read_request_batches(..)?.next_back().transpose()?;

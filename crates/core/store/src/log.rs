@@ -168,6 +168,10 @@ impl LogWriter {
         Ok(self.0.open_table(REQUESTS)?.retain_in(..=expired_count, |_, _| false)?)
     }
 
+    pub fn remove_all_requests(&self) -> Result<()> {
+        Ok(self.0.open_table(REQUESTS)?.retain(|_, _| false)?)
+    }
+
     pub fn remove_entries_through(&self, version: u64) -> Result<()> {
         self.0.open_table(ENTRIES)?.retain_in(..=version, |_, _| false)?;
         Ok(self.0.open_table(CHUNKS)?.retain_in(..=(version, u32::MAX), |_, _| false)?)

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tpir_protocol::replication::RequestBatch;
 use tpir_table::{
-    Acknowledgment, ManifestVerifier, TableError, TableState, Transition, VerifiedManifest, VersionRecord,
+    Acknowledgment, Manifest, ManifestVerifier, TableError, TableState, Transition, VerifiedManifest, VersionRecord,
 };
 
 use crate::data_directory::DataDirectory;
@@ -111,16 +111,18 @@ impl Shared {
             log.set_intact_flag(current.is_intact())?;
             log.commit()?;
             state.commit(&transition);
-            self.promote_table(writer, &self.directory.get_draft_path()?, base.files().log.clone(), state)?;
+            self.promote_table(writer, &self.directory.get_draft_path()?, base.files().log.clone(), state, None)?;
             self.raise_high_water_mark(&record.manifest)
         })?;
         Ok(transition)
     }
 
     /// Opens the draft that an earlier process left, or completes a switch that it had committed to the draft's log.
+    /// Neither needs the table, which may be damaged.
     pub fn load_draft(&self) -> Result<()> {
         let path = self.directory.get_draft_path()?;
-        let open_draft = |current: View| {
+        let current_hash = self.head.get_view().ok().map(|view| view.get_manifest().hash());
+        let open_draft = || {
             let verify_manifest =
                 |signed: &_| self.verifier.verify_stored_draft(signed).or_else(|_| self.verifier.verify_stored(signed));
             let (view, _) = open_table(path.clone(), Log::open(&path)?, None, verify_manifest)?;
@@ -128,17 +130,16 @@ impl Shared {
             if view.get_manifest().is_draft {
                 *self.draft.lock() = Some(Draft::new(view, state));
                 Ok(())
-            } else if view.get_manifest().previous_hash == current.get_manifest().hash() {
-                self.promote_table(self.writer.lock(), &path, view.files().log.clone(), state)
+            } else if current_hash.is_none_or(|hash| hash == view.get_manifest().previous_hash) {
+                self.promote_table(self.writer.lock(), &path, view.files().log.clone(), state, None)
             } else {
                 Err(StoreError::from_damage("the draft has switched from another version"))
             }
         };
         if path.try_exists()? {
-            match self.head.get_view().and_then(open_draft) {
+            match open_draft() {
                 Err(
                     StoreError::Damaged(_)
-                    | StoreError::NoTable
                     | StoreError::Invalid(
                         TableError::UnauthorizedSigningKey { .. } | TableError::WrongManifestKind { .. },
                     ),
@@ -149,16 +150,28 @@ impl Shared {
         Ok(())
     }
 
-    /// Makes `source_path`, whose files are durable, the current table, and discards the draft.
+    /// Lets the draft outlive the replacement of a damaged table with `replacement`, unless that has its layout. The
+    /// switch to it may be committed already. The caller holds `writer`.
+    pub fn detach_draft(&self, replacement: &Manifest) -> Result<Option<Draft>> {
+        let draft = self.draft.lock().clone();
+        let draft = draft.filter(|draft| draft.get_state().manifest().layout_id != replacement.layout_id);
+        match draft.map(|draft| draft.remove_requests()).transpose() {
+            Err(StoreError::Damaged(_)) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Makes `source_path`, whose files are durable, the current table. Discards any draft but `detached_draft`.
     pub fn promote_table(
         &self,
         writer: MutexGuard<Option<Writer>>,
         source_path: &Path,
         log: Log,
         state: TableState,
+        detached_draft: Option<Draft>,
     ) -> Result<()> {
-        let table_path = self.directory.promote_table(source_path)?;
-        let _draft = self.draft.lock().take();
+        let table_path = self.directory.promote_table(source_path, detached_draft.is_some())?;
+        let _draft = std::mem::replace(&mut *self.draft.lock(), detached_draft);
         self.load_table(writer, table_path, log, |_| Ok(state)).map_err(std::io::Error::other)?;
         Ok(self.directory.remove_replaced_tables()?)
     }

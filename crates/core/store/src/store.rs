@@ -97,8 +97,9 @@ impl Store {
         self.shared.record_failure(|| Ok(mark.update_content(|content| content.is_complete = true)?))
     }
 
-    /// Blocks until the write to the high-water mark that is in progress, if any, has ended.
-    pub fn wait_for_mark_write(&self) {
+    /// Blocks until the writes to the log and to the high-water mark that are in progress have ended.
+    pub fn wait_for_writes(&self) {
+        drop(self.shared.writer.lock());
         if let Some(mark) = self.shared.high_water_mark.get() {
             mark.wait_for_write();
         }
@@ -306,8 +307,9 @@ impl Store {
             {
                 self.shared.directory.keep_table(&view.files().path)?;
             }
+            let draft = if current.is_none() { self.shared.detach_draft(table.get_manifest())? } else { None };
             table.finalize_table(current.is_some_and(|view| view.is_intact()))?;
-            self.shared.promote_table(writer, &table.staging.keep(), table.log, table.state)?;
+            self.shared.promote_table(writer, &table.staging.keep(), table.log, table.state, draft)?;
             Ok(true)
         })
     }

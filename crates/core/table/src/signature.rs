@@ -113,6 +113,13 @@ impl ManifestVerifier {
         Self { accepts_retirement_manifest: true, ..self }
     }
 
+    /// Returns a separate verifier for which no key is retired. Only the owner's inspection of a stopped node may use it.
+    pub fn ignore_retirements(self) -> Self {
+        let mut root = RootDocument::clone(&self.get_root());
+        root.delegations.iter_mut().for_each(|entry| (entry.last_version, entry.is_retired) = (u64::MAX, false));
+        Self { root: Arc::new(RwLock::new(root.into())), ..self }
+    }
+
     /// The configured key, which also signed every version of format 1.
     pub fn get_first_root_key(&self) -> PublisherKey {
         self.first_root_key

@@ -94,3 +94,39 @@ fn a_draft_outlives_the_retirement_of_its_key_and_a_new_key_switches_to_it() {
     store.append(&switch).unwrap();
     draft.assert_equals_view(&store.get_view().unwrap());
 }
+
+#[test]
+fn a_draft_outlives_a_damaged_table_and_takes_the_requests_of_its_replacement() {
+    for is_restarted in [false, true] {
+        let (mut source, mut fixture) = (Fixture::new(300), Fixture::new(300));
+        source.append_versions(3, 8);
+        fixture.append_versions(8, 8);
+        let mut draft = source.table.create_draft(7, Dictionary::default());
+        fixture.store.set_draft(draft.stage_table(&fixture.store)).unwrap();
+        let Fixture { store, directory, .. } = fixture;
+        drop(store);
+        std::fs::write(directory.path().join("table-1/records-000.segment"), "").unwrap();
+        let mut store = open_store(directory.path()).unwrap();
+        assert_eq!(store.get_position(), None);
+        assert!(store.install(import_frames(&store, &source.export_frames()).unwrap()).unwrap());
+        if is_restarted {
+            drop(store);
+            // A crash between the renames of the table and of the draft.
+            std::fs::rename(directory.path().join("draft-2"), directory.path().join("draft-1")).unwrap();
+            std::fs::write(directory.path().join("draft-1/detached"), "").unwrap();
+            store = open_store(directory.path()).unwrap();
+        }
+        let switch = draft.apply_random_edits(8);
+        store.append(&switch).unwrap();
+        let view = store.get_view().unwrap();
+        draft.assert_equals_view(&view);
+        let is_found = |version: &u64| view.find_request(&create_request(*version).id).unwrap().is_some();
+        assert_eq!(Vec::from_iter((2..=9).filter(is_found)), [2, 3, 4, 5]);
+
+        // A crash before the rename at the end of the switch, beside a damaged table.
+        drop((view, store));
+        std::fs::rename(directory.path().join("table-3"), directory.path().join("draft-2")).unwrap();
+        std::fs::create_dir(directory.path().join("table-2")).unwrap();
+        assert_eq!(open_store(directory.path()).unwrap().get_position(), Some((&switch.manifest).into()));
+    }
+}

@@ -140,3 +140,20 @@ fn replaced_table_is_kept_only_if_its_replacement_lacks_its_edits() {
     fork.table
         .assert_equals_view(&open_store(&fork.directory.path().join("superseded-1")).unwrap().get_view().unwrap());
 }
+
+#[test]
+fn waiting_for_writes_ends_only_after_the_writer_lock_is_released() {
+    let store = Fixture::new(20).store;
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        let hold_lock = |_: &_, _: &_| {
+            scope.spawn(|| {
+                store.wait_for_writes();
+                sender.send(()).unwrap();
+            });
+            assert!(receiver.recv_timeout(std::time::Duration::from_millis(300)).is_err());
+        };
+        store.with_state(hold_lock).unwrap();
+        receiver.recv().unwrap();
+    });
+}

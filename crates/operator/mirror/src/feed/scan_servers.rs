@@ -22,8 +22,8 @@ struct Poll {
 }
 
 impl ScanServers {
-    /// Returns whether some scan server has polled recently, and all that did have loaded the draft with `draft_hash`.
-    /// One without a table is exempt if others have loaded every shard.
+    /// Returns whether the scan servers that have polled recently have loaded the draft with `draft_hash` for every shard.
+    /// Only one without a table need not have loaded it.
     pub fn have_loaded_draft(&self, draft_hash: Hash, now: Instant) -> bool {
         let polls = self.0.lock();
         let recent_polls = polls.values().filter(|poll| is_recent(poll.received_at, now));
@@ -32,7 +32,7 @@ impl ScanServers {
         let has_all_shards =
             |count| (0..count).all(|index| loaded.iter().any(|poll| poll.shard == Shard { index, count }));
         let is_covered = loaded.iter().any(|poll| has_all_shards(poll.shard.count));
-        !loaded.is_empty() && pending.iter().all(|poll| !poll.has_table && is_covered)
+        is_covered && pending.iter().all(|poll| !poll.has_table)
     }
 
     pub(super) fn record_poll(&self, request: &PollRequest, has_table: bool, now: Instant) {
@@ -53,6 +53,13 @@ mod tests {
 
     fn create_request(instance_id: u64, shard: Shard, loaded_draft_hash: Option<Hash>) -> PollRequest {
         PollRequest { shard, version: 1, manifest_hash: [0; 32], wait_ms: 0, instance_id, loaded_draft_hash }
+    }
+
+    #[test]
+    fn a_shard_that_does_not_poll_is_awaited() {
+        let (servers, now, draft_hash) = (ScanServers::default(), Instant::now(), [1; 32]);
+        servers.record_poll(&create_request(0, Shard { index: 0, count: 2 }, Some(draft_hash)), true, now);
+        assert!(!servers.have_loaded_draft(draft_hash, now));
     }
 
     #[test]

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::future::{Either, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
 use tpir_protocol::replication::{StalledRecovery, UNEXPLAINED_VERSION_ADVICE};
 use tpir_replication::{Evidence, MirrorTally, Position, PublisherLog, run_blocking};
 use tpir_store::Store;
@@ -35,7 +36,12 @@ pub enum Continuation {
 
 /// Returns once the store has every acknowledged version. If the replicas' files show a loss, it adopts from the mirrors
 /// whatever is newer than its head.
-pub async fn compare_with_mirrors(replica: &Replica, raft: &Raft, leader_id: LeaderId) -> Result<Continuation> {
+pub async fn compare_with_mirrors(
+    replica: &Replica,
+    raft: &Raft,
+    leader_id: LeaderId,
+    end_token: &CancellationToken,
+) -> Result<Continuation> {
     let (sources, recovery) = (&replica.sources, replica.recovery_override.begin_comparison());
     let get_head = || anyhow::Ok(sources.table.store.get_view()?.get_position());
     let (mut rotation, mut newest_signed_version) = (MirrorRotation::default(), 0);
@@ -65,7 +71,8 @@ pub async fn compare_with_mirrors(replica: &Replica, raft: &Raft, leader_id: Lea
             }
             recovery.report_stall(stall);
             if tally.may_export_head() {
-                export_session.get_or_insert_with(|| replica.export_leadership.begin_session(raft.clone(), leader_id));
+                export_session
+                    .get_or_insert_with(|| replica.export_leadership.begin_session(raft.clone(), leader_id, end_token));
             } else {
                 export_session = None;
             }
@@ -103,8 +110,7 @@ async fn poll_sources(replica: &Replica, head: Position, newest_signed_version: 
         tally.record_retirement();
     }
     tally.add_replica(Evidence::from(store), Some(store.is_high_water_mark_complete()));
-    let is_complete = !is_cold_start && tally.get_publisher_log() == PublisherLog::Complete;
-    let replicas = sources.publishers.iter().filter(|_| !is_complete);
+    let replicas = sources.publishers.iter();
     let replicas = replicas.map(|source| Either::Left(async move { (None, source.fetch_report(store).await) }));
     let mirrors = sources.mirrors.iter().enumerate();
     let mirrors =
@@ -117,7 +123,7 @@ async fn poll_sources(replica: &Replica, head: Position, newest_signed_version: 
             (Some(_), (None, _)) => {}
             (None, (reply, evidence)) => tally.add_replica(evidence, reply.map(|reply| reply.status.is_disk_intact)),
         }
-        if is_complete && tally.has_quorum() {
+        if !is_cold_start && tally.get_publisher_log() == PublisherLog::Complete && tally.has_quorum() {
             deadline = deadline.min(Instant::now() + GRACE_PERIOD);
         }
     }

@@ -11,6 +11,7 @@ use openraft::impls::ProgressResponder;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tpir_store::Position;
 use tpir_table::EPOCH_GAP;
 
@@ -44,10 +45,12 @@ pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
         if let Ok(metrics) = wait.metrics(|metrics| metrics.state.is_leader(), "leadership").await {
             let vote = metrics.vote;
             tracing::info!(term = vote.leader_id.term, "leading the Raft group");
+            let end_token = replica.member.create_session_token();
             tokio::select! {
+                () = end_token.cancelled() => tracing::warn!("a replica has joined while no majority confirmed this leader"),
                 _ = wait.metrics(|metrics| metrics.vote != vote, "a new term") => tracing::info!("lost leadership"),
                 () = transfer_leadership_if_impaired(replica, raft) => {}
-                Err(error) = run_session(replica, raft, vote.leader_id) => {
+                Err(error) = run_session(replica, raft, vote.leader_id, &end_token) => {
                     tracing::warn!(error = format!("{error:#}"), "not accepting edits");
                 }
             }
@@ -56,17 +59,22 @@ pub async fn run_terms(replica: &Arc<Replica>, raft: &Raft) -> Infallible {
     }
 }
 
-async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -> Result<Infallible> {
+async fn run_session(
+    replica: &Arc<Replica>,
+    raft: &Raft,
+    leader_id: LeaderId,
+    end_token: &CancellationToken,
+) -> Result<Infallible> {
     // A read barrier would not do: an earlier session of this term may have left a proposal that is not committed yet.
     while raft.write_blank().await.is_err() {
         sleep(RETRY_DELAY).await;
     }
     replica.member.catch_up_with_commit().await;
-    let continuation = compare_with_mirrors(replica, raft, leader_id).await?;
+    let continuation = compare_with_mirrors(replica, raft, leader_id, end_token).await?;
     let manifest = replica.table.store.get_view()?.get_manifest().clone();
     replica.check_manifest_origin(&manifest).await?;
     let head = Position::from(&manifest);
-    let guard = replica.leadership.begin_session(raft.clone(), leader_id);
+    let guard = replica.leadership.begin_session(raft.clone(), leader_id, end_token);
     tracing::info!(version = head.version, "accepting edits");
 
     let pacer = Pacer::new(&replica.config.edits, Instant::now());
@@ -76,14 +84,14 @@ async fn run_session(replica: &Arc<Replica>, raft: &Raft, leader_id: LeaderId) -
     let wait_for_damage = async { drop(positions.wait_for(Option::is_none).await) };
     let (pause_sender, pauses) = mpsc::channel(1);
     tokio::select! {
-            result = sequencer.run(continuation, pauses) => result,
-            result = run_relayouts(replica, &guard.session, pause_sender) => result,
-            Err(error) = replica.source.sign_acknowledgments(&replica.signer, replica.config.edits.ack_quorum) => {
-     Err(error).context("cannot store an acknowledgment")
-    }
-            () = wait_until_isolated(replica) => anyhow::bail!("too few replicas reply to this leader"),
-            () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
+        result = sequencer.run(continuation, pauses) => result,
+        result = run_relayouts(replica, &guard.session, pause_sender) => result,
+        Err(error) = replica.source.sign_acknowledgments(&replica.signer, replica.config.edits.ack_quorum) => {
+            Err(error).context("cannot store an acknowledgment")
         }
+        () = wait_until_isolated(replica) => anyhow::bail!("too few replicas reply to this leader"),
+        () = wait_for_damage => anyhow::bail!("the stored table is damaged"),
+    }
 }
 
 impl Sequencer<'_> {

@@ -54,11 +54,11 @@ impl DiskMonitor {
         }
     }
 
-    /// Tracks every write to the high-water mark of `store`, which may be on another volume.
-    pub async fn track_mark_writes(&self, store: &Store) -> Infallible {
+    /// Tracks every write of `store` that an edit would wait for, such as a compaction's.
+    pub async fn track_store_writes(&self, store: &Store) -> Infallible {
         loop {
             let (store, guard) = (store.clone(), self.track_write());
-            let _ = spawn_blocking(move || store.wait_for_mark_write()).await;
+            let _ = spawn_blocking(move || store.wait_for_writes()).await;
             drop(guard);
             sleep(PROBE_INTERVAL).await;
         }

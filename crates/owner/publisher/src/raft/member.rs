@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{EntryPayload, Instant, SnapshotPolicy};
+use openraft::{EntryPayload, Instant, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tpir_server_runtime::Node;
@@ -49,6 +49,7 @@ pub struct Member {
     log_bound: Mutex<Option<LogId>>,
     has_reached_bound: AtomicBool,
     campaigns_deferred_at: Mutex<Option<std::time::Instant>>,
+    session_token: Mutex<CancellationToken>,
     /// With the token that ends its state machine.
     raft: Mutex<Option<(Raft, CancellationToken)>>,
 }
@@ -77,6 +78,7 @@ impl Member {
             log_bound: Mutex::default(),
             has_reached_bound: AtomicBool::new(false),
             campaigns_deferred_at: Mutex::default(),
+            session_token: Mutex::default(),
             raft: Mutex::default(),
         })
     }
@@ -117,6 +119,29 @@ impl Member {
     pub fn are_appends_failing(&self) -> bool {
         let replica_count = self.network.clients().len();
         2 * (replica_count - self.network.count_failing_peers(self.get_term())) <= replica_count
+    }
+
+    /// Returns the token that ends the session which is about to compare its head with the mirrors.
+    pub fn create_session_token(&self) -> CancellationToken {
+        self.session_token.lock().child_token()
+    }
+
+    /// Ends this replica's session unless a majority confirms its term. Replicas that join may have forgotten a later term,
+    /// and would confirm a session that has missed that term's versions.
+    pub(super) async fn end_unconfirmed_session(&self) {
+        let confirm_term = async {
+            while let Some(raft) = self.get_raft().filter(|raft| raft.metrics().borrow_watched().state.is_leader()) {
+                if raft.get_read_linearizer(ReadPolicy::ReadIndex).await.is_ok() {
+                    return true;
+                }
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            false
+        };
+        let lease = Duration::from_millis(self.settings.leader_lease_ms.into());
+        if tokio::time::timeout(HEARTBEAT_LIFETIME_LEASE_COUNT * lease, confirm_term).await != Ok(true) {
+            std::mem::take(&mut *self.session_token.lock()).cancel();
+        }
     }
 
     /// Lets the others elect one of themselves, although this replica has the longest log.
@@ -187,7 +212,7 @@ impl Member {
             _ = async { tokio::join!(self.keep_table_current(), self.limit_log_size(raft), self.control_elections(raft)) } => {}
             Err(error) = self.reach_bound() => return Err(error),
             never = self.log.disk_monitor.run_probes(&self.data_directory) => match never {},
-            never = self.log.disk_monitor.track_mark_writes(&self.sources.table.store) => match never {},
+            never = self.log.disk_monitor.track_store_writes(&self.sources.table.store) => match never {},
             Some(replacement) = wait_for_replacement => return Ok(replacement),
             _ = wait.metrics(|metrics| metrics.running_state.is_err(), "failure") => {}
         }

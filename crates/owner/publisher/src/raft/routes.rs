@@ -129,6 +129,7 @@ async fn handle_bound(member: Arc<Member>, sender: Option<LogSummary>, replica_c
         replica_count == expected_count,
         "the sender's group has {replica_count} replicas; expected {expected_count}"
     );
+    member.end_unconfirmed_session().await;
     let (vote, summary) = member.timeline.summarize_log();
     let bound = VoteBound { vote, last_log_id: Some(convert_to_log_id(summary.last_entry)), reserved: false };
     Ok(if sender.is_some() { BoundReply::WithSummary(bound, summary) } else { BoundReply::WithoutSummary(bound) })

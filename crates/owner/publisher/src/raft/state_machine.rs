@@ -92,6 +92,11 @@ impl StateMachine {
                 | Err(StoreError::Invalid(TableError::InvalidSuccessor { .. })) => {}
                 // A majority of the replicas hold the draft, so one of them delivers a snapshot.
                 Err(StoreError::Invalid(TableError::LayoutRequired { .. })) => {
+                    tracing::warn!(
+                        version = proposal.manifest.version,
+                        "this replica lacks the draft of the new layout and copies the table; if every replica \
+                         does, see \"Every draft is lost\" in the runbook"
+                    );
                     self.sources.catch_up_until(&self.log, is_applied).await;
                 }
                 result => result.with_context(|| format!("cannot apply {proposal}"))?,

@@ -53,8 +53,8 @@ impl Leadership {
         SourceStatus { is_confirmed_leader, ..SourceStatus::default() }
     }
 
-    pub fn begin_session(&self, raft: Raft, leader_id: LeaderId) -> SessionGuard<'_> {
-        let (queue, relayout, acknowledged_version, end_token) = Default::default();
+    pub fn begin_session(&self, raft: Raft, leader_id: LeaderId, parent_token: &CancellationToken) -> SessionGuard<'_> {
+        let ((queue, relayout, acknowledged_version), end_token) = (Default::default(), parent_token.child_token());
         let session = Arc::new(Session { raft, leader_id, queue, relayout, acknowledged_version, end_token });
         *self.session.lock() = Some(session.clone());
         self.has_seen_leader.store(true, Ordering::SeqCst);

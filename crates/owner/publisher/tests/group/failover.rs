@@ -260,3 +260,16 @@ fn a_leader_that_three_mirrors_cannot_reach_transfers_leadership() {
     fixture.put_value("a", "1");
     assert_ne!(fixture.wait_for_leader(), leader);
 }
+
+/// To this leader, they could have elected another one before they lost their disks.
+#[test]
+fn a_leader_begins_a_new_epoch_when_a_majority_rejoins() {
+    let mut fixture = Fixture::start();
+    let version = fixture.wait_until_all_joined();
+    let leader = fixture.wait_for_leader();
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    followers.into_iter().for_each(|index| fixture.erase_publisher(index));
+    followers.into_iter().for_each(|index| fixture.start_publisher(index));
+    assert!(fixture.wait_until_all_joined() > version);
+    assert!(fixture.put_value("a", "1") > version + EPOCH_GAP);
+}
