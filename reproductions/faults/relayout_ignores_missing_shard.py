@@ -11,7 +11,15 @@ One shard of each of three operators loses its link to the mirror for about 15 s
 import subprocess
 import time
 
-from tpir_cluster import TPIR, Cluster, block_connections, create_records, enter_network_namespace, require_condition, run_scenario
+from tpir_cluster import (
+    TPIR,
+    Cluster,
+    block_connections,
+    create_records,
+    enter_network_namespace,
+    require_condition,
+    run_scenario,
+)
 
 
 def run_relayout(is_control: bool) -> tuple[bool, str]:

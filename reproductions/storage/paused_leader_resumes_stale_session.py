@@ -1,12 +1,11 @@
-"""F401: a paused leader resumes its session after the other replicas were restored, reads stale records and stops edits.
+"""F401: a paused leader resumes its session after the other replicas lost their disks, reads stale records and stops edits.
 
 Promises: E4 (a read includes every acknowledged edit), R3 (no node serves or signs below an acknowledged version), R2, R4.
 
-Cause: a leader compares its head with the mirrors only when its session begins. The restored replicas have lost the newer
+Cause: a leader compares its head with the mirrors only when its session begins. The other replicas have lost the newer
 term, so they confirm the old session before `wait_until_isolated` has counted three failed checks.
 
-Like a paused virtual machine, the leader receives no packet. With --signal-only it does, and the bug is a race.
-All seven mirrors run throughout. With --lost-disks, the two replicas get empty disks instead of backups.
+All seven mirrors run throughout. It is a race. With --backups, the two replicas are restored instead of emptied.
 With --control, the paused leader is restarted instead of resumed.
 """
 
@@ -17,7 +16,16 @@ import subprocess
 import sys
 import time
 
-from storage_cluster import Cluster, EditClient, block_connections, enter_network_namespace, require_condition, run_scenario, run_tpir, wait_until
+from storage_cluster import (
+    Cluster,
+    EditClient,
+    block_connections,
+    enter_network_namespace,
+    require_condition,
+    run_scenario,
+    run_tpir,
+    wait_until,
+)
 
 
 def run_paused_leader(is_control: bool) -> tuple[bool, str]:
@@ -38,17 +46,18 @@ def run_paused_leader(is_control: bool) -> tuple[bool, str]:
             shutil.copytree(cluster.directory / name, cluster.root_directory / name)
             cluster.start_nodes(name)
             cluster.wait_until_ready(name)
+        require_condition(cluster.put_record("later", "value"), "the put after the backups failed")
         require_condition(wait_until(cluster.find_leader, 10) == leader, "the leader has changed")
 
         cluster.processes[leader].send_signal(signal.SIGSTOP)
-        if "--signal-only" not in sys.argv:
-            block_connections(cluster, [(name, leader) for name in followers])
+        # A paused virtual machine receives no packet.
+        block_connections(cluster, [(name, leader) for name in followers])
         version = require_condition(cluster.put_record("dose", "5 mg", timeout_seconds=60), "the correction failed")
         result = run_tpir("editor", "revoke", "former", *owner_options)
         require_condition(result.returncode == 0, result.stderr)
         cluster.stop_nodes(*followers)
         for name in followers:
-            if "--lost-disks" in sys.argv:
+            if "--backups" not in sys.argv:
                 cluster.replace_disk(name)
             else:
                 shutil.rmtree(cluster.directory / name)
@@ -64,7 +73,6 @@ def run_paused_leader(is_control: bool) -> tuple[bool, str]:
             cluster.start_nodes(leader)
         else:
             cluster.processes[leader].send_signal(signal.SIGCONT)
-        time.sleep(10)
 
         client = EditClient(cluster)
 
@@ -72,7 +80,7 @@ def run_paused_leader(is_control: bool) -> tuple[bool, str]:
             status, text = client.send_request("/v1/read", {"key": "dose"})
             return str(text) if status == 200 else None
 
-        reply = json.loads(wait_until(read_dose, 30) or "{}")
+        reply = json.loads(wait_until(read_dose, 30, 0.02) or "{}")
         is_stale = reply.get("version", version) < version
         export_result = run_tpir("export", cluster.root_directory / "export.jsonl", "--config", former_config)
         later_version = cluster.put_record("other", "value", timeout_seconds=30)
@@ -85,7 +93,9 @@ def run_paused_leader(is_control: bool) -> tuple[bool, str]:
             cluster.stop_nodes(*cluster.publishers)
             cluster.start_nodes(*cluster.publishers)
             description += f", and {cluster.put_record('other', 'value', timeout_seconds=20)} after a restart"
-            description += f"; table recover: {run_tpir('table', 'recover', *owner_options).stdout.partition(chr(10))[0]}"
+            description += (
+                f"; table recover: {run_tpir('table', 'recover', *owner_options).stdout.partition(chr(10))[0]}"
+            )
         return is_stale or export_result.returncode == 0 or not later_version, description
 
 

@@ -12,7 +12,14 @@ import shutil
 import sys
 import time
 
-from storage_cluster import Cluster, block_connections, enter_network_namespace, require_condition, run_scenario, wait_until
+from storage_cluster import (
+    Cluster,
+    block_connections,
+    enter_network_namespace,
+    require_condition,
+    run_scenario,
+    wait_until,
+)
 
 
 def run_partition(is_control: bool) -> tuple[bool, str]:

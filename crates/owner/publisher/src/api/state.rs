@@ -18,6 +18,7 @@ pub const SMALL_BODY_BYTES: usize = 64 << 10;
 const MAX_OPEN_SMALL_REQUEST_COUNT: usize = 4096;
 const MAX_OPEN_LARGE_BODY_BYTES: usize = 256 << 20;
 const MAX_OPEN_SCAN_COUNT: usize = 64;
+const MAX_READ_THREAD_COUNT: usize = 16;
 
 #[derive(Clone)]
 pub struct ApiState {
@@ -93,7 +94,42 @@ pub async fn run_blocking<T: Send + 'static>(
     read: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> Result<T, ErrorReply> {
     // Without a limit, a burst of requests starts hundreds of threads and delays the Raft state machine's tasks.
-    static THREADS: Semaphore = Semaphore::const_new(16);
-    let _permit = THREADS.acquire().await;
-    tokio::task::spawn_blocking(read).await.map_err(create_unavailable_error)?.map_err(create_unavailable_error)
+    static THREADS: Semaphore = Semaphore::const_new(MAX_READ_THREAD_COUNT);
+    let permit = THREADS.acquire().await;
+    // The task outlives a cancelled request.
+    let read_with_permit = move || {
+        let _permit = permit;
+        read()
+    };
+    tokio::task::spawn_blocking(read_with_permit)
+        .await
+        .map_err(create_unavailable_error)?
+        .map_err(create_unavailable_error)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn cancelled_reads_count_towards_the_thread_limit() {
+        static STARTED_COUNT: AtomicUsize = AtomicUsize::new(0);
+        static LOCK: Mutex<()> = Mutex::new(());
+        let (runtime, lock_guard) = (tokio::runtime::Runtime::new().unwrap(), LOCK.lock());
+        let read = || {
+            STARTED_COUNT.fetch_add(1, Ordering::SeqCst);
+            drop(LOCK.lock());
+            Ok(())
+        };
+        runtime
+            .block_on(async { (0..2 * MAX_READ_THREAD_COUNT).for_each(|_| drop(run_blocking(read).now_or_never())) });
+        tpir_fixtures::wait_until("the reads start", || STARTED_COUNT.load(Ordering::SeqCst) >= MAX_READ_THREAD_COUNT);
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        drop((lock_guard, runtime));
+        assert_eq!(STARTED_COUNT.load(Ordering::SeqCst), MAX_READ_THREAD_COUNT);
+    }
 }

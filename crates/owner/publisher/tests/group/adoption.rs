@@ -1,6 +1,5 @@
 //! What a leader concludes from high-water marks that may have been rolled back with their volumes.
 
-use tpir_fixtures::wait_until;
 use tpir_store::Store;
 
 use crate::fixture::Fixture;
