@@ -41,9 +41,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn print_lines(results: &SearchResults) -> io::Result<()> {
     for hit in &results.hits {
-        let [key, title] =
-            [&*String::from_utf8_lossy(&hit.key), &hit.title].map(|text| text.replace(changes_layout, " "));
-        writeln!(io::stdout(), "{key}\t{title}")?;
+        // With a space in place of a character, the key could be that of another record.
+        let key = escape_layout_characters(&String::from_utf8_lossy(&hit.key));
+        writeln!(io::stdout(), "{key}\t{}", hit.title.replace(changes_layout, " "))?;
     }
     describe_results(results).into_iter().for_each(|notice| eprintln!("{notice}"));
     Ok(())
@@ -52,6 +52,14 @@ fn print_lines(results: &SearchResults) -> io::Result<()> {
 /// Returns whether a terminal or a program may take `character` for a command, a line break or a change of direction.
 fn changes_layout(character: char) -> bool {
     character.is_control() || matches!(character, '\u{2028}'..='\u{202E}' | '\u{2066}'..='\u{2069}')
+}
+
+fn escape_layout_characters(text: &str) -> String {
+    let escape_character = |character: char| match changes_layout(character) {
+        true => format!("\\u{:04x}", u32::from(character)),
+        false => character.to_string(),
+    };
+    text.chars().map(escape_character).collect()
 }
 
 /// Only an exhaustive search shows that the table has no matching title.
@@ -75,11 +83,7 @@ fn print_json(results: &SearchResults) -> io::Result<()> {
         "is_approximate": results.is_approximate,
         "is_weak": results.is_weak,
     });
-    let escape_character = |character: char| match changes_layout(character) {
-        true => format!("\\u{:04x}", u32::from(character)),
-        false => character.to_string(),
-    };
-    writeln!(io::stdout(), "{}", String::from_iter(report.to_string().chars().map(escape_character)))
+    writeln!(io::stdout(), "{}", escape_layout_characters(&report.to_string()))
 }
 
 fn print_refusal(refusal: &Refusal, as_json: bool) -> io::Result<()> {

@@ -70,7 +70,12 @@ pub(crate) fn mark_number_separators(text: &str) -> String {
 /// Returns whether `word` can be the next group of thousands of `text`.
 pub(crate) fn is_digit_group(text: &str, word: &str) -> bool {
     word.chars().take_while(|&character| is_digit(character)).count() == 3
-        && parse_digits(text).is_some_and(|number| number > 0)
+        && parse_digits(split_dilution(text).1).is_some_and(|number| number > 0)
+}
+
+/// Splits `text` after the `1:` of a dilution such as `1:2500`. The first part is empty for other text.
+pub(crate) fn split_dilution(text: &str) -> (&str, &str) {
+    text.split_at(if text.starts_with("1:") { 2 } else { 0 })
 }
 
 /// Returns what joins `word` to the number at the end of `text`, or `None` if it starts another token. `following` is
@@ -80,7 +85,7 @@ pub(crate) fn find_infix(text: &str, separator: &str, word: &str, following: &st
         return None;
     }
     let is_integer = parse_digits(text).is_some_and(|number| number > 0);
-    let is_digit_group = is_digit_group(text, word);
+    let is_digit_group = is_digit_group(text.rsplit([':', '/']).next().unwrap_or(text), word);
     let mut characters = following.chars();
     let is_proper_fraction = matches!(
         [(); 4].map(|()| characters.next().unwrap_or(' ')),
@@ -111,12 +116,13 @@ pub(crate) fn split_quantity(text: &str) -> Option<(&str, &str)> {
     (number.starts_with(is_digit) && !suffix.contains(is_digit)).then_some((number, suffix))
 }
 
-/// Returns the ASCII digits of `number`, if it is an integer or each of its dots precedes three digits.
+/// Returns the ASCII digits of `number`, if it is an integer or a dilution, and each of its dots precedes three digits.
 pub(crate) fn join_digit_groups(number: &str) -> Option<String> {
+    let (prefix, number) = split_dilution(number);
     let is_grouped = !number.starts_with(ZERO_DIGITS)
         && number.chars().all(|character| character == '.' || is_digit(character))
         && number.split('.').skip(1).all(|group| group.len() == 3);
-    is_grouped.then(|| normalize_number(&number.replace('.', "")))
+    is_grouped.then(|| prefix.to_owned() + &normalize_number(&number.replace('.', "")))
 }
 
 /// Converts the digits of `text` to ASCII, and drops the trailing zeros of a decimal number. Three decimals stay,

@@ -26,6 +26,12 @@ const MAX_READING_COUNT: usize = 6;
 /// Reduces the quality of completions and corrections of a word that the vocabulary has.
 pub(crate) const KNOWN_WORD_FACTOR: f32 = 0.6;
 
+/// A word of at most this length has so many completions that no single one is likely.
+const MAX_SHORT_WORD_BYTES: usize = 3;
+
+/// Reduces the likelihood of such a completion, so that the lists of the term's other words precede it.
+const SHORT_WORD_COMPLETION_FACTOR: f32 = 0.5;
+
 /// Exceeds the priority of every other list.
 const UNKNOWN_WORD_PRIORITY: f32 = 100.0;
 
@@ -36,15 +42,17 @@ struct Likelihoods {
     reading: f32,
     /// Each half of a joined word.
     split: f32,
+    /// The same, if the word has no completion and no correction of one edit.
+    closest_split: f32,
     prefix: f32,
     /// The prefix list of a word that has completions in the vocabulary.
     completed_prefix: f32,
 }
 
 const KNOWN_WORD_LIKELIHOODS: Likelihoods =
-    Likelihoods { literal: 1.0, reading: 0.3, split: 0.4, prefix: 0.35, completed_prefix: 0.35 };
+    Likelihoods { literal: 1.0, reading: 0.3, split: 0.4, closest_split: 0.4, prefix: 0.35, completed_prefix: 0.35 };
 const UNKNOWN_WORD_LIKELIHOODS: Likelihoods =
-    Likelihoods { literal: 0.7, reading: 0.9, split: 0.8, prefix: 0.55, completed_prefix: 0.85 };
+    Likelihoods { literal: 0.7, reading: 0.9, split: 0.8, closest_split: 0.91, prefix: 0.55, completed_prefix: 0.85 };
 /// The vocabulary of a large table lacks many words of its titles.
 const LARGE_TABLE_UNKNOWN_WORD_LIKELIHOODS: Likelihoods = Likelihoods { literal: 0.95, ..UNKNOWN_WORD_LIKELIHOODS };
 
@@ -115,9 +123,10 @@ impl Query {
             choices: Vec::new(),
         };
         let mut frequent_terms = Vec::new();
-        for token in select_content_tokens(&all_tokens).into_iter().take(MAX_WORD_COUNT) {
+        let content_tokens = select_content_tokens(&all_tokens);
+        for token in content_tokens.iter().take(MAX_WORD_COUNT) {
             if token.parts.is_empty() {
-                frequent_terms.extend(query.add_word(token, vocabulary));
+                frequent_terms.extend(query.add_word(token, content_tokens.len() > 1, vocabulary));
             } else {
                 frequent_terms.extend(query.add_number(token, vocabulary));
             }
@@ -242,7 +251,12 @@ impl Query {
     }
 
     /// Adds a word with the lists of its readings. Returns its likeliest reading if that is a frequent term.
-    fn add_word(&mut self, token: &Token, vocabulary: &Vocabulary) -> Option<(WordStatistics, String)> {
+    fn add_word(
+        &mut self,
+        token: &Token,
+        has_other_words: bool,
+        vocabulary: &Vocabulary,
+    ) -> Option<(WordStatistics, String)> {
         let (text, stem) = (&*token.text, &*stem_word(&token.text));
         let statistics = vocabulary.find_statistics(text, stem);
         let is_known = statistics.is_some();
@@ -261,8 +275,11 @@ impl Query {
             let corrections = list_corrections(text, vocabulary);
             may_be_misspelt = !is_known && !corrections.is_empty();
             readings.extend(corrections);
+            // A missing space is one edit, so it is likelier than a correction of several.
+            let has_close_reading = readings.iter().any(|&(_, quality)| quality > get_correction_quality(2));
+            let likelihood = if has_close_reading { likelihoods.split } else { likelihoods.closest_split };
             let parts = find_split(text, vocabulary).into_iter().flatten();
-            choices.extend(parts.map(|part| (ListKey::for_term(&stem_word(part)), 0.5, likelihoods.split)));
+            choices.extend(parts.map(|part| (ListKey::for_term(&stem_word(part)), 0.5, likelihood)));
         }
 
         let mut likeliest = statistics.map(|statistics| (statistics, stem.to_owned()));
@@ -274,6 +291,9 @@ impl Query {
             choices.push((ListKey::for_term(&spelling), 1.0, 0.7 * likelihood));
         }
         let mut likelihood = likelihoods.reading;
+        if has_other_words && text.len() <= MAX_SHORT_WORD_BYTES {
+            likelihood *= SHORT_WORD_COMPLETION_FACTOR;
+        }
         let take_reading = |_| take_best(&mut readings, |&(word, quality)| estimate_likelihood(word, quality));
         for (word, quality) in (0..MAX_READING_COUNT).map_while(take_reading) {
             let stem = stem_word(&word.text);
@@ -397,12 +417,13 @@ impl Query {
         vocabulary.get_lookup_count() - usize::from(needs_title_list)
     }
 
-    /// Returns the keys of up to `count` different lists, the most useful first.
+    /// Returns the keys of up to `count` different lists, the most useful first. Rarities are coarse, so priorities are
+    /// often equal; the longer term is then taken to be the more specific.
     pub fn choose_lists(&self, count: usize) -> Vec<ListKey> {
         let mut remaining: Vec<&ListChoice> = self.choices.iter().collect();
         let mut keys = Vec::new();
         while keys.len() < count
-            && let Some(choice) = take_best(&mut remaining, |choice| choice.priority)
+            && let Some(choice) = take_best(&mut remaining, |choice| (choice.priority, choice.key.0.len()))
         {
             if !keys.contains(&choice.key) {
                 keys.push(choice.key.clone());

@@ -7,7 +7,7 @@ use crate::digit_groups::list_grouped_numbers;
 use crate::inner_words::{has_inner_word, strip_article};
 use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH};
 use crate::matching::{Grade, STEM_QUALITY, are_equivalent, changes_meaning, compare_tokens, grade_signs};
-use crate::number::{continues_number, is_digit};
+use crate::number::{continues_number, is_digit, split_quantity};
 use crate::query::{ListChoice, PREFIX_QUALITY, Query, QueryWord, normalize_spelling};
 use crate::score::{Overlap, compute_score, compute_word_weight, get_text_quality};
 use crate::text::{find_expansion, is_stop_word, stem_word};
@@ -100,7 +100,7 @@ struct WordMatch {
     is_abbreviation: bool,
     /// Whether the title has the word joined or split.
     is_joined: bool,
-    /// Whether the title has the number only if a dot and another separator mean the same.
+    /// Whether the title has the number only if a dot and another separator mean the same, or a space is stray.
     is_ambiguous: bool,
 }
 
@@ -143,6 +143,7 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     matcher.match_stop_words(&all_title_tokens);
     matcher.match_keywords(candidate.entry.keywords);
     candidate.other_keywords.iter().for_each(|keywords| matcher.match_keywords(keywords));
+    matcher.match_spaced_numbers();
     matcher.match_grouped_numbers();
     matcher.match_lists(candidate);
 
@@ -251,6 +252,43 @@ impl Matcher<'_> {
                     self.record_match(query_index + 1, title_index, 1.0, grade);
                     self.query_matches[query_index].is_joined = true;
                 }
+            }
+        }
+    }
+
+    /// Matches two numbers on either side with the one that they are without their spaces: "0. 5" and "0.5".
+    fn match_spaced_numbers(&mut self) {
+        let is_spaced_form = |token: &Token, other: &Token| {
+            let quantities = token.spaced_number.as_deref().and_then(split_quantity).zip(split_quantity(&other.text));
+            quantities.is_some_and(|((number, _), (other_number, _))| number == other_number)
+                && !token.contradicts(other)
+        };
+        for (query_index, word) in self.query.words.iter().enumerate().filter(|(_, word)| word.token.is_numeric()) {
+            for (title_index, other) in self.title_tokens.iter().enumerate() {
+                let first_indexes = if is_spaced_form(&word.token, other) {
+                    (query_index - 1, title_index)
+                } else if is_spaced_form(other, &word.token) {
+                    (query_index, title_index - 1)
+                } else {
+                    continue;
+                };
+                let has_unit = word.token.unit.zip(other.unit).is_some_and(|(unit, other_unit)| {
+                    other.text.ends_with(other_unit)
+                        && self.query.words.get(query_index + 1).is_some_and(|next| next.token.text == unit)
+                });
+                let unit_indexes = (query_index + usize::from(has_unit), title_index);
+                for (query_index, title_index) in [first_indexes, (query_index, title_index), unit_indexes] {
+                    let word_match = &mut self.query_matches[query_index];
+                    word_match.is_ambiguous |= word_match.grade < Grade::Partial;
+                    self.record_match(query_index, title_index, PREFIX_QUALITY, Grade::Partial);
+                }
+            }
+            // A title with only one of the parts has another number: "5" for "0. 5".
+            if word.token.spaced_number.is_some()
+                && let [first, second] = &mut self.query_matches[query_index - 1..=query_index]
+            {
+                first.is_contradicted |= first.title_quality == 0.0 && second.title_quality > 0.0;
+                second.is_contradicted |= second.title_quality == 0.0 && first.title_quality > 0.0;
             }
         }
     }
@@ -382,7 +420,8 @@ impl Matcher<'_> {
 
     fn measure_coverage(&self) -> Coverage {
         let mut title_matches = self.title_tokens.iter().zip(&self.title_qualities);
-        let has_other_number = title_matches.any(|(token, &quality)| token.is_numeric() && quality == 0.0);
+        let has_other_number =
+            title_matches.any(|(token, &quality)| (token.is_numeric() || token.number.is_some()) && quality == 0.0);
         let similar_words = self.collect_words(|word, word_match| {
             (word_match.title_quality > 0.0 && !word_match.is_abbreviation)
                 || word_match.is_contradicted

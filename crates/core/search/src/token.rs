@@ -53,6 +53,10 @@ pub(crate) struct Token {
     pub is_sign_leading: bool,
     /// The sign that the next word names: "HER2-negative".
     pub named_sign: Option<char>,
+    /// A sign between spaces after a blood group or a receptor, which may also be a dash: "O - donor".
+    pub detached_sign: Option<char>,
+    /// This token and the previous one as one number, if only spaces prevent that: "0. 5" and "1 : 1000".
+    pub spaced_number: Option<String>,
     pub number: Option<u32>,
     /// Whether it is not known to equal the other notation of `number`: "4 mg", or "IV" without a label.
     pub has_fixed_notation: bool,
@@ -92,7 +96,7 @@ impl Token {
     /// "5 mg" excludes "5 ml".
     pub fn contradicts(&self, other: &Self) -> bool {
         let is_negative = |token: &Self| token.is_sign_leading && token.written_sign == Some('-');
-        self.get_sign().zip(other.get_sign()).is_some_and(|(left, right)| left != right)
+        self.get_sign().or(self.detached_sign).zip(other.get_sign()).is_some_and(|(left, right)| left != right)
             || is_negative(self) != is_negative(other)
             || self.unit.zip(other.unit).is_some_and(|(left, right)| !is_same_word(left, right))
     }
@@ -163,10 +167,17 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
     if tokens.is_empty() {
         return split_words(text).into_iter().map(|text| Token { text, ..Token::default() }).collect();
     }
+    for index in 1..tokens.len() {
+        let (previous, text) = (&*tokens[index - 1].text, &*tokens[index].text);
+        let separator = decomposed[spans[index - 1].end..spans[index].start].trim_matches(' ');
+        let infix = find_infix(previous, separator, text, "");
+        tokens[index].spaced_number = infix.map(|infix| normalize_number(&[previous, infix, text].concat()));
+    }
     for (token, span) in tokens.iter_mut().zip(spans) {
         let leading_sign = token.is_numeric().then(|| find_leading_sign(&decomposed[..span.start])).flatten();
         token.is_sign_leading = leading_sign.is_some();
         token.written_sign = leading_sign.or_else(|| find_trailing_sign(&token.text, &decomposed[span.end..]));
+        token.detached_sign = find_detached_sign(&token.text, &decomposed[span.end..]);
         token.unit = decomposed[span.end..].trim_start().starts_with('%').then_some("%");
         if !token.parts.is_empty() {
             token.text = normalize_number(&token.text);
@@ -300,15 +311,26 @@ fn find_trailing_sign(word: &str, following: &str) -> Option<char> {
     is_sign.then_some(sign)
 }
 
+/// `following` is the text after `word`.
+fn find_detached_sign(word: &str, following: &str) -> Option<char> {
+    let mut characters = following.strip_prefix(' ')?.chars();
+    let has_signs = BLOOD_GROUPS.contains(&word) || RECEPTORS.contains(&word);
+    parse_sign(characters.next()?).filter(|_| has_signs && characters.next() == Some(' '))
+}
+
 /// Returns whether a sign or a decimal separator after `preceding` belongs to the next number, and is no punctuation.
 fn can_start_number(preceding: &str) -> bool {
     // Languages differ in which quotation marks open, so the character before them decides. Thai and the East Asian
-    // scripts, from U+0E00, have no space there.
+    // scripts, from U+0E00, have no space there, so a straight mark opens after an even number of its kind.
+    let opens_quotation = || {
+        let is_unpaired = |mark: char| preceding.ends_with(mark) && preceding.matches(mark).count() % 2 == 1;
+        preceding.ends_with(['“', '‘', '„', '«', '‹']) || ['"', '\'', '`'].into_iter().any(is_unpaired)
+    };
     let unquoted = preceding.trim_end_matches(|character| QUOTATION_MARKS.contains(character));
     unquoted.chars().next_back().is_none_or(|last| {
         last.is_whitespace()
-            || "([{<>≤≥=~/:;,—¿¡「『【".contains(last)
-            || (preceding.ends_with(['“', '‘']) && last >= '\u{E00}')
+            || "([{<>≤≥=~/:;,—¿¡「『【《〈〔〖〝".contains(last)
+            || (last >= '\u{E00}' && opens_quotation())
     })
 }
 

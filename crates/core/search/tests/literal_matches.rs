@@ -26,7 +26,17 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 76] = [
+const DIFFERENT_TITLES: [(&str, &str, &str); 86] = [
+    ("adrenaline 1:10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
+    ("adrenaline 1:10,000", "Adrenaline 1:10000", "Adrenaline 1:1,000"),
+    ("adrenaline 1:20000", "Adrenaline 1:20 000", "Adrenaline 1:2000"),
+    ("adrenaline 1/200.000", "Adrenaline 1/200,000", "Adrenaline 1/200"),
+    ("adrenaline 1:2500", "Adrenaline 1:2 500", "Adrenaline 1:25000"),
+    ("储存\"-20\"", "储存 -20", "储存 20"),
+    ("储存《-20》", "储存 -20", "储存 20"),
+    ("西泮＂.5 mg＂", "西泮 0.5 mg", "西泮 5 mg"),
+    ("左洛复 25 mg", "\"左洛复\"-25 mg", "左洛复 100 mg"),
+    ("blood O - donor", "Blood O- donor", "Blood O+ donor"),
     ("lorazepam;.5 mg", "Lorazepam 0.5 mg", "Lorazepam 5 mg"),
     ("lorazepam 5 mg", "Lorazepam—5 mg", "Lorazepam—.5 mg"),
     ("左洛复 25 mg", "“左洛复”-25 mg", "左洛复 100 mg"),
@@ -167,10 +177,33 @@ fn same_digit_groups_with_a_dot_are_first_and_approximate() {
         ("3.125mg", "3,125 mg", "25 mg"),
         ("3,125 mg", "3.125mg", "25 mg"),
         ("3,125mg", "3.125mg", "3.125ml"),
+        ("1:2500", "1:2.500", "1:25000"),
     ] {
         let records = create_titled_records(&[&format!("Drug {same_dose}{SUBTITLE}"), &format!("Drug {other_dose}")]);
         assert_first_hit(&records, &format!("drug {dose}"), "key-0", true);
     }
+}
+
+#[test]
+fn same_number_with_a_stray_space_is_first_and_approximate() {
+    for (dose, same_dose, other_dose) in [
+        ("0. 5 mg", "0.5 mg", "5 mg"),
+        ("2, 5mg", "2.5 mg", "5 mg"),
+        ("2. 5 mg", "2,5mg", "2 mg"),
+        ("1 / 2", "1/2", "1"),
+        ("1 : 1000", "1:1000", "1:10000"),
+        ("1:1000", "1 : 1,000", "1:10000"),
+        ("0.5 mg", "0. 5 mg", "5 mg"),
+    ] {
+        let records = create_titled_records(&[&format!("Drug {same_dose}{SUBTITLE}"), &format!("Drug {other_dose}")]);
+        assert_first_hit(&records, &format!("drug {dose}"), "key-0", true);
+    }
+}
+
+#[test]
+fn another_roman_numeral_follows_the_typed_number() {
+    let titles = [&format!("Morquio syndrome type IV{}", SUBTITLE.repeat(2)), "Morquio syndrome type I"];
+    assert_first_hit(&create_titled_records(&titles), "morquio syndrome 4", "key-0", false);
 }
 
 #[test]

@@ -115,3 +115,18 @@ fn titles_under_one_prefix_do_not_empty_a_page_of_the_others() {
     });
     assert!(hits.len() >= 10, "{} hits", hits.len());
 }
+
+/// The list of an unknown word and the title list leave one lookup.
+#[test]
+fn very_large_table_fetches_the_subject_beside_an_unknown_word() {
+    let mut trainer = tpir_search::VocabularyTrainer::default();
+    let titles = [&["High"; 4][..], &["BPH", "Natural", "Constipation", "Back", "Pain", "Blackfan"]].concat();
+    titles.repeat(20).iter().for_each(|title| trainer.add_record(&create_record(&"k".repeat(200), title, "")));
+    let vocabulary = trainer.train_vocabulary(2_000_000);
+    for (term, expected_stem) in
+        [("high bp", "high"), ("natural remedies for constipation", "constip"), ("backpain", "back")]
+    {
+        let keys = Search::new(term, &vocabulary).list_keys();
+        assert_eq!((keys.len(), &keys[1][2..]), (3, expected_stem.as_bytes()), "term {term:?}");
+    }
+}
