@@ -112,7 +112,8 @@ describe("the page's interface", () => {
           document.querySelector("main").addEventListener("click", () => clickCount++);
           document.querySelector("#guide button").addEventListener("click", ({ target }) => target.click());
         `);
-        await reader.page.click("#guide button", { count: 2, delay: 30 });
+        const { x, y } = await reader.page.$eval("#guide button", (button) => button.getBoundingClientRect().toJSON());
+        await reader.tapTwice(x + 20, y + 20);
         await reader.waitUntil("history.state === null");
         // One click of the pointer, and the scripted one, which stands for a repeated key and must not leave the page.
         assert.equal(await reader.page.evaluate("clickCount"), 2);

@@ -110,12 +110,11 @@ describe("navigation in the page", () => {
         await reader.clickElement("#guide-text a");
         const { x, y } = await reader.page.$eval("#link-open", (link) => link.getBoundingClientRect().toJSON());
         await reader.clickElement("#link-cancel");
-        await reader.waitUntil('getComputedStyle(document.body).pointerEvents !== "none"');
         await reader.page.evaluate(`document.querySelector("#link-open").addEventListener("click", (event) => {
           event.preventDefault();
           window.isFollowed = true;
         })`);
-        await reader.page.mouse.click(x + 10, y + 20, { count: 2 });
+        await reader.tapTwice(x + 10, y + 20);
         assert.equal(await reader.page.evaluate("window.isFollowed"), undefined);
         assert.equal(await reader.isVisible("#link-dialog"), true);
         await reader.clickElement("#link-open");

@@ -38,6 +38,11 @@ function exchangeStoredFloor(reader: Reader, newFloorExpression?: string): Promi
   })`);
 }
 
+/** Chromium is offline on a host that has only a loopback interface, which changes the message of a refusal. */
+async function reportOnline(reader: Reader): Promise<void> {
+  await reader.page.evaluate('void Object.defineProperty(navigator, "onLine", { value: true })');
+}
+
 async function assertGuideCanBeFoundAndRead(reader: Reader): Promise<void> {
   await reader.openFirstHit("STONE kidn");
   assert.equal(await reader.getText("#guide-text"), KIDNEY_GUIDE.value);
@@ -204,6 +209,7 @@ describe("the page's protocol", () => {
       deployment.setBehaviors("down", "down");
       await assertGuideCanBeFoundAndRead(reader);
       deployment.setBehaviors("down", "down", "down");
+      await reportOnline(reader);
       await reader.searchTitles("kidney");
       assert.match(await reader.getText("#alert"), /cannot be reached/);
       assert.deepEqual(await reader.listTexts("#hits li"), []);
@@ -213,6 +219,7 @@ describe("the page's protocol", () => {
       const reader = getReader();
       deployment.setBehaviors(...deployment.proxies.map(() => "down" as const));
       await reader.page.reload();
+      await reportOnline(reader);
       await reader.searchTitles("kidney");
       assert.match(await reader.getText("#alert"), /^The service is busy .* Try again in [2-8] seconds\.$/);
       deployment.setBehaviors();

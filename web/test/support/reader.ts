@@ -6,6 +6,7 @@ import axe from "axe-core";
 import type { BrowserContext, Page } from "puppeteer-core";
 
 const PHONE_VIEWPORT = { width: 360, height: 720, deviceScaleFactor: 2 };
+const MAX_DOUBLE_TAP_INTERVAL_MS = 500;
 
 export class Reader {
   /** Uncaught exceptions and violations of the Content Security Policy. */
@@ -51,6 +52,30 @@ export class Reader {
   async clickElement(selector: string): Promise<void> {
     await this.waitUntil('getComputedStyle(document.body).pointerEvents !== "none"');
     await this.page.click(selector);
+  }
+
+  /**
+   * Taps twice, with the longest interval of a double tap on the page's timers. The real interval depends on the load
+   * of the host.
+   */
+  async tapTwice(x: number, y: number): Promise<void> {
+    await this.waitUntil('getComputedStyle(document.body).pointerEvents !== "none"');
+    await this.page.evaluate(`{
+      const [originals, timers] = [{ setTimeout, clearTimeout }, new Map()];
+      let lastId = 0;
+      window.setTimeout = (callback, delayMs = 0) => (timers.set(--lastId, { callback, delayMs }), lastId);
+      window.clearTimeout = (id) => timers.delete(id) || originals.clearTimeout.call(window, id);
+      window.advanceTimers = (durationMs) =>
+        timers.forEach(({ callback, delayMs }, id) => delayMs <= durationMs && timers.delete(id) && callback());
+      window.resumeTimers = () => {
+        Object.assign(window, originals);
+        timers.forEach(({ callback, delayMs }) => setTimeout(callback, delayMs));
+      };
+    }`);
+    await this.page.mouse.click(x, y);
+    await this.page.evaluate(`advanceTimers(${MAX_DOUBLE_TAP_INTERVAL_MS})`);
+    await this.page.mouse.click(x, y);
+    await this.page.evaluate("resumeTimers()");
   }
 
   /** Moves through the history. `Page.goBack` would wait for a load event. */
