@@ -54,3 +54,8 @@ patches are unchanged and apply.
 
 A store that never fsyncs its data directory loses all seven mirrors' tables in `torn-writes`, and the real one loses no entry. The schedule still
 passes, because the mirrors copy the table again, so that is not among the planted bugs.
+
+## Tests of search and the page without their fixes
+
+Today's tests ran against the sources from before each fix, with assertions that report and continue. F265 to F278, F341
+to F345 and F362 to F366 each have at least one case that then fails. The page's ran in Chromium only.

@@ -49,8 +49,7 @@ new ResizeObserver(() => {
   messagesHeight = messages.offsetHeight;
 }).observe(messages);
 
-/** Case matters in a title with a number: `mIU` is not `MIU`. */
+/** Case matters: `mIU` is not `MIU`, and `anti-c` is not `anti-C`. */
 function normalizeTitle(title: string): string {
-  const text = title.normalize("NFC").trim().replace(/ +/g, " ");
-  return /\p{N}/u.test(text) ? text : text.toLowerCase();
+  return title.normalize("NFC").trim().replace(/ +/g, " ");
 }

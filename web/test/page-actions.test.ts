@@ -7,7 +7,17 @@ import { describeInBrowsers, useServedPage } from "./support/deployment.js";
 /** A text, and what its link dials, if it may have one. */
 const PHONE_TEXTS: [string, string?][] = [
   ["Phone: 116 117 (0-24)"],
-  ["Phone: 116 117 (all day)", "116117"],
+  ["Phone: 116117 (all day)", "116117"],
+  ["Tel: 112 113"],
+  ["Call 988 741741."],
+  ["Tel: 000 13 11 14"],
+  ["Tel: 024 061 112"],
+  ["Tel: 911 555-1234"],
+  ["Tel: 0800 1111 999"],
+  ["Tel: +47 22 59 13 00 113"],
+  ["Phone: 0800 123 456 (0-24)"],
+  ["Phone: 0800 123 08-20"],
+  ["Phone: 0800 1111 10 to midnight"],
   ["Phone: 0800 123 456 (24 hours)"],
   ["Phone: 0800 123 456, open 24 hours", "0800123456"],
   ["Phone: 1 (800) 222-1222.", "18002221222"],
@@ -37,7 +47,18 @@ const PHONE_TEXTS: [string, string?][] = [
   ["Phone: 116 117 10 to midnight"],
   ["Phone: 116 117 10 to 18"],
 ];
-const DIFFERENT_TITLES = ["2.5 mg", "25 mg", "2,5 mg", "2 5 mg", "5 mIU", "5 MIU", "10⁶ IU", "106 IU"];
+const DIFFERENT_TITLES = [
+  "anti-C",
+  "anti-c",
+  "2.5 mg",
+  "25 mg",
+  "2,5 mg",
+  "2 5 mg",
+  "5 mIU",
+  "5 MIU",
+  "10⁶ IU",
+  "106 IU",
+];
 
 const RECORDS = [
   ...PHONE_TEXTS.map(([value], index) => ({ key: `phone/${index}`, value })),

@@ -32,6 +32,12 @@ const EXAMPLE_LINES = [
   "هاتف: {22 33 44 55}",
   "תרופות {Warfarin - 5 mg, Vitamin B6 - 75 - 100 mg}",
   "ערכים {Ca - 9.5 mg/dL, Mg - 2 mg/dL}",
+  "תרופות {Warfarin - stop; Aspirin - 100 mg}",
+  "תרופות {Warfarin tab. 5 mg; Aspirin tab. 100 mg}",
+  "תרופות {Warfarin, 5 mg; Aspirin, 100 mg}",
+  "תרופות {5-FU - 500 mg; MTX - 10 mg}",
+  "תרופות {5 mg - Warfarin, 100 mg - Aspirin}",
+  "עד גיל {12} – {Panadol Extra 250 mg}, {3} פעמים",
   "ויטמין {B}-קומפלקס",
   "- {٥} ملغ\n- {10} غرام",
 ];
@@ -50,9 +56,9 @@ const DRAWN_TEXTS = {
 /** By key: a source, and the cells of its table, row by row. A source with two readings has none. */
 const TABLE_CELLS = {
   "aligning-tabs": ["Medication\tAM\tPM\nASA\t\t5\t6\nParacetamol\t7\t8", "Medication,AM,PM,ASA,5,6,Paracetamol,7,8"],
-  "empty-cells": ["Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7", "Drug,AM,PM,Simvastatin,,5,Ramipril,7,"],
+  "empty-cells": ["Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7\t", "Drug,AM,PM,Simvastatin,,5,Ramipril,7,"],
   "blank-line": ["Drug   AM   PM\nASA    1    2\n\nIron        3\nZinc        4", "Drug,AM,PM,ASA,1,2,Iron,,3,Zinc,,4"],
-  "leading-dash": ["AM\tPM\n1\t2\n-\t5", "AM,PM,1,2,-,5"],
+  "spaced-subheading": ["Drug\tAM\tPM\nASA\t1\t2\n\n## Salts\n\nIron\t\t3", "Drug,AM,PM,ASA,1,2,## Salts,,,Iron,,3"],
   subheading: ["Drug\tAM\tPM\nASA\t1\t2\n## Salts\nIron\t\t3", "Drug,AM,PM,ASA,1,2,## Salts,,,Iron,,3"],
   signs: ["A | B\n+++ | ---\n+ | +", "A,B,+++,---,+,+"],
   "two-readings": ["Medication\tAM\tPM\nASA\t\t5", ""],
@@ -61,7 +67,19 @@ const TABLE_CELLS = {
   "wide-characters": ["药物名称    早    晚\nASA         5", "药物名称,早,晚,ASA,5,"],
 };
 
+/** Some row of each may be a note, belong to another table, or lack its first cell. */
+const AMBIGUOUS_TABLES = [
+  "Drug\tAM\tPM\nSimvastatin\t\t5\nRamipril\t7",
+  "AM\tPM\n1\t2\n-\t5",
+  "Children\tAdults\nASA\t250 mg\t500 mg",
+  "Drug\tChildren\nASA\t250 mg\n•\tMax 4000 mg",
+  "Drug\tChildren\tAdults\nASA\t250 mg\t500 mg\n## Daily limit\nASA\t4000 mg",
+  "Medication\tAM\tPM\nASA\t\t5\t6\nDaily limit\t40",
+];
+
 const RECORDS = [
+  ...AMBIGUOUS_TABLES.map((value, index) => ({ key: `ambiguous/${index}`, value })),
+  { key: "detached-row", value: "Drug\tAM\tPM\nASA\t1\t2\n\n## Salts\n\nWith food.\n\nIron\t\t3" },
   ...CONTEXTS.flatMap(({ lines, schedule, prose, phones }, seed) => [
     { key: `lines/${seed}`, value: lines.map(({ text }) => text).join("\n\n") },
     { key: `schedule/${seed}`, value: schedule.text },
@@ -143,8 +161,24 @@ describe("the layout of a guide", () => {
         return listGlyphs(getReader());
       }
 
+      /** Each line of `source` must be a paragraph of the open guide, with its cells in order and a symbol for each tab. */
+      async function assertTabbedSource(source: string, direction: Direction): Promise<void> {
+        const lines = source.split("\n").map((line) => line.replaceAll("\t", " ⇥ "));
+        assert.deepEqual(
+          (await getReader().listTexts("#guide-text p"))
+            .slice(-lines.length)
+            .map((text) => text.replace(/^\p{Cf}/u, "")),
+          lines,
+        );
+        const glyphs = await listGlyphs(getReader());
+        for (const line of lines) {
+          const parts = line.split(/(⇥)/).map((text) => ({ text, isValue: /\p{N}/u.test(text) }));
+          assertLineOrder(glyphs, parts, direction, source);
+        }
+      }
+
       test("follows the source in generated lines, titles and tables", async () => {
-        for (const { key, direction, lines, titleParts, table } of LAYOUTS) {
+        for (const { key, direction, lines, titleParts, table, raggedSource } of LAYOUTS) {
           const glyphs = await readGlyphs(key);
           let previousLine: Glyph[] = [];
           for (const parts of lines) {
@@ -154,13 +188,15 @@ describe("the layout of a guide", () => {
             assert.ok(line.every(isBelow), `${key}: two lines are joined`);
             previousLine = line;
           }
-          assertGrid(glyphs.slice(glyphs.indexOf(previousLine.at(-1) ?? assert.fail()) + 1), table, direction, key);
+          if (raggedSource) await assertTabbedSource(raggedSource, direction);
+          else
+            assertGrid(glyphs.slice(glyphs.indexOf(previousLine.at(-1) ?? assert.fail()) + 1), table, direction, key);
           assertLineOrder(await listGlyphs(getReader(), "#guide-title"), titleParts, direction, `title of ${key}`);
         }
       });
 
       test("keeps every cell visible and in its column on a phone", async () => {
-        for (const { key, direction, lines, table } of LAYOUTS.filter((_, seed) => seed % 2 === 0)) {
+        for (const { key, direction, lines, table, raggedSource } of LAYOUTS.filter((_, seed) => seed % 2 === 0)) {
           const glyphs = await readGlyphs(key, 360);
           assert.ok(
             glyphs.every(({ isVisible }) => isVisible),
@@ -169,7 +205,8 @@ describe("the layout of a guide", () => {
           const lastGlyph = findGlyphs(glyphs, (lines.at(-1) ?? []).map(({ text }) => text).join("")).at(-1);
           const fields = await getReader().listTexts(".table dl > div");
           const [header = [], ...rows] = table;
-          if (fields.length === 0)
+          if (raggedSource) await assertTabbedSource(raggedSource, direction);
+          else if (fields.length === 0)
             assertGrid(glyphs.slice(glyphs.indexOf(lastGlyph ?? assert.fail()) + 1), table, direction, key);
           else
             assert.deepEqual(
@@ -213,8 +250,10 @@ describe("the layout of a guide", () => {
 
       test("keeps each generated dose under its heading beside a column without one", async () => {
         for (const [seed, { schedule }] of CONTEXTS.entries()) {
-          for (const width of schedule.text.includes("\t") ? [800] : [800, 360]) {
-            assertGrid(await readGlyphs(`schedule/${seed}`, width), schedule.rows, "ltr", schedule.text);
+          for (const width of [800, 360]) {
+            const glyphs = await readGlyphs(`schedule/${seed}`, width);
+            if (schedule.text.includes("\t")) await assertTabbedSource(schedule.text, "ltr");
+            else assertGrid(glyphs, schedule.rows, "ltr", schedule.text);
           }
         }
         await getReader().checkAppearance("aligned-source");
@@ -225,6 +264,15 @@ describe("the layout of a guide", () => {
           await readGlyphs(key);
           assert.equal((await getReader().listTexts("#guide-text :is(th, td)")).join(), expectedCells, key);
         }
+      });
+
+      test("shows the tabs of rows whose columns are in doubt", async () => {
+        for (const [index, source] of AMBIGUOUS_TABLES.entries()) {
+          await getReader().openKey(`ambiguous/${index}`);
+          await assertTabbedSource(source, "ltr");
+        }
+        await getReader().openKey("detached-row");
+        await assertTabbedSource("Iron\t\t3", "ltr");
       });
 
       test("gives no row the headings of an earlier table", async () => {

@@ -13,6 +13,8 @@ const TAB_WIDTH = 8;
 const MAX_HEADER_LENGTH = 2000;
 /** A line that only draws a border. Plus signs alone are a result. */
 const RULE_PATTERN = /^(?!(?:.*[\s|])?\++(?:[\s|]|$))(?=.*(?:[-=_]{4}|-\s?\||\|\s?:?--))(?=.*[-=_]{3})[-=_+|:\s]+$/;
+/** A list item, or a row of two cells that starts with a sign or a number. */
+const TABBED_ITEM_PATTERN = /^(?:[^\p{L}\p{N}\s#]|\d{1,9}[.)])\t[^\t]*$/u;
 /** Words with single spaces between them, or one white space character. */
 const TOKEN_PATTERN = /\S+(?:[^\S\t]\S+)*|\s/g;
 const VISIBLE_CHARACTER_PATTERN = /[^\p{Mn}\p{Cf}]/gu;
@@ -49,19 +51,28 @@ function splitAtBars(lines: string[]): string[][] | undefined {
   return isRectangular(rows) ? rows : undefined;
 }
 
-/** Repeated tabs are either empty cells or alignment. Returns `undefined` unless exactly one result fits the headings. */
+/**
+ * Repeated tabs are either empty cells or alignment. Returns `undefined` unless exactly one result fits the headings,
+ * and has every cell of every row. A row with fewer cells may be a note or belong to another table.
+ */
 function splitAtTabs(lines: string[]): string[][] | undefined {
   const [rows, alignedRows] = [splitLines(lines, "\t"), splitAtHeadings(lines)];
   const [header = [], ...bodyRows] = rows;
-  if (lines.some((line) => !line.includes("\t") && /\s\s\S/.test(line))) return alignedRows;
-  if (!lines.some((line) => /\t *\t/.test(line.trimEnd()))) return rows;
+  const itemCount = lines.filter((line) => TABBED_ITEM_PATTERN.test(line)).length;
+  if (itemCount > 0 && itemCount < bodyRows.length) return undefined;
+  const completeRows = isRectangular(rows.filter((row) => row.length > 1)) ? rows : undefined;
+  const isComplete = (row: string[]): boolean =>
+    row.length === 1 || (row.length === alignedRows?.[0]?.length && row.slice(1).every(Boolean));
+  const completeAlignedRows = alignedRows?.every(isComplete) ? alignedRows : undefined;
+  if (lines.some((line) => !line.includes("\t") && /\s\s\S/.test(line))) return completeAlignedRows;
+  if (!lines.some((line) => /\t *\t/.test(line.trimEnd()))) return completeRows;
   const hasAllHeadings = bodyRows.every((row) => row.every((text, index) => !text || index === 0 || header[index]));
   const usesAllHeadings = header.every((text, index) => !text || bodyRows.some((row) => row[index]));
-  if (!hasAllHeadings && !(usesAllHeadings && isRectangular(bodyRows))) return alignedRows;
+  if (!hasAllHeadings && !(usesAllHeadings && isRectangular(bodyRows))) return completeAlignedRows;
   const differs = alignedRows?.some((row, rowIndex) =>
     row.some((text, index) => text && text !== rows[rowIndex]?.[index]),
   );
-  return differs ? undefined : rows;
+  return differs ? undefined : completeRows;
 }
 
 /** A run of spaces is a delimiter if all runs are equal. One in each line is more likely a typing error in prose. */

@@ -43,7 +43,10 @@ function isOnlyHeader(header: string[], bodyRows: string[][]): boolean {
 
 /** Shows each tab as a symbol, because any tab stops would put some cell under a heading that may not be its own. */
 function renderTabbedSource(lines: string[]): HTMLElement {
-  const paragraphs = lines.map((line) => createElement("p", {}, [line.replaceAll("\t", " ⇥ ")]));
+  // A directional mark makes the cells of every line follow each other in the direction of the headings.
+  const hasRightToLeftHeader = isRightToLeft(lines.join());
+  const getMark = (line: string): string => (hasRightToLeftHeader ? "\u200f" : isRightToLeft(line) ? "\u200e" : "");
+  const paragraphs = lines.map((line) => createElement("p", {}, [getMark(line) + line.replaceAll("\t", " ⇥ ")]));
   return createElement("div", {}, paragraphs);
 }
 

@@ -32,6 +32,13 @@ const MIN_FULL_NUMBER_LENGTH = 7;
 /** More digits are two numbers. The first limit is for a number without a country code. */
 const MAX_NATIONAL_LENGTH = 11;
 const MAX_INTERNATIONAL_LENGTH = 14;
+/** A country code, an area code in brackets or a trunk prefix. */
+const DIALING_PREFIX_PATTERN = /^(?:[+(]|00?[1-9]|\d\D)/;
+/** Fewer digits with a space may be short numbers that start with a zero, as in `061 112`. */
+const MIN_SPACED_NUMBER_LENGTH = 10;
+/** This many digits can be a whole number with its trunk prefix, as in `0800 1111`. A country code adds one. */
+const MIN_PREFIXED_NUMBER_LENGTH = 8;
+const MIN_SHORT_NUMBER_LENGTH = 3;
 
 /** Accepts names such as `Telephone_Number` and `emergencyPhones`. */
 export function isPhoneFieldName(name: string): boolean {
@@ -83,14 +90,28 @@ function parseNumber(number: string): string | undefined {
   const digits = groups.join("");
   const [minLength, maxLength] = isInternational
     ? [MIN_FULL_NUMBER_LENGTH, MAX_INTERNATIONAL_LENGTH + (text.includes("+") ? 0 : 2)]
-    : [3, MAX_NATIONAL_LENGTH];
+    : [MIN_SHORT_NUMBER_LENGTH, MAX_NATIONAL_LENGTH];
   const isOneNumber =
     digits.length >= minLength &&
     digits.length <= maxLength &&
     groups.slice(isInternational ? 2 : 1).every((group) => group.length > 1) &&
     !HOURS_PATTERN.test(text) &&
+    !mayBeSeveralNumbers(text, isInternational) &&
     // A space after a group of four or more digits that follows a hyphen starts other text: "555-1234 24".
     !/-\d{4,} \d{1,3}$|-\d+-\d+ /.test(text) &&
     !(text.includes(".") && /\d[- ]\d+\.|\.\d+[- ]/.test(text.replace(/^\+\d+ /, "")));
   return isOneNumber && /^\d+$/.test(digits) ? (/[+*]/.exec(text)?.[0] ?? "") + digits : undefined;
+}
+
+/** Returns whether a space in `text` can have a whole number on each side: `112 113` has the shape of `116 117`. */
+function mayBeSeveralNumbers(text: string, isInternational: boolean): boolean {
+  if (!text.includes(" ")) return false;
+  const countDigits = (part: string): number => part.replace(/\D/g, "").length;
+  const number = isInternational ? text.replace(/^\(?00|\(0\)/g, "") : text;
+  if (!DIALING_PREFIX_PATTERN.test(text) || countDigits(number) < MIN_SPACED_NUMBER_LENGTH) return true;
+  return [...number.matchAll(/ /g)].some(
+    ({ index }) =>
+      countDigits(number.slice(0, index)) >= MIN_PREFIXED_NUMBER_LENGTH + Number(isInternational) &&
+      countDigits(number.slice(index)) >= MIN_SHORT_NUMBER_LENGTH,
+  );
 }

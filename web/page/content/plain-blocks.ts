@@ -1,7 +1,7 @@
 // Separates the parts of a text whose white space has a meaning, which the Markdown parser would discard: fenced code,
 // and columns that tabs, bars or runs of spaces separate.
 
-import { splitCells } from "./cells.js";
+import { hasInnerTab, splitCells } from "./cells.js";
 
 export type Block =
   { kind: "markdown" | "code"; text: string } | { kind: "columns"; lines: string[]; hasGroups: boolean };
@@ -45,7 +45,9 @@ function findColumns(lines: string[], kind: "markdown" | "code"): Block[] {
   };
   for (const { start, end, hasGroups } of listRowRanges(lines, kind === "markdown")) {
     const rows = lines.slice(start, end).filter((line) => line.trim());
-    if (rows.length < 2 || isProse(rows)) continue;
+    // Tab stops would put the cells of a single row below the headings of an earlier table.
+    const isDetachedRow = copiedCount > 0 && hasInnerTab(rows);
+    if ((rows.length < 2 && !isDetachedRow) || isProse(rows)) continue;
     addText(start);
     blocks.push({ kind: "columns", lines: rows, hasGroups });
     copiedCount = end;
@@ -61,7 +63,10 @@ interface RowRange {
   hasGroups: boolean;
 }
 
-/** Returns the ranges of `lines` from a first row to a last one. Rows join across blank lines. */
+/**
+ * Returns the ranges of `lines` from a first row to a last one. Rows join across blank lines. They also join across a
+ * subheading if the next row has a number, since it may then be no header.
+ */
 function listRowRanges(lines: string[], skipsMarkdownTables: boolean): RowRange[] {
   const ranges: RowRange[] = [];
   let paragraphStart = 0;
@@ -78,7 +83,9 @@ function listRowRanges(lines: string[], skipsMarkdownTables: boolean): RowRange[
     while (isPartialRow(start - 1)) start--;
     while (isPartialRow(end)) end++;
     const [previous, range] = [ranges.at(-1), { start: offset + start, end: offset + end, hasGroups: false }];
-    const isAdjacent = previous && lines.slice(previous.end, range.start).every((line) => !line.trim());
+    const textLineCount = lines.slice(previous?.end, range.start).filter((line) => line.trim()).length;
+    const mayContinue = /\p{N}/u.test(paragraph[start] ?? "") && /\t|\s{3}/.test(paragraph[start] ?? "");
+    const isAdjacent = previous && textLineCount <= Number(mayContinue && previous.end - previous.start > 1);
     if (isAdjacent) Object.assign(previous, { end: range.end, hasGroups: previous.hasGroups || end - start > 1 });
     else ranges.push(range);
   }

@@ -50,6 +50,7 @@ const NUMERIC_COMMA_PATTERN = /(\p{Nd})،(?=\p{Nd})/gu;
 const MIN_CODE_LENGTH = 6;
 /** Brackets, column separators, and the operators and dashes that can stand between two values. */
 const DELIMITER_PATTERN = /[()[\]{}\t|¦│⇥،←⇐⟵•]|\s{2,}|=>?|(?:\p{Pd}+>?|−)(?=\s|$)/gu;
+const LATIN_TEXT_END_PATTERN = new RegExp(`[${RTL_RANGES}${EMBEDDING_CONTROLS}()[\\]{}\\t|¦│⇥،←⇐⟵]|\\s{2}`, "u");
 /** Captures the symbols before the first word or bracket, the words, and the symbols after them. */
 const VALUE_PARTS_PATTERN = /^([^\p{L}\p{N}([{]*)(.*[\p{L}\p{M}\p{N})\]}])(.*)$/u;
 
@@ -67,29 +68,35 @@ export function findValues(line: string): ValueRange[] {
 }
 
 /**
- * All text between two Latin words that only punctuation divides is one value. Otherwise the second name of
- * `Warfarin: 5 mg, Aspirin: 100 mg` would stand between the first name and its dose.
+ * Latin text of several words is one value, with all the numbers that follow it. Otherwise a dose of
+ * `Warfarin: 5 mg, Aspirin: 100 mg` would stand beside the other name.
  */
 function joinLatinText(line: string, values: ValueRange[]): ValueRange[] {
-  const joinedValues: ValueRange[] = [];
-  let latinValue: ValueRange | undefined;
-  // Whether `latinValue` has a number, and a word after that.
-  let [hasNumber, isList] = [false, false];
+  const runs: ValueRange[][] = [];
+  let latinRun: ValueRange[] | undefined;
   for (const value of values) {
-    const gap = line.slice(joinedValues.at(-1)?.end, value.start);
-    const text = line.slice(value.start, value.end).replace(QUANTITY_PATTERN, "0");
-    if (!/^ ?[.,;:!?=>−\p{Pd}]* ?$/u.test(gap) || gap === "  ") latinValue = undefined;
-    if (latinValue && (/\p{L}/u.test(text) || (isList && /[:=\p{Pd}]/u.test(gap)))) {
-      joinedValues.length = joinedValues.lastIndexOf(latinValue) + 1;
-      latinValue.end = value.end;
+    const hasLetters = /\p{L}/u.test(line.slice(value.start, value.end));
+    const previousEnd = latinRun?.at(-1)?.end ?? value.start;
+    const gap = line.slice(previousEnd, value.start);
+    // In `500 mg, 3` the last number starts the next phrase.
+    const startsPhrase =
+      !hasLetters && /^[.,;]?\s$/.test(gap) && ENDS_WITH_QUANTITY_PATTERN.test(getTextBefore(line, previousEnd));
+    const precedesRightToLeftWord = STARTS_WITH_RTL_PATTERN.test(line.slice(value.end, value.end + 3).trimStart());
+    if (latinRun && !LATIN_TEXT_END_PATTERN.test(gap) && !(startsPhrase && precedesRightToLeftWord)) {
+      latinRun.push(value);
     } else {
-      joinedValues.push(value);
-      if (/^\p{L}/u.test(text)) [latinValue, hasNumber, isList] = [value, false, false];
+      runs.push([value]);
+      latinRun = hasLetters ? runs.at(-1) : undefined;
     }
-    isList ||= (hasNumber ? /\p{L}/u : /\p{N}[^\p{L}\p{N}]*\p{L}/u).test(text);
-    hasNumber ||= /\p{N}/u.test(text);
   }
-  return joinedValues;
+  return runs.flatMap((run) => {
+    const range = { start: run[0]?.start ?? 0, end: run.at(-1)?.end ?? 0 };
+    const tokens = line
+      .slice(range.start, range.end)
+      .replace(QUANTITY_PATTERN, "0")
+      .split(/[\s,;]/);
+    return tokens.filter((token) => /\p{L}/u.test(token)).length > 1 ? [range] : run;
+  });
 }
 
 /** Text in a pair of brackets is not split, except into columns. `offset` is that of `segment` in `line`. */

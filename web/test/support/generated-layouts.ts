@@ -20,6 +20,8 @@ export interface GeneratedLayout {
   titleParts: Part[];
   /** The first row is the header. An empty string is an empty cell. */
   table: string[][];
+  /** The text of `table`, if its rows have different numbers of tabs. */
+  raggedSource: string | undefined;
 }
 
 const WORDS = {
@@ -104,9 +106,9 @@ export function generateLayout(seed: number): GeneratedLayout {
     const emptyIndex = label ? pickItem([0, 1, 2, 2]) : 2;
     table.push([label, ...[0, 1].map((index) => (index === emptyIndex ? "" : generateQuantity()))]);
   }
-  const tableText = (TABLE_FORMATS[Math.floor(seed / 4) % TABLE_FORMATS.length]?.(table) ?? []).join(
-    pickItem(LINE_SEPARATORS),
-  );
+  const tableLines = TABLE_FORMATS[Math.floor(seed / 4) % TABLE_FORMATS.length]?.(table) ?? [];
+  const tableText = tableLines.join(pickItem(LINE_SEPARATORS));
+  const isRagged = new Set(tableLines.map((line) => line.split("\t").length)).size > 1;
   const texts = lines.map(joinParts);
   const formatText = (): string => {
     if (format === "json") return JSON.stringify({ lines: texts, table: tableText });
@@ -124,5 +126,6 @@ export function generateLayout(seed: number): GeneratedLayout {
     lines,
     titleParts,
     table,
+    raggedSource: isRagged ? tableLines.join("\n") : undefined,
   };
 }

@@ -77,7 +77,7 @@ export const RECORDS = [
     value: `${ARABIC_DOSE}\n${ENGLISH_DOSE}\n\n- ${ARABIC_DOSE}\n- ${ENGLISH_DOSE}\n\n| العمر | الجرعة |\n|---|---|\n| ${ARABIC_DOSE} | ${ENGLISH_DOSE} |`,
   },
   { key: "hospital/dothan", title: "Memorial Hospital", value: "Dothan" },
-  { key: "hospital/salem", title: "MEMORIAL HOSPITAL", value: "Salem" },
+  { key: "hospital/salem", title: "Memorial  Hospital", value: "Salem" },
   { key: "hospital/park", title: "Memorial Hospital Park", value: "Park" },
   ...LEAFLETS,
 ];
