@@ -18,5 +18,6 @@ All were decided by reasoning about two liars; the tests in `pinning.rs` replay 
 | Expire the pin as soon as a round stalls after a refusal | Two false refusals and one slow honest operator restart the group forever |
 | **Order the group at its start, keep its list of candidates, and double the wait on each restart** | Chosen |
 
-The cost is that a group's version may be below that of a lookup which started later and returned earlier. Search results
-carry no version. A group must also finish within the operators' 30 s lease.
+The cost was that a group's version could be below that of a lookup which started later and returned earlier. The fix of K8 orders a
+group at its end instead: its rounds no longer raise the floor, and a reservation keeps it from starving. A group must finish within
+the operators' 30 s lease.

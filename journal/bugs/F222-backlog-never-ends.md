@@ -6,4 +6,5 @@
   kept the queue.
 - **Fix:** The wait counts from the first poll.
 - **Cost:** None.
-- **Test:** `recovery::lookups_that_have_waited_only_for_a_permit_query_at_full_concurrency`.
+- **Test:** `recovery::lookups_that_have_waited_only_for_a_permit_query_at_full_concurrency`, which also compares the times and sizes
+  of the queries for a present and an absent key.

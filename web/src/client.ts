@@ -63,7 +63,8 @@ export class Client {
         // A replacement uses this configuration, even if the application has changed its object since.
         config = structuredClone(config);
         const previousState = { floor: state.floor, rootRecords: state.rootRecords };
-        const settings = { config, timeoutMs, floorLocation, previousState } as const;
+        const exchangesReservations = floorStore?.exchangeReservations !== undefined;
+        const settings = { config, timeoutMs, floorLocation, exchangesReservations, previousState } as const;
         await workers.retainProcess(workers.network.callMethod("addClient", clientId, settings));
         return { workers, clientId };
       } catch (cause) {

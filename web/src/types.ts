@@ -36,6 +36,11 @@ export interface FloorStore {
   addRootRecord?(record: RootRecord): Promise<void>;
   /** Returns all stored records, in any order. */
   readRootRecords?(): Promise<RootRecord[]>;
+  /**
+   * Replaces the entry `name` with `bytes`, or deletes it, and returns the other entries that were written in the last
+   * 5 s. They need not be durable. Without this method, a busy client can starve another that shares the store.
+   */
+  exchangeReservations?(name: string, bytes: Uint8Array | undefined): Promise<Uint8Array[]>;
 }
 
 export interface ClientOptions {

@@ -51,6 +51,8 @@ export class WorkerPair {
       raiseFloor: async (clientId, version) => getStore(clientId).raiseVersion(version),
       addRootRecord: async (clientId, record) => getStore(clientId).addRootRecord?.(record),
       readRootRecords: async (clientId) => getStore(clientId).readRootRecords?.() ?? [],
+      exchangeReservations: async (clientId, name, bytes) =>
+        getStore(clientId).exchangeReservations?.(name, bytes) ?? [],
       reportProgress: (operationId, progress) => this.progressListeners.get(operationId)?.(progress),
       reportOutdatedConfig: (clientId, message) => this.clients.get(clientId)?.onOutdatedConfig(message),
       reportState: (clientId, { floor, rootRecords }) => {

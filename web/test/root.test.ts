@@ -71,7 +71,9 @@ describe("the Node.js client with an old configuration", () => {
       await cluster.runOwnerCommand("revoke-certificate", cluster.getPath(`scan-${id}-r0-s0/node.crt`));
     }
     await cluster.runOwnerCommand("publish");
-    // The revoked servers keep their leases for 30 s, and a client in use asks for heads after 16 lookups.
+    // The revoked servers keep their leases for 30 s, and a client in use asks for heads after 16 lookups. If a
+    // late reply has made it contact all seven operators before, it does so only 2 s after its last heads.
+    await sleep(2000);
     const repeatLookups = async (): Promise<void> => {
       for (let count = 0; count < 40; count++) await client.get("binary");
     };

@@ -203,6 +203,17 @@ describe("the parts of the network worker", () => {
     await tracker.waitForCloseTime();
   });
 
+  test("share one IndexedDB update between concurrent results", async (context) => {
+    const open = context.mock.fn(() => assert.fail(new DOMException("The operation is insecure.", "SecurityError")));
+    Object.assign(globalThis, { indexedDB: { open } });
+    context.after(() => Reflect.deleteProperty(globalThis, "indexedDB"));
+    context.mock.method(console, "warn", () => {});
+    const store = new IndexedDbFloorStore("table");
+    assert.deepEqual(await Promise.all([3n, 9n, 7n].map((version) => store.raiseVersion(version))), [9n, 9n, 9n]);
+    // An update tries twice.
+    assert.equal(open.mock.callCount(), 2);
+  });
+
   test("keep a browser's floor in memory only if storage is denied, and then warn", async (context) => {
     let error: Error;
     Object.assign(globalThis, { indexedDB: { open: () => assert.fail(error) } });

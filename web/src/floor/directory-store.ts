@@ -2,9 +2,11 @@
 
 import { createHash, randomUUID } from "node:crypto";
 import { existsSync, lstatSync, readlinkSync, realpathSync } from "node:fs";
-import { mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { mkdir, open, readdir, readFile, rename, rm, stat, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 import type { FloorStore, RootRecord } from "../types.js";
+import { MAX_EXPORT_AGE_MS } from "./reservations.js";
+import { UpdateQueue } from "./update-queue.js";
 
 /** Other names, such as `.DS_Store`, are not floors. */
 const FLOOR_NAME_PATTERN = /^v\d+-/;
@@ -26,24 +28,35 @@ export class DirectoryFloorStore implements FloorStore {
   readonly #directory: string;
   readonly #tableId: string;
   #durableName = "";
-  #latestUpdate: Promise<unknown> = Promise.resolve();
-  #queuedUpdate: { version: bigint; floor: Promise<bigint> } | undefined;
+  readonly #updates = new UpdateQueue((version) => this.#storeVersion(version));
 
   constructor(directory: string, tableId: string) {
     this.#directory = resolve(directory);
     this.#tableId = tableId.toLowerCase();
   }
 
-  /** Callers share an update that has not started, so the disk's speed does not limit the rate of results. */
   raiseVersion(version: bigint): Promise<bigint> {
-    const startUpdate = (): Promise<bigint> => {
-      this.#queuedUpdate = undefined;
-      return this.#storeVersion(update.version);
+    return this.#updates.raiseVersion(version);
+  }
+
+  async exchangeReservations(name: string, bytes: Uint8Array | undefined): Promise<Uint8Array[]> {
+    const directory = join(this.#directory, "reservations");
+    if (bytes) {
+      await mkdir(directory, { recursive: true, mode: 0o700 });
+      await writeFile(join(directory, `${name}.tmp`), bytes);
+      await rename(join(directory, `${name}.tmp`), join(directory, name));
+    }
+    const readExport = async (entryName: string): Promise<Uint8Array[]> => {
+      const path = join(directory, entryName);
+      // The clock may have stepped back.
+      const isObsolete =
+        entryName === name ? !bytes : Math.abs(Date.now() - (await stat(path)).mtimeMs) > MAX_EXPORT_AGE_MS;
+      if (isObsolete) await rm(path);
+      return isObsolete || entryName === name ? [] : [await readFile(path)];
     };
-    const update = this.#queuedUpdate ?? { version, floor: this.#latestUpdate.then(startUpdate, startUpdate) };
-    if (version > update.version) update.version = version;
-    [this.#queuedUpdate, this.#latestUpdate] = [update, update.floor];
-    return update.floor;
+    // Other processes remove files at any time.
+    const results = await Promise.allSettled((await readdir(directory).catch(() => [])).map(readExport));
+    return results.flatMap((result) => (result.status === "fulfilled" ? result.value : []));
   }
 
   async #storeVersion(version: bigint): Promise<bigint> {
@@ -105,6 +118,7 @@ export function openFloorStore(floorFile: string, tableId: string): FloorStore {
   const linkStore = new DirectoryFloorStore(`${floorFile}.d`, tableId);
   return {
     raiseVersion: async (version) => store.raiseVersion(await linkStore.raiseVersion(version)),
+    exchangeReservations: (name, bytes) => store.exchangeReservations(name, bytes),
     addRootRecord: (record) => store.addRootRecord(record),
     readRootRecords: async () => [...(await linkStore.readRootRecords()), ...(await store.readRootRecords())],
   };

@@ -1,6 +1,8 @@
 // The browser's floor. IndexedDB transactions, unlike localStorage updates, are atomic across tabs.
 
 import type { FloorStore, RootRecord } from "../types.js";
+import type { ReservationChannel } from "./reservation-channel.js";
+import { UpdateQueue } from "./update-queue.js";
 
 const DATABASE_NAME = "tpir";
 const DATABASE_VERSION = 1;
@@ -14,12 +16,23 @@ const STORE_NAME = "floors";
 export class IndexedDbFloorStore implements FloorStore {
   readonly #tableId: string;
   #access: "unknown" | "granted" | "denied" = "unknown";
+  readonly #updates = new UpdateQueue((version) => this.#storeVersion(version));
+  readonly #channel: ReservationChannel | undefined;
 
-  constructor(tableId: string) {
+  constructor(tableId: string, channel?: ReservationChannel) {
     this.#tableId = tableId;
+    this.#channel = channel;
   }
 
-  async raiseVersion(version: bigint): Promise<bigint> {
+  raiseVersion(version: bigint): Promise<bigint> {
+    return this.#updates.raiseVersion(version);
+  }
+
+  async exchangeReservations(name: string, bytes: Uint8Array | undefined): Promise<Uint8Array[]> {
+    return this.#channel?.exchangeReservations({ tableId: this.#tableId, name, bytes }) ?? [];
+  }
+
+  async #storeVersion(version: bigint): Promise<bigint> {
     const database = await this.#openDatabaseIfAllowed();
     if (!database) return version;
     return new Promise<bigint>((resolve, reject) => {

@@ -76,6 +76,7 @@ export class LookupDriver {
   /** Returns the outcome of the last decoder step, once the floor has been raised to its version. */
   async runOperation<T>(operation: OperationHandle<T>): Promise<JobOutcome<T>> {
     let endTask = this.#activity.beginTask();
+    const endExchange = this.#storedState.startExchange();
     try {
       await this.#loadState();
       return await this.#runPlanner(operation, async (output) => {
@@ -85,6 +86,7 @@ export class LookupDriver {
         endTask = this.#activity.beginTask();
       });
     } finally {
+      endExchange();
       endTask();
     }
   }

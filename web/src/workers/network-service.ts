@@ -23,6 +23,7 @@ export interface ApplicationService {
   raiseFloor(clientId: number, version: bigint): Promise<bigint>;
   addRootRecord(clientId: number, record: RootRecord): Promise<void>;
   readRootRecords(clientId: number): Promise<RootRecord[]>;
+  exchangeReservations(clientId: number, name: string, bytes: Uint8Array | undefined): Promise<Uint8Array[]>;
   reportProgress(operationId: number, progress: Progress): void;
   reportOutdatedConfig(clientId: number, message: string): void;
   reportState(clientId: number, addition: SessionState): void;
@@ -39,6 +40,8 @@ export interface ClientSettings {
   config: ClientConfig;
   timeoutMs: number | undefined;
   floorLocation: "platform" | "application" | "memory";
+  /** Whether the application's store has `exchangeReservations`. */
+  exchangesReservations?: boolean;
   /** What the client learned in a worker that has failed. */
   previousState?: SessionState;
 }
@@ -65,7 +68,10 @@ export class NetworkService {
     this.#decoder = new RpcChannel(decoderPort);
   }
 
-  addClient(clientId: number, { config, timeoutMs, floorLocation, previousState }: ClientSettings): void {
+  addClient(
+    clientId: number,
+    { config, timeoutMs, floorLocation, exchangesReservations, previousState }: ClientSettings,
+  ): void {
     const createFloorStore = (): FloorStore | null => {
       if (floorLocation === "memory") return null;
       if (floorLocation === "platform") return this.#platform.createFloorStore(config);
@@ -73,6 +79,10 @@ export class NetworkService {
         raiseVersion: (version) => this.#application.callMethod("raiseFloor", clientId, version),
         addRootRecord: (record) => this.#application.callMethod("addRootRecord", clientId, record),
         readRootRecords: () => this.#application.callMethod("readRootRecords", clientId),
+        ...(exchangesReservations && {
+          exchangeReservations: (name, bytes) =>
+            this.#application.callMethod("exchangeReservations", clientId, name, bytes),
+        }),
       };
     };
     const reportOutdatedConfig = (message: string): void => {

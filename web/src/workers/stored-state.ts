@@ -1,8 +1,9 @@
 // Keeps a session's floor and root records in a store.
 
 import type { Session } from "../../wasm/tpir_wasm.js";
+import { EXCHANGE_INTERVAL_MS } from "../floor/reservations.js";
 import { type FloorStore, RefusalError, type RootRecord } from "../types.js";
-import { clampTimeout } from "./timers.js";
+import { clampTimeout, sleep } from "./timers.js";
 
 /** A store gets the time until the operation's deadline, and at least this long. */
 const MIN_STORAGE_TIMEOUT_MS = 2000;
@@ -24,6 +25,8 @@ export class StoredState {
 
   readonly #reportState: (addition: SessionState) => void;
   #reportedFloor = 0n;
+  #operationCount = 0;
+  #isExchanging = false;
 
   constructor(
     session: Session,
@@ -62,6 +65,30 @@ export class StoredState {
     if (version <= this.#reportedFloor) return;
     this.#reportedFloor = version;
     this.#reportState({ floor: version, rootRecords: [] });
+  }
+
+  /** Exchanges reservations with the other clients of the store, until the returned function is called. */
+  startExchange(): () => void {
+    this.#operationCount++;
+    if (!this.#isExchanging) void this.#runExchange();
+    return () => void this.#operationCount--;
+  }
+
+  async #runExchange(): Promise<void> {
+    if (!this.#store?.exchangeReservations) return;
+    const name = crypto.getRandomValues(new Uint32Array(2)).join("-");
+    this.#isExchanging = true;
+    let bytes: Uint8Array | undefined;
+    do {
+      try {
+        bytes = this.#session.exportReservations(performance.now());
+        this.#session.importReservations(await this.#store.exchangeReservations(name, bytes), performance.now());
+      } catch {
+        // A lost reservation only makes its operation repeat.
+      }
+      await sleep(EXCHANGE_INTERVAL_MS);
+    } while (this.#operationCount > 0 || bytes);
+    this.#isExchanging = false;
   }
 
   /** Returns `undefined` if the session has learned nothing since the last call that did not fail. */

@@ -37,6 +37,22 @@ impl Session {
         self.0.floor.raise(version);
     }
 
+    #[wasm_bindgen(js_name = exportReservations)]
+    pub fn export_reservations(&self, now_ms: f64) -> Result<Option<Vec<u8>>, JsError> {
+        Ok(self.0.floor.export_reservations(parse_milliseconds(now_ms)?))
+    }
+
+    #[wasm_bindgen(js_name = importReservations)]
+    pub fn import_reservations(
+        &self,
+        #[wasm_bindgen(unchecked_param_type = "Uint8Array[]")] exports: JsValue,
+        now_ms: f64,
+    ) -> Result<(), JsValue> {
+        let exports: Vec<ByteBuf> = serde_wasm_bindgen::from_value(exports)?;
+        self.0.floor.import_reservations(&exports, parse_milliseconds(now_ms)?);
+        Ok(())
+    }
+
     #[wasm_bindgen(js_name = isFloorContended)]
     pub fn is_floor_contended(&self, now_ms: f64) -> Result<bool, JsError> {
         Ok(self.0.floor.is_contended(parse_milliseconds(now_ms)?))

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use super::floor_file::FloorFile;
+use super::reservation_directory::ReservationDirectory;
 use super::root_directory::RootDirectory;
 use super::stall_monitor::StallMonitor;
 use super::worker::{extend_timeout, run_before_deadline, run_with_margin};
@@ -35,6 +36,7 @@ pub struct Client {
     shared: Arc<Shared>,
     pub(super) reader: Reader,
     floor_file: Option<FloorFile>,
+    reservation_directory: Option<ReservationDirectory>,
     pub(super) accepts_late_results: bool,
 }
 
@@ -90,13 +92,25 @@ impl Client {
             request_tasks,
             stall_monitor: StallMonitor::default(),
         };
-        Self { shared: Arc::new(shared), reader, floor_file, accepts_late_results: options.accepts_late_results }
+        let reservation_directory = floor_file.as_ref().map(|file| ReservationDirectory::new(file.get_path()));
+        Self {
+            shared: Arc::new(shared),
+            reader,
+            floor_file,
+            reservation_directory,
+            accepts_late_results: options.accepts_late_results,
+        }
     }
 
     /// Returns a separate logical client, with its own in-memory floor of 0, that shares this one's connections
     /// and knowledge of versions.
     pub fn fork(&self) -> Self {
-        Self { reader: Reader { floor: Floor::default(), ..self.reader.clone() }, floor_file: None, ..self.clone() }
+        Self {
+            reader: Reader { floor: Floor::default(), ..self.reader.clone() },
+            floor_file: None,
+            reservation_directory: None,
+            ..self.clone()
+        }
     }
 
     /// Returns [`ClientOptions::accepts_late_results`].
@@ -166,7 +180,7 @@ impl Client {
         self.shared.clock_origin.elapsed()
     }
 
-    pub(super) async fn run_lookup(&self, planner: &mut Planner) -> Result<FetchedRow, Refusal> {
+    async fn run_lookup(&self, planner: &mut Planner) -> Result<FetchedRow, Refusal> {
         let mut last_row = None;
         while let PlannerStep::FindRecord(row) = self.run_planner(planner).await? {
             last_row = Some(row);
@@ -195,6 +209,10 @@ impl Client {
     /// Performs the steps of `planner` up to the next one that depends on a key or returns the result, and returns that one.
     pub(super) async fn run_planner(&self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
         let Shared { clock_origin, lookup_permits, request_tasks, .. } = &*self.shared;
+        let _exchange = self
+            .reservation_directory
+            .as_ref()
+            .map(|directory| directory.start_exchange(&self.reader.floor, *clock_origin));
         // Without a permit the deadline has passed, so the first poll refuses the lookup.
         // A verified result needs none, and may be waiting for an operation that does.
         let _permit = match planner.get_verified_version() {

@@ -4,6 +4,7 @@ mod client;
 mod factory;
 mod floor_file;
 mod pinned_reader;
+mod reservation_directory;
 mod root_directory;
 mod search;
 mod stall_monitor;

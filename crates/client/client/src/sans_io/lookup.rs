@@ -136,6 +136,9 @@ enum Phase {
 struct VerifiedResult {
     manifest: VerifiedManifest,
     attempt_started_at: Duration,
+    verified_at: Duration,
+    /// When the result was last held, or else when it was decoded.
+    held_at: Duration,
     /// The result waits only for reservations with lower ids, which precede its verification.
     end_reservation_id: u64,
 }
@@ -300,9 +303,11 @@ impl Lookup {
             Phase::Decoding(result) if self.is_public_page => self.finish_with_row(&result.manifest),
             Phase::Decoding(result) => {
                 let latency = now.saturating_sub(result.attempt_started_at);
+                let result = VerifiedResult { held_at: now, ..result };
                 (Phase::Holding { result, until: now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR) }, None)
             }
-            Phase::Holding { ref result, until } if self.must_hold_result(result, until, now) => {
+            Phase::Holding { result, until } if self.must_hold_result(&result, until, now) => {
+                let phase = Phase::Holding { result: VerifiedResult { held_at: now, ..result }, until };
                 (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
             }
             Phase::Holding { result, .. } => {
@@ -310,8 +315,9 @@ impl Lookup {
                 let step = Step::PersistFloor(result.manifest.version);
                 (Phase::Persisting(result), Some(step))
             }
-            Phase::Persisting(VerifiedResult { manifest, .. }) => {
-                let is_overtaken = self.floor.record_return(manifest.version) > manifest.version && self.pin.is_none();
+            Phase::Persisting(VerifiedResult { manifest, held_at, .. }) => {
+                self.floor.record_return_delay(now.saturating_sub(held_at), now);
+                let is_overtaken = self.floor.raise(manifest.version) > manifest.version && self.pin.is_none();
                 if is_overtaken {
                     self.record_overtaking(now);
                     self.restart_above_floor()
@@ -351,11 +357,11 @@ impl Lookup {
     }
 
     fn record_overtaking(&mut self, now: Duration) {
-        self.floor.record_overtaking(now);
+        let needs_export = self.floor.record_overtaking(self.reservation.as_ref(), now);
         if self.attempt_count > 1 && self.floor.is_contended(now) {
             self.backlog_state = self.session.lock().backlog.add_overtaken_lookup();
         }
-        if self.get_age(now) >= MIN_STARVATION_AGE {
+        if needs_export && self.attempt_count > 1 || self.get_age(now) >= MIN_STARVATION_AGE {
             self.reserve_floor(now);
         }
     }
@@ -367,7 +373,7 @@ impl Lookup {
 
     fn reserve_floor(&mut self, now: Duration) {
         if self.pin.is_none() {
-            self.reservation.get_or_insert_with(|| self.floor.create_reservation(now));
+            self.reservation.get_or_insert_with(|| self.floor.create_reservation(self.started_at, now));
         }
     }
 
@@ -377,7 +383,7 @@ impl Lookup {
         if now >= self.deadline {
             return false;
         }
-        if self.floor.would_overtake_reservation(version, result.end_reservation_id, now) {
+        if self.floor.would_overtake_reservation(version, result.end_reservation_id, result.verified_at, now) {
             // The results that wait with this one must then return in order of version.
             self.reserve_floor(now);
             // The reserving operation may need the permit.
@@ -408,7 +414,13 @@ impl Lookup {
         }
         self.register_version(manifest.version);
         let (attempt_started_at, end_reservation_id) = (now - latency, self.floor.get_next_reservation_id());
-        Phase::Verified(VerifiedResult { manifest, attempt_started_at, end_reservation_id })
+        Phase::Verified(VerifiedResult {
+            manifest,
+            attempt_started_at,
+            verified_at: now,
+            held_at: now,
+            end_reservation_id,
+        })
     }
 
     fn start_backoff(&mut self, needs_heads: bool, now: Duration) -> Phase {

@@ -43,6 +43,8 @@ pub use endpoints::EndpointPolicy;
 pub use exchange::{Exchange, ExchangeEvent};
 pub use fetched_row::{FetchedRow, PUBLIC_PAGE_KEY};
 pub use floor::Floor;
+#[cfg(feature = "native")]
+pub(crate) use floor::Reservation;
 pub use lookup::{Lookup, LookupOptions, Step};
 pub use planner::{Planner, PlannerStep, Reader};
 pub use request::{Event, Request, RequestContext};

@@ -4,6 +4,7 @@
 //! same whether or not key-dependent work has met its deadline.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tpir_table::INDEX_KEY_PREFIX;
@@ -65,8 +66,8 @@ pub struct Planner {
     choices: Vec<(FetchedRow, Vec<Vec<u8>>)>,
     /// That of every search with the current public page.
     lookup_count: usize,
-    /// A search takes longer than a lookup, so concurrent lookups would overtake every repetition of it.
-    reservation: Option<Reservation>,
+    /// A search or another group takes longer than a lookup, so concurrent lookups would overtake every repetition of it.
+    reservation: Option<Arc<Reservation>>,
 }
 
 enum RoundKind {
@@ -96,7 +97,7 @@ impl Reader {
 
     pub fn start_search(&self, now: Duration) -> Planner {
         let mut planner = self.create_planner(RoundKind::PublicPage, Vec::new());
-        planner.reservation = Some(self.floor.create_reservation(now));
+        planner.reservation = Some(Arc::new(self.floor.create_reservation(now, now)));
         planner.start_round(&[PUBLIC_PAGE_KEY], now);
         planner
     }
@@ -120,6 +121,12 @@ impl Reader {
 }
 
 impl Planner {
+    /// Makes a lookup with `pin` renew its group's `reservation`, and expire if the floor has passed its version.
+    #[cfg(feature = "native")]
+    pub(crate) fn with_group(self, pin: VersionPin, reservation: Arc<Reservation>) -> Self {
+        Self { pin, reservation: Some(reservation), ..self }
+    }
+
     /// Advances the operation and returns the driver's next step.
     pub fn poll(&mut self, now: Duration) -> PlannerStep {
         let step = loop {
@@ -208,10 +215,10 @@ impl Planner {
                 LookupState::Running | LookupState::AwaitingStorage(_) => unreachable!("the round has ended"),
             }
         }
-        let (is_search, returned_version) =
-            (!matches!(self.round_kind, RoundKind::Record), self.reader.floor.get_returned_version());
+        let (is_search, floor) = (!matches!(self.round_kind, RoundKind::Record), self.reader.floor.get());
         match final_version {
-            Some(version) if is_search && version < returned_version && !self.reader.floor.is_contended(now) => {
+            Some(version) if self.reservation.is_some() && version < floor => {
+                self.reader.floor.record_overtaking(self.reservation.as_deref(), now);
                 let reason = self.pin.select_expiry_refusal(self.reader.timeout, now);
                 refusals.push(Refusal::new(reason, self.get_attempt_count()));
             }
@@ -223,7 +230,7 @@ impl Planner {
             if !is_expiry(&refusal) || !is_search {
                 return Some(PlannerStep::Refuse(refusal));
             }
-            (self.round_kind, self.pin) = (RoundKind::PublicPage, self.pin.renew_above(returned_version));
+            (self.round_kind, self.pin) = (RoundKind::PublicPage, self.pin.renew_above(floor));
             self.start_round(&[PUBLIC_PAGE_KEY], now);
             return None;
         }

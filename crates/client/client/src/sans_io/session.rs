@@ -65,6 +65,8 @@ pub(super) struct MatrixKnowledge {
     pub(super) download_reserved_until: Duration,
     /// The latest chosen version whose metadata was cached, and the time of that choice.
     pub(super) previous_choice: Option<(Snapshot, Duration)>,
+    /// When the version of `previous_choice` last changed.
+    version_changed_at: Duration,
 }
 
 impl Session {
@@ -241,8 +243,27 @@ impl SessionState {
         now: Duration,
     ) -> Option<Snapshot> {
         let snapshot = self.matrices[matrix].cache.find_snapshot(manifest)?;
-        self.matrices[matrix].previous_choice = Some((snapshot.clone(), now));
+        let previous_choice = self.matrices[matrix].previous_choice.replace((snapshot.clone(), now));
+        if previous_choice.is_none_or(|(previous, _)| previous.manifest.version != manifest.version) {
+            self.matrices[matrix].version_changed_at = now;
+        }
         Some(snapshot)
+    }
+
+    /// Renews and returns the fallback if its version was first chosen less than `interval` ago.
+    pub(super) fn find_kept_snapshot(
+        &mut self,
+        matrix: MatrixId,
+        chosen_version: u64,
+        min_version: u64,
+        interval: Duration,
+        now: Duration,
+    ) -> Option<Snapshot> {
+        if now.saturating_sub(self.matrices[matrix].version_changed_at) >= interval {
+            return None;
+        }
+        self.matrices[matrix].previous_choice.as_mut()?.1 = now;
+        self.find_fallback(matrix, chosen_version, min_version, now)
     }
 
     /// Returns the version of the cached index metadata, if a search may start with it instead of a head round.

@@ -19,8 +19,8 @@ const MIN_RENEWAL_COUNT: u32 = OPERATOR_COUNT as u32;
 /// key. The driver then waits for the group's other lookups, discards all their rows and repeats the group with
 /// [`Self::renew`]. A group that keeps expiring is eventually refused with [`RefusalReason::TimedOut`].
 ///
-/// The group is ordered as one read at its start. Its version is at or above the floor of that moment, and lookups
-/// outside the group that return a higher version meanwhile do not restart it.
+/// The version is at or above the floor at the group's start. A search and `Client::read_at_one_version` also restart if
+/// the floor has passed it at their end.
 #[derive(Clone, Default)]
 pub struct VersionPin(Arc<Mutex<PinState>>);
 
@@ -51,7 +51,7 @@ impl VersionPin {
     }
 
     /// Like [`Self::renew`], for a group that must also reach `min_version`.
-    pub(super) fn renew_above(&self, min_version: u64) -> Self {
+    pub(crate) fn renew_above(&self, min_version: u64) -> Self {
         let pin = self.renew();
         let mut state = pin.0.lock();
         state.initial_floor = state.initial_floor.max(Some(min_version));

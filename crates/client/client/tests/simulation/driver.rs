@@ -109,6 +109,7 @@ struct RunningLookup {
     key: String,
     started_at: Duration,
     wake_at: Option<Duration>,
+    update_ends_at: Option<Duration>,
 }
 
 pub struct Simulation<'a> {
@@ -118,6 +119,10 @@ pub struct Simulation<'a> {
     pub floor: Floor,
     /// Returns the floor that another process has stored at a time.
     pub get_stored_floor: fn(Duration) -> u64,
+    /// The duration of an update that raises the stored floor. Callers share an update that has not started.
+    pub storage_delay: Duration,
+    /// The version of each such update, by the time at which it ends.
+    updates: BTreeMap<Duration, u64>,
     pub options: LookupOptions,
     pub rng: StdRng,
     pub now: Duration,
@@ -138,6 +143,8 @@ impl<'a> Simulation<'a> {
             session: Session::new(&create_config(), EndpointPolicy::Sticky).unwrap(),
             floor: Floor::default(),
             get_stored_floor: |_| 0,
+            storage_delay: Duration::ZERO,
+            updates: BTreeMap::new(),
             options: LookupOptions::default(),
             rng: StdRng::seed_from_u64(seed),
             now: START_TIME,
@@ -234,7 +241,15 @@ impl<'a> Simulation<'a> {
                         Lookup::new(session.clone(), floor, key.as_bytes(), self.options, self.rng.random(), now);
                     self.lookups.insert(
                         lookup_id,
-                        RunningLookup { lookup, session, reader, key, started_at: now, wake_at: None },
+                        RunningLookup {
+                            lookup,
+                            session,
+                            reader,
+                            key,
+                            started_at: now,
+                            wake_at: None,
+                            update_ends_at: None,
+                        },
                     );
                 }
                 Action::Deliver(session, context, body, advice, is_rejected) => {
@@ -269,10 +284,23 @@ impl<'a> Simulation<'a> {
     }
 
     fn poll_lookup(&mut self, lookup_id: usize) -> Option<Completion> {
+        if self.lookups.get(&lookup_id)?.update_ends_at > Some(self.now) {
+            return None;
+        }
         let mut running = self.lookups.remove(&lookup_id)?;
+        if let Some(time) = running.update_ends_at.take() {
+            self.floor.raise(self.updates[&time]);
+        }
         loop {
             match running.lookup.poll(self.now) {
                 Step::Send(request) => self.send_request(lookup_id, &running, request),
+                Step::PersistFloor(version) if version > self.floor.get() && !self.storage_delay.is_zero() => {
+                    let time = self.join_update(version);
+                    (running.wake_at, running.update_ends_at) = (Some(time), Some(time));
+                    self.lookups.insert(lookup_id, running);
+                    self.schedule_action(time, lookup_id, Action::Wake);
+                    return None;
+                }
                 Step::PersistFloor(_) => _ = self.floor.raise((self.get_stored_floor)(self.now)),
                 Step::Verified(_) => {}
                 Step::WaitUntil(time) => {
@@ -298,6 +326,15 @@ impl<'a> Simulation<'a> {
                 }
             }
         }
+    }
+
+    /// Returns when the update ends.
+    fn join_update(&mut self, version: u64) -> Duration {
+        let last_end = self.updates.last_key_value().map_or(self.now, |(&time, _)| time.max(self.now));
+        let has_started = last_end <= self.now + self.storage_delay;
+        let end = if has_started { last_end + self.storage_delay } else { last_end };
+        self.updates.entry(end).and_modify(|stored| *stored = version.max(*stored)).or_insert(version);
+        end
     }
 
     fn send_request(&mut self, lookup_id: usize, running: &RunningLookup, request: Request) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use tpir_client::{Client, ClientOptions};
-use tpir_table::MatrixId;
+use tpir_table::{INDEX_KEY_PREFIX, MatrixId};
 
 use crate::driver::{Response, SentRequest};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
@@ -177,13 +177,35 @@ async fn lookups_do_not_wait_for_searches_while_another_process_overtakes_them()
     assert!(started_at.elapsed() < Duration::from_secs(8), "{:?}", started_at.elapsed());
 }
 
-/// This asserts a known bug: a search cannot make another process wait.
 #[tokio::test(start_paused = true)]
-async fn search_still_returns_below_a_concurrent_lookup_of_another_process() {
+async fn search_returns_in_order_with_the_lookups_of_another_process() {
     let run_search = async |client: Client, transport: Arc<SimulatedTransport>| {
         client.search(&format_title(0)).await.unwrap();
         transport.sent_requests.lock().iter().rev().find_map(SentRequest::decode_query).unwrap().version
     };
     let (search_version, other_floor) = run_beside_other_process(run_search).await;
-    assert!(search_version < other_floor);
+    assert!(search_version >= other_floor && other_floor > 0, "{search_version}, {other_floor}");
+}
+
+/// Returns the version of two slow rounds.
+async fn read_slow_group(client: &Client) -> u64 {
+    let read = client.read_at_one_version(async |reader| {
+        reader.fetch_rows(&[[INDEX_KEY_PREFIX, 1]]).await?;
+        reader.fetch_rows(&[[INDEX_KEY_PREFIX, 2]]).await
+    });
+    read.await.unwrap()[0].version()
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_returns_in_order_with_the_lookups_of_its_client_and_of_another_process() {
+    let client = SimulatedTransport::new(respond_with_slow_searches).create_client(ClientOptions::default());
+    let run_lookups = async {
+        loop {
+            client.get("key-1").await.unwrap();
+        }
+    };
+    let version = tokio::select! { version = read_slow_group(&client) => version, never = run_lookups => never };
+    assert_eq!(version, client.get_floor());
+    let (version, other_floor) = run_beside_other_process(async |client, _| read_slow_group(&client).await).await;
+    assert!(version >= other_floor && other_floor > 0, "{version}, {other_floor}");
 }

@@ -61,14 +61,23 @@ async fn lookups_that_have_waited_only_for_a_permit_query_at_full_concurrency() 
 
     const LATENCY: Duration = Duration::from_millis(600);
     const PERMIT_COUNT: usize = 384;
-    let transport = SimulatedTransport::new(|request| {
-        let response = respond_honestly(&SentRequest { time: START_TIME, ..request.clone() });
-        if request.is_query() { response.with_delay(LATENCY) } else { response }
-    });
-    let max_concurrent_lookups = PERMIT_COUNT.try_into().unwrap();
-    let client = transport.create_client(tpir_client::ClientOptions { max_concurrent_lookups, ..Default::default() });
-    futures::future::try_join_all((0..4 * PERMIT_COUNT).map(|_| client.fetch_row("key-1", 0))).await.unwrap();
-    assert!(transport.get_age() < 5 * LATENCY, "{:?}", transport.get_age());
+    // Each lookup draws its operators from the operating system's generator, so only the queries' times are comparable.
+    let list_query_times = async |key| {
+        let transport = SimulatedTransport::new(|request| {
+            let response = respond_honestly(&SentRequest { time: START_TIME, ..request.clone() });
+            if request.is_query() { response.with_delay(LATENCY) } else { response }
+        });
+        let max_concurrent_lookups = PERMIT_COUNT.try_into().unwrap();
+        let client =
+            transport.create_client(tpir_client::ClientOptions { max_concurrent_lookups, ..Default::default() });
+        futures::future::try_join_all((0..4 * PERMIT_COUNT).map(|_| client.fetch_row(key, 0))).await.unwrap();
+        assert!(transport.get_age() < 5 * LATENCY, "{:?}", transport.get_age());
+        let requests = transport.sent_requests.lock();
+        Vec::from_iter(
+            requests.iter().filter(|request| request.is_query()).map(|request| (request.time, request.body.len())),
+        )
+    };
+    assert!(list_query_times("key-1").await == list_query_times("absent").await);
 }
 
 /// Another process stores each version after 150 ms. Above 40 concurrent lookups, as on a busy device, and in the first
@@ -95,6 +104,40 @@ fn lookups_that_another_process_keeps_overtaking_repeat_a_few_at_a_time() {
         assert!(completion.result.is_ok() && completion.latency < Duration::from_secs(6), "{completion:?}");
     }
     assert_key_independence(create_contended_simulation, Reader::Same, 60);
+}
+
+/// Another process overtakes every lookup in the first 4 s, and then stops.
+fn create_briefly_contended_simulation() -> Simulation<'static> {
+    let mut simulation = Simulation::new(1, |request| match request.is_query() {
+        true => respond_honestly(request).with_delay(Duration::from_millis(900)),
+        false => respond_honestly(request),
+    });
+    simulation.get_stored_floor = |time| get_version_at(time.min(START_TIME + Duration::from_secs(4)));
+    simulation
+}
+
+#[test]
+fn limit_on_overtaken_lookups_ends_with_the_contention() {
+    for completion in create_briefly_contended_simulation().run_lookups(600, Duration::from_millis(1)) {
+        assert!(completion.result.is_ok() && completion.latency < Duration::from_secs(20), "{completion:?}");
+    }
+    assert_key_independence(create_briefly_contended_simulation, Reader::Same, 200);
+}
+
+#[test]
+fn lookups_keep_a_version_while_the_storage_is_slower_than_the_edits() {
+    let create_simulation = |storage_delay| {
+        let mut simulation = Simulation::new(1, respond_honestly);
+        simulation.storage_delay = storage_delay;
+        simulation
+    };
+    for storage_delay in [150, 400, 1500].map(Duration::from_millis) {
+        for completion in create_simulation(storage_delay).run_lookups(2700, Duration::from_millis(33)) {
+            assert!(completion.latency < 10 * storage_delay, "{storage_delay:?}: {completion:?}");
+            assert!(completion.get_outcome().version() >= get_version_at(completion.started_at - 6 * storage_delay));
+        }
+    }
+    assert_key_independence(|| create_simulation(Duration::from_millis(400)), Reader::Same, 150);
 }
 
 /// The directory changes twice in each round trip.
