@@ -17,6 +17,8 @@ One request searched every partition of the key index for every deleted key.
 From 4,096 keys, each partition is read once instead. Chunks of imports that cannot match are skipped by their batch's
 header. The request reports progress as in F14.
 
+The script then passed with 2 million records: the dry run took 148 s with a release build, at a load average of 200 on 32 cores.
+
 ## Cost
 
 The publisher holds the deleted keys in memory during that request.

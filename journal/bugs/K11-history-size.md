@@ -23,10 +23,11 @@ A replica whose configuration omits `history.max_bytes` may use more disk.
 
 ## What remains
 
-The history is lost with every publisher disk, unless it was backed up. No node can restore what only those disks held, and
-operators must not receive it (E18). An encrypted copy in the signed versions would be a new format, and 90 days of it on
-every mirror.
+The history is lost with every publisher disk, unless it was backed up. No fix exists within the other promises. What survives
+that loss is the owner's backups, from which the runbook restores the history, and the operators' disks:
 
-## Test
+- Operators never receive the history (E18).
+- Encryption would not help. A mirror needs about twice the table and its log (R16), which is tens of GB in production. The
+  previous values of 90 days are 30,000 x 24 x 90 x 4 KB = 265 GB before compression, and may be incompressible.
 
-`history::tests::the_default_size_holds_the_retention_period_at_the_production_rate`.
+Any further node of the owner that kept a copy would be one more publisher disk.

@@ -2,16 +2,18 @@
 
 Rows of 6,144 bytes hold records of 4,000 bytes. Imports of random values up to that size widen them.
 
---control limits the values to 1,000 bytes.
+--large grows the table to 400 MB instead of 32 MB. --control limits the values to 1,000 bytes.
 """
 
 import base64
 import random
+import sys
 
 from local_cluster import IS_CONTROL, Cluster, SetupError, run_scenario
 
 ROW_BYTES = 6144
 MAX_VALUE_BYTES = 1000 if IS_CONTROL else 4000
+RELEASE_ROW_COUNT = 25_000 if "--large" in sys.argv[1:] else 2000
 
 
 def create_row(key: str, value_bytes: int) -> dict[str, str]:
@@ -28,7 +30,8 @@ def grow_table() -> tuple[bool, str]:
         if read_row_bytes(cluster) != ROW_BYTES:
             raise SetupError(f"the relayout has not set row_bytes to {ROW_BYTES}")
         for release in range(1, 9):
-            rows = [create_row(f"{release}-{index}", random.randint(10, MAX_VALUE_BYTES)) for index in range(2000)]
+            keys = (f"{release}-{index}" for index in range(RELEASE_ROW_COUNT))
+            rows = [create_row(key, random.randint(10, MAX_VALUE_BYTES)) for key in keys]
             cluster.run_as_editor("admin", "import", cluster.write_feed(rows))
             if (row_bytes := read_row_bytes(cluster)) != ROW_BYTES:
                 return True, f"after {release} imports, rows have {row_bytes} bytes; expected {ROW_BYTES}"

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tpir_editor::{
     ApiClient, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
-    check_capacity,
+    check_capacity, measure_quota_growth,
 };
 use tpir_protocol::edit::TableInfo;
 use tpir_protocol::history::{ImportSummary, create_import_id, validate_import_id};
@@ -112,13 +112,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             "the import would delete {deleted_count} of {existing_count} records; if that is intended, pass --max-delete-percent {}",
             (100 * deleted_count).div_ceil(existing_count.max(1))
         );
-        if let Some(max_count) = table.max_added_record_count.filter(|&count| plan.counts.added > count) {
-            bail!(Refusal(format!(
-                "the import would add {} records, and the credential's quota allows {max_count} more; delete records, \
-                 or ask the owner to run `tpir editor quota NAME --max-records N`",
-                plan.counts.added
-            )));
-        }
+        check_quota(&mut plan, &table)?;
         if arguments.list_keys {
             details.add_keys(&plan);
         }
@@ -202,6 +196,26 @@ async fn plan_import(
         ensure!(plan.history_bytes <= max_bytes, Refusal(message));
     }
     Ok(plan)
+}
+
+/// Deletions free no quota for the import, since it writes them last.
+fn check_quota(plan: &mut ImportPlan, table: &TableInfo) -> Result<()> {
+    let create_refusal = |unit: &str, added_count: i128, free_count: i128| {
+        Refusal(format!(
+            "the import would exceed the credential's quota by {} {unit}. Nothing was written. Delete records, or ask \
+             the owner to run `tpir editor quota NAME --max-{unit} N`",
+            added_count - free_count
+        ))
+    };
+    if let Some(max_count) = table.max_added_record_count.filter(|&count| plan.counts.added > count) {
+        bail!(create_refusal("records", plan.counts.added.into(), max_count.into()));
+    }
+    if let Some(max_bytes) = table.max_added_bytes
+        && let Some(added_bytes) = measure_quota_growth(plan, table)?.filter(|&byte_count| byte_count > max_bytes)
+    {
+        bail!(create_refusal("bytes", added_bytes.into(), max_bytes.into()));
+    }
+    Ok(())
 }
 
 fn print_summary(arguments: &Arguments, details: Details, counts: ImportCounts, version: u64) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tpir_editor::{ApiClient, ImportOptions, ImportPlan, ScannedFile, TableFile, apply_import};
+use tpir_editor::{ApiClient, ImportOptions, ImportOutcome, ImportPlan, ScannedFile, TableFile, apply_import};
 use tpir_fixtures::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture};
@@ -194,26 +194,100 @@ fn an_import_beyond_the_quota_of_records_is_refused_before_any_effect() {
     fixture.run_command("import feed.csv --config es.toml");
 }
 
-/// Asserts the open part of bug F195.
+/// Returns the bytes that the credential `es` has added.
+fn read_quota_bytes(fixture: &Fixture) -> u64 {
+    let text = String::from_utf8(fixture.run_command("editor quota es --config publisher-0/config.toml")).unwrap();
+    text.split(' ').nth(5).unwrap().parse().unwrap()
+}
+
+fn set_quota_bytes(fixture: &Fixture, max_bytes: u64) {
+    fixture.run_command(&format!("editor quota es --max-bytes {max_bytes} --config publisher-0/config.toml"));
+}
+
 #[test]
-fn only_the_writes_of_an_import_check_the_quota_of_bytes() {
+fn an_import_beyond_the_quota_of_bytes_is_refused_before_any_effect() {
     let fixture = start_fixture();
     fixture.run_command("editor add es --prefix es/ --output es.toml --config publisher-0/config.toml");
-    fixture.run_command("editor quota es --max-bytes 2 --config publisher-0/config.toml");
-    fixture.write_file("feed.csv", "id,text\nes/b,dos\n");
-    fixture.run_command("import feed.csv --dry-run --config es.toml");
-    fixture.assert_exit_code("import feed.csv --config es.toml", 3);
+    fixture.write_file("first.csv", "id,name,keywords,text\nes/a,Asma infantil,tos,uno\nes/b,Quemaduras,piel,dos\n");
+    fixture.write_file("second.csv", "id,name,text\nes/a,,primero\nes/b,Quemaduras de sol,dos\nes/c,Tos,tres\n");
+    let [_, required_bytes, _] = ["first.csv", "second.csv", "first.csv --delete-missing"].map(|arguments| {
+        fixture.run_command(&format!("import {arguments} --config es.toml"));
+        read_quota_bytes(&fixture)
+    });
+    set_quota_bytes(&fixture, required_bytes - 1);
+    for option in ["--dry-run", ""] {
+        let output = fixture.assert_exit_code(&format!("import second.csv {option} --config es.toml"), 3);
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(stderr.contains("quota by 1 bytes. Nothing was written"), "{stderr}");
+    }
+    set_quota_bytes(&fixture, required_bytes);
+    fixture.run_command("import second.csv --config es.toml");
+
+    set_quota_bytes(&fixture, 0);
+    fixture.write_file("smaller.csv", "id,text\nes/a,1\nes/b,doce\n");
+    assert_eq!(fixture.run_json_command("import smaller.csv --config es.toml")["changed"], 2);
+}
+
+#[test]
+fn an_import_whose_result_fits_the_quota_never_exceeds_it_between_requests() {
+    let fixture = start_fixture();
+    fixture.run_command("editor add es --prefix es/ --output es.toml --config publisher-0/config.toml");
+    // Each release has the same size, and the opposite growth of the previous one in each request.
+    for release in 0..3 {
+        let rows = (0..9000).map(|index| format!("es/{index},{}\n", ["a", "long"][(index + release) % 2]));
+        fixture.write_file("feed.csv", format!("id,text\n{}", String::from_iter(rows)));
+        assert_eq!(fixture.run_json_command("import feed.csv --config es.toml")["unchanged"], 0);
+        set_quota_bytes(&fixture, read_quota_bytes(&fixture));
+    }
+}
+
+#[test]
+fn a_feed_that_has_caught_up_with_another_import_may_change_it() {
+    let fixture = start_fixture();
+    fixture.write_file("feed.csv", TABLE.replace("500", "650"));
+    run_pharmacy(&fixture, "import feed.csv");
+    let report = run_editor(&fixture, "import feed.csv");
+    assert_eq!((list_keys(&report["confirmed_edits"]), &report["changed"]), (vec!["dose"], &json!(0)));
+    assert_eq!(run_editor(&fixture, "import feed.csv")["import_id"], Value::Null);
+    assert_eq!(list_keys(&run_editor(&fixture, "import table.csv")["later_edits"]), ["dose"]);
+    fixture.write_file("feed.csv", TABLE.replace("500", "700"));
+    assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv")["overwritten_edits"]), ["dose"]);
+    assert_eq!(export_records(&fixture)["dose"]["value"], "700 mg");
+}
+
+/// Imports `file_name`, and runs `arguments` as the pharmacy between the comparison and the writes.
+fn import_with_concurrent_command(fixture: &Fixture, file_name: &str, arguments: &str) -> (ImportOutcome, Value) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let file = TableFile::open(&fixture.get_path(file_name), &Default::default()).unwrap();
+    let scanned_file = ScannedFile::new(&file, 100, drop).unwrap();
+    let mut plan = runtime.block_on(ImportPlan::new(&client, scanned_file, ImportOptions::default())).unwrap();
+    let report = run_pharmacy(fixture, arguments);
+    (runtime.block_on(apply_import(&client, &file, &mut plan, None, drop)).unwrap(), report)
+}
+
+#[test]
+fn an_import_writes_a_record_that_another_has_confirmed_since_its_comparison() {
+    let fixture = start_fixture();
+    fixture.write_file("first.csv", TABLE.replace("500", "650"));
+    fixture.write_file("second.csv", TABLE.replace("500", "700"));
+    run_editor(&fixture, "import first.csv");
+    let report = import_with_concurrent_command(&fixture, "second.csv", "import first.csv").1;
+    assert_eq!(list_keys(&report["confirmed_edits"]), ["dose"]);
+    assert_eq!(export_records(&fixture)["dose"]["value"], "700 mg");
 }
 
 /// Asserts the open part of bug K36.
 #[test]
-fn a_feed_that_has_caught_up_with_another_import_still_gets_a_conflict() {
+fn a_feed_confirms_no_deletion_and_no_record_of_which_it_lacks_a_corrected_field() {
     let fixture = start_fixture();
-    fixture.write_file("feed.csv", TABLE.replace("500", "650"));
-    run_pharmacy(&fixture, "import feed.csv");
-    run_editor(&fixture, "import feed.csv");
-    fixture.write_file("feed.csv", TABLE.replace("500", "700"));
-    fixture.assert_exit_code("import feed.csv --config editor.toml", 3);
+    run_pharmacy(&fixture, "put dose --value 650mg --rank 3");
+    run_pharmacy(&fixture, "delete b");
+    fixture.write_file("feed.csv", TABLE.replace("500 mg", "650mg").replace("b,Burns,two\n", ""));
+    run_editor(&fixture, "import feed.csv --delete-missing");
+    fixture.write_file("feed.csv", TABLE.replace("500", "700").replace("two", "dos"));
+    let stderr = String::from_utf8(fixture.assert_exit_code("import feed.csv --config editor.toml", 3).stderr).unwrap();
+    assert!(stderr.contains("conflict \"b\"") && stderr.contains("conflict \"dose\""), "{stderr}");
 }
 
 pub fn set_history_limit(fixture: &Fixture, max_bytes: u64) {
@@ -341,6 +415,38 @@ fn a_table_that_was_created_from_an_export_has_a_gap() {
     let stderr = String::from_utf8(fixture.assert_exit_code("import feed.csv --config editor.toml", 3).stderr).unwrap();
     assert!(stderr.contains("conflict \"dose\"") && stderr.contains("--accept-gaps-before 2"), "{stderr}");
     assert_eq!(run_editor(&fixture, "import feed.csv --accept-gaps-before 2")["changed"], 1);
+}
+
+#[test]
+fn a_restore_refuses_a_file_that_is_older_than_its_stated_version() {
+    let fixture = start_fixture();
+    for command in ["put dose --value 650mg", "delete b", "put new --value four"] {
+        run_pharmacy(&fixture, command);
+    }
+    let version = run_pharmacy(&fixture, "put a --value uno")["version"].clone();
+    let expected = export_records(&fixture);
+    // More imports than the provenance retains.
+    for index in 0..5 {
+        fixture.write_file("bad.csv", format!("id,text\na,{index}\nc,{index}\nextra,{index}\n"));
+        run_editor(&fixture, "import bad.csv --overwrite-corrections");
+    }
+    let restore = "import table.csv --delete-missing --keep-edits-after";
+    let stderr = fixture.assert_exit_code(&format!("{restore} {version} --config editor.toml"), 3).stderr;
+    assert!(String::from_utf8(stderr).unwrap().contains("4 records, such as \"a\""));
+    run_editor(&fixture, &format!("{restore} 1"));
+    assert_eq!(export_records(&fixture), expected);
+}
+
+#[test]
+fn an_import_keeps_a_record_whose_earlier_edit_is_reverted_after_its_comparison() {
+    let fixture = start_fixture();
+    for (name, dose) in [("bad", "5000"), ("good", "650")] {
+        fixture.write_file(&format!("{name}.csv"), TABLE.replace("500", dose));
+        run_editor(&fixture, &format!("import {name}.csv --import-id {name}"));
+    }
+    let outcome = import_with_concurrent_command(&fixture, "bad.csv", "revert bad").0;
+    assert_eq!(list_keys(&json!(outcome.concurrent_edits)), ["dose"]);
+    assert_eq!(export_records(&fixture)["dose"]["value"], "650 mg");
 }
 
 #[test]

@@ -103,6 +103,22 @@ fn the_reverts_of_imports_that_share_an_id_have_distinct_names() {
 }
 
 #[test]
+fn undoing_a_revert_leaves_the_revert_of_another_import_with_the_same_id() {
+    let fixture = start_fixture();
+    fixture.write_file("bad.csv", "id,text\ndose,bad\n");
+    fixture.write_file("good.csv", "id,text\ndose,good\n");
+    run_leaked(&fixture, "import bad.csv --import-id weekly");
+    run_pharmacy(&fixture, "revert weekly");
+    run_pharmacy(&fixture, "import good.csv --import-id weekly");
+    let report = run_pharmacy(&fixture, "revert weekly --editor pharmacy");
+    run_pharmacy(&fixture, &format!("revert {}", report["revert_id"].as_str().unwrap()));
+    assert_eq!(export_records(&fixture)["dose"]["value"], "good");
+    run_pharmacy(&fixture, "revert weekly --editor pharmacy");
+    assert_eq!(export_records(&fixture)["dose"]["value"], "500 mg");
+    assert_eq!(report["revert_id"], "revert:2:weekly@pharmacy");
+}
+
+#[test]
 fn the_revert_of_an_import_that_may_have_begun_in_a_gap_needs_confirmation() {
     let fixture = start_fixture();
     fixture.write_file("bad.csv", "id,text\na,bad\n");
@@ -306,6 +322,38 @@ fn reverts_give_the_same_records_in_either_order() {
 }
 
 #[test]
+fn a_revert_that_another_edit_overtakes_still_cancels_its_import() {
+    let fixture = start_fixture();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let import_value = async |import_id: &str| {
+        let operations = (0..300).map(|index| Operation::put_value(format!("key-{index}"), import_id.into())).collect();
+        client.clone().with_import_id(import_id).unwrap().apply_edits(&EditRequest { operations }, None).await.unwrap();
+    };
+    let revert_import = async |import_id: &str| {
+        let reply =
+            client.revert_page(&RevertRequest { import_id: import_id.into(), ..Default::default() }).await.unwrap();
+        assert_eq!(reply.reverted + reply.unchanged + reply.later_edits.len() as u64, 300);
+    };
+    runtime.block_on(import_value("good"));
+    let expected = export_records(&fixture);
+    // Every interleaving must give the same records.
+    for round in 0..4 {
+        let ids = [0, 1, 2, 3].map(|index| format!("bad-{round}-{index}"));
+        ids[..3].iter().for_each(|id| runtime.block_on(import_value(id)));
+        let reverts = futures::future::join_all(ids[..3].iter().map(|id| revert_import(id)));
+        if round % 2 == 0 {
+            runtime.block_on(futures::future::join(reverts, import_value(&ids[3])));
+        } else {
+            runtime.block_on(reverts);
+            runtime.block_on(import_value(&ids[3]));
+        }
+        runtime.block_on(revert_import(&ids[3]));
+        assert!(export_records(&fixture) == expected, "round {round}");
+    }
+}
+
+#[test]
 fn cursors_and_later_edits_keep_the_form_of_release_0_3_0() {
     let fixture = start_fixture();
     let rows = String::from_iter((0..4000).map(|index| format!("key-{index},text\n")));
@@ -358,4 +406,21 @@ fn expired_reverts_still_cancel_their_targets() {
     fixture.write_file("feed.csv", TABLE.replace("one", "uno"));
     let report = run_editor(&fixture, "import feed.csv");
     assert_eq!((list_keys(&report["later_edits"]), &report["changed"]), (vec!["dose"], &1.into()));
+}
+
+#[test]
+fn a_restore_repeats_the_correction_of_an_exported_record_that_is_reverted_and_expired() {
+    let fixture = start_fixture();
+    run_leaked(&fixture, "put dose --value 5000mg");
+    expire_history(&fixture);
+    set_history_limit(&fixture, 1_000_000);
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    run_leaked(&fixture, "put dose --value spam");
+    run_pharmacy(&fixture, "put dose --value 650mg");
+    run_editor(&fixture, "revert --editor leaked --after-version 1 --allow-incomplete");
+    fixture.write_file("bad.csv", TABLE.replace("500", "6500"));
+    run_editor(&fixture, "import bad.csv --overwrite-corrections");
+    let report = run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version}"));
+    assert_eq!(export_records(&fixture)["dose"]["value"], "650mg");
+    assert_eq!(report["repeated_edits"], serde_json::json!([{"key": "dose", "origin": null}]));
 }

@@ -371,10 +371,22 @@ pub struct KeyEntry {
     pub value_hash: HexHash,
     /// See [`compute_content_hash`].
     pub content_hash: HexHash,
+    /// 0 without a title.
+    #[serde(default)]
+    pub title_bytes: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keywords: Vec<String>,
     #[serde(default, skip_serializing_if = "is_zero")]
     pub rank: i16,
+}
+
+/// Returns what a record counts towards a credential's quota of bytes. It depends on no dictionary or vocabulary, so
+/// that a deletion after a relayout returns what the put has cost.
+pub fn compute_quota_bytes(key_bytes: usize, title_bytes: usize, keywords: &[String], value_bytes: usize) -> i64 {
+    /// The search index repeats a record's entry about once for this many bytes of its title and keywords.
+    const TEXT_BYTES_PER_POSTING: usize = 6;
+    let text_bytes = title_bytes + keywords.iter().map(|keyword| keyword.len() + 1).sum::<usize>();
+    (value_bytes + (1 + text_bytes.div_ceil(TEXT_BYTES_PER_POSTING)) * (key_bytes + text_bytes)) as i64
 }
 
 /// One line of a streamed reply. A stream that lacks the `End` line is truncated.
@@ -413,6 +425,9 @@ pub struct TableInfo {
     /// The records that the quota of a credential with key prefixes still allows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_added_record_count: Option<u64>,
+    /// The same for [`compute_quota_bytes`]. Negative if the credential is above its quota.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_added_bytes: Option<i64>,
     /// The keys that the caller's credential covers.
     #[serde(default, skip_serializing_if = "KeyScope::is_unrestricted")]
     pub key_prefixes: KeyScope,

@@ -49,8 +49,8 @@ pub enum EditFilter {
     #[default]
     Corrections,
     All,
-    /// Those of other editors outside imports. A gap selects no key.
-    SingleEditsOfOthers,
+    /// Those of other editors, except for reverts. A gap selects no key.
+    EditsOfOthers,
 }
 
 /// Asks for the edits after `after_version` of each of `keys` that may have one which passes `filter`.
@@ -80,6 +80,9 @@ pub struct ProvenanceReply {
 pub struct KeyProvenance {
     pub key: String,
     pub current: FieldHashes,
+    /// The record before its oldest known edit after the request's `after_version`.
+    #[serde(default)]
+    pub initial: FieldHashes,
     /// The result of [`retain_needed_digests`].
     pub edits: Vec<EditDigest>,
 }
@@ -105,7 +108,7 @@ impl EditFilter {
         match self {
             Self::Corrections => !origin.is_import_of(editor),
             Self::All => true,
-            Self::SingleEditsOfOthers => origin.import_id.is_none() && origin.editor.as_deref() != editor,
+            Self::EditsOfOthers => !origin.is_revert() && origin.editor.as_deref() != editor,
         }
     }
 

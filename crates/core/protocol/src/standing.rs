@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::{EditOrigin, is_reverted_by};
+use crate::history::{EditOrigin, is_reverted_by, parse_editor_revert_id};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -30,8 +30,9 @@ pub struct RevertTracker<H> {
 
 struct StandingRevert {
     id: String,
-    /// That of the first edit that it selects. `id` may also match another editor's import, if that has expired.
-    target_editor: Option<Option<String>>,
+    /// The editor and the import id of the first edit that it selects, unless it reverts an editor. `id` may also match
+    /// another editor's import that has expired, or both `revert:ID@EDITOR` and that editor's `revert:ID`.
+    target_import: Option<(Option<String>, Option<String>)>,
 }
 
 /// Finds the record that a key has without its reverted edits and the selected ones. Takes its edits, newest first.
@@ -70,10 +71,13 @@ impl<H: Copy + Eq> RevertTracker<H> {
     /// `hashes` are those of the record before and after the edit.
     pub fn add_edit(&mut self, origin: &EditOrigin, hashes: [H; 2]) -> EditStatus {
         let status = if let Some(index) = self.find_oldest_revert(origin) {
-            self.reverts[index].target_editor = Some(origin.editor.clone());
+            let revert = &mut self.reverts[index];
+            if parse_editor_revert_id(&revert.id).is_none() {
+                revert.target_import = Some((origin.editor.clone(), origin.import_id.clone()));
+            }
             EditStatus::Reverted
         } else if let Some(id) = origin.import_id.as_ref().filter(|_| origin.is_revert()) {
-            self.reverts.push(StandingRevert { id: id.clone(), target_editor: None });
+            self.reverts.push(StandingRevert { id: id.clone(), target_import: None });
             self.open_results.push(hashes[1]);
             EditStatus::Revert
         } else if is_marker(origin, hashes) && self.has_open_revert() {
@@ -112,7 +116,10 @@ impl<H: Copy + Eq> RevertTracker<H> {
 
 impl StandingRevert {
     fn selects_edit(&self, origin: &EditOrigin) -> bool {
-        self.target_editor.as_ref().is_none_or(|editor| *editor == origin.editor) && is_reverted_by(origin, &self.id)
+        self.target_import
+            .as_ref()
+            .is_none_or(|(editor, import_id)| *editor == origin.editor && *import_id == origin.import_id)
+            && is_reverted_by(origin, &self.id)
     }
 }
 
@@ -192,6 +199,7 @@ mod tests {
             ("kim//ab lee/revert:@kim:0/ba cms/v/ac cms/revert:v/ca cms/revert:@lee:0/ab", "sxxrr"),
             ("kim/w/ab cms/w/bc cms/revert:w/cb", "sxr"),
             ("kim/w/ab cms/w/bc cms/revert:2:w@kim/cc", "xsr"),
+            ("kim/w/ab cms/revert:w/ba cms/w/ac cms/revert:w@cms/ca cms/revert:revert:w@cms/ac", "xrsxr"),
             ("cms/w/ab kim/undo/ba", "ss"),
             ("lee//ab cms/w/bb kim/revert:@lee:0/ba", "xxr"),
             ("lee//ab lee//bc kim/revert:@lee:0-2/cc", "xsr"),

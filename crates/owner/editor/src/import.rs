@@ -70,15 +70,20 @@ pub async fn apply_import(
     }
     let (sender, mut confirmation) = (BatchSender { defer_index: false, ..sender }, ImportOutcome::default());
     match write_edits(&sender, &mut plan.confirmations, table.record_count, &mut confirmation, drop).await {
-        // The credential's share of the history is full. A later import confirms these corrections.
-        Err(error) if matches!(error.downcast_ref(), Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::Forbidden) =>
-            {}
+        // A later import confirms these corrections.
+        Err(error) if is_history_limit_error(&error) => {}
         result => result?,
     }
     outcome.version = outcome.version.max(confirmation.version);
     outcome.concurrent_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
     plan.remove_edits(&outcome.concurrent_edits);
     Ok(outcome)
+}
+
+/// Returns whether a request exceeded the credential's share of the history, the import's share, or the disk reserve.
+fn is_history_limit_error(error: &anyhow::Error) -> bool {
+    let Some(ApiError::Rejected(reply)) = error.downcast_ref() else { return false };
+    matches!(reply.code, ErrorCode::Forbidden | ErrorCode::ConfirmationRequired | ErrorCode::TableFull)
 }
 
 /// `record_count` includes the records that the import adds.
@@ -93,8 +98,43 @@ async fn write_edits(
         return Ok(());
     }
     let table = sender.client.get_table_info().await?;
+    let batches = plan_batches(edits, &table, record_count)?;
+    // The quota is checked for each request, so those that free some of it complete before the others start.
+    let (shrinking_batches, other_batches) =
+        batches.into_iter().partition(|batch| table.max_added_bytes.is_some() && sum_quota_bytes(batch) < 0);
+    for batches in [shrinking_batches, other_batches] {
+        send_batches(sender, batches, outcome, &report_progress).await?;
+    }
+    Ok(())
+}
+
+/// Returns what the puts of `plan` add to the quota of bytes, or `None` if none of their requests adds to it.
+pub fn measure_quota_growth(plan: &mut ImportPlan, table: &TableInfo) -> Result<Option<i64>> {
+    let batches = plan_batches(&mut plan.puts, table, table.record_count + plan.counts.added)?;
+    let byte_counts = batches.into_iter().map(sum_quota_bytes);
+    Ok(byte_counts.clone().any(|byte_count| byte_count > 0).then(|| byte_counts.sum()))
+}
+
+fn sum_quota_bytes(batch: &[PendingEdit]) -> i64 {
+    batch.iter().map(|edit| edit.added_quota_bytes).sum()
+}
+
+fn plan_batches<'a>(
+    edits: &'a mut [PendingEdit],
+    table: &TableInfo,
+    record_count: u64,
+) -> Result<Vec<&'a [PendingEdit]>> {
     let directory = Directory::from_bytes(&table.directory).context("cannot decode the table's directory")?;
-    let mut batches = split_into_batches(edits, &directory, table.row_bytes, record_count).into_iter();
+    Ok(split_into_batches(edits, &directory, table.row_bytes, record_count))
+}
+
+async fn send_batches(
+    sender: &BatchSender<'_>,
+    batches: Vec<&[PendingEdit]>,
+    outcome: &mut ImportOutcome,
+    report_progress: impl Fn(u64),
+) -> Result<()> {
+    let mut batches = batches.into_iter();
     let send_batch = async |batch| (Instant::now(), sender.send_batch(batch, &report_progress).await);
     let (mut open_requests, mut window) = (FuturesUnordered::new(), RequestWindow::default());
     loop {

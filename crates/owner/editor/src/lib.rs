@@ -9,7 +9,7 @@ mod table_file;
 pub use api_client::{ApiClient, ApiError, RecordStream};
 pub use import::{
     ChangedKeys, Corrections, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits, ScannedFile,
-    apply_import, check_capacity, create_exact_put,
+    apply_import, check_capacity, create_exact_put, measure_quota_growth,
 };
 pub use indexing::index_deferred_records;
 pub use replacement_file::ReplacementFile;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::anyhow;
 use tpir_table::{
-    Blob, Directory, Geometry, MAX_VALUE_BYTES, MatrixChange, MatrixSize, MetadataDiff, RECORD_HEADER_BYTES, RowPatch,
-    StoredRecord, decode_row, find_record, validate_key,
+    Blob, Directory, Geometry, MAX_ROW_COUNT, MAX_VALUE_BYTES, MatrixChange, MatrixSize, MetadataDiff, PROBE_COUNT,
+    RECORD_HEADER_BYTES, RowPatch, StoredRecord, decode_row, find_record, validate_key,
 };
 
 use crate::growth::{Dimensions, MAX_SATURATION, count_addable_rows, count_step_rows};
@@ -20,6 +20,8 @@ const RETURN_MOVES_PER_REMOVAL: usize = 16;
 const RETURN_MOVES_PER_REMAP: usize = 4;
 /// The size of the rows from which one call of [`Plan::reserve`] moves records to added rows.
 const RESERVE_STEP_BYTES: usize = 6 << 20;
+/// The same for a request that adds rows because it would otherwise widen rows of a fixed width.
+const MAX_FIXED_WIDTH_STEP_BYTES: usize = 32 << 20;
 
 /// Returns a stored row by index.
 pub type RowReader<'a> = dyn Fn(u32) -> anyhow::Result<Vec<u8>> + Sync + 'a;
@@ -295,12 +297,17 @@ impl<'a> Plan<'a> {
     ) -> Result<Rebalancer, PlacementError> {
         let mut step_row_count =
             count_step_rows(&self.layout, size, size.record_bytes.saturating_sub(self.size.record_bytes) / 4);
-        let mut rejected_items = BTreeSet::new();
+        let (mut rejected_items, mut may_add_rows) = (BTreeSet::new(), dimensions.is_width_fixed);
         loop {
             dimensions = match place_items(checkpoint.clone(), items, &rejected_items, dimensions) {
                 Ok(rebalancer) => return Ok(rebalancer),
                 Err(Overflow::ProbesExhausted(item)) => {
                     rejected_items.insert(item);
+                    if std::mem::take(&mut may_add_rows)
+                        && let Some(rebalancer) = self.place_with_added_rows(checkpoint, items, item, size, dimensions)
+                    {
+                        return Ok(rebalancer);
+                    }
                     dimensions.widen_rows()?
                 }
                 Err(Overflow::Saturated) => {
@@ -309,6 +316,34 @@ impl<'a> Plan<'a> {
             };
             step_row_count = step_row_count.saturating_mul(2);
         }
+    }
+
+    /// Adds rows until a probe accepts `rejected_item`. Returns `None` if that would rewrite over
+    /// [`MAX_FIXED_WIDTH_STEP_BYTES`], or more than double the row count.
+    fn place_with_added_rows(
+        &self,
+        checkpoint: &Rebalancer,
+        items: &[Item],
+        rejected_item: Item,
+        size: MatrixSize,
+        dimensions: Dimensions,
+    ) -> Option<Rebalancer> {
+        let max_added_count = count_addable_rows(&self.layout, size, MAX_FIXED_WIDTH_STEP_BYTES)
+            .min(dimensions.row_count)
+            .min(MAX_ROW_COUNT.saturating_sub(dimensions.row_count));
+        let mut rejected_items = BTreeSet::from([rejected_item]);
+        // An added fraction of the rows moves that fraction of the probes, so a smaller step rarely moves one of the item.
+        let first_count = dimensions.row_count.div_ceil(PROBE_COUNT as u32).min(max_added_count);
+        let double_count = |&count: &u32| (count < max_added_count).then(|| max_added_count.min(2 * count));
+        for added_count in std::iter::successors(Some(first_count), double_count) {
+            let dimensions = Dimensions { row_count: dimensions.row_count + added_count, ..dimensions };
+            match place_items(checkpoint.clone(), items, &rejected_items, dimensions) {
+                Ok(rebalancer) => return Some(rebalancer),
+                Err(Overflow::ProbesExhausted(item)) => _ = rejected_items.insert(item),
+                Err(Overflow::Saturated) => {}
+            }
+        }
+        None
     }
 
     fn adopt_layout(&mut self, rebalancer: Rebalancer) {

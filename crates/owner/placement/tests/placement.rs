@@ -193,6 +193,21 @@ fn a_record_is_placed_although_all_separators_reject_it() {
 }
 
 #[test]
+fn growth_keeps_a_fixed_width_of_which_records_fill_two_thirds() {
+    let records = Sizes::Uniform(4000).generate_records(0..16_000, &mut StdRng::seed_from_u64(10));
+    let mut table = MemoryTable::create(&[], Some(6144));
+    for request in records.chunks(500) {
+        table.commit_plan(|plan| {
+            plan.fix_row_width();
+            plan.add_request(request.iter().cloned().map(Edit::Put)).unwrap();
+        });
+    }
+    assert_eq!(table.state.manifest().geometry.row_bytes(), 6144);
+    assert!(table.compute_fill() > 0.5);
+    assert_content(&table, records.iter());
+}
+
+#[test]
 fn a_slightly_larger_mean_size_causes_no_growth() {
     // Exactly eight records of 1,200 encoded bytes fill a row.
     let records = Sizes::Equal(1184).generate_records(10_000..30_000, &mut StdRng::seed_from_u64(8));

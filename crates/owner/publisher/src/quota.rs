@@ -5,8 +5,7 @@
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tpir_protocol::StorageFormat;
-use tpir_protocol::edit::{EditorQuota, ErrorCode, ErrorReply};
-use tpir_search::is_searchable;
+use tpir_protocol::edit::{EditorQuota, ErrorCode, ErrorReply, compute_quota_bytes};
 use tpir_table::{CREDENTIAL_KEY_PREFIX, Manifest, Record};
 
 /// It is not UTF-8 after the first byte, so it is the key of no credential.
@@ -16,9 +15,6 @@ const FORMAT: StorageFormat = StorageFormat(1);
 /// The default quota is the size of the table, and at least this.
 const MIN_DEFAULT_RECORD_COUNT: u64 = 10_000;
 const MIN_DEFAULT_BYTES: u64 = 8 << 20;
-
-/// The search index repeats a record's entry about once for this many bytes of its title and keywords.
-const TEXT_BYTES_PER_POSTING: usize = 6;
 
 /// A net change of the table's size.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,12 +47,8 @@ impl std::ops::Add for Usage {
     }
 }
 
-/// Depends on no dictionary or vocabulary, so that a deletion after a relayout returns what the put has cost.
-fn measure_record(record: &Record) -> i64 {
-    let keyword_bytes: usize = record.hints.keywords.iter().map(|keyword| keyword.len() + 1).sum();
-    let text_bytes = record.title.as_ref().map_or(0, String::len) + keyword_bytes;
-    let posting_count = if is_searchable(record) { text_bytes.div_ceil(TEXT_BYTES_PER_POSTING) } else { 0 };
-    (record.value.len() + (1 + posting_count) * (record.key.len() + text_bytes)) as i64
+fn measure_record(Record { key, title, hints, value }: &Record) -> i64 {
+    compute_quota_bytes(key.len(), title.as_ref().map_or(0, String::len), &hints.keywords, value.len())
 }
 
 impl Quota {
@@ -80,6 +72,10 @@ impl Quota {
 
     pub fn count_free_records(self) -> u64 {
         self.max_record_count.saturating_add_signed(-self.usage.record_count)
+    }
+
+    pub fn count_free_bytes(self) -> i64 {
+        (-self.usage.bytes).saturating_add_unsigned(self.max_bytes)
     }
 
     /// Disregards the limits.

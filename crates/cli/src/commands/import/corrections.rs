@@ -1,6 +1,6 @@
 //! What `tpir import` does with records that were corrected since the file was written.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde_json::json;
 use tpir_editor::{ApiClient, Corrections, ImportPlan, TableFile};
 use tpir_protocol::history::LaterEdit;
@@ -40,6 +40,15 @@ impl CorrectionArguments {
         let _progress = start_progress("Reading the history", None);
         if let Some(after_version) = self.keep_edits_after {
             let preserved = plan.preserve_later_edits(client, scope, after_version).await?;
+            if let keys @ [key, ..] = &plan.find_unexported_keys(client, file, after_version, &preserved).await?[..] {
+                bail!(Refusal(format!(
+                    "the file is no export of version {after_version}: {} records, such as {key:?}, differ from it, and \
+                     may have corrections that the file lacks. Nothing was written. Pass the version that the export \
+                     printed, or --keep-edits-after 1 if the table was created from this file. \
+                     --overwrite-corrections restores exactly the file",
+                    keys.len()
+                )));
+            }
             details.add_edits("later_edits", "keep", &preserved.kept);
             details.add_edits("repeated_edits", "repeat", &preserved.repeated);
             let mut imports = client.list_imports().await?.imports;

@@ -82,6 +82,7 @@ mod tests {
             is_addition: false,
             content_bytes: 1000,
             title_change_count: 0,
+            added_quota_bytes: 0,
         }));
         let batches = split_into_batches(&mut edits, &directory, 20_000, 20_000);
         let keys = BTreeSet::from_iter(batches.iter().copied().flatten().map(|edit| &edit.key));

@@ -69,12 +69,12 @@ impl ImportPlan {
         Ok(corrections)
     }
 
-    /// Plans to write the unchanged rows that have another editor's single edit, so that the history shows that this
+    /// Plans to write the unchanged rows that have another editor's correction, so that the history shows that this
     /// editor has seen it. Returns those edits, sorted by key.
     pub async fn confirm_corrections(&mut self, client: &ApiClient, file: &TableFile) -> Result<Vec<LaterEdit>> {
         let rows = HashMap::<_, _>::from_iter(self.unchanged_rows.iter().map(|edit| (&*edit.key, edit)));
         let keys = Vec::from_iter(self.unchanged_rows.iter().map(|edit| &*edit.key));
-        let request = ProvenanceRequest { filter: EditFilter::SingleEditsOfOthers, ..Default::default() };
+        let request = ProvenanceRequest { filter: EditFilter::EditsOfOthers, ..Default::default() };
         let mut replies = stream::iter(keys.chunks(MAX_OPERATION_COUNT))
             .flat_map_unordered(CONCURRENT_PAGE_COUNT, |keys| read_provenance(client, keys, request.clone()));
         let mut confirmed_edits = Vec::new();

@@ -5,7 +5,8 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Result, bail};
 use serde::Serialize;
 use tpir_protocol::edit::{
-    HexHash, HintChanges, KeyEntry, Operation, UserRecord, compute_content_hash, compute_value_hash,
+    HexHash, HintChanges, KeyEntry, Operation, UserRecord, compute_content_hash, compute_quota_bytes,
+    compute_value_hash,
 };
 use tpir_protocol::history::LaterEdit;
 use tpir_protocol::scope::KeyScope;
@@ -93,6 +94,8 @@ pub(super) struct PendingEdit {
     pub content_bytes: u32,
     /// The number of titles that the edit adds to or removes from the search index.
     pub title_change_count: u8,
+    /// The change of the record's [`compute_quota_bytes`].
+    pub added_quota_bytes: i64,
 }
 
 #[derive(Clone)]
@@ -162,7 +165,9 @@ impl ImportPlan {
                     counts.changed += 1;
                     written_bytes += u64::from(record.value_bytes);
                     replaced_bytes += entry.value_bytes;
-                    puts.push(record.to_edit(key, title_change_count));
+                    let added_quota_bytes =
+                        record.measure_quota_bytes(&key, Some(&entry), options) - measure_entry(&entry);
+                    puts.push(PendingEdit { added_quota_bytes, ..record.to_edit(key, title_change_count) });
                 }
                 None if options.delete_missing => {
                     counts.deleted += 1;
@@ -170,6 +175,7 @@ impl ImportPlan {
                     deletions.push(PendingEdit {
                         content_bytes: entry.key.len() as u32,
                         title_change_count: has_title(&entry).into(),
+                        added_quota_bytes: -measure_entry(&entry),
                         key: entry.key.into(),
                         source: EditSource::Deletion,
                         is_addition: false,
@@ -181,7 +187,9 @@ impl ImportPlan {
         for (key, record) in records {
             counts.added += 1;
             written_bytes += u64::from(record.content_bytes);
-            puts.push(PendingEdit { is_addition: true, ..record.to_edit(key, record.count_title_changes(None)) });
+            let added_quota_bytes = record.measure_quota_bytes(&key, None, options);
+            let edit = record.to_edit(key, record.count_title_changes(None));
+            puts.push(PendingEdit { is_addition: true, added_quota_bytes, ..edit });
         }
         let entry_bytes: u64 =
             puts.iter().chain(&deletions).map(|edit| edit.key.len() as u64 + HISTORY_ENTRY_BYTES).sum();
@@ -280,10 +288,26 @@ impl ScannedRecord {
         compute_content_hash(self.title.as_deref(), &get_hints(entry), entry.value_hash) == entry.content_hash
     }
 
-    fn changes_hints(&self, entry: &KeyEntry, options: ImportOptions) -> bool {
-        let old_hints = get_hints(entry);
+    /// Returns the hints of the record after this row has replaced `entry`.
+    fn resolve_hints(&self, entry: Option<&KeyEntry>, options: ImportOptions) -> SearchHints {
         let removes_title = self.title.is_none() && options.delete_missing_titles;
-        self.hint_changes.apply_to(&if removes_title { SearchHints::default() } else { old_hints.clone() }) != old_hints
+        self.hint_changes.apply_to(&entry.filter(|_| !removes_title).map(get_hints).unwrap_or_default())
+    }
+
+    fn changes_hints(&self, entry: &KeyEntry, options: ImportOptions) -> bool {
+        self.resolve_hints(Some(entry), options) != get_hints(entry)
+    }
+
+    /// Includes the fields that the row inherits from `entry`.
+    fn measure_quota_bytes(&self, key: &str, entry: Option<&KeyEntry>, options: ImportOptions) -> i64 {
+        let kept_title_bytes = entry.filter(|_| !options.delete_missing_titles).map_or(0, |entry| entry.title_bytes);
+        let title_bytes = self.title.as_deref().map_or(kept_title_bytes as usize, str::len);
+        compute_quota_bytes(
+            key.len(),
+            title_bytes,
+            &self.resolve_hints(entry, options).keywords,
+            self.value_bytes as usize,
+        )
     }
 
     fn keeps_hints(&self, entry: &KeyEntry) -> bool {
@@ -306,8 +330,13 @@ impl ScannedRecord {
             is_addition: false,
             content_bytes: self.content_bytes,
             title_change_count,
+            added_quota_bytes: 0,
         }
     }
+}
+
+fn measure_entry(entry: &KeyEntry) -> i64 {
+    compute_quota_bytes(entry.key.len(), entry.title_bytes as usize, &entry.keywords, entry.value_bytes as usize)
 }
 
 fn has_title(entry: &KeyEntry) -> bool {

@@ -1,17 +1,21 @@
 //! Restoring an export: each record becomes what the export and the standing single edits since then make it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tpir_protocol::edit::{ReadReply, UserRecord};
+use tpir_protocol::edit::{MAX_OPERATION_COUNT, ReadReply, UserRecord, compute_quota_bytes};
 use tpir_protocol::history::{HistoryRequest, LaterEdit, LaterEditsRequest, PastEdit};
+use tpir_protocol::provenance::{EditFilter, ProvenanceRequest};
 use tpir_protocol::scope::KeyScope;
 use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep};
 
-use super::key_history::{CONCURRENT_KEY_COUNT, compare_fields, find_later_edits};
+use super::key_history::{
+    CONCURRENT_KEY_COUNT, CONCURRENT_PAGE_COUNT, compare_fields, find_later_edits, read_provenance,
+};
 use super::plan::{EditSource, ImportPlan, PendingEdit};
-use crate::ApiClient;
+use super::verdict::Row;
+use crate::{ApiClient, TableFile};
 
 /// The edits outside imports that a restore preserves, each list sorted by key.
 #[derive(Debug, Default)]
@@ -65,6 +69,37 @@ impl ImportPlan {
         self.unchanged_rows.retain(|edit| !repeated_keys.contains(&*edit.key));
         self.counts.unchanged = self.unchanged_rows.len() as u64;
         Ok(preserved)
+    }
+
+    /// Returns the sorted keys whose planned record the table has not held in `version` or since, which shows that `file` is no
+    /// export of that version. The history must have no gap after it. The records of `preserved` are not from the file.
+    pub async fn find_unexported_keys(
+        &self,
+        client: &ApiClient,
+        file: &TableFile,
+        version: u64,
+        preserved: &PreservedEdits,
+    ) -> Result<Vec<&str>> {
+        let keys = Vec::from_iter(self.list_edits().map(|edit| &*edit.key));
+        let mut unchecked_edits = HashMap::<_, _>::from_iter(self.list_edits().map(|edit| (&*edit.key, edit)));
+        preserved.repeated.iter().for_each(|edit| _ = unchecked_edits.remove(&*edit.key));
+        let request = ProvenanceRequest { after_version: version, filter: EditFilter::All, ..Default::default() };
+        let mut replies = stream::iter(keys.chunks(MAX_OPERATION_COUNT))
+            .flat_map_unordered(CONCURRENT_PAGE_COUNT, |keys| read_provenance(client, keys, request.clone()));
+        let mut unexported_keys = Vec::new();
+        while let Some(reply) = replies.try_next().await? {
+            for record in reply.records {
+                if let Some(edit) = unchecked_edits.remove(&*record.key)
+                    && !Row::new(edit.build_operation(file, self.options)?).matches_any_record(&record)
+                {
+                    unexported_keys.push(&*edit.key);
+                }
+            }
+        }
+        // The other records are unedited since `version`.
+        unexported_keys.extend(unchecked_edits.into_keys());
+        unexported_keys.sort_unstable();
+        Ok(unexported_keys)
     }
 }
 
@@ -126,13 +161,11 @@ async fn plan_repetition(
     LaterEdit { key, origin }: &LaterEdit,
     after_version: u64,
 ) -> Result<Option<PendingEdit>> {
-    // The exported record is reverted, and the one before it has expired.
-    if origin.is_none() {
-        return Ok(None);
-    }
     // An edit after this read fails the import's precondition.
     let current = client.read_record(key).await?;
     let (base, single_edits) = read_standing_edits(client, key, &current, after_version).await?;
+    // Without `origin`, the exported record is reverted and the one before it has expired.
+    let base = if origin.is_some() { base } else { current.record.clone() };
     let record = single_edits.into_iter().rfold(base, repeat_edit);
     if record == current.record {
         return Ok(None);
@@ -140,11 +173,16 @@ async fn plan_repetition(
     let is_addition = current.record.is_none();
     let content_bytes =
         record.as_ref().map_or(0, |record| record.value.len() + record.title.as_ref().map_or(0, String::len));
+    let measure_record = |UserRecord { key, title, keywords, value, .. }: &UserRecord| {
+        compute_quota_bytes(key.len(), title.as_ref().map_or(0, String::len), keywords, value.len())
+    };
     Ok(Some(PendingEdit {
         key: key.as_str().into(),
         is_addition,
         content_bytes: (key.len() + content_bytes) as u32,
         title_change_count: 2,
+        added_quota_bytes: record.as_ref().map_or(0, measure_record)
+            - current.record.as_ref().map_or(0, measure_record),
         source: record.map_or(EditSource::Deletion, |record| EditSource::Record(Box::new(record))),
     }))
 }

@@ -6,8 +6,8 @@ use anyhow::Result;
 use futures::TryStreamExt;
 use tpir_protocol::edit::{EditRequest, ErrorCode, ErrorReply, Operation};
 use tpir_protocol::history::LaterEdit;
-use tpir_protocol::provenance::{EditFilter, ProvenanceRequest};
-use tpir_protocol::standing::EditStatus;
+use tpir_protocol::provenance::{EditDigest, EditFilter, ProvenanceRequest};
+use tpir_protocol::standing::{EditStatus, is_marker};
 
 use super::key_history::read_provenance;
 use super::plan::{ImportOptions, PendingEdit};
@@ -85,7 +85,8 @@ impl BatchSender<'_> {
                 return Err(ApiError::Rejected(ErrorReply::new(ErrorCode::HistoryIncomplete, message)).into());
             }
             for record in reply.records {
-                let edit = record.edits.into_iter().find(|edit| edit.status == EditStatus::Standing);
+                let edit =
+                    record.edits.into_iter().find(|edit| edit.status != EditStatus::Reverted && !is_confirmation(edit));
                 corrections.extend(edit.map(|edit| LaterEdit { key: record.key, origin: Some(edit.origin) }));
             }
         }
@@ -106,6 +107,10 @@ impl BatchSender<'_> {
         });
         Ok(EditRequest { operations: operations.collect::<Result<_>>()? })
     }
+}
+
+fn is_confirmation(edit: &EditDigest) -> bool {
+    is_marker(&edit.origin, [edit.before, edit.after]) && !edit.origin.is_revert()
 }
 
 fn name_rejected_key(error: ApiError, edits: &[&PendingEdit]) -> anyhow::Error {

@@ -48,6 +48,12 @@ impl Row {
         Self { fields: FieldHashes::new(Some(&record)), is_inherited }
     }
 
+    /// Returns whether the row equals the record at some time that `provenance` covers.
+    pub fn matches_any_record(&self, KeyProvenance { current, initial, edits, .. }: &KeyProvenance) -> bool {
+        let mut records = edits.iter().map(|edit| edit.before).chain([*initial, *current]);
+        records.any(|record| self.apply_to(record) == record)
+    }
+
     fn apply_to(&self, record: FieldHashes) -> FieldHashes {
         let inherited = if record == FieldHashes::default() { self.fields } else { record };
         FieldHashes(std::array::from_fn(
@@ -172,7 +178,7 @@ pub(super) fn judge_row<'a>(
     verdicts.into_iter().min_by_key(|&(verdict, _)| verdict)
 }
 
-/// For a `row` that changes nothing, returns a single edit that `editor` has not seen, if the row has all that the
+/// For a `row` that changes nothing, returns a correction that `editor` has not seen, if the row has all that the
 /// record's corrections wrote.
 pub(super) fn find_confirmed_edit<'a>(
     row: &Row,
@@ -186,7 +192,7 @@ pub(super) fn find_confirmed_edit<'a>(
         if !corrections.is_empty() && row.fields.0[index] != current.0[index] {
             return None;
         }
-        confirmed_edit = confirmed_edit.or(corrections.into_iter().find(|edit| edit.origin.import_id.is_none()));
+        confirmed_edit = confirmed_edit.or(corrections.first().copied());
     }
     confirmed_edit.map(|edit| &edit.origin)
 }
@@ -228,7 +234,7 @@ mod tests {
         let mut retained_edits = edits.clone();
         retain_needed_digests(&mut retained_edits);
         [edits, retained_edits].map(|edits| {
-            let provenance = KeyProvenance { key: "dose".into(), current, edits };
+            let provenance = KeyProvenance { key: "dose".into(), current, initial: Default::default(), edits };
             judge_row(&row, &provenance, Some("cms"), gap).map(|(verdict, _)| verdict)
         })
     }

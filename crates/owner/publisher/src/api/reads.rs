@@ -41,9 +41,9 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         let share = HistoryShare::read(&reader, &history_view, history.settings, &credential.name)?;
         let record = history_view.read_record(MatrixId::Records, &create_quota_key(&credential.name))?;
         let quota = Quota::load(record, history_view.get_manifest())?;
-        Ok((share.count_free_bytes(true) / MAX_STORED_SIZE_RATIO, Some(quota.count_free_records())))
+        Ok((share.count_free_bytes(true) / MAX_STORED_SIZE_RATIO, Some(quota)))
     };
-    let (max_import_history_bytes, max_added_record_count) = run_blocking(read_import_limit).await?;
+    let (max_import_history_bytes, quota) = run_blocking(read_import_limit).await?;
     let manifest = view.get_manifest();
     let (matrix, metadata) = (&manifest.matrices.records, &view.get_metadata().records);
     Ok(Json(TableInfo {
@@ -58,7 +58,8 @@ pub async fn get_table_info(Extension(caller): Extension<Caller>) -> ApiResult<J
         unindexed_record_count,
         can_relayout: caller.state.replica.can_relayout(),
         max_import_history_bytes: Some(max_import_history_bytes),
-        max_added_record_count,
+        max_added_record_count: quota.map(Quota::count_free_records),
+        max_added_bytes: quota.map(Quota::count_free_bytes),
         key_prefixes,
     }))
 }

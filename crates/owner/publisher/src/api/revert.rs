@@ -1,5 +1,7 @@
 //! The route that reverts an import or an editor's edits.
 
+use std::collections::HashSet;
+
 use axum::body::Body;
 use axum::{Extension, Json};
 use tpir_protocol::edit::{AnnotatedEditRequest, ErrorCode, ErrorReply, MAX_OPERATION_COUNT, Operation};
@@ -12,10 +14,13 @@ use super::error::ApiResult;
 use super::history::open_history;
 use super::state::run_blocking;
 use super::validation::parse_json;
-use crate::history::{RevertPage, find_added_page, plan_revert_page};
+use crate::history::{PageRetry, RevertPage, find_added_page, plan_revert_page};
 use crate::quota::create_quota_key;
 use crate::rejection::create_invalid_error;
 use crate::session::Request;
+
+/// A page lists its remaining keys as later edits after this many attempts in which other edits overtook them all.
+const MAX_FAILED_ATTEMPT_COUNT: usize = 8;
 
 pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<RevertReply>> {
     let (body, _permit) = caller.read_body(body).await?;
@@ -26,13 +31,34 @@ pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> Ap
     if request.cursor.is_none() {
         caller.wait_for_planned_requests().await?;
     }
-    let (history, view, scope) = open_history(&caller).await?;
     request.defer_index &= caller.state.replica.can_relayout();
-    let (record_count, page_request) = (view.get_manifest().matrices.records.record_count, request.clone());
+    let page = plan_page(&caller, request.clone(), None).await?;
+    if request.dry_run {
+        return Ok(Json(page.reply));
+    }
+    let end = page.end;
+    let mut reply = apply_page_with_retries(&caller, &request, page, &note).await?;
+    if reply.next_cursor.is_none() && !request.import_id.is_empty() {
+        // A request of a stopped import may have arrived since the page was planned.
+        caller.wait_for_planned_requests().await?;
+        let (history, ..) = open_history(&caller).await?;
+        reply.next_cursor = run_blocking(move || find_added_page(&history, &request, end)).await??;
+    }
+    Ok(Json(reply))
+}
+
+async fn plan_page(
+    caller: &Caller,
+    request: RevertRequest,
+    retry: Option<PageRetry>,
+) -> Result<RevertPage, ErrorReply> {
+    let (history, view, scope) = open_history(caller).await?;
+    let record_count = view.get_manifest().matrices.records.record_count;
     let editor = caller.credential.as_ref().map(|credential| credential.name.clone());
     let plan_page = move || {
         let read_record = |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
-        let mut page = plan_revert_page(&history, &page_request, editor.as_deref(), &scope, record_count, read_record)?;
+        let mut page =
+            plan_revert_page(&history, &request, retry.as_ref(), editor.as_deref(), &scope, record_count, read_record)?;
         if let Some(page) = page.as_mut().ok().filter(|_| scope.is_unrestricted()) {
             // The undo of a revert changes the quota that the revert changed.
             for name in page.target_editor.take().into_iter().chain(page.earlier_editors.drain(..)) {
@@ -43,24 +69,51 @@ pub async fn revert_page(Extension(caller): Extension<Caller>, body: Body) -> Ap
         }
         Ok(page)
     };
-    let page = run_blocking(plan_page).await??;
-    if request.dry_run {
-        return Ok(Json(page.reply));
-    }
-    let end = page.end;
-    let mut reply = apply_page(&caller, page, &note).await?;
-    if reply.next_cursor.is_none() && !request.import_id.is_empty() {
-        // A request of a stopped import may have arrived since the page was planned.
-        caller.wait_for_planned_requests().await?;
-        let (history, ..) = open_history(&caller).await?;
-        reply.next_cursor = run_blocking(move || find_added_page(&history, &request, end)).await??;
-    }
-    Ok(Json(reply))
+    run_blocking(plan_page).await?
 }
 
-async fn apply_page(caller: &Caller, page: RevertPage, note: &EditNote) -> Result<RevertReply, ErrorReply> {
+/// Plans a key again if another edit overtakes it, since that may be a revert, and the key still needs a marker if not.
+async fn apply_page_with_retries(
+    caller: &Caller,
+    request: &RevertRequest,
+    page: RevertPage,
+    note: &EditNote,
+) -> Result<RevertReply, ErrorReply> {
+    let (end, planned_version, mut failed_attempt_count) = (page.end, page.reply.version, 0);
+    let (mut reply, mut skipped_keys) = apply_page(caller, page, note).await?;
+    while !skipped_keys.is_empty() && failed_attempt_count < MAX_FAILED_ATTEMPT_COUNT {
+        let key_count = skipped_keys.len();
+        let page = plan_page(caller, request.clone(), Some(PageRetry { keys: skipped_keys, end })).await?;
+        let retry_reply;
+        (retry_reply, skipped_keys) = apply_page(caller, page, note).await?;
+        failed_attempt_count += usize::from(skipped_keys.len() == key_count);
+        reply.version = retry_reply.version;
+        reply.reverted += retry_reply.reverted;
+        reply.unchanged += retry_reply.unchanged;
+        reply.out_of_scope += retry_reply.out_of_scope;
+        reply.later_edits.extend(retry_reply.later_edits);
+    }
+    if skipped_keys.is_empty() {
+        return Ok(reply);
+    }
+    let (history, ..) = open_history(caller).await?;
+    run_blocking(move || {
+        let keys = Vec::from_iter(skipped_keys.iter().map(String::as_str));
+        let mut origins = history.find_newest_edits(&keys, planned_version)?;
+        reply.later_edits.extend(skipped_keys.into_iter().map(|key| LaterEdit { origin: origins.remove(&key), key }));
+        Ok(reply)
+    })
+    .await
+}
+
+/// Also returns the keys that were edited since `page` was planned. The reply neither counts nor lists them.
+async fn apply_page(
+    caller: &Caller,
+    page: RevertPage,
+    note: &EditNote,
+) -> Result<(RevertReply, HashSet<String>), ErrorReply> {
     let RevertPage { operations, marked_keys, revert_id, target_editor, mut reply, .. } = page;
-    let (planned_version, mut skipped_keys) = (reply.version, Vec::new());
+    let mut skipped_keys = HashSet::new();
     let mut parts = Vec::from_iter(operations.chunks(MAX_OPERATION_COUNT));
     while let Some(part) = parts.pop() {
         match apply_operations(caller, part.to_vec(), &revert_id, target_editor.clone(), note.clone()).await {
@@ -77,30 +130,13 @@ async fn apply_page(caller: &Caller, page: RevertPage, note: &EditNote) -> Resul
             Err(error) => return Err(error),
         }
     }
-    if skipped_keys.is_empty() {
-        return Ok(reply);
+    let listed_edits = reply.later_edits.extract_if(.., |edit| skipped_keys.contains(&edit.key));
+    let listed_keys = HashSet::<_>::from_iter(listed_edits.map(|edit| edit.key));
+    for key in &skipped_keys {
+        reply.reverted -= u64::from(!marked_keys.contains(key));
+        reply.unchanged -= u64::from(marked_keys.contains(key) && !listed_keys.contains(key));
     }
-    let (history, ..) = open_history(caller).await?;
-    run_blocking(move || {
-        let keys = Vec::from_iter(skipped_keys.iter().map(String::as_str));
-        let mut origins = history.find_newest_edits(&keys, planned_version)?;
-        for key in skipped_keys {
-            let (is_marked, is_listed) =
-                (marked_keys.contains(&key), reply.later_edits.iter().any(|edit| edit.key == key));
-            reply.reverted -= u64::from(!is_marked);
-            reply.unchanged -= u64::from(is_marked && !is_listed);
-            if is_listed {
-                continue;
-            }
-            match origins.remove(&key) {
-                // Another attempt at this revert came first.
-                Some(origin) if origin.import_id.as_ref() == Some(&revert_id) => reply.unchanged += 1,
-                origin => reply.later_edits.push(LaterEdit { key, origin }),
-            }
-        }
-        Ok(reply)
-    })
-    .await
+    Ok((reply, skipped_keys))
 }
 
 async fn apply_operations(

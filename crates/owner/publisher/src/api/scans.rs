@@ -48,7 +48,8 @@ pub async fn list_keys(Extension(caller): Extension<Caller>, request: Request) -
         let value_hash = compute_value_hash(&record.value);
         let content_hash = compute_content_hash(record.title.as_deref(), &record.hints, value_hash);
         let SearchHints { keywords, rank } = record.hints;
-        KeyEntry { key, value_bytes: record.value.len() as u64, value_hash, content_hash, keywords, rank }
+        let title_bytes = record.title.map_or(0, |title| title.len() as u64);
+        KeyEntry { key, value_bytes: record.value.len() as u64, value_hash, content_hash, title_bytes, keywords, rank }
     })
     .await
 }

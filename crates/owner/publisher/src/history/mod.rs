@@ -38,6 +38,6 @@ pub use precondition::UneditedCondition;
 pub use progress::ReadProgress;
 pub use reader::HistoryReader;
 pub use recorder::{MAX_HISTORY_BATCH_BYTES, MAX_STORED_SIZE_RATIO, Recorder, ReplacedBytes, bound_stored_bytes};
-pub use revert::{RevertPage, find_added_page, plan_revert_page};
+pub use revert::{PageRetry, RevertPage, find_added_page, plan_revert_page};
 pub use share::HistoryShare;
 pub use store::History;

@@ -65,7 +65,7 @@ impl HistoryReader {
         let is_selected = |origin: &EditOrigin| origin.version > after_version && filter.matches_edit(origin, editor);
         let keys = Vec::from_iter(keys.iter().map(String::as_str));
         let edited_keys = match gap {
-            Some(_) if filter != EditFilter::SingleEditsOfOthers => keys.iter().copied().collect(),
+            Some(_) if filter != EditFilter::EditsOfOthers => keys.iter().copied().collect(),
             _ => self.select_edited_keys(&keys, after_version, is_selected)?,
         };
         let mut digests_by_key = HashMap::new();
@@ -87,13 +87,13 @@ impl HistoryReader {
         {
             reply.key_count += 1;
             let Some(key_digests) = digests_by_key.remove(key) else { continue };
-            let (current, mut digests) = (key_digests.current, key_digests.finish());
+            let (current, (initial, mut digests)) = (key_digests.current, key_digests.finish());
             // The caller's import ends a correction only if it is known to have changed that field.
             let is_listed = |origin: &EditOrigin| filter == EditFilter::All || !origin.is_import_of(editor);
             digests.retain(|digest| digest.is_resolved() || is_listed(digest.get_origin()));
             byte_count += digests.iter().map(|digest| bound_json_bytes(digest.get_origin())).sum::<usize>();
             let edits = digests.into_iter().map(|digest| digest.edit).collect();
-            reply.records.push(KeyProvenance { key: key.into(), current, edits });
+            reply.records.push(KeyProvenance { key: key.into(), current, initial, edits });
         }
         Ok(reply)
     }
@@ -216,13 +216,14 @@ impl KeyDigests {
         self.digests.append(&mut self.open_reverts);
     }
 
-    fn finish(mut self) -> Vec<Digest> {
+    /// Also returns the record before all the edits.
+    fn finish(mut self) -> (FieldHashes, Vec<Digest>) {
         while let Some((digest, is_cancellable)) = self.archived_digests.pop() {
             self.add_digest(digest, is_cancellable);
         }
         self.reset_tracker();
         compact_digests(&mut self.digests, None);
-        self.digests
+        (self.record.1, self.digests)
     }
 }
 

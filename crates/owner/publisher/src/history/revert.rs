@@ -47,10 +47,19 @@ pub struct PageEnd {
     run_number: u32,
 }
 
+/// The keys of a page that were edited after it was planned.
+pub struct PageRetry {
+    pub keys: HashSet<String>,
+    pub end: PageEnd,
+}
+
+/// With `retry`, it plans only those keys of the page, and the reply counts only them.
+///
 /// `editor` and `scope` are those of the caller, and `record_count` and `read_record` those of the version of `history`.
 pub fn plan_revert_page(
     history: &HistoryReader,
     request: &RevertRequest,
+    retry: Option<&PageRetry>,
     editor: Option<&str>,
     scope: &KeyScope,
     record_count: u64,
@@ -62,11 +71,10 @@ pub fn plan_revert_page(
             Ok(parsed) => parsed,
             Err(error) => return Ok(Err(error)),
         };
-    let run_number = target.start_run(history, run_number)?;
+    let run_number = target.start_run(history, retry.map(|retry| retry.end.run_number).or(run_number))?;
     // `allow_incomplete` confirms only what was missing when the revert began.
     if cursor.is_some_and(|(batch, _)| batch < history.tables.state.expired_request_count) {
-        let message = "some of the edits expired from the history during the revert, and are not reverted";
-        return Ok(Err(ErrorReply::new(ErrorCode::HistoryIncomplete, message)));
+        return Ok(Err(create_expiry_error()));
     }
     if let Some(reason) = target.missing_history.as_ref().filter(|_| !request.allow_incomplete) {
         return Ok(Err(ErrorReply::new(
@@ -78,7 +86,13 @@ pub fn plan_revert_page(
     let EntryPage { chunks, next_cursor } = read_target_page(history, &target, cursor.unwrap_or_default())?;
     let entries =
         chunks.into_iter().flat_map(|(chunk_id, _, entries)| entries.into_iter().map(move |entry| (chunk_id, entry)));
-    let entries = Vec::from_iter(entries);
+    let mut entries = Vec::from_iter(entries);
+    if let Some(mut keys) = retry.map(|retry| retry.keys.clone()) {
+        entries.retain(|(_, entry)| keys.remove(&entry.key));
+        if !keys.is_empty() {
+            return Ok(Err(create_expiry_error()));
+        }
+    }
     let mut reply = RevertReply {
         version: history.version,
         total_edit_count: target.edit_count,
@@ -112,7 +126,7 @@ pub fn plan_revert_page(
         }
         let revert = reverts.get_mut(&**key).filter(|revert| revert.chunk_id.is_some());
         let revert = revert.context("the key index lacks an entry")?;
-        if revert.chunk_id != Some(*chunk_id) {
+        if revert.chunk_id != Some(*chunk_id) && retry.is_none() {
             continue;
         }
         let KeyPlan { restored, needs_marker, later_edit } = revert.finish(current_hashes[&**key]);
@@ -149,6 +163,11 @@ pub fn plan_revert_page(
         reply,
         end,
     }))
+}
+
+fn create_expiry_error() -> ErrorReply {
+    let message = "some of the edits expired from the history during the revert, and are not reverted";
+    ErrorReply::new(ErrorCode::HistoryIncomplete, message)
 }
 
 /// Returns the cursor of the edits that the import of `request` has gained since its last page was planned.

@@ -182,7 +182,10 @@ impl RevertTarget {
         let summary = summarize_import(&parts).context("an import has no part")?;
         let [short_id, qualified_id] = create_revert_ids(import_id, editor.as_deref());
         let is_qualified = is_id_shared || find_newest_run(history, &qualified_id)?.is_some();
-        let former_revert_id = (is_qualified && first_editor.as_ref() == Some(&editor)).then(|| short_id.clone());
+        // `revert:` before `qualified_id` would also name the undo of what `editor` wrote as `short_id`.
+        let follows_short_id =
+            is_qualified && (first_editor.as_ref() == Some(&editor) || has_run_by(history, &short_id, &editor)?);
+        let former_revert_id = follows_short_id.then(|| short_id.clone());
         let chunk_ids =
             parts.iter().flat_map(|located| located.part.chunk_indices.clone().map(|index| (located.batch, index)));
         Ok(Ok(Self {
@@ -210,16 +213,24 @@ fn find_newest_run(history: &HistoryReader, revert_id: &str) -> Result<Option<(u
     Ok(runs.max())
 }
 
+/// Returns whether `editor` has written a part of any run of `revert_id`.
+fn has_run_by(history: &HistoryReader, revert_id: &str, editor: &Option<String>) -> Result<bool> {
+    for id in history.tables.list_revert_ids()? {
+        if split_run_number(&id).0 == revert_id && history.read_imports(&id)?.contains_key(editor) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Returns the import id that `name` stands for. That of a revert may omit the run number and `@EDITOR`, if only one
 /// revert matches then.
 fn resolve_import_id(history: &HistoryReader, name: &str) -> Result<Result<String, ErrorReply>> {
     let ((base_name, run_number), mut matches) = (split_run_number(name), Vec::new());
-    for id in history.tables.list_revert_ids()? {
-        let (base_id, stored_number) = split_run_number(&id);
-        let stored_number = stored_number.unwrap_or(1);
-        if run_number.is_some_and(|number| number != stored_number)
-            || !(base_id.starts_with(&base_name) || base_name.starts_with(&base_id))
-        {
+    let revert_ids = history.tables.list_revert_ids()?;
+    for id in &revert_ids {
+        let (base_id, stored_number) = split_run_number(id);
+        if !(base_id.starts_with(&base_name) || base_name.starts_with(&base_id)) {
             continue;
         }
         // The revert of the first editor's import with some id is stored without `@EDITOR`.
@@ -227,8 +238,12 @@ fn resolve_import_id(history: &HistoryReader, name: &str) -> Result<Result<Strin
         let full_id = find_first_editor(&imports)
             .map_or(base_id.clone(), |editor| format!("{base_id}@{}", format_editor(editor)));
         let short_id = full_id.rsplit_once('@').map(|(short_id, _)| short_id).filter(|id| !id.ends_with(':'));
-        if full_id == base_name || short_id == Some(&base_name) {
-            matches.push((id, insert_run_number(&full_id, stored_number)));
+        // Release 0.3.0 stored a later run as `full_id` without a number, so the earlier one is run 0.
+        let stored_number = stored_number.unwrap_or(u32::from(full_id == *id || !revert_ids.contains(&full_id)));
+        if (full_id == base_name || short_id == Some(&base_name))
+            && run_number.is_none_or(|number| number == stored_number)
+        {
+            matches.push((id.clone(), insert_run_number(&full_id, stored_number)));
         }
     }
     if matches.len() <= 1 {

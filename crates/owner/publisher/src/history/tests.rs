@@ -217,10 +217,34 @@ fn a_revert_lists_a_record_whose_earlier_content_is_reverted_and_expired() {
 
     let (reader, request) =
         (history.begin_read_at(4, 3).unwrap(), RevertRequest { import_id: "second".into(), ..Default::default() });
-    let page =
-        plan_revert_page(&reader, &request, None, &Default::default(), 1, |key| Ok(Some(Record::new(key, "5 g"))));
+    let page = plan_revert_page(&reader, &request, None, None, &Default::default(), 1, |key| {
+        Ok(Some(Record::new(key, "5 g")))
+    });
     let reply = page.unwrap().unwrap().reply;
     let restore_reply = reader.find_later_edits(&["dose"], 2, |origin| origin.is_outside_imports()).unwrap();
     assert_eq!(restore_reply.later_edits, reply.later_edits);
     assert_eq!((reply.reverted, reply.later_edits), (0, vec![LaterEdit { key: "dose".into(), origin: None }]));
+}
+
+#[test]
+fn two_reverts_of_one_import_by_release_0_3_0_have_distinct_names() {
+    let directory = tempfile::tempdir().unwrap();
+    let history = History::open(directory.path(), HistorySettings::default()).unwrap();
+    let imports = [("cms", "w"), ("admin", "revert:w"), ("kim", "w"), ("cms", "w"), ("admin", "revert:w@cms")];
+    for (index, (editor, import_id)) in (0..).zip(imports) {
+        let mut recorder = Recorder::default();
+        let attribution = Attribution { editor: Some(editor.into()), import_id: Some(import_id.into()) };
+        recorder.add_request(attribution, Default::default(), vec![create_entry("key", Vec::new())]);
+        let batch = recorder.finish(&history.begin_read_at(index + 1, index).unwrap(), index + 2, 1).unwrap().unwrap();
+        history.insert_batches(&[batch], Durability::None).unwrap();
+    }
+    let reader = history.begin_read_at(6, 5).unwrap();
+    let select_revert_id = |name: &str| {
+        let request = RevertRequest { import_id: name.into(), ..Default::default() };
+        selection::RevertTarget::select(&reader, &request).unwrap().map(|target| target.revert_id)
+    };
+    let message = select_revert_id("revert:w").unwrap_err().message;
+    assert!(message.ends_with("name one of revert:0:w@cms, revert:1:w@cms"), "{message}");
+    assert_eq!(select_revert_id("revert:0:w@cms").unwrap(), "revert:revert:w");
+    assert_eq!(select_revert_id("revert:1:w@cms").unwrap(), "revert:revert:w@cms");
 }
