@@ -255,11 +255,25 @@ class Run:
                 self.violations.append(f"gap {gap} precedes the backup of version {version}")
             log_message("  gap", gap, "backup", version)
 
+    def keep_newest_history(self, remaining_names: list[str]) -> None:
+        """Takes the runbook's step before the stopped replicas outside `remaining_names` are removed."""
+        deployment = self.deployment
+        arguments = ("owner", "find-manifest", *KEY_OPTIONS, "--data-directory")
+        # Of equal versions, `max` returns the first, and the remaining replicas come first.
+        newest_name = max(
+            deployment.publishers,
+            key=lambda name: int(deployment.run_command(*arguments, f"{name}/data").stdout.split(":")[0]),
+        )
+        if newest_name not in remaining_names:
+            deployment.copy_file(f"{newest_name}/data/history.redb", f"{remaining_names[0]}/data/history.redb")
+
     def run_resize(self) -> None:
         deployment = self.deployment
         count = self.random.choice([count for count in (3, 4, 5) if count != len(deployment.publishers)])
         log_message("  replicas", count)
         self.stop_nodes(*deployment.publishers)
+        if count < len(deployment.publishers):
+            self.keep_newest_history(deployment.publishers[:count])
         for name in deployment.publishers[count:]:
             shutil.rmtree(deployment.directory / name)
         addresses = json.dumps([deployment.format_address(index) for index in range(count)])

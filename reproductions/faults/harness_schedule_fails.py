@@ -1,0 +1,29 @@
+"""B5, C19 (F501, F502): one episode of the fault campaign misses its limits.
+
+Usage: harness_schedule_fails.py overload | false-advice. Needs release builds and eight idle cores (`--cores-per-job 8`).
+With `--control`, only the publishers of the same cluster have faults.
+"""
+
+import subprocess
+import sys
+
+from tpir_cluster import TPIR, TPIR_HARNESS, require_condition, run_scenario
+
+# The arguments of `tpir-harness run`, and a part of the line that shows the bug.
+EPISODES = {
+    "overload": (["--seeds", "5", "--scenarios", "overload"], "the goodput collapsed"),
+    "false-advice": (["--seeds", "48", "--duration", "1"], "answers exceeded the latency limit"),
+}
+
+
+def run_episode(is_control: bool) -> tuple[bool, str]:
+    arguments, failure_text = EPISODES[sys.argv[1]]
+    if is_control:
+        arguments = [*arguments[:2], "--scenarios", "publisher-faults"]
+    result = subprocess.run([TPIR_HARNESS, "run", "--tpir", TPIR, *arguments], capture_output=True, text=True)
+    failure_lines = [line.strip() for line in result.stdout.splitlines() if failure_text in line]
+    require_condition(failure_lines or not result.returncode, result.stdout + result.stderr)
+    return bool(failure_lines), failure_lines[0] if failure_lines else "the schedule passed"
+
+
+run_scenario(run_episode)
