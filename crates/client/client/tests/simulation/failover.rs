@@ -81,6 +81,14 @@ fn shed_reader_opens_few_connections_however_many_endpoints_there_are() {
     }
 }
 
+/// K38, an expected failure: `fetch` reports a shed connection like a refused one.
+#[test]
+fn shed_browser_is_still_refused_as_unavailable() {
+    let mut simulation = create_simulation(1, 1, EndpointPolicy::Browser, |_| Response::CONNECTION_REFUSED);
+    let refusal = simulation.run_lookup("key-1").result.unwrap_err();
+    assert!(matches!(refusal.reason, RefusalReason::Unavailable(_)), "{refusal:?}");
+}
+
 /// Operators 1 and 2 fail every connection, and operator 3 its first three.
 fn create_lossy_simulation(seed: u64, is_reset: bool) -> Simulation<'static> {
     let mut head_count = 0;
