@@ -355,4 +355,17 @@ Three failures had a cause of their own, and each was fixed:
 
 The others missed time limits, or the flash crowd's minimum goodput (46). Starvation is the likely cause: concurrent schedules failed at the same
 moments, latencies were seconds even between faults, and one schedule's flash crowd stalls the relays of all. That is shown only for the five that
-passed alone without a change. The campaign still needs a run on idle hosts.
+passed alone without a change.
+
+### The failed seeds again, on eight cores of their own
+
+Twenty seeds ran with the campaign's settings: release builds, 1,200 lookups a second, one schedule at a time. They are 120, 32, and every seed that had failed above
+without passing later. Other work saturated the host's other 24 cores, and these eight were at times half as fast. Of 1,795,657 answers, none was wrong, stale or backward. No edit was lost or applied twice.
+
+| Code | Passed | Failed |
+|---|---|---|
+| `b2e31e2` | 4, 6, 47, 101, 120, 127 | 5 and 46 ([F501](bugs/F501-goodput-on-a-shared-core.md)); 14 ([F502](bugs/F502-late-operators-and-a-busy-client.md)) |
+| `0bfc92d` | 11 to 13, 28 to 30, 32, 34, 40, 42 | 48 (F502) |
+
+Seed 14 passed a second run, on `0bfc92d`, and still counts as a failure. Both bugs are open, so the campaign does not pass. The other 117 seeds have not run at these settings since
+the release.

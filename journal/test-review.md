@@ -41,9 +41,10 @@ the rules of reverts; their rewrite was read only in part. The model that shows 
 
 ## Limits of the strict forms
 
-- T3: readers keep the decoding deadline, but five misses plus one in 200 are excused, because a busy host preempts the decoder.
-- T6: the model with four rolled-back hosts is back in `scripts/test-large`. It has not been run to its end.
-- T7: a failed relayout is repeated only if its build had reached 99% before the edits.
+- T3: readers keep the decoding deadline, but five misses plus one in 20,000 are excused, because a busy host can preempt the decoder (K26). It was one in 200, until 1.8 million lookups had none.
+- T6: the model with four rolled-back hosts is back in `scripts/test-large`. At 0bfc92d it holds in all 12,755,771 states.
+- T7: a failed relayout is repeated only if its build had reached 99% by the end of the edits. The exports are compared.
+- T11: the package's limit is a recorded new requirement.
 
 ## Planted bugs
 
@@ -59,3 +60,24 @@ passes, because the mirrors copy the table again, so that is not among the plant
 
 Today's tests ran against the sources from before each fix, with assertions that report and continue. F265 to F278, F341
 to F345 and F362 to F366 each have at least one case that then fails. The page's ran in Chromium only.
+
+## Second review
+
+Another model developer read the first reviewer's own changes, and every change to an existing test after 8f450ec.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Harness, `delete_marks_on_request` | See above | Stricter |
+| Harness, old disks | Nodes are restored at one deadline | As strict; the fault is now the intended one |
+| Planted `acknowledge-before-fsync`, `revert-later-edits`, `wait-for-intact-mirrors` | Moved to the new code | The expected findings are unchanged. They were not run again |
+| Server runtime, fixture | The load controller no longer sheds delayed handshakes | Accepted. These tests never asserted shedding, but now miss shedding of an idle server; the cluster tests would not |
+| `write_timeout.rs` | A budget of 128 instead of 60 MiB | As strict: two further downloads show the release, without an eviction |
+| `limits.rs`, two tests | Evictions excuse further downloads | Weaker: a server that evicts at once passes |
+| Publisher and mirror tests | Backups of running nodes repeat until no file has changed. Faults wait for complete marks | The same assertions. A fault before a mark is complete is no longer met by chance |
+| `search_still_returns_below_a_concurrent_lookup_of_another_process` | Asserts the opposite | K8 is fixed |
+| `page-actions.test.ts`, `page-layout.test.ts` | "116 117" has no link, and ragged tabbed tables appear as source | They follow the fixes. The source's text and order are checked |
+| `page-interface.test.ts`, `page-navigation.test.ts` | A double tap holds the page's timers | As strict |
+| `root.test.ts` | Waits 2 s before its 40 lookups | Accepted: that is the client's interval between heads |
+| `node.test.ts` (T11) | 270 KB | The fixes need the room |
+
+The second reviewer's own changes are in [intermittent-tests/cluster.md](intermittent-tests/cluster.md).

@@ -12,7 +12,7 @@ The checker counts another editor's values as wrong ([figures](../scan-pacing.md
 
 ## Attempts
 
-A model tester checked 184,935 further rows. 57 later [fault schedules](../fault-campaign.md) had no wrong answer either.
+A model tester checked 184,935 further rows. 57 later [fault schedules](../fault-campaign.md) had no wrong answer either, nor had 20 more with 1.8 million answers.
 
 ## Change
 

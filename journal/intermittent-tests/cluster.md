@@ -16,7 +16,8 @@ None of them was seen to fail.
 ## Failures without CPU time
 
 At a load average above 300, the three tests in `runbook.rs` that restart or replace nodes under load had refusals. Their generators started lookups
-1.7 to 14 s late. They assert P5, which holds only below capacity, so they are unchanged.
+1.7 to 14 s late. They assert P5, which holds only below capacity, so they are unchanged. They passed with the 45 other tests of their and seven other files, eight at a time on
+eight idle cores, which is three times CI's density.
 `readers_avoid_liars_that_other_readers_have_reported` failed once at that load, and its output was lost. Its ratio was 0.17 to 0.25 in four runs at a
 load average of 240, against a limit of 0.5. Lookups that start before the first reports arrive raise it, so latencies of seconds would explain that.
 
