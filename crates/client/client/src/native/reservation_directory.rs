@@ -3,6 +3,7 @@
 //! Nothing here is durable and every error is ignored: a lost reservation only makes its operation repeat.
 
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -63,7 +64,9 @@ impl ReservationDirectory {
             }
             let imports;
             (imports, file) = self.queue.run_job(move || (file.exchange_exports(export), file)).await.ok()?;
-            floor.import_reservations(&imports, clock_origin.elapsed());
+            if let Some(imports) = imports {
+                floor.import_reservations(&imports, clock_origin.elapsed());
+            }
             sleep(Floor::EXCHANGE_INTERVAL).await;
         }
     }
@@ -71,12 +74,16 @@ impl ReservationDirectory {
 
 impl ExportFile {
     /// Stores `export`, and returns the contents of the other files that are recent. Removes those that are not.
-    fn exchange_exports(&mut self, export: Option<Vec<u8>>) -> Vec<Vec<u8>> {
+    /// Returns `None` if the directory exists and cannot be listed.
+    fn exchange_exports(&mut self, export: Option<Vec<u8>>) -> Option<Vec<Vec<u8>>> {
         match export {
             Some(bytes) => _ = self.write_content(&bytes),
             None => self.remove_file(),
         }
-        let paths = fs::read_dir(&self.directory).into_iter().flatten().flatten().map(|entry| entry.path());
+        let paths = match fs::read_dir(&self.directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Some(Vec::new()),
+            result => result.ok()?.flatten().map(|entry| entry.path()),
+        };
         let read_export = |path: PathBuf| {
             if get_file_age(&path)? > Floor::MAX_EXPORT_AGE {
                 _ = fs::remove_file(path);
@@ -84,10 +91,10 @@ impl ExportFile {
             }
             fs::read(path).ok()
         };
-        paths.filter(|path| *path != self.path).filter_map(read_export).collect()
+        Some(paths.filter(|path| *path != self.path).filter_map(read_export).collect())
     }
 
-    fn write_content(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+    fn write_content(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.exists = true;
         fs::create_dir_all(&self.directory)?;
         let temporary_path = self.path.with_added_extension("tmp");
@@ -131,7 +138,7 @@ mod tests {
         for time in [SystemTime::now() - offset, SystemTime::now() + offset] {
             stopped_file.exchange_exports(Some(vec![1]));
             fs::File::open(&stopped_file.path).unwrap().set_modified(time).unwrap();
-            assert!(file.exchange_exports(None).is_empty() && !stopped_file.path.exists());
+            assert!(file.exchange_exports(None).unwrap().is_empty() && !stopped_file.path.exists());
         }
     }
 }

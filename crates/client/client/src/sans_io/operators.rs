@@ -43,6 +43,7 @@ struct Activity {
     /// When bytes of an unfinished reply last arrived.
     transfer_at: Option<Duration>,
     head_latency: Option<Duration>,
+    min_latency: Option<Duration>,
     /// The failures since the last reply, of which concurrent ones count once, and the time of the latest.
     failures: (u32, Duration),
     /// Whether the latest request got no reply at all, as opposed to a malformed one or one of a server that is starting.
@@ -147,6 +148,8 @@ impl Operators {
             activity.avoided_until = activity.avoided_until.max(now + CONCURRENCY_MARGIN);
         }
         activity.answered_request_at = activity.answered_request_at.max(health.map(|_| context.sent_at));
+        let latency = now.saturating_sub(context.sent_at);
+        activity.min_latency = Some(activity.min_latency.unwrap_or(latency).min(latency));
         match (&context.kind, reply) {
             (RequestKind::Head, _) => activity.head_latency = Some(now.saturating_sub(context.sent_at)),
             (RequestKind::Query { .. }, Reply::Success(_)) => {
@@ -272,6 +275,16 @@ impl Operators {
         let typical_delay = select_third_lowest(|operator| members.contains(operator).then(|| get_delay(operator)));
         let max_delay = pending.iter().map(get_delay).max().unwrap_or_default();
         max_delay.saturating_sub(typical_delay.unwrap_or_default()).min(MAX_EXCESS_DELAY)
+    }
+
+    /// Returns the third-highest delay that the operators advise, which two liars cannot raise.
+    pub(super) fn get_advised_delay(&self, now: Duration) -> Duration {
+        select_third_latest(|operator| Some(self.get_advice(operator, MAX_STATUS_AGE, now).delay))
+    }
+
+    /// Returns the third-lowest of the operators' lowest latencies, which neither load nor a pause raises.
+    pub(super) fn estimate_round_trip(&self) -> Duration {
+        select_third_lowest(|operator| self.get_activity(operator).min_latency).unwrap_or_default()
     }
 
     /// Returns the third-lowest head latency, which two liars cannot move outside the honest operators' range.

@@ -144,8 +144,14 @@ fn respond_with_slow_searches(request: &SentRequest) -> Response {
 
 /// Runs `task` with a client and its transport, while another client of its floor file makes lookups. Returns the
 /// output and that client's floor.
-async fn run_beside_other_process<T>(task: impl AsyncFnOnce(Client, Arc<SimulatedTransport>) -> T) -> (T, u64) {
+async fn run_beside_other_process<T>(
+    exchanges_reservations: bool,
+    task: impl AsyncFnOnce(Client, Arc<SimulatedTransport>) -> T,
+) -> (T, u64) {
     let directory = tempfile::tempdir().unwrap();
+    if !exchanges_reservations {
+        std::fs::write(directory.path().join("floor.reservations"), "").unwrap();
+    }
     let [transport, other_transport] = [(); 2].map(|()| SimulatedTransport::new(respond_with_slow_searches));
     let [client, other_client] = [&transport, &other_transport]
         .map(|transport| transport.create_client(create_options(directory.path().join("floor"))));
@@ -173,7 +179,7 @@ async fn lookups_do_not_wait_for_searches_while_another_process_overtakes_them()
         tokio::select! { () = run_searches => {}, () = run_lookups => {} }
     };
     let started_at = Instant::now();
-    run_beside_other_process(run_operations).await;
+    run_beside_other_process(false, run_operations).await;
     assert!(started_at.elapsed() < Duration::from_secs(8), "{:?}", started_at.elapsed());
 }
 
@@ -183,7 +189,7 @@ async fn search_returns_in_order_with_the_lookups_of_another_process() {
         client.search(&format_title(0)).await.unwrap();
         transport.sent_requests.lock().iter().rev().find_map(SentRequest::decode_query).unwrap().version
     };
-    let (search_version, other_floor) = run_beside_other_process(run_search).await;
+    let (search_version, other_floor) = run_beside_other_process(true, run_search).await;
     assert!(search_version >= other_floor && other_floor > 0, "{search_version}, {other_floor}");
 }
 
@@ -206,6 +212,24 @@ async fn group_returns_in_order_with_the_lookups_of_its_client_and_of_another_pr
     };
     let version = tokio::select! { version = read_slow_group(&client) => version, never = run_lookups => never };
     assert_eq!(version, client.get_floor());
-    let (version, other_floor) = run_beside_other_process(async |client, _| read_slow_group(&client).await).await;
+    let (version, other_floor) = run_beside_other_process(true, async |client, _| read_slow_group(&client).await).await;
     assert!(version >= other_floor && other_floor > 0, "{version}, {other_floor}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_lookups_succeed_beside_a_faster_process() {
+    let directory = tempfile::tempdir().unwrap();
+    let transport = SimulatedTransport::new(|request| respond_honestly(request).with_delay(Duration::from_millis(600)));
+    let client = transport.create_client(create_options(directory.path().join("floor")));
+    let other_client = create_client(directory.path().join("floor"));
+    let run_slow_lookup = async |index: u32| {
+        sleep(Duration::from_millis(100) * index).await;
+        assert!(client.get("key-1").await.unwrap().version() >= other_client.get_floor());
+    };
+    let run_lookups = async {
+        loop {
+            other_client.get("key-1").await.unwrap();
+        }
+    };
+    tokio::select! { _ = futures::future::join_all((0..60).map(run_slow_lookup)) => {}, () = run_lookups => {} }
 }

@@ -54,6 +54,37 @@ fn lookups_that_have_waited_for_metadata_query_a_few_at_a_time() {
     assert_key_independence(|| Simulation::new(1, respond_with_late_metadata), Reader::Same, 50);
 }
 
+#[test]
+fn backlog_drains_quickly_over_a_long_link() {
+    let respond = |request: &SentRequest| respond_honestly(request).with_delay(Duration::from_millis(600));
+    for completion in Simulation::new(1, respond).run_lookups(2000, Duration::ZERO) {
+        assert!(completion.result.is_ok() && completion.latency < Duration::from_secs(6), "{completion:?}");
+    }
+    assert_key_independence(|| Simulation::new(1, respond), Reader::Same, 150);
+}
+
+/// Each operator answers one query every 4 ms, advises the delay of its queue, and sheds if that exceeds 240 ms.
+fn create_simulation_with_little_capacity() -> Simulation<'static> {
+    let mut busy_until = [Duration::ZERO; 7];
+    Simulation::new(1, move |request| {
+        let busy_until = &mut busy_until[request.operator.index()];
+        let (mut response, delay) = (respond_with_late_metadata(request), busy_until.saturating_sub(request.time));
+        if request.is_query() {
+            *busy_until = request.time + delay + Duration::from_millis(4);
+            response.delay += delay;
+        }
+        let min_priority = if delay > Duration::from_millis(240) { 128 } else { 0 };
+        Response { advice: Some(Advice { min_priority, delay, ..Advice::default() }), ..response }
+    })
+}
+
+#[test]
+fn lookups_that_have_waited_do_not_overload_operators_with_little_spare_capacity() {
+    let completions = create_simulation_with_little_capacity().run_lookups(2000, Duration::from_millis(5));
+    assert_eq!(completions.iter().filter(|completion| completion.result.is_err()).count(), 0);
+    assert_key_independence(create_simulation_with_little_capacity, Reader::Same, 200);
+}
+
 #[cfg(feature = "native")]
 #[tokio::test(start_paused = true)]
 async fn lookups_that_have_waited_only_for_a_permit_query_at_full_concurrency() {

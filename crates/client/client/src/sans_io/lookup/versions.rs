@@ -158,15 +158,24 @@ impl Lookup {
                 snapshot = session.find_fallback(self.matrix, manifest.version, min_version, now);
             }
         }
-        let has_waited =
-            self.attempt_count == 0 && self.first_polled_at.is_some_and(|time| now >= time + MIN_BACKLOG_AGE);
+        // The younger lookups that have waited beside the backlog would otherwise query together.
+        let has_waited = self.attempt_count == 0
+            && (self.first_polled_at)
+                .is_some_and(|time| now >= time + MIN_BACKLOG_AGE || Some(time) < session.backlog.blocked_at);
         let has_outlasted_contention =
             matches!(self.backlog_state, BacklogState::Overtaken { .. }) && !self.floor.is_contended(now);
         if has_outlasted_contention || has_waited && matches!(self.backlog_state, BacklogState::Outside) {
             self.backlog_state = BacklogState::Waiting;
         }
-        let snapshot =
-            snapshot.filter(|_| !session.awaits_descriptors() && session.backlog.try_release(&mut self.backlog_state));
+        if snapshot.is_none() && matches!(self.backlog_state, BacklogState::Waiting) {
+            session.backlog.blocked_at = Some(now);
+        }
+        let state = &mut *session;
+        let is_urgent = self.get_age(now) >= timeout / 2;
+        let snapshot = snapshot.filter(|_| {
+            !state.awaits_descriptors()
+                && state.backlog.try_release(&mut self.backlog_state, &state.operators, is_urgent, now)
+        });
         drop(session);
         Ok(match snapshot {
             Some(snapshot) if self.is_public_page => {
