@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tpir_protocol::deployment::{Deployment, EditorConfig, OperatorDescriptor};
+use tpir_protocol::deployment::{ClientConfig, Deployment, EditorConfig, OperatorDescriptor};
 use tpir_protocol::replication::Position;
 use tpir_publisher::load_signing_key;
 use tpir_server_runtime::{PeerVerifier, has_certificate_expired};
@@ -33,6 +33,11 @@ impl RootSigner {
         let root_key =
             load_signing_key(path).context("this change needs the root key; name its file with --root-key")?;
         ensure!(PublisherKey::from(&root_key) == document.root_key, "{} is not the current root key", path.display());
+        // An interrupted change cannot always be repeated, so every command completes it.
+        let client_config = tpir_files::load_toml::<ClientConfig>(&key_directory.join(CLIENT_CONFIG));
+        if client_config.is_ok_and(|config| config.root_chain.get_claimed_serial() < document.serial) {
+            write_derived_files(key_directory, &deployment, &document)?;
+        }
         Ok(Self { key_directory: key_directory.into(), root_key, deployment, document })
     }
 
@@ -122,15 +127,20 @@ impl RootSigner {
         deployment.verify_root()?;
 
         write_toml(&key_directory.join(DEPLOYMENT), &deployment, FileMode::Public)?;
-        let client_config = deployment.to_client_config(Some("client.floor".into()));
-        write_toml(&key_directory.join(CLIENT_CONFIG), &client_config, FileMode::Public)?;
-        let editor_path = key_directory.join(EDITOR_CONFIG);
-        if !document.revoked_node_keys.is_empty() && editor_path.exists() {
-            let token = tpir_files::load_toml::<EditorConfig>(&editor_path)?.token;
-            write_toml(&editor_path, &deployment.to_editor_config(token), FileMode::Secret)?;
-        }
+        write_derived_files(&key_directory, &deployment, &document)?;
         Ok(document.serial)
     }
+}
+
+/// Writes `client.toml` last, so that its serial shows whether the files are complete.
+fn write_derived_files(key_directory: &Path, deployment: &Deployment, document: &RootDocument) -> Result<()> {
+    let editor_path = key_directory.join(EDITOR_CONFIG);
+    if !document.revoked_node_keys.is_empty() && editor_path.exists() {
+        let token = tpir_files::load_toml::<EditorConfig>(&editor_path)?.token;
+        write_toml(&editor_path, &deployment.to_editor_config(token), FileMode::Secret)?;
+    }
+    let client_config = deployment.to_client_config(Some("client.floor".into()));
+    write_toml(&key_directory.join(CLIENT_CONFIG), &client_config, FileMode::Public)
 }
 
 pub(crate) fn generate_key() -> SigningKey {

@@ -124,3 +124,19 @@ fn scan_servers_follow_their_mirror_to_a_published_address() {
     let address = get_metrics_address(&fixture.find_process(SCAN_SERVER));
     wait_until("the scan server has the edit", || fetch_metric(address, "tpir_scan_version") >= Some(version));
 }
+
+#[test]
+fn repeating_an_interrupted_revocation_completes_its_files() {
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--synthetic 10x10 --no-start"));
+    let command = "owner revoke-certificate --keys keys/owner publisher-0/node.crt";
+    let paths = ["keys/owner/client.toml", "keys/owner/editor.toml"];
+    let read_files = || paths.map(|path| fixture.read_file(path));
+    let old_files = read_files();
+    fixture.run_command(command);
+    let expected = read_files();
+    assert_ne!(old_files[1], expected[1]);
+    paths.iter().zip(old_files).for_each(|(path, text)| fixture.write_file(path, text));
+    fixture.assert_usage_error(command, "is revoked already");
+    assert_eq!(read_files(), expected);
+}
