@@ -123,9 +123,22 @@ impl RootChain {
         first_key
     }
 
-    /// Returns whether the chain is so long that [`Self::trim_to_limit`] may have dropped documents.
+    /// Returns whether the chain has so many consecutive changes of root key that [`Self::trim_to_limit`] may have
+    /// dropped earlier ones. It verifies them, since [`RootDocument::verify_successor`] skips any older padding.
     pub fn may_be_trimmed(&self) -> bool {
+        let verify_documents = || {
+            let first = split_document(self.0.first()?).ok()?;
+            let first_document = first.decode_document().ok()?;
+            first_document.root_key.verify_signature(first.message, &first.signatures[1]).ok()?;
+            first_document.verify_successor(self).ok()?
+        };
+        let is_rotation_before = |[signed, next]: &[ByteBuf; 2]| match (split_document(signed), split_document(next)) {
+            (Ok(SignedDocument { serial, signatures: [old, new], .. }), Ok(next)) => old != new && serial < next.serial,
+            _ => false,
+        };
         self.count_bytes() > Self::MAX_BYTES / 2
+            && self.0.array_windows().all(is_rotation_before)
+            && verify_documents().is_some()
     }
 
     /// Returns the documents that are newer than `serial`. They start from the root key of that document.
@@ -215,5 +228,25 @@ mod tests {
         };
         assert!(verify_chain(&SigningKey::from_bytes(&[2; 32])).contains("lacks the trusted root key's signature"));
         assert!(verify_chain(&key).contains("malformed"));
+    }
+
+    #[test]
+    fn padding_does_not_make_a_shortened_chain_count_as_trimmed() {
+        let create_chain = |seed: u8| {
+            let create_key =
+                |serial: u8| SigningKey::from_bytes(&std::array::from_fn(|index| [seed, serial][index % 2]));
+            (1..=250).fold(RootChain::default(), |chain, serial| {
+                let first = RootDocument::from_single_key(TableId([7; 16]), (&create_key(serial)).into());
+                let document = RootDocument { serial: serial.into(), operator_hashes: vec![[0; 32]; 7], ..first };
+                chain.append(&document, &create_key(serial - 1), &create_key(serial))
+            })
+        };
+        let [mut chain, mut foreign] = [1, 2].map(create_chain);
+        assert!(chain.trim_to_limit().is_some() && foreign.trim_to_limit().is_some());
+        assert!(chain.may_be_trimmed());
+        let newest = chain.0.split_off(chain.0.len() - 2);
+        for padding in [foreign.0[..100].to_vec(), vec![newest[0].clone(); 100]] {
+            assert!(!RootChain([padding, newest.clone()].concat()).may_be_trimmed());
+        }
     }
 }
