@@ -35,7 +35,7 @@ struct TableState {
 }
 
 struct Entry {
-    /// `None` during the handshake and while a request is open.
+    /// `None` early in the handshake, and while a request is open.
     evictable_at: Option<Instant>,
     is_closing: bool,
     signals: EvictionSignals,

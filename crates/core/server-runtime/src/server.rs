@@ -27,6 +27,8 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Handshakes allowed above `max_connections`, so that other nodes can connect to a full server.
 const RESERVED_PEER_HANDSHAKES: usize = 256;
+/// A full table may evict a handshake that is older, so that silent connections cannot hold every slot.
+const HANDSHAKE_PROTECTION_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Transport {
@@ -188,7 +190,17 @@ impl Server {
             None => true,
         };
         let handshake = self.certificates.accept_tls(socket, peers_only);
-        let Some((stream, kind)) = tokio::time::timeout(self.service.read_timeout, handshake).await?? else {
+        let eviction = client.as_ref().map(async |(slot, _)| {
+            tokio::time::sleep(HANDSHAKE_PROTECTION_TIME).await;
+            slot.mark_idle(Instant::now() + self.service.read_timeout);
+            slot.signals.abort_token.cancelled().await;
+        });
+        let accepted = tokio::select! {
+            biased;
+            result = tokio::time::timeout(self.service.read_timeout, handshake) => result??,
+            Some(()) = futures::future::OptionFuture::from(eviction) => None,
+        };
+        let Some((stream, kind)) = accepted else {
             driver.reset_on_close();
             return Ok(CloseReason::Rejected);
         };

@@ -1,10 +1,11 @@
 use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
 
 use axum::http::Request;
 use bytes::Bytes;
 use h2::client::SendRequest;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tpir_fixtures::wait_until;
+use tpir_fixtures::{WAIT_TIMEOUT, wait_until};
 use tpir_protocol::lookup::{HEAD_PATH, QUERY_PATH};
 use tpir_transport::HttpClient;
 
@@ -72,6 +73,19 @@ async fn clients_that_ignore_the_shutdown_or_send_no_request_are_evicted() {
             streams.push(stream);
         }
         assert_none_rejected(&fixture, 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_that_send_nothing_exclude_no_reader() {
+    let fixture = start_small_server().await;
+    let _sockets =
+        [(); 2 * MAX_CONNECTIONS as usize].map(|()| std::net::TcpStream::connect(fixture.config.listen).unwrap());
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    let client = fixture.create_anonymous_client();
+    while let Err(error) = fetch_peer_name(&client).await {
+        assert!(Instant::now() < deadline, "{error}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 
