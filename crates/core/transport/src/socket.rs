@@ -183,7 +183,8 @@ impl AsyncRead for BufferedSocket {
         if read_buffer.get_remaining().is_empty() {
             let SocketState { stream, received_bytes, yielded_at_bytes, .. } = &mut *shared.lock();
             if *received_bytes - *yielded_at_bytes >= MAX_READ_BYTES_PER_POLL {
-                context.waker().wake_by_ref();
+                // Unlike a direct wake, this makes the runtime poll its other sockets and its timers first.
+                let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
                 return Poll::Pending;
             }
             result = tokio_util::io::poll_read_buf(Pin::new(stream), context, read_buffer.acquire_storage())
@@ -264,6 +265,27 @@ mod tests {
             client_driver.run_connection(pin!(exchange)).await;
             assert!(reply == expected, "the reply to {byte_count} bytes differs");
             assert_eq!(client.read_buffer.bytes.capacity() + client.shared.lock().write_buffer.bytes.capacity(), 0);
+        }
+    }
+
+    #[cfg(unix)]
+    #[tokio::test]
+    async fn flood_on_one_socket_does_not_delay_the_events_of_another() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut flooder = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        std::thread::spawn(move || io::copy(&mut io::repeat(0), &mut flooder));
+        let (mut socket, driver) = BufferedSocket::new(listener.accept().await.unwrap().0).unwrap();
+        let observer = SocketDriver(driver.0.clone());
+        // Small reads keep the reader slower than the flood.
+        let read_flood = async move { while socket.read(&mut [0; 8]).await.is_ok() {} };
+        tokio::spawn(async move { driver.run_connection(pin!(read_flood)).await });
+        let (mut sender, mut receiver) = tokio::net::UnixStream::pair().unwrap();
+        while observer.get_received_bytes() < 64 * MAX_READ_BYTES_PER_POLL {
+            let received_bytes = observer.get_received_bytes();
+            sender.write_u8(0).await.unwrap();
+            // A short read clears the socket's readiness, so the next one needs an event.
+            assert_eq!(receiver.read(&mut [0; 2]).await.unwrap(), 1);
+            assert!(observer.get_received_bytes() - received_bytes <= 8 * MAX_READ_BYTES_PER_POLL);
         }
     }
 
