@@ -24,6 +24,10 @@ impl Revocations {
         self.0.send_replace(keys.into_iter().collect());
     }
 
+    pub fn add_keys(&self, keys: impl IntoIterator<Item = KeyHash>) {
+        self.0.send_modify(|revoked_keys| revoked_keys.extend(keys));
+    }
+
     pub fn contains(&self, key: &KeyHash) -> bool {
         self.0.borrow().contains(key)
     }

@@ -194,10 +194,8 @@ impl Transport for HttpTransport {
     /// Several clients may share this transport, so it ignores whatever is older than what it has.
     fn update_trust(&self, trust: &Trust) {
         let (current, tls_configs) = &mut *self.trust.write();
-        if trust.root.serial > current.root.serial {
-            self.revocations.replace_keys(trust.root.revoked_node_keys.iter().copied());
-            current.root = trust.root.clone();
-        }
+        // The serial falls if the session abandons a rival chain.
+        self.revocations.add_keys(trust.root.revoked_node_keys.iter().copied());
         if trust.operators_serial <= current.operators_serial {
             return;
         }

@@ -13,6 +13,7 @@ const CACHE_CAPACITY: usize = 32;
 pub(super) struct ManifestCache {
     verifier: ManifestVerifier,
     configured_root: Arc<RootDocument>,
+    configured_chain: RootChain,
     /// Leads from `configured_root` to the verifier's document. Empty while they are the same.
     chain: RootChain,
     /// Most recently verified first.
@@ -25,6 +26,7 @@ impl ManifestCache {
         verifier.update_root(&config.root_chain).map_err(|error| InvalidConfig::RootChain(error.to_string()))?;
         Ok(Self {
             configured_root: verifier.get_root(),
+            configured_chain: config.root_chain.clone(),
             verifier,
             chain: RootChain::default(),
             manifests: VecDeque::new(),
@@ -41,7 +43,26 @@ impl ManifestCache {
 
     /// Returns the newest document of `chain`, if the chain leads there from the configuration's document.
     pub(super) fn verify_chain(&self, chain: &RootChain) -> Option<RootDocument> {
-        self.configured_root.verify_successor(chain).ok()?
+        if !chain.is_empty() && *chain == self.chain {
+            return Some((*self.get_root()).clone());
+        }
+        self.configured_root
+            .verify_successor(chain)
+            .ok()?
+            .filter(|root| root.keeps_restrictions_of(&self.configured_root))
+    }
+
+    pub(super) fn get_configured_serial(&self) -> u64 {
+        self.configured_root.serial
+    }
+
+    /// Abandons the current chain for `chain`, which [`Self::verify_chain`] has accepted.
+    pub(super) fn replace_chain(&mut self, chain: &RootChain) {
+        self.verifier = ManifestVerifier::new(self.configured_root.table_id, self.verifier.get_first_root_key());
+        self.verifier.update_root(&self.configured_chain).expect("`new` has verified this chain");
+        self.chain = RootChain::default();
+        self.manifests.clear();
+        self.update_root(chain);
     }
 
     /// Moves to the newest document of `chain` if that is a valid successor, and returns whether it did.

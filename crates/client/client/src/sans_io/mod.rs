@@ -27,6 +27,7 @@ mod preparation;
 mod replies;
 mod request;
 mod retry;
+mod rival_chains;
 mod root_record;
 mod round;
 mod secret_query;

@@ -33,6 +33,8 @@ impl Session {
         };
         state.operators.record_reply(&context, &reply, health, now);
         let reports_fallbacks = status.as_ref().is_some_and(|status| status.reports_fallbacks);
+        // No share is sent until five operators whose chains agree with the session's serve a version.
+        let status = status.filter(|_| !state.operator_chains.conflicting.contains(context.operator));
         if let Some(range) = status.and_then(|status| resolve_range(status, &context.kind)) {
             state.statuses.record_status(context.operator, range, reports_fallbacks, context.sent_at, now);
         }
@@ -76,7 +78,7 @@ impl SessionState {
         match &context.kind {
             RequestKind::Head => {
                 let HeadReply { status, root_chain, endpoints } = decode(body).ok()?;
-                self.adopt_chain(&root_chain);
+                self.process_chain(context.operator, &root_chain);
                 self.operators.get_endpoints(context.operator).set_advertised(&endpoints);
                 status
                     .range

@@ -22,6 +22,7 @@ use super::metadata_cache::{MetadataCache, Snapshot};
 use super::operator_list::OperatorList;
 use super::operators::Operators;
 use super::request::{Request, RequestContext, RequestKind};
+use super::rival_chains::OperatorChains;
 use super::round::Round;
 use super::statuses::Statuses;
 
@@ -40,6 +41,7 @@ pub(super) struct SessionState {
     pub(super) statuses: Statuses,
     pub(super) verifier: ManifestCache,
     pub(super) operator_list: OperatorList,
+    pub(super) operator_chains: OperatorChains,
     /// See [`Session::get_trust_revision`].
     pub(super) trust_revision: u32,
     /// The trust revision at which each operator's descriptor last changed.
@@ -77,6 +79,7 @@ impl Session {
             statuses: Statuses::default(),
             operator_list: OperatorList::new(&config.operators, &verifier.get_root(), policy),
             verifier,
+            operator_chains: OperatorChains::default(),
             trust_revision: 0,
             operator_revisions: Default::default(),
             matrices: PerMatrix::default(),
@@ -151,14 +154,15 @@ impl SessionState {
         now: Duration,
     ) -> Vec<Request> {
         self.next_refresh_at = now + HEAD_REFRESH_INTERVAL;
-        let body = self.encode_head_request();
         // The first to reply are queried, so a fixed order would load the operators unevenly.
         let mut operators = Vec::from_iter(operators.iter());
         operators.shuffle(rng);
-        let contexts = operators.into_iter().map(|id| {
-            self.create_context(id, get_avoided_endpoint(id).as_deref(), round_id, RequestKind::Head, rng, now)
-        });
-        contexts.map(|context| Request::new(context, body.clone())).collect()
+        let create_request = |id| {
+            let context =
+                self.create_context(id, get_avoided_endpoint(id).as_deref(), round_id, RequestKind::Head, rng, now);
+            Request::new(context, self.encode_head_request(id))
+        };
+        operators.into_iter().map(create_request).collect()
     }
 
     /// Returns the requests that tell `recipients` of `suspects`. No lookup waits for the replies.
@@ -176,8 +180,8 @@ impl SessionState {
         contexts.map(|context| Request::new(context, body.clone())).collect()
     }
 
-    fn encode_head_request(&self) -> Bytes {
-        encode(&HeadRequest { root_serial: self.verifier.get_root().serial }).into()
+    fn encode_head_request(&self, operator: OperatorId) -> Bytes {
+        encode(&HeadRequest { root_serial: self.operator_chains.get_known_serial(operator, &self.verifier) }).into()
     }
 
     /// Counts an attempt, and returns a busy client's periodic head requests if they are due. No lookup waits for them.
@@ -193,7 +197,7 @@ impl SessionState {
             for endpoint in self.operators.get_endpoints(operator).choose_probe_targets(progress_time) {
                 let (kind, trust_revision) = (RequestKind::Head, self.trust_revision);
                 let context = RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision };
-                requests.push(Request::new(context, self.encode_head_request()));
+                requests.push(Request::new(context, self.encode_head_request(operator)));
             }
         }
         requests

@@ -41,7 +41,7 @@ impl Trust {
 }
 
 impl Session {
-    /// Starts at zero, and rises whenever [`Self::get_trust`] and [`Self::export_root_record`] change.
+    /// Starts at zero, and rises at least whenever [`Self::get_trust`] and [`Self::export_root_record`] change.
     pub fn get_trust_revision(&self) -> u32 {
         self.lock().trust_revision
     }
@@ -64,18 +64,44 @@ impl Session {
         let state = self.lock();
         let is_share = matches!(context.kind, RequestKind::Query { .. });
         context.trust_revision >= state.operator_revisions[context.operator.index()]
-            && !(state.operators.excluded.contains(context.operator)
-                && (is_share || !state.operator_list.lacks_descriptors()))
+            && !(is_share && state.operators.excluded.contains(context.operator))
+            && (state.operator_list.lacks_descriptors()
+                || !state.operator_list.list_excluded().contains(context.operator))
     }
 }
 
 impl SessionState {
     /// Moves to the newest document of `chain` if that is a valid successor, and forgets what it rejects.
     pub(super) fn adopt_chain(&mut self, chain: &RootChain) {
-        if chain.is_empty() || !self.verifier.update_root(chain) {
+        if !chain.is_empty() && self.verifier.update_root(chain) {
+            self.apply_root_change();
+        }
+    }
+
+    /// Adopts the `chain` that `operator` holds if it continues the session's, or if most operators hold its root key.
+    pub(super) fn process_chain(&mut self, operator: OperatorId, chain: &RootChain) {
+        self.adopt_chain(chain);
+        if !self.operator_chains.record_chain(operator, chain, &self.verifier) {
             return;
         }
+        let previous_conflicts = self.operator_chains.conflicting;
+        self.operator_chains.update_conflicts(&self.verifier);
+        if let Some(chain) = self.operator_chains.find_majority_chain() {
+            self.verifier.replace_chain(chain);
+            self.apply_root_change();
+        } else if self.operator_chains.conflicting != previous_conflicts {
+            self.trust_revision += 1;
+            self.update_exclusions();
+        }
+    }
+
+    fn update_exclusions(&mut self) {
+        self.operators.excluded = self.operator_list.list_excluded() | self.operator_chains.conflicting;
+    }
+
+    fn apply_root_change(&mut self) {
         self.trust_revision += 1;
+        self.operator_chains.update_conflicts(&self.verifier);
         self.reset_proposal();
         for matrix in [MatrixId::Records, MatrixId::Index] {
             self.matrices[matrix].previous_choice = None;
@@ -85,7 +111,7 @@ impl SessionState {
 
     pub(super) fn reset_proposal(&mut self) {
         self.operator_list.reset_proposal(&self.verifier.get_root());
-        self.operators.excluded = self.operator_list.list_excluded();
+        self.update_exclusions();
     }
 
     /// Returns whether no quorum can be queried until some operator has sent the newest document's descriptors.
@@ -106,7 +132,7 @@ impl SessionState {
 
     /// Counts `update` as a confirmation by `operator` if it ends in the newest document.
     pub(super) fn process_root_update(&mut self, operator: OperatorId, update: RootUpdate) {
-        self.adopt_chain(&update.chain);
+        self.process_chain(operator, &update.chain);
         let root = self.verifier.get_root();
         if self.operator_list.has_proposal()
             && self.verifier.verify_chain(&update.chain).as_ref() == Some(&root)
@@ -114,7 +140,7 @@ impl SessionState {
         {
             self.apply_operator_changes(changes);
         }
-        self.operators.excluded = self.operator_list.list_excluded();
+        self.update_exclusions();
     }
 
     pub(super) fn apply_operator_changes(&mut self, changes: Changes) {
@@ -122,6 +148,7 @@ impl SessionState {
         for (operator, endpoints) in changes {
             self.operator_revisions[operator.index()] = self.trust_revision;
             self.operators.reset_operator(operator, endpoints);
+            self.operator_chains.forget_chain(operator);
         }
     }
 
@@ -129,7 +156,9 @@ impl SessionState {
     pub(super) fn explain_refusal(&mut self, reason: RefusalReason) -> RefusalReason {
         use RefusalReason::{NoCommonVersion, OutdatedConfig, TimedOut, Unavailable};
         let lacks_operators = matches!(reason, Unavailable(_) | TimedOut | NoCommonVersion { .. });
-        let is_outdated = lacks_operators && (self.operator_list.has_proposal() || self.has_unknown_signing_key());
+        let has_conflict = !self.operator_chains.conflicting.is_empty();
+        let is_outdated =
+            lacks_operators && (has_conflict || self.operator_list.has_proposal() || self.has_unknown_signing_key());
         if is_outdated { OutdatedConfig(reason.into()) } else { reason }
     }
 

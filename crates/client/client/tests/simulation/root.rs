@@ -8,7 +8,7 @@ use tpir_client::{ClientConfig, EndpointPolicy, RefusalReason};
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, HeadRequest, METADATA_PATH, MetadataReply, QueryReply};
-use tpir_protocol::root::{ROOT_PATH, RootReply, RootUpdate};
+use tpir_protocol::root::{ROOT_PATH, RootReply, RootUpdate, hash_node_key};
 use tpir_protocol::{decode, encode};
 use tpir_table::{Delegation, ManifestSigner, RootChain, RootDocument, SignedManifest, SigningKey};
 
@@ -406,19 +406,78 @@ fn refusal_names_the_outdated_configuration() {
     assert!(refusal.to_string().contains("get the current client.toml"));
 }
 
+/// Returns a record of the chain of `owner`.
+fn create_root_record(owner: &Owner) -> RootRecord {
+    let mut simulation = Simulation::new(0, |request| owner.handle_request(request));
+    simulation.run_lookup("key-1");
+    simulation.session.export_root_record()
+}
+
+/// Each is signed by the first root key.
+fn list_rivals() -> [Owner; 3] {
+    let [mut highest, mut revoking] = [Owner::new(), Owner::new()];
+    highest.document.serial = u64::MAX - 1;
+    revoking.document.revoked_node_keys.push([9; 32]);
+    [highest.sign_document(FIRST_KEY), revoking.sign_document(FIRST_KEY), Owner::new().sign_document(SECOND_KEY)]
+}
+
+#[test]
+fn client_returns_from_a_rival_chain_to_the_one_that_most_operators_hold() {
+    let owner = Owner::new().sign_document(FIRST_KEY).sign_document(OFFLINE_KEY).replace_operators(&[7]);
+    for rival in list_rivals() {
+        for seed in 0..20 {
+            let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
+                6 | 7 if request.path == HEAD_PATH => rival.handle_request(request).with_delay(ROUND_TRIP / 2),
+                6 | 7 => rival.handle_request(request),
+                _ => owner.handle_request(request),
+            });
+            let mut records = Vec::from_iter((seed % 2 == 0).then(|| create_root_record(&rival)));
+            for _ in 0..2 {
+                simulation.session = restart_session(&create_config(), &records);
+                assert_lookups_succeed(&mut simulation, 2);
+                assert_eq!(*simulation.session.get_trust().root, owner.document);
+                records.push(simulation.session.export_root_record());
+            }
+            assert!(!list_share_recipients(&simulation, START_TIME).contains(&7));
+        }
+    }
+}
+
+#[test]
+fn three_operators_with_a_rival_chain_receive_no_share_and_move_no_client() {
+    let owner = Owner::new().sign_document(FIRST_KEY).sign_document(OFFLINE_KEY);
+    for rival in list_rivals() {
+        for known in [&owner, &rival] {
+            let mut simulation = Simulation::new(0, |request| match request.operator.get() {
+                1..=3 => rival.handle_request(request),
+                4 => Response::CONNECTION_REFUSED,
+                _ => owner.handle_request(request),
+            });
+            simulation.session = restart_session(&create_config(), &[create_root_record(known)]);
+            assert_eq!(simulation.run_lookup("key-1").result.unwrap_err().reason.get_code(), "outdated_config");
+            assert_eq!(*simulation.session.get_trust().root, known.document);
+            assert!(!simulation.requests.iter().any(SentRequest::is_query));
+        }
+    }
+}
+
 #[test]
 fn new_configuration_overrides_a_rival_chain_from_a_stolen_root_key() {
     let (owner, mut rival) = (Owner::new().retire_first_key(), Owner::new());
     rival.document.serial = u64::MAX - 1;
-    let owner_or_rival = RefCell::new(rival.sign_document(FIRST_KEY));
-    let mut simulation = Simulation::new(0, |request| owner_or_rival.borrow().handle_request(request));
-    simulation.run_lookup("key-1").get_outcome();
-    let records = [simulation.session.export_root_record()];
-    owner_or_rival.replace(owner.clone());
-    simulation.session = restart_session(&create_config(), &records);
-    assert_eq!(simulation.run_lookup("key-1").result.unwrap_err().reason.get_code(), "outdated_config");
-    simulation.session = restart_session(&owner.create_config(), &records);
-    simulation.run_lookup("key-1").get_outcome();
+    rival.document.revoked_node_keys.push(hash_node_key(b"the key of every server"));
+    let records = [create_root_record(&rival.sign_document(FIRST_KEY))];
+    // K13, an expected failure: with the old configuration, the client reaches nobody who holds the owner's chain.
+    for (config, expected) in [(create_config(), false), (owner.create_config(), true)] {
+        let session = restart_session(&config, &records);
+        let is_revoked = session.get_trust().is_key_revoked(b"the key of every server");
+        let mut simulation = Simulation::new(0, |request| match is_revoked {
+            true => Response::CONNECTION_REFUSED,
+            false => owner.handle_request(request),
+        });
+        simulation.session = session;
+        assert_eq!(simulation.run_lookup("key-1").result.is_ok(), expected);
+    }
 }
 
 #[test]
