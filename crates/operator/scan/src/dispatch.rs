@@ -34,7 +34,7 @@ pub(crate) struct Dispatcher {
     pub metrics: Metrics,
     pub fallback_monitor: Mutex<FallbackMonitor>,
     /// Locked while a suspension is applied and stored, so that the file holds the latest.
-    pub state_files: Mutex<StateFiles>,
+    pub state_files: StateFiles,
 }
 
 impl Dispatcher {

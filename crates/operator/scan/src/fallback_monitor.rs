@@ -47,6 +47,12 @@ impl FallbackMonitor {
         self.suspension = (suspension.operators.iter().copied().collect(), now + suspension.duration);
     }
 
+    /// Returns the suspension with the duration that remains at `now`.
+    pub fn get_suspension(&self, now: Instant) -> Suspension {
+        let (operators, ends_at) = self.suspension;
+        Suspension { operators: operators.iter().collect(), duration: ends_at.saturating_duration_since(now) }
+    }
+
     pub fn record_query(&mut self, kind: QueryKind, now: Instant) {
         match kind {
             QueryKind::Quorum { is_resend: false } => self.quorum_rate.record_event(now),

@@ -1,7 +1,7 @@
 //! HTTP handlers for clients and for the operator's other scan servers.
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -146,9 +146,7 @@ async fn handle_suspend(
     }
     tracing::info!(?suspension, "the owner has changed the suspended operators");
     let result = tokio::task::spawn_blocking(move || {
-        let state_files = dispatcher.state_files.lock();
-        dispatcher.fallback_monitor.lock().set_suspension(&suspension, Instant::now());
-        state_files.store_suspension(&suspension, SystemTime::now())
+        dispatcher.state_files.apply_suspension(&suspension, &dispatcher.fallback_monitor)
     });
     if let Err(error) = result.await.unwrap_or_else(|error| Err(error.into())) {
         tracing::warn!(error = format!("{error:#}"), "cannot store the suspension");

@@ -145,7 +145,7 @@ async fn serve(
         membership,
         metrics,
         fallback_monitor: Mutex::new(fallback_monitor),
-        state_files: Mutex::new(state_files),
+        state_files,
     });
     let router = create_router(dispatcher.clone());
     node.set_readiness_check(move || {
