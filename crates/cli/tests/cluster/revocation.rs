@@ -10,7 +10,9 @@ use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_protocol::advice::ADVICE_HEADER;
 use tpir_protocol::deployment::EditorConfig;
 use tpir_protocol::lookup::HEAD_PATH;
-use tpir_transport::{HttpClient, TlsClientConfig, hash_certificate_key, load_certificate};
+use tpir_transport::{
+    HttpClient, Identity, IdentityFiles, NetError, TlsClientConfig, hash_certificate_key, load_certificate,
+};
 
 use crate::fixture::{Fixture, get_metrics_address};
 use crate::keys::{load_deployment, wait_for_root_serial};
@@ -139,4 +141,26 @@ fn repeating_an_interrupted_revocation_completes_its_files() {
     paths.iter().zip(old_files).for_each(|(path, text)| fixture.write_file(path, text));
     fixture.assert_usage_error(command, "is revoked already");
     assert_eq!(read_files(), expected);
+}
+
+#[test]
+fn a_mirror_applies_a_revocation_that_it_cannot_store() {
+    let fixture = Fixture::with_synthetic_cluster("");
+    let mark_file = fixture.get_path("mirror-1/data.high-water-mark");
+    fs::create_dir(mark_file.with_added_extension("root")).unwrap();
+    let operator = &load_deployment(&fixture).operators[0];
+    let [certificate_file, key_file] =
+        ["crt", "key"].map(|suffix| fixture.get_path(&format!("mirror-2/node.{suffix}")));
+    let identity = Identity::load(&IdentityFiles { certificate_file, key_file }).unwrap();
+    let tls = TlsClientConfig::new(&operator.ca_certificate_pem, Some(&identity)).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let is_accepted = || {
+        let result = runtime.block_on(HttpClient::new(&operator.mirror_address, &tls).get("/absent", 100));
+        matches!(result, Err(NetError::Status { .. }))
+    };
+    wait_until("the key is accepted", is_accepted);
+    fixture.run_command("owner revoke-certificate --keys keys/owner mirror-2/node.crt");
+    let publication = runtime.block_on(tpir_deploy::publish_root(&fixture.get_path("keys/owner"), false)).unwrap();
+    assert!(publication.nodes.iter().any(|(address, result)| *address == operator.mirror_address && result.is_err()));
+    wait_until("the key is refused", || !is_accepted());
 }

@@ -222,6 +222,8 @@ impl RootState {
             starts_at(&first) || update.chain.may_be_trimmed() && starts_at(&self.configured),
             "the root chain does not start at publisher_key; install the owner's newest deployment file"
         );
+        // A revocation applies even if the write fails or hangs. No stored version depends on it.
+        self.revocations.add_keys(document.revoked_node_keys.iter().copied());
         let bytes = FILE_FORMAT.encode(&update);
         if let Some(RootFile::Required(path)) = &*file {
             replace_file(path, DEFAULT_MODE, |file| file.write_all(&bytes))
@@ -238,7 +240,7 @@ impl RootState {
         let mut current = self.update.lock();
         self.verifier.update_root(&update.chain)?;
         let document = self.verifier.get_root();
-        self.revocations.replace_keys(document.revoked_node_keys.iter().copied());
+        self.revocations.add_keys(document.revoked_node_keys.iter().copied());
         self.serial.set(document.serial as i64);
         *current = (update, is_signed_list);
         Ok(())

@@ -11,17 +11,13 @@ use tpir_protocol::root::hash_node_key;
 /// The hash of a certificate's public key. Unlike the certificate's bytes, the holder cannot vary it.
 pub type KeyHash = [u8; 32];
 
-/// A set of revoked keys that can change while connections are open. Clones share it.
+/// A set of revoked keys that can grow while connections are open. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct Revocations(watch::Sender<HashSet<KeyHash>>);
 
 impl Revocations {
     pub fn new(keys: impl IntoIterator<Item = KeyHash>) -> Self {
         Self(watch::Sender::new(keys.into_iter().collect()))
-    }
-
-    pub fn replace_keys(&self, keys: impl IntoIterator<Item = KeyHash>) {
-        self.0.send_replace(keys.into_iter().collect());
     }
 
     pub fn add_keys(&self, keys: impl IntoIterator<Item = KeyHash>) {
