@@ -24,6 +24,8 @@ const PID_FILE: &str = "pid";
 const LOG_FILE: &str = "node.log";
 /// A process that is exiting holds its lock for a moment after it has closed its standard input.
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Applies instead while the recorded process is visibly exiting. Closing its other files can wait for a busy disk.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 const UNLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -53,12 +55,18 @@ impl Process {
     /// Returns `None` unless the process is running. Fails if it runs where the caller cannot see it.
     pub fn find_pid(&self) -> Result<Option<i32>> {
         let (path, started_at) = (self.directory.join(PID_FILE), Instant::now());
-        while let Some(recorded_pid) = self.read_locked_pid()? {
+        let mut timeout = UNLOCK_TIMEOUT;
+        // The time is read before the lock, since the process can end during a slow search for it.
+        while let (elapsed, Some(recorded_pid)) = (started_at.elapsed(), self.read_locked_pid()?) {
             if let Some(pid) = find_lock_holder(&path, recorded_pid) {
                 return Ok(Some(pid));
             }
+            // An exiting process has released its memory, and with it its command line.
+            if fs::read(format!("/proc/{recorded_pid}/cmdline")).is_ok_and(|bytes| bytes.is_empty()) {
+                timeout = EXIT_TIMEOUT;
+            }
             ensure!(
-                started_at.elapsed() < UNLOCK_TIMEOUT,
+                elapsed < timeout,
                 "{} runs in another container or as another user; repeat the command there",
                 self.name
             );
@@ -150,7 +158,28 @@ fn is_absent_or_empty(directory: &Path) -> bool {
 mod tests {
     use std::os::unix::process::ExitStatusExt;
 
+    use rustix::process::WaitIdOptions;
+
     use super::*;
+
+    #[test]
+    fn a_process_that_exits_slowly_does_not_count_as_running_in_another_container() {
+        let directory = tempfile::tempdir().unwrap();
+        let process =
+            Process { name: "node".into(), role: Role::Scan, operator: None, directory: directory.path().into() };
+        let mut node = Command::new("true").spawn().unwrap();
+        let pid = rustix::process::WaitId::Pid(Pid::from_child(&node));
+        rustix::process::waitid(pid, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+        let mut pid_file = File::create(directory.path().join(PID_FILE)).unwrap();
+        pid_file.lock().unwrap();
+        writeln!(pid_file, "{}", node.id()).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(2 * UNLOCK_TIMEOUT);
+            drop(pid_file);
+        });
+        assert_eq!(process.find_pid().unwrap(), None);
+        node.wait().unwrap();
+    }
 
     #[test]
     fn a_signal_reaches_the_holder_of_the_pid_file_and_not_the_process_with_its_number() {
