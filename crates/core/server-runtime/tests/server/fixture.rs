@@ -84,7 +84,7 @@ impl Fixture {
         wait_until("the node listens", || TcpStream::connect(self.config.listen).is_ok());
         if self.config.metrics_listen.is_some() {
             wait_until("the probe connection has released its slot", || {
-                self.fetch_metric("tpir_tls_handshake_failures_total") == 1.0
+                self.fetch_metric("tpir_tls_handshake_failures_total") >= 1.0
             });
         }
         (node, task)

@@ -2,6 +2,7 @@ use std::io::Read;
 use std::net::TcpStream;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::http::Request;
 use bytes::Bytes;
@@ -11,6 +12,13 @@ use tpir_transport::NetError;
 use tpir_transport::tls::ANONYMOUS_SERVER_NAME;
 
 use crate::fixture::{Fixture, LARGE_REPLY_BYTES, OWNER, SERVER_OPERATOR, fetch_peer_name, start_large_download};
+
+/// A download that is unread for two seconds may be evicted to admit the next. The first began at `started_at`.
+fn count_due_evictions(fixture: &Fixture, started_at: Instant) -> usize {
+    let eviction_count = fixture.count_slow_evictions();
+    assert!(eviction_count == 0 || started_at.elapsed() >= Duration::from_secs(2));
+    eviction_count
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn server_full_of_open_requests_rejects_anonymous_clients_and_accepts_nodes() {
@@ -73,7 +81,7 @@ async fn client_frees_cancelled_requests_while_the_server_allows_no_stream() {
     for _ in 0..600 {
         let mut request = Box::pin(client.post("/echo", Bytes::from_owner(body.clone()), 100));
         assert!(request.as_mut().now_or_never().is_none());
-        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        tokio::time::sleep(Duration::from_millis(1)).await;
     }
     assert!(Arc::strong_count(&body) < 300);
 
@@ -88,9 +96,10 @@ async fn unread_replies_are_bounded_and_one_connection_cannot_use_the_whole_budg
     fixture.config.limits.max_buffer_mib = NonZeroU32::new(100).unwrap();
     fixture.start_node().await;
     let clients = [(); 3].map(|()| fixture.create_anonymous_client());
+    let started_at = Instant::now();
     let first_download = start_large_download(&clients[0]).await.unwrap();
-    // A download that is unread for two seconds may be evicted to admit the next.
-    let is_bounded = async |client| start_large_download(client).await.is_none() || fixture.count_slow_evictions() > 0;
+    let is_bounded =
+        async |client| start_large_download(client).await.is_none() || count_due_evictions(&fixture, started_at) > 0;
     assert!(is_bounded(&clients[0]).await);
     let second_download = start_large_download(&clients[1]).await.unwrap();
     assert!(is_bounded(&clients[2]).await);
@@ -127,13 +136,12 @@ async fn another_operator_exhausts_only_its_own_buffers_and_connections() {
     }
     fetch_peer_name(&create_client(FAULTY_OPERATOR)).await.unwrap_err();
 
-    let mut downloads = Vec::new();
+    let (mut downloads, started_at) = (Vec::new(), Instant::now());
     for client in &clients {
         downloads.extend(start_large_download(client).await);
     }
-    // A download that is unread for two seconds may be evicted to admit the next.
     let expected_count = (256 << 20) / LARGE_REPLY_BYTES;
-    assert!((expected_count..=expected_count + fixture.count_slow_evictions()).contains(&downloads.len()));
+    assert!((expected_count..=expected_count + count_due_evictions(&fixture, started_at)).contains(&downloads.len()));
     for issuer_index in [OWNER, SERVER_OPERATOR, FAULTY_OPERATOR + 1] {
         assert!(start_large_download(&create_client(issuer_index)).await.is_some());
     }
