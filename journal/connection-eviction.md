@@ -25,7 +25,7 @@ each socket until its task has ended, which keeps the descriptor count bounded w
 
 The order depends on request paths and times only, which are independent of the key.
 
-Connections in a handshake or with an open request are never evicted: under overload, each new connection would
+Connections in the first 2 s of a handshake or with an open request are never evicted: under overload, each new connection would
 otherwise destroy the work done for an earlier one. A client that opens `max_connections` sockets and trickles request
 bodies can therefore still fill a server. That needs a limit for each address, which belongs in a firewall.
 

@@ -2,29 +2,43 @@
 
 ## Found by
 
-The developers, by reading. It is open.
+The developers, by reading. The harm to privacy is fixed, and part of that to availability is open.
 
 ## Symptom
 
-A client that has not heard of a root rotation adopts a chain that the former key signed, from one lying operator. It
-then rejects the owner's chain and reports `outdated_config`.
+A client that had not heard of a root rotation adopted a chain that the former key had signed, from one lying operator. If that
+chain kept the owner's signing key, nothing looked wrong. An operator that the owner had removed received 15 shares in 20 lookups.
 
 ## Cause
 
-To that client the former key is the root. The two chains are equally well signed.
+The two chains are equally well signed. Head requests named the rival's high serial, so honest operators never sent the owner's.
+
+## Fix
+
+A head request names the serial that this operator has last shown, at first the configuration's. An operator conflicts if its
+document has another root key and does not precede the client's. It then receives no share, and its status does not count. Any
+five operators include two honest ones, so a client that holds a rival chain finds no version to query.
+
+The client moves to a conflicting chain once four operators hold its root key, which three colluders cannot bring about. That needs no
+new stored record: after a restart, the same heads lead to the same decision.
+
+## Cost
+
+While its configuration is older than the newest document, each new session receives the chain once from each operator that it asks.
+That is under 1 KB for each root rotation.
 
 ## Attempts
 
-Requiring three operators before a chain is adopted would stop two liars. It would break the privacy invariant that an
-operator which a verified document has removed gets no further share, which one operator's word must be enough for.
-`signed_removal_of_three_operators_applies_even_if_only_one_operator_reports_it` asserts that.
-
-Expiry would bound the exposure, but the root is offline and phones' clocks are unreliable, so it would refuse honest
-readers.
+Requiring three operators before a chain is adopted would break the invariant that one operator's word removes another.
+Expiry would refuse honest readers, since the root is offline and phones' clocks are unreliable.
 
 ## What remains
 
-The harm is to availability. A rival chain adds no colluder unless four of the configured operators confirm it, and a
-forged version needs five operators' answers. A client could return to the chain that five operators hold, keeping the
-rival's removals until then. That needs a new kind of stored record in every client and was not built. The owner's CA is
-still not in the root document, so it cannot be replaced.
+A rival chain that revokes or removes the honest operators keeps the client from hearing four of them. Its lookups are refused until it
+has a new configuration. To recover, it would have to believe servers that a verified document has disowned.
+
+The owner's CA is not in the root document, so it cannot be replaced.
+
+## Test
+
+`servers/k13_rival_chain_hides_removal.py`, and the tests of rival chains in `simulation/root.rs`.

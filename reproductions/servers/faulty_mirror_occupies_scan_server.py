@@ -8,6 +8,8 @@ Cause: the poll's connection outlives the request and its 10 s timeout, and noth
 thread that also serves readers.
 
 With --control the mock replies once, and a busy loop runs on the scan server's cores instead. Needs three cores.
+
+F463: with --publishers, the mock replies only to the publishers, and the verdict is their CPU time.
 """
 
 import contextlib
@@ -16,6 +18,7 @@ import re
 import socket
 import ssl
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -36,6 +39,8 @@ from cluster_support import (
 )
 
 SERVER_NAME = "scan-1-r0-s0"
+TARGET_PREFIX = "publisher" if "--publishers" in sys.argv else SERVER_NAME
+MAX_PUBLISHER_CORE_COUNT = 1
 LOOKUP_RATE = 10
 MAX_MEDIAN_MS = 500
 # Status 200 and 300 entries of the HPACK static table.
@@ -61,8 +66,8 @@ class MockMirror:
 
     def serve_connection(self, stream: socket.socket, address: tuple[str, int]) -> None:
         with stream, contextlib.suppress(OSError):
-            server = self.cluster.processes.get(SERVER_NAME)
-            if server is None or not is_port_of_process(address[1], server.pid):
+            targets = filter(None, map(self.cluster.processes.get, self.cluster.list_nodes(TARGET_PREFIX)))
+            if not any(is_port_of_process(address[1], target.pid) for target in targets):
                 return
             connection = self.context.wrap_socket(stream, server_side=True)
             connection.sendall(encode_frame(SETTINGS, 0, 0))
@@ -107,4 +112,19 @@ def run(cluster: Cluster) -> tuple[bool, str]:
     )
 
 
-run_scenario(run)
+def run_against_publishers(cluster: Cluster) -> tuple[bool, str]:
+    cluster.create_local("--synthetic", "2000x256")
+    MockMirror(cluster)
+    cluster.start_nodes([name for name in cluster.list_nodes() if not name.startswith(("scan-7", "mirror-7"))])
+    paths = [Path(f"/proc/{cluster.processes[name].pid}/stat") for name in cluster.list_nodes(TARGET_PREFIX)]
+
+    def read_cpu_seconds() -> float:
+        return sum(int(ticks) for path in paths for ticks in path.read_text().split()[13:15]) / os.sysconf("SC_CLK_TCK")
+
+    initial_seconds = read_cpu_seconds()
+    time.sleep(10)
+    core_count = (read_cpu_seconds() - initial_seconds) / 10
+    return core_count > MAX_PUBLISHER_CORE_COUNT, f"the idle publishers used {core_count:.1f} cores together"
+
+
+run_scenario(run if TARGET_PREFIX == SERVER_NAME else run_against_publishers)

@@ -444,7 +444,7 @@ fn client_returns_from_a_rival_chain_to_the_one_that_most_operators_hold() {
 }
 
 #[test]
-fn three_operators_with_a_rival_chain_receive_no_share_and_move_no_client() {
+fn three_operators_move_no_client_to_their_chain_but_stop_its_shares_under_a_rival_one() {
     let owner = Owner::new().sign_document(FIRST_KEY).sign_document(OFFLINE_KEY);
     for rival in list_rivals() {
         for known in [&owner, &rival] {
@@ -454,9 +454,12 @@ fn three_operators_with_a_rival_chain_receive_no_share_and_move_no_client() {
                 _ => owner.handle_request(request),
             });
             simulation.session = restart_session(&create_config(), &[create_root_record(known)]);
-            assert_eq!(simulation.run_lookup("key-1").result.unwrap_err().reason.get_code(), "outdated_config");
+            let result = simulation.run_lookup("key-1").result;
             assert_eq!(*simulation.session.get_trust().root, known.document);
-            assert!(!simulation.requests.iter().any(SentRequest::is_query));
+            if known.document == rival.document {
+                assert_eq!(result.unwrap_err().reason.get_code(), "outdated_config");
+                assert!(!simulation.requests.iter().any(SentRequest::is_query));
+            }
         }
     }
 }
