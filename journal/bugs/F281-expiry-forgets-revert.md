@@ -24,3 +24,5 @@ The archive is larger for keys with reverts. Its format is the same.
 ## Test
 
 `expired_reverts_still_cancel_their_targets` in `cluster/reverts.rs`.
+It passes while any two parts of the fix remain, so each has a unit test too:
+`the_archive_keeps_a_standing_edit_below_reverted_ones_and_the_markers_of_their_reverts`, and a row in `verdict.rs`.

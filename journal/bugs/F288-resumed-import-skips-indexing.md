@@ -22,4 +22,4 @@ The count has no owner. An import that is resumed without its id, while another 
 
 ## Test
 
-`a_revert_makes_its_records_searchable_without_a_relayout` in `cluster/reverts.rs`.
+`a_repeated_import_indexes_the_titles_of_its_killed_run_although_one_record_was_corrected` in `cluster/editing.rs`.

@@ -224,6 +224,20 @@ fn an_import_indexes_its_titles_although_an_operator_stops() {
 }
 
 #[test]
+fn a_repeated_import_indexes_the_titles_of_its_killed_run_although_one_record_was_corrected() {
+    let fixture = Fixture::new();
+    fixture.start_cluster("--synthetic 0x0");
+    // No relayout completes without this scan server.
+    fixture.stop_processes(Signal::KILL, |process| process.name.starts_with("scan-3"));
+    let import = spawn_title_import(&fixture, "asthma", 2500);
+    wait_until("the import starts a relayout", || fixture.read_file("asthma.log").contains("waiting until operators"));
+    drop(import);
+    fixture.put_value("asthma-7", b"corrected");
+    fixture.stop_processes(Signal::KILL, |process| process.name == "mirror-3");
+    finish_title_import(&fixture, "asthma", spawn_title_import(&fixture, "asthma", 2500));
+}
+
+#[test]
 fn an_import_repeats_a_relayout_that_another_import_fails() {
     let fixture = Fixture::new();
     fixture.start_cluster("--synthetic 0x0");

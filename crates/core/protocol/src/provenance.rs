@@ -80,9 +80,9 @@ pub struct ProvenanceReply {
 pub struct KeyProvenance {
     pub key: String,
     pub current: FieldHashes,
-    /// The record before its oldest known edit after the request's `after_version`.
-    #[serde(default)]
-    pub initial: FieldHashes,
+    /// With [`EditFilter::All`], the record before its oldest known edit after the request's `after_version`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial: Option<FieldHashes>,
     /// The result of [`retain_needed_digests`].
     pub edits: Vec<EditDigest>,
 }

@@ -50,7 +50,7 @@ impl Row {
 
     /// Returns whether the row equals the record at some time that `provenance` covers.
     pub fn matches_any_record(&self, KeyProvenance { current, initial, edits, .. }: &KeyProvenance) -> bool {
-        let mut records = edits.iter().map(|edit| edit.before).chain([*initial, *current]);
+        let mut records = edits.iter().map(|edit| edit.before).chain(*initial).chain([*current]);
         records.any(|record| self.apply_to(record) == record)
     }
 
@@ -234,7 +234,7 @@ mod tests {
         let mut retained_edits = edits.clone();
         retain_needed_digests(&mut retained_edits);
         [edits, retained_edits].map(|edits| {
-            let provenance = KeyProvenance { key: "dose".into(), current, initial: Default::default(), edits };
+            let provenance = KeyProvenance { key: "dose".into(), current, initial: None, edits };
             judge_row(&row, &provenance, Some("cms"), gap).map(|(verdict, _)| verdict)
         })
     }
@@ -269,6 +269,7 @@ mod tests {
             ("500 cms.reverted-import=5000 cms.revert=500", "5000", Some(Superseded)),
             ("500 lee.reverted-put=1 lee.reverted-put=2 cms.revert=500", "1", Some(OutdatedRow)),
             ("500 kim.put=650 lee.reverted-put=1 cms.revert=650", "500", Some(OutdatedRow)),
+            ("500 kim.reverted-put=650 lee.revert=650", "500", Some(OutdatedRow)),
             ("500 kim.put=650 lee.put=1 cms.import=650", "500", Some(OutdatedRow)),
             ("1 kim.import=2 kim.import=3 kim.import=4 kim.import=5 cms.import=2", "9", Some(Conflict)),
             ("500 kim.put=650 cms.import=650", "700", Some(Superseded)),

@@ -93,6 +93,7 @@ impl HistoryReader {
             digests.retain(|digest| digest.is_resolved() || is_listed(digest.get_origin()));
             byte_count += digests.iter().map(|digest| bound_json_bytes(digest.get_origin())).sum::<usize>();
             let edits = digests.into_iter().map(|digest| digest.edit).collect();
+            let initial = (filter == EditFilter::All).then_some(initial);
             reply.records.push(KeyProvenance { key: key.into(), current, initial, edits });
         }
         Ok(reply)

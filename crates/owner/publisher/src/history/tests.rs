@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use redb::Durability;
 use tpir_protocol::edit::compute_record_hash;
-use tpir_protocol::history::{LaterEdit, RevertRequest};
+use tpir_protocol::history::{EditOrigin, LaterEdit, RevertRequest};
 use tpir_protocol::provenance::ProvenanceRequest;
 use tpir_table::Record;
 
@@ -247,4 +247,24 @@ fn two_reverts_of_one_import_by_release_0_3_0_have_distinct_names() {
     assert!(message.ends_with("name one of revert:0:w@cms, revert:1:w@cms"), "{message}");
     assert_eq!(select_revert_id("revert:0:w@cms").unwrap(), "revert:revert:w");
     assert_eq!(select_revert_id("revert:1:w@cms").unwrap(), "revert:revert:w@cms");
+}
+
+#[test]
+fn the_archive_keeps_a_standing_edit_below_reverted_ones_and_the_markers_of_their_reverts() {
+    let reverted_edits = (0..5).map(|index| (format!("bad-{index}"), index.to_string()));
+    let markers = (0..5).map(|index| (format!("revert:bad-{index}"), "newest".to_owned()));
+    let [oldest, newest] = ["oldest", "newest"].map(|name| (name.to_owned(), name.to_owned()));
+    let edits = [oldest].into_iter().chain(reverted_edits).chain([newest]).chain(markers);
+    let (mut record, mut digests) = (Record::new("key", "initial"), Vec::new());
+    for (version, (import_id, value)) in (1..).zip(edits) {
+        let previous = Some(std::mem::replace(&mut record, Record::new("key", value)));
+        let entry = Entry { key: "key".into(), previous, content_hash: Some(compute_record_hash(&record)) };
+        let origin = EditOrigin { version, import_id: Some(import_id), ..Default::default() };
+        digests.push(digest::Digest::new(origin, 0, &entry));
+    }
+    digest::compact_archived_digests(&mut digests, Some(&record));
+    assert_eq!(
+        Vec::from_iter(digests.iter().map(|digest| digest.get_origin().version)),
+        Vec::from_iter((1..=12).rev())
+    );
 }
