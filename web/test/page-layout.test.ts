@@ -61,6 +61,7 @@ const TABLE_CELLS = {
   "spaced-subheading": ["Drug\tAM\tPM\nASA\t1\t2\n\n## Salts\n\nIron\t\t3", "Drug,AM,PM,ASA,1,2,## Salts,,,Iron,,3"],
   subheading: ["Drug\tAM\tPM\nASA\t1\t2\n## Salts\nIron\t\t3", "Drug,AM,PM,ASA,1,2,## Salts,,,Iron,,3"],
   signs: ["A | B\n+++ | ---\n+ | +", "A,B,+++,---,+,+"],
+  "mixed-signs": ["A | B\n+- | ---\n-+ | ---", "A,B,+-,---,-+,---"],
   "two-readings": ["Medication\tAM\tPM\nASA\t\t5", ""],
   "equal-gaps": ["Drug  AM  PM\nASA 100  5  6", "Drug,AM,PM,ASA 100,5,6"],
   "right-aligned": ["Drug   Morning   Evening\nASA                    5", "Drug,Morning,Evening,ASA,,5"],

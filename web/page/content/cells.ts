@@ -11,8 +11,10 @@ export interface PositionedCell {
 const TAB_WIDTH = 8;
 /** Each cell is compared with each heading, so this limit keeps the time linear. */
 const MAX_HEADER_LENGTH = 2000;
-/** A line that only draws a border. Plus signs alone are a result. */
-const RULE_PATTERN = /^(?!(?:.*[\s|])?\++(?:[\s|]|$))(?=.*(?:[-=_]{4}|-\s?\||\|\s?:?--))(?=.*[-=_]{3})[-=_+|:\s]+$/;
+/** A line that only draws a border, unless it has a cell of signs. */
+const RULE_PATTERN = /^(?=.*(?:[-=_]{4}|-\s?\||\|\s?:?--))(?=.*[-=_]{3})[-=_+|:\s]+$/;
+/** A result such as `+++`, `+-` or `-`. */
+const SIGNS_PATTERN = /^(?!.*---)[-+]+$/;
 /** A list item, or a row of two cells that starts with a sign or a number. */
 const TABBED_ITEM_PATTERN = /^(?:[^\p{L}\p{N}\s#]|\d{1,9}[.)])\t[^\t]*$/u;
 /** Words with single spaces between them, or one white space character. */
@@ -22,7 +24,8 @@ const WIDE_CHARACTER_PATTERN = /[\u2e80-\ua4cf\uac00-\ud7a3\uff01-\uff60]/g;
 
 /** Returns `undefined` unless the column of each cell is certain. */
 export function splitCells(allLines: string[]): string[][] | undefined {
-  const lines = allLines.filter((line) => !RULE_PATTERN.test(line));
+  const hasSigns = (line: string): boolean => line.split(/[\s|]/).some((cell) => SIGNS_PATTERN.test(cell));
+  const lines = allLines.filter((line) => !RULE_PATTERN.test(line) || hasSigns(line));
   if (lines.length < 2 || (lines[0]?.length ?? 0) > MAX_HEADER_LENGTH) return undefined;
   if (lines.every((line) => line.includes("|"))) return splitAtBars(lines);
   return hasInnerTab(lines) ? splitAtTabs(lines) : (splitAtEqualGaps(lines) ?? splitAtHeadings(lines));

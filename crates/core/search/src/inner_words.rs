@@ -30,7 +30,10 @@ pub(crate) fn has_inner_word(other: &str, word: &str) -> bool {
 
 /// Returns `word` without the Arabic article and what precedes it, if it has one.
 pub(crate) fn strip_article(word: &str) -> Option<&str> {
-    let mut articles = ARABIC_PREFIXES.iter().filter(|prefix| prefix.chars().count() > 1);
+    if word.is_ascii() {
+        return None;
+    }
+    let mut articles = ARABIC_PREFIXES.iter().filter(|prefix| prefix.chars().nth(1).is_some());
     articles.find_map(|article| word.strip_prefix(article)).filter(|remainder| can_be_inner_word(remainder))
 }
 

@@ -5,7 +5,7 @@ use crate::number::{continues_number, join_digit_groups, split_quantity};
 use crate::query::{
     INNER_QUALITY, KNOWN_WORD_FACTOR, MAX_WORD_COUNT, PREFIX_QUALITY, QueryWord, get_correction_quality,
 };
-use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, is_stop_word};
+use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, is_single_character_word, is_stop_word};
 use crate::token::{Token, is_same_word};
 
 /// The quality of a match with another inflection.
@@ -13,6 +13,9 @@ pub(crate) const STEM_QUALITY: f32 = 0.95;
 
 /// The quality of a match with a word of the opposite sign, or with another number.
 const MISMATCH_QUALITY: f32 = 0.3;
+
+/// Later tokens of a term change no title's meaning. It bounds the work for each record.
+const MAX_COMPARED_TOKEN_COUNT: usize = 4 * MAX_WORD_COUNT;
 
 /// How literally a record has a word of the term.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +72,7 @@ pub(crate) fn changes_meaning(typed: &[Token], title: &[Token]) -> bool {
     };
     let changes_volume =
         |volume: &str| list_volumes(title).next().is_some() && list_volumes(title).all(|other| other != volume);
+    let typed = &typed[..typed.len().min(MAX_COMPARED_TOKEN_COUNT)];
     have_opposite_polarity(typed, title)
         || list_volumes(typed).next().is_some_and(changes_volume)
         || typed.windows(2).take(2 * MAX_WORD_COUNT).any(changes_letter)
@@ -108,8 +112,8 @@ fn have_opposite_polarity(typed: &[Token], title: &[Token]) -> bool {
             }
             forms
         };
-        let typed_forms = find_forms(typed);
-        typed_forms.0 != typed_forms.1 && find_forms(title) == (typed_forms.1, typed_forms.0)
+        let title_forms = find_forms(title);
+        title_forms.0 != title_forms.1 && find_forms(typed) == (title_forms.1, title_forms.0)
     })
 }
 
@@ -128,6 +132,11 @@ pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
 /// Like [`compare_words`], with signs and numbers. The grade is `Contradicted` for another sign or number.
 pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) -> (f32, Grade) {
     let token = &word.token;
+    // Titles have so many of these words that the comparisons below would exceed the deadline of the ranking.
+    if token.text.chars().next().is_some_and(|first| is_single_character_word(first) && !other.text.starts_with(first))
+    {
+        return (0.0, Grade::Approximate);
+    }
     let is_number_of_quantity = split_quantity(&other.text).is_some_and(|(number, _)| number == token.text);
     let (quality, grade) = if token.has_same_number(other) || is_number_of_quantity || is_same_code(token, other) {
         (1.0, Grade::Whole)

@@ -96,6 +96,8 @@ pub(crate) struct Query {
     /// The result of [`normalize_spelling`].
     pub spelling: String,
     pub words: Vec<QueryWord>,
+    /// The content words after the first [`MAX_WORD_COUNT`].
+    pub later_tokens: Vec<Token>,
     /// The list or pair page that has a title equal to the term.
     pub title_list_key: ListKey,
     choices: Vec<ListChoice>,
@@ -119,11 +121,13 @@ impl Query {
             all_tokens: Vec::new(),
             spelling: normalize_spelling(term),
             words: Vec::new(),
+            later_tokens: Vec::new(),
             title_list_key: create_title_list_key(split_words(term).into_iter(), vocabulary),
             choices: Vec::new(),
         };
         let mut frequent_terms = Vec::new();
         let content_tokens = select_content_tokens(&all_tokens);
+        query.later_tokens.extend(content_tokens.iter().skip(MAX_WORD_COUNT).map(|&token| token.clone()));
         for token in content_tokens.iter().take(MAX_WORD_COUNT) {
             if token.parts.is_empty() {
                 frequent_terms.extend(query.add_word(token, content_tokens.len() > 1, vocabulary));

@@ -8,7 +8,7 @@ use crate::inner_words::{has_inner_word, strip_article};
 use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH};
 use crate::matching::{Grade, STEM_QUALITY, are_equivalent, changes_meaning, compare_tokens, grade_signs};
 use crate::number::{continues_number, is_digit, split_quantity};
-use crate::query::{ListChoice, PREFIX_QUALITY, Query, QueryWord, normalize_spelling};
+use crate::query::{ListChoice, MAX_WORD_COUNT, PREFIX_QUALITY, Query, QueryWord, normalize_spelling};
 use crate::score::{Overlap, compute_score, compute_word_weight, get_text_quality};
 use crate::text::{find_expansion, is_stop_word, stem_word};
 use crate::token::{Token, is_same_word, parse_sign_word, select_content_tokens, split_tokens};
@@ -160,7 +160,8 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     let mut score = compute_score(&overlap, candidate.entry.rank);
     // Stop words and word order decide between otherwise equal titles: "vitamin a", "what causes".
     let is_title_pair = |pair: &&[Token]| all_title_tokens.windows(2).any(|other| are_equivalent(pair, other));
-    score *= 1.0 + 0.05 * query.all_tokens.windows(2).filter(is_title_pair).count().min(3) as f32;
+    let typed_pairs = query.all_tokens.windows(2).take(2 * MAX_WORD_COUNT);
+    score *= 1.0 + 0.05 * typed_pairs.filter(is_title_pair).count().min(3) as f32;
     if query.words.len() > 1 && matcher.query_matches.iter().all(|word| word.title_quality >= STEM_QUALITY) {
         score = score.max(FULL_MATCH_SCORE + 0.1 * score);
     }
@@ -169,14 +170,13 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
         score +=
             EXACT_TITLE_BONUS * if normalize_spelling(candidate.entry.title) == query.spelling { 2.0 } else { 1.0 };
     }
-    // Later words have no `QueryWord`.
     let has_later_word =
-        |token: &&Token| all_title_tokens.iter().any(|other| are_equivalent(from_ref(token), from_ref(other)));
-    let has_later_words = select_content_tokens(&query.all_tokens)[query.words.len()..].iter().all(has_later_word);
+        |token: &Token| all_title_tokens.iter().any(|other| are_equivalent(from_ref(token), from_ref(other)));
+    let has_later_words = || query.later_tokens.iter().all(has_later_word);
     let is_opposite = changes_meaning(&query.all_tokens, &all_title_tokens);
     let has_word =
         |word_match: &WordMatch| word_match.get_best_grade() > Grade::Approximate && !word_match.is_ambiguous;
-    let has_all_words = is_exact || (has_later_words && !is_opposite && matcher.query_matches.iter().all(has_word));
+    let has_all_words = is_exact || (!is_opposite && matcher.query_matches.iter().all(has_word) && has_later_words());
     let mut coverage = matcher.measure_coverage();
     coverage.add_polarity(is_opposite);
     let matched_words = matcher.collect_words(|_, word_match| word_match.title_quality > 0.0);

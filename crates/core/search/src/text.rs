@@ -59,8 +59,7 @@ pub(crate) fn visit_word_spans(decomposed: &str, mut visit: impl FnMut(&str, usi
             'ł' => word.push('l'),
             'ø' => word.push('o'),
             'ς' => word.push('σ'),
-            // Kana and ideographs are written without spaces, so each character is a word.
-            character @ ('\u{3041}'..='\u{30FA}' | '\u{3400}'..='\u{9FFF}') => {
+            character if is_single_character_word(character) => {
                 finish_word(&mut word, &mut capital_count, offset..offset);
                 word.push(character);
                 finish_word(&mut word, &mut capital_count, end..end);
@@ -70,6 +69,11 @@ pub(crate) fn visit_word_spans(decomposed: &str, mut visit: impl FnMut(&str, usi
         }
     }
     finish_word(&mut word, &mut capital_count, decomposed.len()..decomposed.len());
+}
+
+/// Kana and ideographs are written without spaces, so each character is a word.
+pub(crate) fn is_single_character_word(character: char) -> bool {
+    matches!(character, '\u{3041}'..='\u{30FA}' | '\u{3400}'..='\u{9FFF}')
 }
 
 /// Splits `text` into lowercase words without accents or apostrophes.
@@ -84,7 +88,7 @@ pub fn split_words(text: &str) -> Vec<String> {
 }
 
 pub(crate) fn is_stop_word(word: &str) -> bool {
-    STOP_WORDS.binary_search(&word).is_ok()
+    word.is_ascii() && STOP_WORDS.binary_search(&word).is_ok()
 }
 
 /// Returns all but the stop words, or the stop words if there are no others.

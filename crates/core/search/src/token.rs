@@ -112,8 +112,8 @@ impl Token {
 
     pub fn has_same_number(&self, other: &Self) -> bool {
         let is_comparable =
-            self.is_numeric() == other.is_numeric() || !(self.has_fixed_notation || other.has_fixed_notation);
-        is_comparable && self.number.is_some() && self.number == other.number
+            || self.is_numeric() == other.is_numeric() || !(self.has_fixed_notation || other.has_fixed_notation);
+        self.number.is_some() && self.number == other.number && is_comparable()
     }
 
     /// Returns the digits for a Roman or non-ASCII numeral, and the Roman numeral for digits.

@@ -290,6 +290,19 @@ fn word_after_the_twelfth_counts_for_the_flag() {
     assert_first_hit(&create_titled_records(&[title]), &format!("{title} zulu"), "key-0", true);
 }
 
+/// Comparing every pair of a long term with every title would exceed the deadline of the ranking.
+#[test]
+fn word_order_counts_only_at_the_start_of_a_long_term() {
+    let index = MemoryIndex::build(&create_titled_records(&["高血压", "高压血"]));
+    let find_first_hits = |word_count: usize| {
+        ["血压", "压血"]
+            .map(|ending| find_first_hit(&index, &format!("{} the {ending}", "高".repeat(word_count))).unwrap())
+    };
+    let [short_term_hits, long_term_hits] = [2, 300].map(find_first_hits);
+    assert_ne!(short_term_hits[0], short_term_hits[1]);
+    assert_eq!(long_term_hits[0], long_term_hits[1]);
+}
+
 #[test]
 fn new_record_is_found_by_a_word_that_the_vocabulary_lacks() {
     let titles = [
