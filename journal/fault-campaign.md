@@ -369,3 +369,7 @@ without passing later. Other work saturated the host's other 24 cores, and these
 
 Seed 14 passed a second run, on `0bfc92d`, and still counts as a failure. Both bugs are open, so the campaign does not pass. The other 117 seeds have not run at these settings since
 the release.
+
+After the fixes of F401 to F404, 16 seeds with lost and restored disks ran on debug builds of `90270fc`, four at a time at 100 lookups a second on those cores: 2, 11, 12, 19, 25 to 27, 29, 30,
+33, 36 and 126 to 130. None had a wrong, stale, lost or backward result. Seeds 36, 126 and 127 **failed** on latency or refusals. They ran side by side, and their latencies rose together
+under different faults, which suggests a lack of CPU time. Each passed one run without the others, on `ba0ec1b`.

@@ -63,7 +63,7 @@ to F345 and F362 to F366 each have at least one case that then fails. The page's
 
 ## Second review
 
-Another model developer read the first reviewer's own changes, and every change to an existing test after 8f450ec.
+Another model developer read the first reviewer's own changes, and every change to an existing test from 8f450ec to c83f875. In unit tests within source files, it looked only for removed assertions.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -72,12 +72,15 @@ Another model developer read the first reviewer's own changes, and every change 
 | Planted `acknowledge-before-fsync`, `revert-later-edits`, `wait-for-intact-mirrors` | Moved to the new code | The expected findings are unchanged. They were not run again |
 | Server runtime, fixture | The load controller no longer sheds delayed handshakes | Accepted. These tests never asserted shedding, but now miss shedding of an idle server; the cluster tests would not |
 | `write_timeout.rs` | A budget of 128 instead of 60 MiB | As strict: two further downloads show the release, without an eviction |
-| `limits.rs`, two tests | Evictions excuse further downloads | Weaker: a server that evicts at once passes |
+| `limits.rs`, two tests | Evictions excuse further downloads | Was weaker: a server that evicts at once passed. An eviction is now excused only once it is due |
 | Publisher and mirror tests | Backups of running nodes repeat until no file has changed. Faults wait for complete marks | The same assertions. A fault before a mark is complete is no longer met by chance |
 | `search_still_returns_below_a_concurrent_lookup_of_another_process` | Asserts the opposite | K8 is fixed |
 | `page-actions.test.ts`, `page-layout.test.ts` | "116 117" has no link, and ragged tabbed tables appear as source | They follow the fixes. The source's text and order are checked |
 | `page-interface.test.ts`, `page-navigation.test.ts` | A double tap holds the page's timers | As strict |
 | `root.test.ts` | Waits 2 s before its 40 lookups | Accepted: that is the client's interval between heads |
+| `corrections.rs`, the expected failures of F195 and K36 | They assert the fixed behaviour | K36's remainder has a new one |
+| `new_configuration_overrides_a_rival_chain_from_a_stolen_root_key` | The rival chain also revokes the servers | The old case of K13 now recovers, and has its own test |
+| `lookups_do_not_wait_for_searches_while_another_process_overtakes_them` | The processes cannot exchange reservations | The same limit, but no longer for the default set-up, in which lookups now wait for searches (K8) |
 | `node.test.ts` (T11) | 270 KB | The fixes need the room |
 
-The second reviewer's own changes are in [intermittent-tests/cluster.md](intermittent-tests/cluster.md).
+The second reviewer's own changes are in [intermittent-tests/cluster.md](intermittent-tests/cluster.md). Nobody else has checked them.

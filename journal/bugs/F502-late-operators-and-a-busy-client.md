@@ -22,6 +22,8 @@ From the histories and the code. Both releases need about 2.3 attempts a lookup,
 
 ## Attempts
 
+A client without the first step passed twice, and so did one without the third. The unchanged one then failed only once in two runs, so this proves little.
+
 A smaller allowance for a process that runs most of the time was considered, and not tried. It would trade these slow answers for `decoding_timed_out`.
 
 ## Test

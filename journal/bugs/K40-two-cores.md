@@ -20,6 +20,8 @@ commits had already addressed both:
 
 Neither was repeated on two cores. One model, which has since moved to `scripts/test-large`, was stopped before its end.
 
+The 198 web tests of commit 216304b passed on two cores of a busy host, in 559 s.
+
 ## Still open
 
-The web, binding and documentation tests have not run on two cores. The overload simulations still pass narrowly.
+The binding and documentation tests have not run on two cores. The overload simulations still pass narrowly.

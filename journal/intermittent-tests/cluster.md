@@ -24,6 +24,18 @@ load average of 240, against a limit of 0.5. Lookups that start before the first
 `scripts/test` ran the Rust tests beside the browsers, the Kotlin compiler, the real data and the fault schedule. Now only the last two overlap. No
 test's limits or workload changed.
 
+## Runs
+
+| Tests | Passed | Failed |
+|---|---|---|
+| Cluster tests; one run had all 188, and the others omitted the editing ones and up to three slow ones | 5 | 2, as above, and the interrupted run with the lost output |
+| CI's fault schedule | 13 | 0 |
+| The Prometheus test | 13 | 0 |
+| `reproductions/run.py --ci` | 13 | 0 |
+| The real data's lookups | 1 | 0 |
+
+The two tests with any two operators killed make 55,000 lookups and allow no `decoding_timed_out`. None occurred, but one long preemption of a decoder would fail them (K26).
+
 ## What tests share
 
 | Resource | Finding |
