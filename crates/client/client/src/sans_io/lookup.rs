@@ -91,6 +91,7 @@ pub struct Lookup {
     /// Attempts that can still succeed. A retry does not abandon the earlier ones.
     attempts: Vec<Attempt>,
     attempt_count: u32,
+    last_attempt_at: Option<Duration>,
     registration: Option<Registration>,
     /// Whether five operators have failed to serve a version for this lookup.
     awaits_lagging_operator: bool,
@@ -194,6 +195,7 @@ impl Lookup {
             retry_policy: RetryPolicy::new(&mut rng, now),
             attempts: Vec::new(),
             attempt_count: 0,
+            last_attempt_at: None,
             registration: None,
             awaits_lagging_operator: false,
             reservation: None,

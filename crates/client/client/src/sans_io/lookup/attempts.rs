@@ -102,6 +102,7 @@ impl Lookup {
         self.attempts.push(Attempt::new(snapshot, plan, Round::new(round_id, Purpose::Answers, now), sharing));
         self.send_queries(self.attempts.len() - 1, plan.list_members(), now);
         self.attempt_count += 1;
+        self.last_attempt_at = Some(now);
         self.metadata_round = None;
         Phase::AwaitingAnswers { round_id }
     }

@@ -159,12 +159,17 @@ impl Lookup {
             }
         }
         // The younger lookups that have waited beside the backlog would otherwise query together.
-        let has_waited = self.attempt_count == 0
-            && (self.first_polled_at)
-                .is_some_and(|time| now >= time + MIN_BACKLOG_AGE || Some(time) < session.backlog.blocked_at);
+        let has_waited_since = |time| now >= time + MIN_BACKLOG_AGE || Some(time) < session.backlog.blocked_at;
+        let has_waited = self.attempt_count == 0 && self.first_polled_at.is_some_and(has_waited_since);
+        let is_blocked_retry = snapshot.is_none()
+            && self.last_attempt_at.is_some_and(has_waited_since)
+            && matches!(self.backlog_state, BacklogState::Outside | BacklogState::Released { .. });
         let has_outlasted_contention =
             matches!(self.backlog_state, BacklogState::Overtaken { .. }) && !self.floor.is_contended(now);
-        if has_outlasted_contention || has_waited && matches!(self.backlog_state, BacklogState::Outside) {
+        if has_outlasted_contention
+            || is_blocked_retry
+            || has_waited && matches!(self.backlog_state, BacklogState::Outside)
+        {
             self.backlog_state = BacklogState::Waiting;
         }
         if snapshot.is_none() && matches!(self.backlog_state, BacklogState::Waiting) {
