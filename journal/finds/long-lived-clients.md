@@ -7,9 +7,14 @@ lying and one down. The cluster and the clients shared four cores of a busy host
 |---|---|
 | Rust and Node.js, files in memory | 18,000 of 18,000 each. Memory went from 3.3 to 4.4 MiB, and from 83 to 94 MiB |
 | All six kinds at once, files on disk | Python and Kotlin: 18,000 of 18,000, with level memory after 4 minutes. Rust: 80 timeouts. Node.js: 5,190 refusals. Chromium and Firefox stopped responding, above 1 GB |
+| All six at once on eight idle cores, files on disk, after the fix of F471 | 18,000 of 18,000 each, but for one `decoding_timed_out` in Firefox (K26), which fails the script |
 
-The second run was probably short of CPU time, and the browsers' network inspection was on. Neither cause has been confirmed. No
-browser has completed 10 minutes; both answered 600 of 600 lookups in 20 s.
+From the second fifth of the last run to its last fifth, memory went from 4.8 to 5.9 MiB in Rust, 12.4 to 12.4 in Python, 120 to 121 in
+Kotlin, 85 to 92 in Node.js, 293 to 313 in Chromium and 364 to 368 in Firefox. That is within the script's limit, but Rust, Node.js and
+Chromium had not levelled off.
+
+A slow disk alone ([F471](../bugs/F471-slow-floor-storage.md)) and a lack of CPU time alone
+([F472](../bugs/F472-client-without-cpu-time.md)) each cause a failure like that of the second run.
 
 ## 31 lookups a second under CPU starvation
 
