@@ -4,4 +4,6 @@
 - **Symptom:** With an fsync of 400 ms, one process with 10 lookups and 5 searches a second refused 761 of 1,800.
 - **Cause:** Only lookups kept a version. Each search took the newest, and so needed an update of its own.
 - **Fix:** None yet.
+- **Failed attempt:** One kept version for both matrices, in `choose_version`. The script passed once, but at only 3.8 edits a second
+  and with a median of 10 s, and `ordering::liars_that_keep_raising_the_floor_above_a_lagging_operator_time_out_no_lookup` failed.
 - **Test:** `reproductions/clients/slow_floor_disk_with_searches.py`.

@@ -47,7 +47,10 @@ def check_workloads(
     inject_faults: Callable[..., None] | None = None,
 ) -> tuple[bool, str]:
     """Returns the verdict for `run_main`. `inject_faults` gets the cluster, the readers and the proxy."""
-    with start_cluster("--synthetic", "100x100", advertises_endpoints=False) as cluster, contextlib.ExitStack() as stack:
+    with (
+        start_cluster("--synthetic", "100x100", advertises_endpoints=False) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
         run_tpir("put", "marker", "--title", "Marker", "--value", "text", "--config", cluster.directory / "editor.toml")
         environment, readers, proxy = {}, [], None
         if fsync_delay_ms:
