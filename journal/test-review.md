@@ -63,7 +63,7 @@ to F345 and F362 to F366 each have at least one case that then fails. The page's
 
 ## Second review
 
-Another model developer read the first reviewer's own changes, and every change to an existing test from 8f450ec to c83f875. In unit tests within source files, it looked only for removed assertions.
+Another model developer read the first reviewer's own changes, and every change to an existing test from 8f450ec to ba805ab. In unit tests within source files, it looked only for removed assertions.
 
 | Test | Change | Verdict |
 |---|---|---|

@@ -22,7 +22,8 @@ From the histories and the code. Both releases need about 2.3 attempts a lookup,
 
 ## Attempts
 
-A client without the first step passed twice, and so did one without the third. The unchanged one then failed only once in two runs, so this proves little.
+In alternated runs of debug builds, the unchanged client failed two of five, one without the first step one of five, and one without the third none of two. So the first step
+is not the whole cause, and the host's varying speed hides the rest. The client of `ba0ec1b`, with the later fixes of K8 and K18, failed two of three.
 
 A smaller allowance for a process that runs most of the time was considered, and not tried. It would trade these slow answers for `decoding_timed_out`.
 
