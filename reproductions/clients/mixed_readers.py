@@ -29,6 +29,7 @@ class Workload:
     searches_per_second: float = 0
     one_way_delay_seconds: float = 0
     floor_name: str = "shared"
+    may_be_refused: bool = False
 
 
 def run_requests(reader: Reader, operation: str, rate: float, duration_seconds: float) -> list[dict[str, Any]]:
@@ -92,6 +93,12 @@ def check_workloads(
         any(other_at < ended_at - MARGIN_SECONDS and other > version for other_at, other in results)
         for ended_at, version in results
     )
+    reports = [
+        report
+        for name, reports in reports_by_name.items()
+        if not workloads[int(name.split()[1])].may_be_refused
+        for report in reports
+    ]
     refusal_count = sum(report["status"] != "ok" for report in reports)
     summary = f"{refusal_count} of {len(reports)} refused, {lower_count} out of order, {len(versions)} edits"
     return refusal_count + lower_count > 0, summary

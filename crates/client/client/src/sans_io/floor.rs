@@ -22,6 +22,8 @@ const MIN_VERSION_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_VERSION_INTERVAL: Duration = Duration::from_secs(5);
 /// A result waits at most this long for another client's lookups that have no reservation.
 const MAX_SHARED_HOLD_DURATION: Duration = Duration::from_secs(15);
+/// A client without a successful reply for this long exports nothing, since it may have lost its network.
+const MAX_REPLY_AGE: Duration = Duration::from_secs(5);
 
 /// One logical client's version floor. No lookup that shares it returns a lower version. Clones share the value.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +38,7 @@ struct FloorState {
     shared_until: Duration,
     /// Whether another client of the same storage has ever overtaken this one.
     was_overtaken: bool,
+    last_reply_at: Duration,
     contended_until: Duration,
     /// See [`Floor::get_version_interval`]. The second value is when it ends.
     version_interval: (Duration, Duration),
@@ -99,6 +102,9 @@ impl Floor {
     /// only ages and versions.
     pub fn export_reservations(&self, now: Duration) -> Option<Vec<u8>> {
         let state = self.0.lock();
+        if now >= state.last_reply_at + MAX_REPLY_AGE {
+            return None;
+        }
         let mut entries = Vec::<(u64, u64)>::new();
         for &ReservationState { min_version, created_at, lapses_at, .. } in state.reservations.values() {
             // An older reservation at a version that is no higher already holds the same results.
@@ -130,6 +136,11 @@ impl Floor {
             state.shared_until = now + CONTENTION_DURATION;
         }
         state.imported_reservations = Some(reservations);
+    }
+
+    pub(super) fn record_reply(&self, received_at: Duration) {
+        let mut state = self.0.lock();
+        state.last_reply_at = state.last_reply_at.max(received_at);
     }
 
     pub(super) fn record_storage(&self, version: u64) {
@@ -246,5 +257,21 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.floor.0.lock().reservations.remove(&self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn client_without_replies_exports_no_reservation() {
+        let floor = Floor::new(1);
+        floor.record_overtaking(None, Duration::ZERO);
+        let reservation = floor.create_reservation(Duration::ZERO, Duration::ZERO);
+        reservation.renew(0, MAX_REPLY_AGE);
+        assert_eq!(floor.export_reservations(MAX_REPLY_AGE), None);
+        floor.record_reply(MAX_REPLY_AGE);
+        assert!(floor.export_reservations(MAX_REPLY_AGE).is_some());
     }
 }

@@ -17,7 +17,7 @@ use super::attempt::Attempt;
 use super::backlog::BacklogState;
 use super::fetched_row::FetchedRow;
 use super::floor::{Floor, Registration, Reservation};
-use super::request::{Event, Request};
+use super::request::{Event, Reply, Request};
 use super::retry::RetryPolicy;
 use super::round::Round;
 use super::secret_query::{SecretQuery, Target};
@@ -231,6 +231,9 @@ impl Lookup {
 
     /// Records the reply to one of this lookup's requests. Poll afterwards.
     pub fn handle_event(&mut self, event: Event) {
+        if matches!(event.reply, Reply::Success(_)) {
+            self.floor.record_reply(event.received_at);
+        }
         let head_round = if let Phase::AwaitingHeads(round) = &mut self.phase { Some(&mut **round) } else { None };
         let rounds = self.attempts.iter_mut().map(|attempt| &mut attempt.round);
         if let Some(round) =
