@@ -18,6 +18,9 @@ The draft opens without a table, and passes to the table's replacement without i
 timeline. A marker file makes the two renames safe against a crash. A node without a table obeys an order to discard at once, so
 the draft cannot hold the space that a snapshot needs. F520 is what remains.
 
+The first version also let such a node download a draft that it could not keep. A model tester saw that by reading, and the download
+waits for a table again.
+
 ## Cost
 
 The switch after such a replacement copies all request ids.

@@ -77,6 +77,7 @@ impl DraftFollower {
             let _ = run_blocking(move || store.discard_draft()).await;
         }
         let DraftOrder::Load(hash) = order else { return };
+        drop(self.store.subscribe().wait_for(|head| head.is_some_and(|head| head.version >= min_version)).await);
         let (mut tolerance, mut logged_error) = (Tolerance::TRUSTED, String::new());
         let get_layout_id = || self.store.get_view().ok().map(|view| view.get_manifest().layout_id);
         let old_layout_id = get_layout_id();

@@ -9,12 +9,14 @@ use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, DatabaseError, StorageBackend};
 
 use crate::error::is_unreadable_sector;
+use crate::read_timer::ReadTimer;
 
 /// The size of redb's smallest page. Only its header is accessed in smaller pieces.
 const BLOCK_BYTES: usize = 4096;
@@ -33,6 +35,7 @@ struct Inner {
     write_lock: Mutex<()>,
     is_damaged: AtomicBool,
     written_bytes: AtomicU64,
+    reads: ReadTimer,
 }
 
 impl CheckedFile {
@@ -41,9 +44,15 @@ impl CheckedFile {
     /// Now or later, a damaged or unreadable block fails its read with [`io::ErrorKind::InvalidData`].
     pub fn open_database(path: &Path, cache_bytes: usize, may_create: bool) -> Result<(Database, Self), DatabaseError> {
         let file = File::options().read(true).write(true).create(may_create).truncate(false).open(path)?;
-        let (checksums, write_lock, is_damaged, written_bytes) = Default::default();
-        let file =
-            Self(Arc::new(Inner { file: FileBackend::new(file), checksums, write_lock, is_damaged, written_bytes }));
+        let (checksums, write_lock, is_damaged, written_bytes, reads) = Default::default();
+        let file = Self(Arc::new(Inner {
+            file: FileBackend::new(file),
+            checksums,
+            write_lock,
+            is_damaged,
+            written_bytes,
+            reads,
+        }));
         let mut builder = Database::builder();
         builder.set_cache_size(cache_bytes).set_check_integrity_on_open(true);
         let database = builder.create_with_backend(file.clone())?;
@@ -74,6 +83,31 @@ impl CheckedFile {
         start + block_count
     }
 
+    /// Returns how long the oldest unfinished read has taken. Does not block.
+    pub fn measure_longest_read(&self) -> Duration {
+        self.0.reads.measure_longest_read()
+    }
+
+    fn read_verified(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        match self.0.file.read(offset, out) {
+            Err(BackendError::Io(error))
+                if is_unreadable_sector(&error) || error.kind() == io::ErrorKind::UnexpectedEof =>
+            {
+                return Err(self.report_damage(format!("cannot read the page at offset {offset}: {error}")));
+            }
+            result => result?,
+        }
+        let mut is_changed = false;
+        self.visit_checksums(offset, out, |stored, actual| match *stored {
+            UNKNOWN_CHECKSUM => *stored = actual,
+            expected => is_changed |= actual != UNKNOWN_CHECKSUM && actual != expected,
+        });
+        if is_changed {
+            return Err(self.report_damage(format!("the page at offset {offset} has changed on the disk")));
+        }
+        Ok(())
+    }
+
     fn report_damage(&self, reason: String) -> BackendError {
         self.0.is_damaged.store(true, Ordering::SeqCst);
         io::Error::new(io::ErrorKind::InvalidData, reason).into()
@@ -99,23 +133,7 @@ impl CheckedFile {
 
 impl StorageBackend for CheckedFile {
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
-        match self.0.file.read(offset, out) {
-            Err(BackendError::Io(error))
-                if is_unreadable_sector(&error) || error.kind() == io::ErrorKind::UnexpectedEof =>
-            {
-                return Err(self.report_damage(format!("cannot read the page at offset {offset}: {error}")));
-            }
-            result => result?,
-        }
-        let mut is_changed = false;
-        self.visit_checksums(offset, out, |stored, actual| match *stored {
-            UNKNOWN_CHECKSUM => *stored = actual,
-            expected => is_changed |= actual != UNKNOWN_CHECKSUM && actual != expected,
-        });
-        if is_changed {
-            return Err(self.report_damage(format!("the page at offset {offset} has changed on the disk")));
-        }
-        Ok(())
+        self.0.reads.run_read(|| self.read_verified(offset, out))
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
@@ -168,5 +186,24 @@ impl StorageBackend for CheckedFile {
 
     fn query_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
         self.0.file.query_lock_range(start, end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_blocked_read_is_measured_until_it_ends() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let (_database, file) = CheckedFile::open_database(&directory.path().join("test.redb"), 1 << 20, true).unwrap();
+        std::thread::scope(|scope| {
+            let _guard = file.0.checksums.lock();
+            scope.spawn(|| file.read(0, &mut [0; 8]).unwrap());
+            tpir_fixtures::wait_until("the read is measured", || {
+                file.measure_longest_read() > Duration::from_millis(50)
+            });
+        });
+        assert_eq!(file.measure_longest_read(), Duration::ZERO);
     }
 }

@@ -17,6 +17,7 @@ mod head;
 mod high_water_mark;
 mod log;
 mod maintenance;
+mod read_timer;
 mod recovery;
 mod requests;
 mod segment;

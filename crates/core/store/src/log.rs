@@ -3,6 +3,7 @@
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::Serialize;
@@ -59,6 +60,10 @@ impl Log {
 
     pub fn count_written_bytes(&self) -> u64 {
         self.1.count_written_bytes()
+    }
+
+    pub fn measure_longest_read(&self) -> Duration {
+        self.1.measure_longest_read()
     }
 
     pub fn begin_read(&self) -> Result<LogReader> {

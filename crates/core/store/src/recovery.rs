@@ -44,7 +44,7 @@ pub(crate) fn open_table(
         is_damaged,
         compacted_bytes,
         request_index,
-        read_starts: Default::default(),
+        row_reads: Default::default(),
         damage_handler,
     };
     Ok((View::new(Arc::new(files), manifest, Arc::new(checkpoint.metadata), segments)?, entry_sizes))

@@ -4,7 +4,7 @@ use std::ops::{Bound, Range};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tpir_protocol::replication::{EncodedVersion, RequestBatch};
@@ -15,6 +15,7 @@ use tpir_table::{
 
 use crate::entry::{Entry, LoggedRow};
 use crate::log::{Log, LogReader};
+use crate::read_timer::ReadTimer;
 use crate::requests::RequestIndex;
 use crate::segment::Segments;
 use crate::segment_file::SegmentId;
@@ -50,8 +51,7 @@ pub(crate) struct TableFiles {
     /// The size of the segment files that compaction has written.
     pub compacted_bytes: AtomicU64,
     pub request_index: Mutex<RequestIndex>,
-    /// When each read of a row that is in progress began.
-    pub read_starts: Mutex<Vec<Instant>>,
+    pub row_reads: ReadTimer,
     /// `None` for a draft.
     pub damage_handler: Option<Weak<dyn DamageHandler>>,
 }
@@ -203,19 +203,12 @@ impl View {
 
     pub(crate) fn read_row_at(&self, matrix: MatrixId, row_index: u32, version: u64) -> Result<Vec<u8>> {
         let Some(segment) = self.segments().get(&SegmentId::from_row(matrix, row_index)) else { return Ok(Vec::new()) };
-        let (read_starts, started_at) = (&self.files().read_starts, Instant::now());
-        read_starts.lock().push(started_at);
-        scopeguard::defer! {
-            let mut read_starts = read_starts.lock();
-            let index = read_starts.iter().position(|&start| start == started_at);
-            read_starts.swap_remove(index.expect("every read has an entry"));
-        }
-        self.detect_damage(|| segment.read_row(self.log(), row_index, version))
+        self.files().row_reads.run_read(|| self.detect_damage(|| segment.read_row(self.log(), row_index, version)))
     }
 
-    /// Returns how long the oldest unfinished read of a row of this table has taken, in any view. Does not block.
+    /// Returns how long the oldest unfinished read of this table has taken, in any view. Does not block.
     pub fn measure_longest_read(&self) -> Duration {
-        self.files().read_starts.lock().iter().min().map_or(Duration::ZERO, Instant::elapsed)
+        self.files().row_reads.measure_longest_read().max(self.files().log.measure_longest_read())
     }
 
     /// Runs `action`, and invalidates this view's table if it finds damage.

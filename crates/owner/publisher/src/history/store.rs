@@ -37,7 +37,7 @@ const BINDING_BYTES: u64 = 160;
 #[derive(Clone)]
 pub struct History {
     database: Arc<Database>,
-    pub(super) file: CheckedFile,
+    pub(crate) file: CheckedFile,
     path: Arc<Path>,
     pub settings: HistorySettings,
     /// True while the table has caught up, and no other replica has a batch that this one lacks.

@@ -111,6 +111,7 @@ impl Member {
         let (store, is_read_stalled) =
             (&self.sources.table.store, |view: &View| view.measure_longest_read() > WRITE_TIMEOUT);
         self.log.disk_monitor.is_stalled()
+            || self.sources.table.history.file.measure_longest_read() > WRITE_TIMEOUT
             || store.get_view().is_ok_and(|view| is_read_stalled(&view))
             || store.get_draft().is_some_and(|draft| is_read_stalled(draft.get_view()))
     }
