@@ -38,6 +38,9 @@ const EXAMPLE_LINES = [
   "תרופות {5-FU - 500 mg; MTX - 10 mg}",
   "תרופות {5 mg - Warfarin, 100 mg - Aspirin}",
   "עד גיל {12} – {Panadol Extra 250 mg}, {3} פעמים",
+  "ילדים {5 cc}, {10 cc} למבוגרים",
+  "ילדים {5 mg PO} - {10 mg PO} למבוגרים",
+  "ילדים {Acamol syrup 5 cc}; {10 cc} למבוגרים",
   "ויטמין {B}-קומפלקס",
   "- {٥} ملغ\n- {10} غرام",
 ];

@@ -61,9 +61,11 @@ export function linkPhoneNumbers(text: string, precedingText: string, followingT
       index < MAX_LABEL_LENGTH ? precedingText + text.slice(0, index) : text.slice(index - MAX_LABEL_LENGTH, index);
     const isFullNumber = digits.length >= MIN_FULL_NUMBER_LENGTH;
     const isLabelled = hasPhoneLabel(context) && (isFullNumber || /[:：][*_\s]*$/.test(context));
-    const hasOpenEmphasis = context.split(/\*+/).length % 2 === 0;
+    const hasOpenEmphasis = (): boolean => (precedingText + text.slice(0, index)).split(/\*+/).length % 2 === 0;
     // Three asterisks are strong emphasis and the star of a code. One that touches its label ends emphasis.
-    const hasDoubtfulStar = number.startsWith("*") ? /\S$/.test(context) || hasOpenEmphasis : context.endsWith("***");
+    const hasDoubtfulStar = number.startsWith("*")
+      ? /\S$/.test(context) || (isLabelled && hasOpenEmphasis())
+      : context.endsWith("***");
     const link = isLabelled && !hasDoubtfulStar && createLink(`tel:${digits}`, [number]);
     if (!link) continue;
     link.className = "phone";
@@ -96,6 +98,8 @@ function parseNumber(number: string): string | undefined {
     digits.length <= maxLength &&
     groups.slice(isInternational ? 2 : 1).every((group) => group.length > 1) &&
     !HOURS_PATTERN.test(text) &&
+    // Some countries dial the zero of an area code after their country code, and others do not.
+    !(isInternational && /^\(?[+\d ]\d+\)?[-. ]*\(0\d|^\(?[+\d ]\d+\)?[-. ]+0\d/.test(text)) &&
     !mayBeSeveralNumbers(text, isInternational) &&
     // A space after a group of four or more digits that follows a hyphen starts other text: "555-1234 24".
     !/-\d{4,} \d{1,3}$|-\d+-\d+ /.test(text) &&

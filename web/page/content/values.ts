@@ -72,17 +72,22 @@ export function findValues(line: string): ValueRange[] {
  * `Warfarin: 5 mg, Aspirin: 100 mg` would stand beside the other name.
  */
 function joinLatinText(line: string, values: ValueRange[]): ValueRange[] {
+  const startsWithName = ({ start, end }: ValueRange): boolean => /^(?:\d-)?\p{L}/u.test(line.slice(start, end));
   const runs: ValueRange[][] = [];
   let latinRun: ValueRange[] | undefined;
   for (const value of values) {
     const hasLetters = /\p{L}/u.test(line.slice(value.start, value.end));
     const previousEnd = latinRun?.at(-1)?.end ?? value.start;
     const gap = line.slice(previousEnd, value.start);
-    // In `500 mg, 3` the last number starts the next phrase.
+    // In `5 ml, 10 ml` the last quantity can belong to the next phrase.
     const startsPhrase =
-      !hasLetters && /^[.,;]?\s$/.test(gap) && ENDS_WITH_QUANTITY_PATTERN.test(getTextBefore(line, previousEnd));
+      !startsWithName(value) &&
+      /^[.,;]?\s$/.test(gap) &&
+      /(?:^|\s)\p{N}/u.test(line.slice(latinRun?.at(-1)?.start ?? previousEnd, previousEnd));
+    // A quantity starts Latin text only as the label of a name: `5 mg - Warfarin`.
+    const hasName = latinRun?.slice(0, 2).some(startsWithName) || (startsWithName(value) && /[:=\p{Pd}]/u.test(gap));
     const precedesRightToLeftWord = STARTS_WITH_RTL_PATTERN.test(line.slice(value.end, value.end + 3).trimStart());
-    if (latinRun && !LATIN_TEXT_END_PATTERN.test(gap) && !(startsPhrase && precedesRightToLeftWord)) {
+    if (latinRun && hasName && !LATIN_TEXT_END_PATTERN.test(gap) && !(startsPhrase && precedesRightToLeftWord)) {
       latinRun.push(value);
     } else {
       runs.push([value]);

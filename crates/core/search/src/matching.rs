@@ -138,7 +138,11 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
         return (0.0, Grade::Approximate);
     }
     let is_number_of_quantity = split_quantity(&other.text).is_some_and(|(number, _)| number == token.text);
-    let (quality, grade) = if token.has_same_number(other) || is_number_of_quantity || is_same_code(token, other) {
+    let (quality, grade) = if token.has_same_number(other)
+        || is_number_of_quantity
+        || is_same_code(token, other)
+        || is_same_dilution(token, other)
+    {
         (1.0, Grade::Whole)
     } else if may_be_same_number(token, other) {
         return (PREFIX_QUALITY, Grade::Approximate);
@@ -167,6 +171,12 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
         Grade::Whole => (quality, grade),
         sign_grade => (quality * 0.9, grade.min(sign_grade)),
     }
+}
+
+/// Returns whether the tokens are one dilution, as `1/1000` and `1:1000` are. `1/2` and `1:2` are not.
+fn is_same_dilution(token: &Token, other: &Token) -> bool {
+    let is_dilution = |text: &str| text.len() >= "1:100".len() && (text.starts_with("1:") || text.starts_with("1/"));
+    is_dilution(&token.text) && is_dilution(&other.text) && token.text[2..] == other.text[2..]
 }
 
 /// Returns whether two codes differ at most in dots, as `E119` and `E11.9` do.

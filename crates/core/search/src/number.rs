@@ -11,6 +11,8 @@ const ZERO_DIGITS: [char; 6] = ['\u{660}', '\u{6F0}', '\u{966}', '\u{9E6}', '\u{
 /// The Arabic one, which is never a decimal separator.
 const THOUSANDS_SEPARATOR: &str = "\u{66C}";
 
+const ARABIC_COMMA: &str = "\u{60C}";
+
 fn parse_digit(character: char) -> Option<u32> {
     ZERO_DIGITS.iter().map(|&zero| (character as u32).wrapping_sub(zero as u32)).find(|&digit| digit < 10)
 }
@@ -97,13 +99,13 @@ pub(crate) fn find_infix(text: &str, separator: &str, word: &str, following: &st
         "." | "\u{B7}" | "\u{66B}" => Some("."),
         // A code, such as `BRCA1/2`, has no other separator.
         _ if !text.starts_with(is_digit) => None,
-        "," | THOUSANDS_SEPARATOR if is_digit_group => Some(""),
+        "," | ARABIC_COMMA | THOUSANDS_SEPARATOR if is_digit_group => Some(""),
         // Any other group after a space can be a number by itself: "Omega 3 500 mg".
         " " if is_digit_group && word.starts_with(ZERO_DIGITS) => Some(""),
         " " | THOUSANDS_SEPARATOR | "_" | "-" if is_integer && is_proper_fraction => Some("_"),
-        "," => Some("."),
+        "," | ARABIC_COMMA => Some("."),
         "/" | "\u{2044}" | "\u{2215}" => Some("/"),
-        ":" => Some(":"),
+        ":" | "\u{2236}" => Some(":"),
         "^" => Some("^"),
         "′" => Some("′"),
         _ => None,

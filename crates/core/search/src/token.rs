@@ -56,6 +56,7 @@ pub(crate) struct Token {
     /// A sign between spaces after a blood group or a receptor, which may also be a dash: "O - donor".
     pub detached_sign: Option<char>,
     /// This token and the previous one as one number, if only spaces prevent that: "0. 5" and "1 : 1000".
+    /// "1 in 1000" is also `1:1000`.
     pub spaced_number: Option<String>,
     pub number: Option<u32>,
     /// Whether it is not known to equal the other notation of `number`: "4 mg", or "IV" without a label.
@@ -170,8 +171,16 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
     for index in 1..tokens.len() {
         let (previous, text) = (&*tokens[index - 1].text, &*tokens[index].text);
         let separator = decomposed[spans[index - 1].end..spans[index].start].trim_matches(' ');
+        // The separator of "2 .5" is inside the second token.
+        let leading_separator = [".", ",", "\u{66B}"]
+            .into_iter()
+            .find(|mark| separator.is_empty() && decomposed[spans[index].start..].starts_with(mark));
+        let (separator, text) = leading_separator.zip(text.strip_prefix("0.")).unwrap_or((separator, text));
         let infix = find_infix(previous, separator, text, "");
-        tokens[index].spaced_number = infix.map(|infix| normalize_number(&[previous, infix, text].concat()));
+        let is_dilution = previous == "in" && index > 1 && tokens[index - 2].text == "1" && text.starts_with(is_digit);
+        let number =
+            if is_dilution { Some(["1:", text].concat()) } else { infix.map(|infix| [previous, infix, text].concat()) };
+        tokens[index].spaced_number = number.map(|number| normalize_number(&number));
     }
     for (token, span) in tokens.iter_mut().zip(spans) {
         let leading_sign = token.is_numeric().then(|| find_leading_sign(&decomposed[..span.start])).flatten();
@@ -200,7 +209,10 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
         let is_acronym =
             has_lowercase && word.len() > 1 && tokens[index].capital_count == word.len() && is_stop_word(word);
         let is_designation = is_acronym
-            || (matches!(word, "a" | "i") && (follows_label || is_blood_group || tokens[index].written_sign.is_some()));
+            || (matches!(word, "a" | "i")
+                && (follows_label
+                    || is_blood_group
+                    || tokens[index].written_sign.or(tokens[index].detached_sign).is_some()));
         let number =
             parse_digits(word).or_else(|| parse_roman_numeral(word).filter(|_| follows_label || word.len() > 1));
         let ends_clause = tokens.get(index + 1).is_none_or(|next| next.starts_clause);
@@ -297,7 +309,8 @@ fn find_trailing_sign(word: &str, following: &str) -> Option<char> {
     let remainder = characters.as_str();
     let is_sign = if following.starts_with([' ', '(']) {
         // Elsewhere, a detached sign is a dash or a conjunction.
-        remainder.trim_start().chars().next().is_none_or(|next| matches!(next, ')' | ',' | '/' | '?'))
+        remainder.strip_prefix("ve").is_some_and(|later| !later.starts_with(char::is_alphanumeric))
+            || remainder.trim_start().chars().next().is_none_or(|next| matches!(next, ')' | ',' | '/' | '?'))
     } else {
         // A hyphen joins two words, except in "O-ve", "O-型" and "ER-HER2+".
         let remainder = remainder.strip_prefix("ve").unwrap_or(remainder);

@@ -26,7 +26,14 @@ fn assert_first_hit(records: &[Record], term: &str, expected_key: &str, is_appro
 }
 
 /// Each is a term, a title that has it, and a title that does not.
-const DIFFERENT_TITLES: [(&str, &str, &str); 86] = [
+const DIFFERENT_TITLES: [(&str, &str, &str); 93] = [
+    ("adrenaline 1/10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
+    ("adrenaline 1\u{2236}10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
+    ("warfarin 2\u{60C}5 mg", "Warfarin 2.5 mg", "Warfarin 5 mg"),
+    ("warfarin 5 mg", "Warfarin 5 mg", "Warfarin 0\u{60C}5 mg"),
+    ("plasma B -ve", "Plasma B-", "Plasma B+"),
+    ("mother rh negative", "Mother Rh -ve", "Mother Rh +ve"),
+    ("platelets A - donor", "Platelets A- donor", "Platelets A+ donor"),
     ("adrenaline 1:10000", "Adrenaline 1:10,000", "Adrenaline 1:1000"),
     ("adrenaline 1:10,000", "Adrenaline 1:10000", "Adrenaline 1:1,000"),
     ("adrenaline 1:20000", "Adrenaline 1:20 000", "Adrenaline 1:2000"),
@@ -188,6 +195,9 @@ fn same_digit_groups_with_a_dot_are_first_and_approximate() {
 fn same_number_with_a_stray_space_is_first_and_approximate() {
     for (dose, same_dose, other_dose) in [
         ("0. 5 mg", "0.5 mg", "5 mg"),
+        ("2 .5 mg", "2.5 mg", "0.5 mg"),
+        ("25 ,000 units", "25,000 units", "25 units"),
+        ("1 in 10000", "1:10,000", "1:1000"),
         ("2, 5mg", "2.5 mg", "5 mg"),
         ("2. 5 mg", "2,5mg", "2 mg"),
         ("1 / 2", "1/2", "1"),
