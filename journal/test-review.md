@@ -83,4 +83,4 @@ Another model developer read the first reviewer's own changes, and every change 
 | `lookups_do_not_wait_for_searches_while_another_process_overtakes_them` | The processes cannot exchange reservations | The same limit, but no longer for the default set-up, in which lookups now wait for searches (K8) |
 | `node.test.ts` (T11) | 270 KB | The fixes need the room |
 
-The second reviewer's own changes are in [intermittent-tests/cluster.md](intermittent-tests/cluster.md). Nobody else has checked them.
+The second reviewer's own changes are in [intermittent-tests/cluster.md](intermittent-tests/cluster.md). A third model developer read those under `crates/`, and found them as strict or stricter.
