@@ -179,6 +179,17 @@ fn import_keeps_missing_titles_unless_an_option_deletes_them() {
     }
 }
 
+fn can_relayout(fixture: &Fixture) -> bool {
+    let client =
+        tpir_editor::ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(client.get_table_info()).unwrap().can_relayout
+}
+
+/// A cluster can be ready before its leader has a receipt from every mirror. Until then, no command defers titles.
+pub fn wait_until_relayout_is_possible(fixture: &Fixture) {
+    wait_until("the leader has all receipts", || can_relayout(fixture));
+}
+
 /// Starts to import `count` titles that start with `word`.
 fn spawn_title_import(fixture: &Fixture, word: &str, count: usize) -> ChildGuard {
     let rows = (0..count).map(|index| format!("{word}-{index},{word} number{index},text\n"));
@@ -208,6 +219,7 @@ fn import_many_titles(fixture: &Fixture, word: &str) -> bool {
 fn an_import_indexes_its_titles_although_an_operator_stops() {
     let fixture = Fixture::new();
     fixture.start_cluster("--synthetic 0x0");
+    wait_until_relayout_is_possible(&fixture);
     // No relayout completes without this scan server, and the import cannot tell while the mirror runs.
     fixture.stop_processes(Signal::KILL, |process| {
         process.operator.is_some_and(|id| id.get() == 3) && process.name.starts_with("scan")
@@ -227,6 +239,7 @@ fn an_import_indexes_its_titles_although_an_operator_stops() {
 fn a_repeated_import_indexes_the_titles_of_its_killed_run_although_one_record_was_corrected() {
     let fixture = Fixture::new();
     fixture.start_cluster("--synthetic 0x0");
+    wait_until_relayout_is_possible(&fixture);
     // No relayout completes without this scan server.
     fixture.stop_processes(Signal::KILL, |process| process.name.starts_with("scan-3"));
     let import = spawn_title_import(&fixture, "asthma", 2500);
@@ -241,6 +254,7 @@ fn a_repeated_import_indexes_the_titles_of_its_killed_run_although_one_record_wa
 fn an_import_repeats_a_relayout_that_another_import_fails() {
     let fixture = Fixture::new();
     fixture.start_cluster("--synthetic 0x0");
+    wait_until_relayout_is_possible(&fixture);
     let scan_server = fixture.list_processes().into_iter().find(|process| process.name.starts_with("scan")).unwrap();
     scan_server.send_signal(Signal::STOP).unwrap();
     let import = spawn_title_import(&fixture, "asthma", 2500);
@@ -258,11 +272,9 @@ fn an_import_repeats_a_relayout_that_another_import_fails() {
 fn a_large_import_is_indexed_by_a_relayout_unless_operators_are_down() {
     let fixture = Fixture::new();
     fixture.start_cluster("--synthetic 0x0");
+    wait_until_relayout_is_possible(&fixture);
     assert!(import_many_titles(&fixture, "asthma"));
     fixture.kill_operators(&[2, 5]);
-    let client =
-        tpir_editor::ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    wait_until("the receipts have expired", || !runtime.block_on(client.get_table_info()).unwrap().can_relayout);
+    wait_until("the receipts have expired", || !can_relayout(&fixture));
     assert!(!import_many_titles(&fixture, "burns"));
 }

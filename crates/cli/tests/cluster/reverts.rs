@@ -12,6 +12,7 @@ use tpir_protocol::history::{LaterEditsRequest, RevertRequest};
 use crate::corrections::{
     TABLE, delete_history_files, export_records, list_keys, run_editor, run_pharmacy, set_history_limit, start_fixture,
 };
+use crate::editing::wait_until_relayout_is_possible;
 use crate::fixture::{ChildGuard, Fixture};
 
 fn run_leaked(fixture: &Fixture, arguments: &str) -> Value {
@@ -213,6 +214,7 @@ fn a_revert_makes_its_records_searchable_without_a_relayout() {
     fixture.start_cluster("--import table.csv");
     fixture.write_file("few.csv", "id,name,text\ndose,Dosage,5 mg\n");
     run_editor(&fixture, "import few.csv --delete-missing --max-delete-percent 100 --import-id bad");
+    wait_until_relayout_is_possible(&fixture);
     // The first revert defers the titles and is killed. A relayout needs the stopped nodes.
     fixture.stop_processes(Signal::KILL, |process| process.name.starts_with("scan-7"));
     let revert = ChildGuard(fixture.create_command("revert bad --config editor.toml").spawn().unwrap());

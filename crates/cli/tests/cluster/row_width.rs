@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use tpir_editor::ApiClient;
 use tpir_table::synthetic::generate_record;
 
+use crate::editing::wait_until_relayout_is_possible;
 use crate::fixture::{ChildGuard, Fixture};
 
 /// Returns the number of rows and their width.
@@ -89,6 +90,7 @@ fn an_import_does_not_replace_a_relayout_with_options() {
         assert!(lines.any(|line| line.unwrap().contains("waiting until operators")));
         child
     };
+    wait_until_relayout_is_possible(&fixture);
     // Each relayout waits for the stopped server.
     fixture.stop_processes(Signal::KILL, |process| process.name.starts_with("scan-7"));
     drop(spawn_command("import feed.csv"));
