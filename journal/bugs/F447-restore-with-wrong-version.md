@@ -28,3 +28,5 @@ A restore reads the provenance of every record that it writes. A backup that was
 ## Test
 
 `a_restore_refuses_a_file_that_is_older_than_its_stated_version` in `cluster/corrections.rs`.
+
+The leniency towards a low version caused [F542](F542-restore-accepts-later-record.md), and is gone.

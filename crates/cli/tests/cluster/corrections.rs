@@ -425,6 +425,8 @@ fn a_restore_refuses_a_file_that_is_older_than_its_stated_version() {
     }
     let version = run_pharmacy(&fixture, "put a --value uno")["version"].clone();
     let expected = export_records(&fixture);
+    run_editor(&fixture, "import table.csv --overwrite-corrections --delete-missing --import-id outdated");
+    run_editor(&fixture, "revert outdated");
     // More imports than the provenance retains.
     for index in 0..5 {
         fixture.write_file("bad.csv", format!("id,text\na,{index}\nc,{index}\nextra,{index}\n"));

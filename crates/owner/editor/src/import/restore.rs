@@ -71,7 +71,7 @@ impl ImportPlan {
         Ok(preserved)
     }
 
-    /// Returns the sorted keys whose planned record the table has not held in `version` or since, which shows that `file` is no
+    /// Returns the sorted keys whose planned record the table did not hold in `version`, which shows that `file` is no
     /// export of that version. The history must have no gap after it. The records of `preserved` are not from the file.
     pub async fn find_unexported_keys(
         &self,
@@ -90,7 +90,8 @@ impl ImportPlan {
         while let Some(reply) = replies.try_next().await? {
             for record in reply.records {
                 if let Some(edit) = unchecked_edits.remove(&*record.key)
-                    && !Row::new(edit.build_operation(file, self.options)?).matches_any_record(&record)
+                    && let Some(initial) = record.initial
+                    && !Row::new(edit.build_operation(file, self.options)?).matches_record(initial)
                 {
                     unexported_keys.push(&*edit.key);
                 }

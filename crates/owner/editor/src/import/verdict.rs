@@ -48,10 +48,8 @@ impl Row {
         Self { fields: FieldHashes::new(Some(&record)), is_inherited }
     }
 
-    /// Returns whether the row equals the record at some time that `provenance` covers.
-    pub fn matches_any_record(&self, KeyProvenance { current, initial, edits, .. }: &KeyProvenance) -> bool {
-        let mut records = edits.iter().map(|edit| edit.before).chain(*initial).chain([*current]);
-        records.any(|record| self.apply_to(record) == record)
+    pub fn matches_record(&self, record: FieldHashes) -> bool {
+        self.apply_to(record) == record
     }
 
     fn apply_to(&self, record: FieldHashes) -> FieldHashes {
