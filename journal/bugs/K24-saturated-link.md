@@ -36,13 +36,18 @@ Ten distant new readers within 500 ms, with no nearer one, can look like a queue
 
 `tpir-harness overload` ran once for each build, on four shared cores instead of the eight idle ones that it needs. With seven
 operators the goodput was 81% of the peak (0.3.0: 79%), and recovery took 3 s (1 s). With five, both builds failed: 75% (67%), and
-no recovery within 15 s.
+no recovery within 15 s. On eight reserved cores of a busy host, five passed with 82% and recovery in 1 s. Seven failed, because
+a goodput of 140% showed that their peak had been underestimated.
 
 ## What remains
 
 Warm clients behind that queue time out as in 0.3.0: 617 and 404 timeouts in one run of each, and no recovery within 10 s. The
-likely cause is that a round trip is read when a request arrives, and so describes the previous reply. Not tried: sampling
-the sockets that are receiving acknowledgments.
+likely cause is that a round trip is read when a request arrives, and so describes the previous reply.
+
+One attempt sampled the sending sockets instead, and bounded each smoothed round trip by the time of the reply's first acknowledgment.
+In one run each, warm clients' timeouts fell from 900 to 34 and recovery from 11 to 5 s, but new browsers had 1,672 timeouts, so it
+was not kept. It probably took the TCP handshake, which `tcpi_delivered` counts, for that first acknowledgment. With that corrected,
+two runs had 58 and 51 timeouts of warm clients, and 0 and 2 of new browsers.
 
 Clients that start together at a round trip of 300 ms send their first second of queries at once. The link then loses most
 packets, and the server sheds for several seconds. At 75% of the capacity, two of four runs at a round trip of 10 ms had
