@@ -84,3 +84,5 @@ Another model developer read the first reviewer's own changes, and every change 
 | `node.test.ts` (T11) | 270 KB | The fixes need the room |
 
 The second reviewer's own changes are in [intermittent-tests/cluster.md](intermittent-tests/cluster.md). A third model developer read those under `crates/`, and found them as strict or stricter.
+That reader also checked the last form of `new_configuration_overrides_a_rival_chain_from_a_stolen_root_key`. It no longer asserts the
+refusal's code, which `three_operators_move_no_client_to_their_chain_but_stop_its_shares_under_a_rival_one` now does.
