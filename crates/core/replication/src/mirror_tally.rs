@@ -122,14 +122,18 @@ impl MirrorTally {
     /// Returns whether the replicas' own files show a loss, so that a newer version of a mirror may be genuine.
     ///
     /// Otherwise it is a forgery, or every replica was rolled back block by block. Only the owner knows which.
+    ///
+    /// A leader that lacks the committed version adopts nothing: it copies the version that its log names.
     pub fn may_adopt_newer_version(&self) -> bool {
-        !self.is_head_committed() || self.has_newer_replica || self.are_most_marks_incomplete()
+        !self.is_behind_commit()
+            && (!self.is_head_committed() || self.has_newer_replica || self.are_most_marks_incomplete())
     }
 
     /// Returns whether a newer version is signed although most replicas report that they have lost nothing.
     pub fn has_unexplained_version(&self) -> bool {
         self.newest_signed_version > self.head.version
             && !self.may_adopt_newer_version()
+            && !self.is_behind_commit()
             && 2 * self.complete_mark_count > self.replica_count
     }
 
@@ -196,6 +200,10 @@ impl MirrorTally {
         }
     }
 
+    fn is_behind_commit(&self) -> bool {
+        self.committed_position.is_some_and(|position| position.version > self.head.version)
+    }
+
     /// A replica that has not replied may have lost its disk too.
     fn may_majority_be_lost(&self) -> bool {
         2 * self.complete_mark_count < self.replica_count
@@ -215,6 +223,28 @@ impl MirrorTally {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_leader_behind_the_commit_needs_all_mirrors_and_adopts_nothing() {
+        let [head, committed, forged] = [9, 10, 500].map(|version| Position { version, manifest_hash: [1; 32] });
+        let create_evidence = |position| Evidence { head: Some(position), high_water_mark: Some(position) };
+        let create_tally = |mirror_heads: &[Position]| {
+            let mut tally = MirrorTally::new(head, Some(committed), 0, 1, false);
+            tally.add_replica(create_evidence(head), Some(true));
+            for (index, &position) in mirror_heads.iter().enumerate() {
+                let mut reply = HeadReply { position: Some(position), ..HeadReply::default() };
+                reply.status.is_disk_intact = true;
+                tally.add_mirror(index, &reply, create_evidence(position));
+            }
+            tally
+        };
+        assert!(create_tally(&[head; 7]).has_quorum());
+        assert!(!create_tally(&[head; 6]).has_quorum());
+        for newer in [committed, forged] {
+            let tally = create_tally(&[head, head, head, head, head, head, newer]);
+            assert!(!tally.has_quorum() && !tally.may_adopt_newer_version());
+        }
+    }
 
     #[test]
     fn one_complete_mark_of_three_needs_five_intact_mirrors() {

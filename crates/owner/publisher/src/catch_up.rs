@@ -89,6 +89,11 @@ impl Sources {
         }
     }
 
+    /// Returns whether another replica claims a head that `is_sufficient`.
+    pub async fn has_replica_with(&self, is_sufficient: impl Fn(Position) -> bool) -> bool {
+        !list_sufficient_sources(&self.publishers, &[], 1, &is_sufficient).await.is_empty()
+    }
+
     /// Copies whatever `source` has that is newer than the store, until its head `is_sufficient`. The caller checks the store's position.
     pub async fn pull_from(&self, source: &SourceClient, is_sufficient: impl Fn(Position) -> bool) {
         let table = self.table.clone();

@@ -69,7 +69,11 @@ async fn run_session(
     while raft.write_blank().await.is_err() {
         sleep(RETRY_DELAY).await;
     }
-    replica.member.catch_up_with_commit().await;
+    tokio::select! {
+        () = replica.member.catch_up_with_commit() => {}
+        // The comparison then requires all seven mirrors to show that the version was not acknowledged.
+        () = replica.member.wait_until_commit_is_unavailable() => {}
+    }
     let continuation = compare_with_mirrors(replica, raft, leader_id, end_token).await?;
     let manifest = replica.table.store.get_view()?.get_manifest().clone();
     replica.check_manifest_origin(&manifest).await?;
@@ -204,6 +208,8 @@ impl Sequencer<'_> {
         // `with_leader` refuses the entry in a later term, where it might not follow its predecessor.
         self.raft.write(proposal).with_leader(self.leader_id).responder(responder).await?;
         completion.await?.context("the Raft group did not accept the version")?;
+        let is_stored = self.replica.table.store.get_position().is_some_and(|head| head.version >= position.version);
+        ensure!(is_stored, "version {} is committed, but this replica's store lacks it", position.version);
         self.head = position;
         Ok(())
     }

@@ -30,6 +30,7 @@ use crate::config::{Config, RaftSettings};
 const BOUND_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const ELECTION_CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 const CAMPAIGN_DELAY: Duration = Duration::from_secs(15);
+const COMMIT_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 const HEARTBEAT_LIFETIME_LEASE_COUNT: u32 = 3;
 /// Compaction keeps this much of a log of large entries, and one more entry.
 const RETAINED_LOG_BYTES: usize = 16 << 20;
@@ -309,7 +310,7 @@ impl Member {
         }
     }
 
-    /// Copies the table after an installed checkpoint is ahead of the store, or the store has found damage.
+    /// Copies the table after the checkpoint has moved ahead of the store, or the store has found damage.
     async fn keep_table_current(&self) {
         let mut checkpoints = self.timeline.applied.subscribe();
         let mut positions = self.sources.table.store.subscribe();
@@ -326,6 +327,17 @@ impl Member {
     pub async fn catch_up_with_commit(&self) {
         let committed_version = self.get_committed_position().map_or(0, |position| position.version);
         self.sources.catch_up_until(&self.log, |head| head.version >= committed_version).await;
+    }
+
+    /// Completes if no replica offers the newest committed version, once the store has its predecessor. That happens when
+    /// every draft of a committed switch is lost.
+    pub async fn wait_until_commit_is_unavailable(&self) {
+        let committed_version = self.get_committed_position().map_or(0, |position| position.version);
+        tokio::time::sleep(COMMIT_SEARCH_INTERVAL).await;
+        while self.sources.has_replica_with(|head| head.version >= committed_version).await {
+            tokio::time::sleep(COMMIT_SEARCH_INTERVAL).await;
+        }
+        self.sources.catch_up_until(&self.log, |head| head.version + 1 >= committed_version).await;
     }
 }
 

@@ -69,7 +69,7 @@ impl StateMachine {
         self.append_version(proposal).await
     }
 
-    /// Returns once the store has the version of `proposal` or a later one.
+    /// Returns once the store has the version of `proposal` or a later one, or is found to lack its draft.
     async fn append_version(&self, proposal: &Proposal) -> Result<()> {
         let is_applied = |head: Position| head.version >= proposal.manifest.version;
         let is_sufficient = |head: Position| is_applied(head) || head.manifest_hash == proposal.manifest.previous_hash;
@@ -90,14 +90,11 @@ impl StateMachine {
                 // The store invalidated a damaged table, or a concurrent catch-up advanced it.
                 Err(StoreError::Damaged(_) | StoreError::NoTable)
                 | Err(StoreError::Invalid(TableError::InvalidSuccessor { .. })) => {}
-                // A majority of the replicas hold the draft, so one of them delivers a snapshot.
-                Err(StoreError::Invalid(TableError::LayoutRequired { .. })) => {
-                    tracing::warn!(
-                        version = proposal.manifest.version,
-                        "this replica lacks the draft of the new layout and copies the table; if every replica \
-                         does, see \"Every draft is lost\" in the runbook"
-                    );
-                    self.sources.catch_up_until(&self.log, is_applied).await;
+                // The table is copied as for an installed checkpoint. Waiting here would block the next leader if no node
+                // has the version.
+                Err(StoreError::Invalid(TableError::LayoutRequired { version })) => {
+                    tracing::warn!(version, "this replica lacks the draft of the new layout and copies the table");
+                    break;
                 }
                 result => result.with_context(|| format!("cannot apply {proposal}"))?,
             }

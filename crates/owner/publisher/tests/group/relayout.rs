@@ -341,3 +341,30 @@ fn table_that_fills_with_text_gets_a_dictionary_by_itself() {
     assert!(job.is_automatic && 2 * job.new_layout.unwrap().record_bytes < job.old_layout.record_bytes, "{job:?}");
     assert_eq!(fixture.read_value("text-777").unwrap(), create_text(777));
 }
+
+#[test]
+fn edits_resume_in_the_old_layout_if_every_draft_of_a_committed_switch_is_lost() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let (layout_id, loading_count) = (get_status(&fixture).layout_id, start_scan_servers(&fixture, 6));
+    start_relayout(&fixture, RelayoutRequest::default());
+    wait_until_only_operator_7_is_unready(&fixture, 0);
+    // The open files stay readable, so a replica fails only when it applies the switch.
+    for entry in (0..3).flat_map(|index| fixture.get_data_directory(index).read_dir().unwrap()).map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("draft-") {
+            std::fs::remove_dir_all(entry.path()).unwrap();
+        }
+    }
+    loading_count.store(7, Ordering::SeqCst);
+    wait_until("a replica has failed to switch", || (0..3).any(|index| fixture.get_status(index).is_none()));
+    (0..3).for_each(|index| fixture.kill_publisher(index));
+    (0..3).for_each(|index| fixture.start_publisher(index));
+
+    let version = fixture.put_value("dose", "5 mg");
+    (0..7).for_each(|index| fixture.wait_for_mirror(index, version));
+    assert_eq!(fixture.read_value("probe").as_deref(), Some("1"));
+    assert_eq!(get_status(&fixture).layout_id, layout_id);
+    (0..3).for_each(|index| fixture.wait_until_ready(index));
+    start_relayout(&fixture, RelayoutRequest::default());
+    wait_for_switch(&fixture);
+}

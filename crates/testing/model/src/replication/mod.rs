@@ -73,6 +73,8 @@ struct Faults {
     publisher_copies: u8,
     /// Both are rolled back block by block.
     publisher_host_rollbacks: u8,
+    /// No publisher's table has the newest version in the Raft log, as when every draft of a switch is lost.
+    draft_losses: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -112,6 +114,8 @@ enum Action {
     ConfirmLeader,
     FailOver,
     LosePublisherDisks,
+    /// Stronger than the real fault, since the version is already signed.
+    LoseDrafts,
     RollBackPublishers(VersionIndex),
     /// A rollback onto hosts without high-water marks.
     RestorePublishersElsewhere(VersionIndex),
@@ -184,6 +188,7 @@ impl Model for Replication {
         [Action::Sign, Action::CollectReceipts, Action::ConfirmLeader, Action::FailOver, Action::LosePublisherDisks]
             .into_iter()
             .for_each(&mut add_action);
+        add_action(Action::LoseDrafts);
         for create_action in [
             Action::SignAcknowledgment,
             Action::Acknowledge,
@@ -314,6 +319,11 @@ impl Replication {
                 state.remaining_faults.publisher_losses -= 1;
                 state.restart_publisher(None, None, false);
             }
+            Action::LoseDrafts => {
+                state.remaining_faults.draft_losses -= 1;
+                state.restart_publisher(state.get_parent(head), mark, is_mark_complete);
+                state.publisher.committed = committed;
+            }
             Action::RollBackPublishers(version) => {
                 state.remaining_faults.publisher_rollbacks -= 1;
                 state.restart_publisher(Some(version), mark, is_mark_complete);
@@ -382,9 +392,10 @@ impl Replication {
             Action::Adopt(version) => {
                 !is_confirmed
                     && state.get_number(Some(version)) > state.get_number(head)
-                    && list_tallies(state, self.liar_count, true)
-                        .first()
-                        .is_none_or(MirrorTally::may_adopt_newer_version)
+                    && (state.publisher.committed == Some(version)
+                        || list_tallies(state, self.liar_count, true)
+                            .first()
+                            .is_none_or(MirrorTally::may_adopt_newer_version))
             }
             Action::ConfirmLeader => {
                 !is_confirmed
@@ -392,6 +403,7 @@ impl Replication {
                     && (self.is_weakened(Weakening::NoMirrorComparison) || self.compare_with_mirrors(state))
             }
             Action::LosePublisherDisks => faults.publisher_losses > 0,
+            Action::LoseDrafts => faults.draft_losses > 0 && state.get_parent(head).is_some(),
             Action::RollBackPublishers(version) | Action::RestorePublishersElsewhere(version) => {
                 faults.publisher_rollbacks > 0 && state.contains_version(head, version)
             }

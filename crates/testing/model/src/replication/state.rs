@@ -88,6 +88,10 @@ impl State {
         if self.get_number(second) > self.get_number(first) { second } else { first }
     }
 
+    pub fn get_parent(&self, version: Option<VersionIndex>) -> Option<VersionIndex> {
+        self.list_chain(version).nth(1)
+    }
+
     /// Lists `head` and its predecessors.
     pub fn list_chain(&self, head: Option<VersionIndex>) -> impl Iterator<Item = VersionIndex> {
         std::iter::successors(head, |&index| self.versions[usize::from(index)].parent)

@@ -11,6 +11,7 @@ const NO_FAULTS: Faults = Faults {
     publisher_rollbacks: 0,
     publisher_copies: 0,
     publisher_host_rollbacks: 0,
+    draft_losses: 0,
 };
 const MIRROR_FAULTS: Faults = Faults { mirror_restarts: 1, mirror_losses: 2, ..NO_FAULTS };
 const MIXED_FAULTS: Faults = Faults { mirror_losses: 2, publisher_losses: 1, ..NO_FAULTS };
@@ -59,6 +60,13 @@ fn promises_hold_with_repeated_publisher_recovery_and_six_versions() {
 #[test]
 fn promises_hold_with_two_liars_when_every_copy_of_the_edit_is_restored() {
     create_model(Faults { mirror_rollbacks: 3, publisher_rollbacks: 1, ..NO_FAULTS }, 2).assert_holds();
+}
+
+#[test]
+fn a_leader_skips_a_committed_version_only_if_it_was_not_acknowledged() {
+    create_model(Faults { draft_losses: 1, mirror_losses: 1, ..NO_FAULTS }, 3).assert_holds();
+    let model = create_liveness_model(Liveness::Edits, Faults { draft_losses: 1, ..NO_FAULTS }, 3);
+    Replication { liar_count: 0, ..model }.assert_holds();
 }
 
 #[test]
