@@ -10,17 +10,23 @@ No edit until every `raft.redb` is deleted. No edit is lost.
 
 ## Cause
 
-Nobody can apply the committed entry, and nobody can show that it was never signed.
+The state machine waited for a snapshot of a version that no node could sign, and a new leader waited for the state machine.
 
 ## Fix
 
-Open. Skipping the entry was designed and not built: each replica would decide alone, since the state machine is blocked, and
-`summarize_content` would still count the entry as committed. The log and the runbook now name the remedy.
+The state machine passes a switch whose draft it lacks, and the table is copied as for an installed checkpoint. A leader whose
+committed version no replica offers after 5 s compares its predecessor with the mirrors, by the rule for a lost log: all seven
+must agree, and no acknowledgment may be newer. Its epoch then skips the number. Unlike a leader with a lost log, it adopts only a
+version that its log names.
+
+An earlier design had each replica decide alone to skip the entry. It was not built, since one replica cannot know that nobody has
+signed the version.
 
 ## Cost
 
-None.
+In this state edits need all seven mirrors, or `tpir table recover`.
 
 ## Test
 
-The script with `--damaged-drafts`, as an expected failure.
+`relayout::edits_resume_in_the_old_layout_if_every_draft_of_a_committed_switch_is_lost`, which fails without the change to the
+state machine, and the script with `--damaged-drafts`. The model has the action `LoseDrafts`.
