@@ -2,7 +2,7 @@
 
 ## Found by
 
-The developers, by reading. The harm to privacy is fixed, and part of that to availability is open.
+The developers, by reading. The harm to privacy is fixed. For part of that to availability no fix exists.
 
 ## Symptom
 
@@ -19,8 +19,8 @@ A head request names the serial that this operator has last shown, at first the 
 document has another root key and does not precede the client's. It then receives no share, and its status does not count. Any
 five operators include two honest ones, so a client that holds a rival chain finds no version to query.
 
-The client moves to a conflicting chain once four operators hold its root key, which three colluders cannot bring about. That needs no
-new stored record: after a restart, the same heads lead to the same decision.
+The client moves to a conflicting chain once four operators hold its root key, which three colluders cannot bring about. It undoes no
+rotation, retirement or revocation: the first version of this rule did, and returned forged records ([F621](F621-rival-chain-undoes-rotation.md)).
 
 ## Cost
 
@@ -34,10 +34,16 @@ Expiry would refuse honest readers, since the root is offline and phones' clocks
 
 ## What remains
 
-A rival chain that revokes or removes the honest operators keeps the client from hearing four of them. Its lookups are refused until it
-has a new configuration. To recover, it would have to believe servers that a verified document has disowned.
+A client that first hears a rival with its own rotation, retirement, revocation or removal is refused until it has a new configuration.
+No fix exists. Take a client whose configuration has root key K, which has stored chain X, and to which six operators then show chain Y. K has signed both.
 
-The owner's CA is not in the root document, so it cannot be replaced.
+1. The owner signed X. The six lie, and signed Y with the former key. To follow Y returns forged records, which P2 forbids even if all seven lie, or
+   sends five shares to servers that the owner has disowned.
+2. The owner signed Y, and one liar signed X.
+
+The client receives the same bytes in both. It must refuse in the first, so it refuses in the second.
+
+The owner's CA is not in the root document, so it cannot be replaced. That is open: it needs a new field in the signed format, and a procedure for all nodes and editors.
 
 ## Test
 

@@ -103,14 +103,23 @@ impl RootChain {
 
     /// Returns the chain that ends in `document`. `previous_root` is the root key so far, and `root` the document's.
     pub fn append(&self, document: &RootDocument, previous_root: &SigningKey, root: &SigningKey) -> Self {
-        // A document that its own root key signed twice changed no root key, so no reader needs it any more.
-        let changes_root = |signed: &&ByteBuf| {
-            split_document(signed).is_ok_and(|SignedDocument { signatures: [old, new], .. }| old != new)
-        };
         let message = [MAGIC, &serialize(document), document.retirement_hash.as_slice().as_flattened()].concat();
         let signatures = [previous_root, root].map(|key| key.sign(&message).to_bytes());
         let signed = [&message, signatures.as_flattened()].concat();
-        Self(self.0.iter().filter(changes_root).cloned().chain([signed.into()]).collect())
+        Self(self.iterate_rotations().cloned().chain([signed.into()]).collect())
+    }
+
+    /// Returns whether this chain begins with every change of root key in `other`. A later position would not do, since
+    /// [`RootDocument::verify_successor`] skips a document that follows a higher serial.
+    pub fn keeps_rotations_of(&self, other: &Self) -> bool {
+        other.iterate_rotations().enumerate().all(|(index, signed)| self.0.get(index) == Some(signed))
+    }
+
+    /// A document that its own root key signed twice changed no root key.
+    fn iterate_rotations(&self) -> impl Iterator<Item = &ByteBuf> {
+        self.0.iter().filter(|signed| {
+            split_document(signed).is_ok_and(|SignedDocument { signatures: [old, new], .. }| old != new)
+        })
     }
 
     /// Drops the oldest documents until the chain is within [`Self::MAX_BYTES`]. If it dropped any, returns the root key
@@ -228,6 +237,18 @@ mod tests {
         };
         assert!(verify_chain(&SigningKey::from_bytes(&[2; 32])).contains("lacks the trusted root key's signature"));
         assert!(verify_chain(&key).contains("malformed"));
+    }
+
+    #[test]
+    fn rotation_that_verification_skips_does_not_count_as_kept() {
+        let [former_key, key] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
+        let first = RootDocument::from_single_key(TableId([7; 16]), (&former_key).into());
+        let rotation = RootDocument { serial: 1, root_key: (&key).into(), ..first.clone() };
+        let chain = RootChain::default().append(&rotation, &former_key, &key);
+        assert!(chain.append(&RootDocument { serial: 2, ..rotation }, &key, &key).keeps_rotations_of(&chain));
+        let rival = RootChain::default().append(&RootDocument { serial: 5, ..first.clone() }, &former_key, &former_key);
+        let padded = RootChain([rival.0, chain.0.clone()].concat());
+        assert!(first.verify_successor(&padded).is_ok() && !padded.keeps_rotations_of(&chain));
     }
 
     #[test]

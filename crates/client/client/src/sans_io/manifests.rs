@@ -56,13 +56,21 @@ impl ManifestCache {
         self.configured_root.serial
     }
 
-    /// Abandons the current chain for `chain`, which [`Self::verify_chain`] has accepted.
-    pub(super) fn replace_chain(&mut self, chain: &RootChain) {
+    /// Abandons the current chain if `chain` shows that its root key has been rotated, and returns whether it did. It undoes
+    /// no rotation, retirement or revocation, so a key that this session knows as former can cause no replacement.
+    pub(super) fn replace_chain(&mut self, chain: &RootChain) -> bool {
+        let (current, serial) = (self.get_root(), self.configured_root.serial);
+        let is_rotated = |root: RootDocument| root.root_key != current.root_key && root.keeps_restrictions_of(&current);
+        if !self.verify_chain(chain).is_some_and(is_rotated)
+            || !chain.skip_through(serial).keeps_rotations_of(&self.chain.skip_through(serial))
+        {
+            return false;
+        }
         self.verifier = ManifestVerifier::new(self.configured_root.table_id, self.verifier.get_first_root_key());
         self.verifier.update_root(&self.configured_chain).expect("`new` has verified this chain");
         self.chain = RootChain::default();
         self.manifests.clear();
-        self.update_root(chain);
+        self.update_root(chain)
     }
 
     /// Moves to the newest document of `chain` if that is a valid successor, and returns whether it did.

@@ -69,7 +69,7 @@ impl Session {
             contents.insert(contents.partition_point(|&(other, _)| other <= serial), (serial, content));
         }
         for (_, (config_hash, chain, adoption)) in contents {
-            state.adopt_chain(&chain);
+            state.restore_chain(&chain);
             if config_hash == state.operator_list.compute_config_hash()
                 && let Some((serial, replaced, signed_operators)) = adoption
                 && let Some(changes) =

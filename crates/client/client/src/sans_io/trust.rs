@@ -78,7 +78,15 @@ impl SessionState {
         }
     }
 
-    /// Adopts the `chain` that `operator` holds if it continues the session's, or if most operators hold its root key.
+    /// Like [`Self::adopt_chain`], for a stored `chain`, which may have replaced the one in an earlier record.
+    pub(super) fn restore_chain(&mut self, chain: &RootChain) {
+        if self.verifier.update_root(chain) || self.verifier.replace_chain(chain) {
+            self.apply_root_change();
+        }
+    }
+
+    /// Adopts the `chain` that `operator` holds if it continues the session's, or if it may replace that and most operators
+    /// hold its root key.
     pub(super) fn process_chain(&mut self, operator: OperatorId, chain: &RootChain) {
         self.adopt_chain(chain);
         if !self.operator_chains.record_chain(operator, chain, &self.verifier) {
@@ -86,8 +94,7 @@ impl SessionState {
         }
         let previous_conflicts = self.operator_chains.conflicting;
         self.operator_chains.update_conflicts(&self.verifier);
-        if let Some(chain) = self.operator_chains.find_majority_chain() {
-            self.verifier.replace_chain(chain);
+        if self.operator_chains.find_majority_chain().is_some_and(|chain| self.verifier.replace_chain(chain)) {
             self.apply_root_change();
         } else if self.operator_chains.conflicting != previous_conflicts {
             self.trust_revision += 1;

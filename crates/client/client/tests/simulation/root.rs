@@ -424,7 +424,8 @@ fn list_rivals() -> [Owner; 3] {
 #[test]
 fn client_returns_from_a_rival_chain_to_the_one_that_most_operators_hold() {
     let owner = Owner::new().sign_document(FIRST_KEY).sign_document(OFFLINE_KEY).replace_operators(&[7]);
-    for rival in list_rivals() {
+    // The client cannot tell the other two rivals from the owner's revocation and rotation.
+    for (rival, can_return) in list_rivals().into_iter().zip([true, false, false]) {
         for seed in 0..20 {
             let mut simulation = Simulation::new(seed, |request| match request.operator.get() {
                 6 | 7 if request.path == HEAD_PATH => rival.handle_request(request).with_delay(ROUND_TRIP / 2),
@@ -434,12 +435,42 @@ fn client_returns_from_a_rival_chain_to_the_one_that_most_operators_hold() {
             let mut records = Vec::from_iter((seed % 2 == 0).then(|| create_root_record(&rival)));
             for _ in 0..2 {
                 simulation.session = restart_session(&create_config(), &records);
-                assert_lookups_succeed(&mut simulation, 2);
-                assert_eq!(*simulation.session.get_trust().root, owner.document);
+                let completions = simulation.run_lookups(2, INTERVAL);
+                let has_owner_chain = *simulation.session.get_trust().root == owner.document;
+                assert!(has_owner_chain || !can_return);
+                for completion in completions {
+                    let code = completion.result.err().map(|refusal| refusal.reason.get_code());
+                    assert_eq!(code, (!has_owner_chain).then_some("outdated_config"));
+                }
                 records.push(simulation.session.export_root_record());
             }
             assert!(!list_share_recipients(&simulation, START_TIME).contains(&7));
         }
+    }
+}
+
+#[test]
+fn seven_operators_with_a_former_root_key_undo_no_rotation_retirement_or_revocation() {
+    let mut revoking_owner = Owner::new().sign_document(FIRST_KEY);
+    revoking_owner.document.revoked_node_keys.push([8; 32]);
+    let rotating_owner = Owner::new().sign_document(OFFLINE_KEY);
+    for owner in [rotating_owner, Owner::new().retire_first_key(), revoking_owner.sign_document(FIRST_KEY)] {
+        for rival in list_rivals() {
+            let mut simulation = Simulation::new(0, |request| rival.handle_request(request));
+            simulation.session = restart_session(&create_config(), &[create_root_record(&owner)]);
+            let result = simulation.run_lookup("key-1").result;
+            assert_eq!(*simulation.session.get_trust().root, owner.document);
+            assert_eq!(result.is_ok(), rival.root_key == owner.root_key);
+        }
+    }
+}
+
+#[test]
+fn restart_does_not_return_to_an_abandoned_rival_chain() {
+    let (owner, rival) = (Owner::new().retire_first_key(), Owner::new().sign_document(FIRST_KEY));
+    for owners in [[&rival, &owner], [&owner, &rival]] {
+        let session = restart_session(&create_config(), &owners.map(create_root_record));
+        assert_eq!(*session.get_trust().root, owner.document);
     }
 }
 
