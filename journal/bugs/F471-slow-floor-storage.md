@@ -5,7 +5,7 @@
 - **Cause:** No result may return below the stored floor, so each version needs an update of its own. Versions arrived faster than
   updates ended. A browser also opened IndexedDB and committed one transaction for each result.
 - **Fix:** The floor measures the time from a result's release to the end of its update. Concurrent lookups keep one version for twice
-  that time. In a browser, results share an update that has not started, as they do elsewhere.
+  that time; [F562](F562-slow-shared-floor.md) has replaced this rule. In a browser, results share an update that has not started, as they do elsewhere.
 - **Cost:** If that time exceeds 100 ms, concurrent lookups read a version that is older by up to twice that time, and by 5 s at most.
 - **Test:** `recovery::lookups_keep_a_version_while_the_storage_is_slower_than_the_edits`, which also compares the traffic of different
   keys, and "share one IndexedDB update between concurrent results" in `web/test/workers.test.ts`.

@@ -1,6 +1,6 @@
 # F502: two late operators delay a busy client for over 5 s
 
-Open. It is a cost of earlier fixes; release 0.3.0 passes.
+The fixes of F74, K21 and K26 caused it; release 0.3.0 passes.
 
 ## Found by
 
@@ -12,21 +12,26 @@ Two operators advise the longest delay and answer up to 3 s late. At 1,200 looku
 In two of them, 75 and 267 of the episode's 12,000 lookups did. Release 0.3.0, alternated with it, passed three of three; its slowest lookup in one took 3.2 s. Seed 14
 failed once and passed once. No answer was wrong. The default timeout is 30 s, so a reader would get a slow answer.
 
-## Probable cause
+## Cause
 
-From the histories and the code. Both releases need about 2.3 attempts a lookup, but now even lookups with one attempt take over 1 s:
+A trace of each slow lookup's phases showed that nearly all had a verified row, lost it to the floor, and queried again, some twice. Each repetition met the late operators again.
 
-1. The generator's timers are 20 ms or more late, so the decoding deadline grows by ten times that (K26).
-2. A result is held for twice its latency, which now includes that deadline.
-3. Lookups thus reach the age of 2 s at which they reserve the floor (K21), and every newer result waits for them.
+A result waited only for the reservations that preceded its own verification. One at a higher version that had verified earlier was therefore free sooner, and
+overtook lower results that were still decoding or waiting. Those took reservations, for which the next results waited. In 0.3.0 a result was decoded after it
+had raised the floor, and had no reservations to wait for.
 
-## Attempts
+## Fix
 
-In alternated runs of debug builds, the unchanged client failed two of five, one without the first step one of five, and one without the third none of two. So the first step
-is not the whole cause, and the host's varying speed hides the rest. The client of `ba0ec1b`, with the later fixes of K8 and K18, failed two of three.
+Verified results form a queue by version. A result that stops waiting releases all lower ones, and returns after them. An entry lapses if its poll is a second
+overdue, so a future that is no longer polled delays the others once (F86).
 
-A smaller allowance for a process that runs most of the time was considered, and not tried. It would trade these slow answers for `decoding_timed_out`.
+Removing only the longer decoding deadline of K26 had not helped.
+
+## Cost
+
+A result also waits for the decoding and storage of lower results.
 
 ## Test
 
+`ordering::no_verified_row_is_fetched_again_beside_two_late_operators`, which also compares the traffic of different keys, and
 `reproductions/faults/harness_schedule_fails.py false-advice`.

@@ -6,4 +6,4 @@
 - **Fix:** A client exports nothing after 5 s without a successful reply.
 - **Cost:** The other process still waits for those 5 s and then drains its queue: its searches had a median of 6.7 s in the script, on a
   busy host. Where a reply takes longer, a faster process can starve a search.
-- **Test:** `floor::tests::client_without_replies_exports_no_reservation`.
+- **Test:** `floor::tests::client_without_five_replies_exports_no_reservation`.

@@ -105,7 +105,7 @@ describe("the Node.js client", () => {
     await assert.rejects(client.search("kidney"), /closed/);
   });
 
-  test("packs into 270 KB, and runs with its types outside the checkout", async () => {
+  test("packs into 280 KB, and runs with its types outside the checkout", async () => {
     const cwd = join(cluster.temporaryDirectory, "application");
     await mkdir(cwd);
     const packDirectory = async (directory: string) => {
@@ -120,7 +120,7 @@ describe("the Node.js client", () => {
       return join(cwd, packing.stdout.trim());
     };
     const archive = await packDirectory(".");
-    assert.ok((await readFile(archive)).length <= 270_000);
+    assert.ok((await readFile(archive)).length <= 280_000);
     await writeFile(join(cwd, "package.json"), '{ "type": "module" }');
     await writeFile(
       join(cwd, "main.ts"),

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 use tpir_protocol::{decode, encode};
 
 /// A reservation lapses unless it is renewed, so an operation that its owner has stopped polling blocks no other.
@@ -15,14 +17,13 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 const CONTENTION_DURATION: Duration = Duration::from_secs(5);
 /// Another client may overtake an operation once before its reservation is exported, and once before it has read that.
 const MAX_EXPECTED_OVERTAKING_COUNT: u32 = 2;
-/// New lookups keep a version for this multiple of the time that it takes to release and store one.
-const VERSION_INTERVAL_FACTOR: u32 = 2;
-/// The publisher creates versions no faster.
+/// The publisher creates versions no faster, so a shorter wait builds no queue of results.
 const MIN_VERSION_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_VERSION_INTERVAL: Duration = Duration::from_secs(5);
+/// A queued result lapses if its poll is overdue by this long plus twice the duration of the storage's latest update.
+const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
 /// A result waits at most this long for another client's lookups that have no reservation.
 const MAX_SHARED_HOLD_DURATION: Duration = Duration::from_secs(15);
-/// A client without a successful reply for this long exports nothing, since it may have lost its network.
+/// A client exports nothing unless five operators have replied successfully within this time, since no operation could end.
 const MAX_REPLY_AGE: Duration = Duration::from_secs(5);
 
 /// One logical client's version floor. No lookup that shares it returns a lower version. Clones share the value.
@@ -38,10 +39,16 @@ struct FloorState {
     shared_until: Duration,
     /// Whether another client of the same storage has ever overtaken this one.
     was_overtaken: bool,
-    last_reply_at: Duration,
+    /// Each operator's latest successful reply.
+    reply_times: [Option<Duration>; OPERATOR_COUNT],
     contended_until: Duration,
-    /// See [`Floor::get_version_interval`]. The second value is when it ends.
-    version_interval: (Duration, Duration),
+    /// The duration of the latest update that raised the stored floor.
+    storage_delay: Duration,
+    /// The time from the verification of each [`QueuedResult`] until it lapses, by its version and id.
+    results: BTreeMap<(u64, u64), Range<Duration>>,
+    next_result_id: u64,
+    /// The highest version of a result that has stopped waiting for unverified operations.
+    released_version: u64,
     /// The number of unfinished lookups at each version.
     lookup_counts: BTreeMap<u64, usize>,
     /// Oldest first.
@@ -59,6 +66,18 @@ struct ReservationState {
     lapses_at: Duration,
     /// How often other clients of the same storage have overtaken the operation.
     overtaking_count: u32,
+    /// Whether five operators have failed to serve a version for the operation.
+    awaits_lagging_operator: bool,
+}
+
+/// A verified result that has not returned. Results return in order of version, so that none has to repeat its query.
+pub(super) struct QueuedResult {
+    floor: Floor,
+    version: u64,
+    id: u64,
+    verified_at: Duration,
+    /// Present after [`Self::release`]. The result waits only for those with lower ids.
+    end_result_id: Option<u64>,
 }
 
 /// Marks one lookup as in progress at a version until it is dropped.
@@ -102,7 +121,7 @@ impl Floor {
     /// only ages and versions.
     pub fn export_reservations(&self, now: Duration) -> Option<Vec<u8>> {
         let state = self.0.lock();
-        if now >= state.last_reply_at + MAX_REPLY_AGE {
+        if state.reply_times.iter().flatten().filter(|&&time| now < time + MAX_REPLY_AGE).count() < QUORUM_SIZE {
             return None;
         }
         let mut entries = Vec::<(u64, u64)>::new();
@@ -129,7 +148,7 @@ impl Floor {
             min_version,
             created_at: now.saturating_sub(Duration::from_millis(age_ms)),
             lapses_at: now + Self::MAX_EXPORT_AGE,
-            overtaking_count: 0,
+            ..ReservationState::default()
         }));
         let mut state = self.0.lock();
         if !reservations.is_empty() {
@@ -138,30 +157,38 @@ impl Floor {
         state.imported_reservations = Some(reservations);
     }
 
-    pub(super) fn record_reply(&self, received_at: Duration) {
-        let mut state = self.0.lock();
-        state.last_reply_at = state.last_reply_at.max(received_at);
+    pub(super) fn record_reply(&self, operator: OperatorId, received_at: Duration) {
+        let reply_time = &mut self.0.lock().reply_times[operator.index()];
+        *reply_time = Some(received_at).max(*reply_time);
     }
 
-    pub(super) fn record_storage(&self, version: u64) {
+    /// Records that this client begins to store `version`, and returns whether it is the first to raise the floor that far.
+    pub(super) fn record_storage(&self, version: u64) -> bool {
         let mut state = self.0.lock();
+        let is_first = version > state.stored_version.max(state.version);
         state.stored_version = state.stored_version.max(version);
+        is_first
     }
 
-    /// Records the `delay` from the moment at which a result was last held until its version was stored.
-    pub(super) fn record_return_delay(&self, delay: Duration, now: Duration) {
-        let interval = delay.saturating_mul(VERSION_INTERVAL_FACTOR).min(MAX_VERSION_INTERVAL);
-        if interval >= self.get_version_interval(now).max(MIN_VERSION_INTERVAL) {
-            self.0.lock().version_interval = (interval, now + 2 * interval);
-        }
+    pub(super) fn record_storage_delay(&self, delay: Duration) {
+        self.0.lock().storage_delay = delay;
     }
 
-    /// Returns for how long new lookups should use one version. Results return one version at a time, each after an update
-    /// of the storage, so their queue grows without bound if versions change faster than that.
-    pub(super) fn get_version_interval(&self, now: Duration) -> Duration {
+    pub(super) fn queue_result(&self, version: u64, verified_at: Duration) -> QueuedResult {
+        let mut state = self.0.lock();
+        state.next_result_id += 1;
+        QueuedResult { floor: self.clone(), version, id: state.next_result_id - 1, verified_at, end_result_id: None }
+    }
+
+    /// While a result waits to raise the floor, returns the lowest version that new lookups should keep using. Each version
+    /// needs its own update of the storage, so the queue would grow without bound if versions changed faster than that.
+    pub(super) fn get_min_kept_version(&self, now: Duration) -> Option<u64> {
         let state = self.0.lock();
-        let (interval, ends_at) = state.version_interval;
-        if now < ends_at && !state.lookup_counts.is_empty() { interval } else { Duration::ZERO }
+        let next_version = state.version.checked_add(1)?;
+        let mut intervals = state.results.range((next_version, 0)..).map(|(_, interval)| interval);
+        let has_waiting_result =
+            intervals.any(|interval| (interval.start + MIN_VERSION_INTERVAL..interval.end).contains(&now));
+        has_waiting_result.then_some(next_version)
     }
 
     /// Records that the floor has passed the version of an operation that has `reservation`. Returns whether another
@@ -215,8 +242,16 @@ impl Floor {
         let local =
             state.reservations.range(..end_id).map(|(_, entry)| entry).take_while(|_| now >= state.contended_until);
         let imported = state.imported_reservations.iter().flatten().filter(|entry| entry.created_at <= verified_at);
+        state.version < version && local.chain(imported).any(|entry| entry.is_below(version, now))
+    }
+
+    /// Like [`Self::would_overtake_reservation`], for only this client's lookups that wait for a lagging operator.
+    pub(super) fn would_overtake_lagging_lookup(&self, version: u64, end_id: u64, now: Duration) -> bool {
+        let state = self.0.lock();
+        let is_overtaken = |entry: &ReservationState| entry.awaits_lagging_operator && entry.is_below(version, now);
         state.version < version
-            && local.chain(imported).any(|entry| entry.min_version < version && now < entry.lapses_at)
+            && now >= state.contended_until
+            && state.reservations.range(..end_id).any(|(_, entry)| is_overtaken(entry))
     }
 
     pub(crate) fn register_lookup(&self, version: u64) -> Registration {
@@ -228,6 +263,42 @@ impl Floor {
     pub(super) fn would_overtake_lookup(&self, version: u64) -> bool {
         let state = self.0.lock();
         state.version < version && state.lookup_counts.range(state.version..version).next().is_some()
+    }
+}
+
+impl ReservationState {
+    fn is_below(&self, version: u64, now: Duration) -> bool {
+        self.min_version < version && now < self.lapses_at
+    }
+}
+
+impl QueuedResult {
+    /// Keeps the result in the queue until some time after `poll_time`, when its next poll is due.
+    pub(super) fn renew(&self, poll_time: Duration) {
+        let state = &mut *self.floor.0.lock();
+        let lapses_at = poll_time + MAX_POLL_DELAY + 2 * state.storage_delay;
+        state.results.insert((self.version, self.id), self.verified_at..lapses_at);
+    }
+
+    /// Returns whether this result or one at the same or a higher version has been released. To wait for an unverified
+    /// operation would then not save it, and only get this result overtaken too.
+    pub(super) fn is_version_released(&self) -> bool {
+        self.version <= self.floor.0.lock().released_version
+    }
+
+    /// Releases every result up to this version. Returns whether those at lower versions have returned.
+    pub(super) fn release(&mut self, now: Duration) -> bool {
+        let state = &mut *self.floor.0.lock();
+        state.released_version = state.released_version.max(self.version);
+        let end_id = *self.end_result_id.get_or_insert(state.next_result_id);
+        let mut lower_results = state.results.range((state.version.min(self.version), 0)..(self.version, 0));
+        lower_results.all(|(&(_, id), interval)| id >= end_id || now >= interval.end)
+    }
+}
+
+impl Drop for QueuedResult {
+    fn drop(&mut self) {
+        self.floor.0.lock().results.remove(&(self.version, self.id));
     }
 }
 
@@ -243,6 +314,10 @@ impl Drop for Registration {
 }
 
 impl Reservation {
+    pub(super) fn record_version_failure(&self) {
+        self.floor.0.lock().reservations.entry(self.id).and_modify(|entry| entry.awaits_lagging_operator = true);
+    }
+
     /// The operation will return `min_version` or a higher one. Returns the time at which to renew again.
     pub(super) fn renew(&self, min_version: u64, now: Duration) -> Duration {
         if let Some(entry) = self.floor.0.lock().reservations.get_mut(&self.id) {
@@ -265,13 +340,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn client_without_replies_exports_no_reservation() {
+    fn client_without_five_replies_exports_no_reservation() {
         let floor = Floor::new(1);
         floor.record_overtaking(None, Duration::ZERO);
         let reservation = floor.create_reservation(Duration::ZERO, Duration::ZERO);
         reservation.renew(0, MAX_REPLY_AGE);
-        assert_eq!(floor.export_reservations(MAX_REPLY_AGE), None);
-        floor.record_reply(MAX_REPLY_AGE);
+        OperatorId::all().for_each(|operator| floor.record_reply(operator, Duration::ZERO));
+        for operator in OperatorId::all().take(QUORUM_SIZE) {
+            assert_eq!(floor.export_reservations(MAX_REPLY_AGE), None);
+            floor.record_reply(operator, MAX_REPLY_AGE);
+        }
         assert!(floor.export_reservations(MAX_REPLY_AGE).is_some());
     }
 }

@@ -1,6 +1,7 @@
 //! The state machine of one lookup: heads, version choice, metadata, attempts and ordered return.
 
 mod attempts;
+mod holding;
 mod versions;
 
 use std::collections::VecDeque;
@@ -13,10 +14,11 @@ use rand::{RngExt, SeedableRng};
 use tpir_pir::Quorum;
 use tpir_table::{MatrixId, VerifiedManifest};
 
+use self::holding::Hold;
 use super::attempt::Attempt;
 use super::backlog::BacklogState;
 use super::fetched_row::FetchedRow;
-use super::floor::{Floor, Registration, Reservation};
+use super::floor::{Floor, QueuedResult, Registration, Reservation};
 use super::request::{Event, Reply, Request};
 use super::retry::RetryPolicy;
 use super::round::Round;
@@ -30,9 +32,6 @@ use crate::{Refusal, RefusalReason};
 const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(3);
 /// The interval grows with the lookup's age, so that a backlog of lookups does not spend the CPU on polling.
 const RECHECK_AGE_DIVISOR: u32 = 64;
-/// A result waits for concurrent lookups at lower versions for this multiple of its own latency.
-const HOLD_LATENCY_FACTOR: u32 = 2;
-const MIN_HOLD_TIMEOUT: Duration = Duration::from_millis(50);
 /// A younger lookup that the floor overtakes has met slow operators, and a reservation would make all wait for them.
 const MIN_STARVATION_AGE: Duration = Duration::from_secs(2);
 const RETRY_AFTER_RANGE: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
@@ -128,9 +127,13 @@ enum Phase {
     /// A result waits for concurrent operations that raising the floor would force to repeat.
     Holding {
         result: VerifiedResult,
-        until: Duration,
+        hold: Hold,
     },
-    Persisting(VerifiedResult),
+    Persisting {
+        result: VerifiedResult,
+        /// Present if this is the first update to the result's version.
+        started_at: Option<Duration>,
+    },
     Refused(RefusalReason),
 }
 
@@ -138,8 +141,7 @@ struct VerifiedResult {
     manifest: VerifiedManifest,
     attempt_started_at: Duration,
     verified_at: Duration,
-    /// When the result was last held, or else when it was decoded.
-    held_at: Duration,
+    queue_entry: QueuedResult,
     /// The result waits only for reservations with lower ids, which precede its verification.
     end_reservation_id: u64,
 }
@@ -147,8 +149,8 @@ struct VerifiedResult {
 impl Phase {
     fn get_result(&self) -> Option<&VerifiedResult> {
         match self {
-            Self::Verified(result) | Self::Decoding(result) | Self::Persisting(result) => Some(result),
-            Self::Holding { result, .. } => Some(result),
+            Self::Verified(result) | Self::Decoding(result) => Some(result),
+            Self::Holding { result, .. } | Self::Persisting { result, .. } => Some(result),
             _ => None,
         }
     }
@@ -232,7 +234,7 @@ impl Lookup {
     /// Records the reply to one of this lookup's requests. Poll afterwards.
     pub fn handle_event(&mut self, event: Event) {
         if matches!(event.reply, Reply::Success(_)) {
-            self.floor.record_reply(event.received_at);
+            self.floor.record_reply(event.operator, event.received_at);
         }
         let head_round = if let Phase::AwaitingHeads(round) = &mut self.phase { Some(&mut **round) } else { None };
         let rounds = self.attempts.iter_mut().map(|attempt| &mut attempt.round);
@@ -301,27 +303,21 @@ impl Lookup {
             Phase::AwaitingAnswers { round_id } => self.await_answers(round_id, now)?,
             Phase::CollectingEvidence { quorum, until } => self.collect_evidence(quorum, until.min(self.deadline), now),
             Phase::Verified(result) => {
+                // A pinned row is no result until its group's other rows have verified.
+                if self.pin.is_none() {
+                    result.queue_entry.renew(now);
+                }
                 let step = Step::Verified(self.query.get_row(&result.manifest, self.attempt_count));
                 (Phase::Decoding(result), Some(step))
             }
             // One operator may have sent the page. A floor that five have not reached would stop every lookup.
             Phase::Decoding(result) if self.is_public_page => self.finish_with_row(&result.manifest),
-            Phase::Decoding(result) => {
-                let latency = now.saturating_sub(result.attempt_started_at);
-                let result = VerifiedResult { held_at: now, ..result };
-                (Phase::Holding { result, until: now + MIN_HOLD_TIMEOUT.max(latency * HOLD_LATENCY_FACTOR) }, None)
-            }
-            Phase::Holding { result, until } if self.must_hold_result(&result, until, now) => {
-                let phase = Phase::Holding { result: VerifiedResult { held_at: now, ..result }, until };
-                (phase, Some(Step::WaitUntil(self.compute_recheck_time(now))))
-            }
-            Phase::Holding { result, .. } => {
-                self.floor.record_storage(result.manifest.version);
-                let step = Step::PersistFloor(result.manifest.version);
-                (Phase::Persisting(result), Some(step))
-            }
-            Phase::Persisting(VerifiedResult { manifest, held_at, .. }) => {
-                self.floor.record_return_delay(now.saturating_sub(held_at), now);
+            Phase::Decoding(result) => (Phase::Holding { hold: Hold::new(&result, now), result }, None),
+            Phase::Holding { result, hold } => self.hold_result(result, hold, now),
+            Phase::Persisting { result: VerifiedResult { manifest, queue_entry: _queue_entry, .. }, started_at } => {
+                if let Some(time) = started_at {
+                    self.floor.record_storage_delay(now.saturating_sub(time));
+                }
                 let is_overtaken = self.floor.raise(manifest.version) > manifest.version && self.pin.is_none();
                 if is_overtaken {
                     self.record_overtaking(now);
@@ -374,28 +370,13 @@ impl Lookup {
     fn record_version_failure(&mut self, now: Duration) {
         self.awaits_lagging_operator = self.pin.is_none();
         self.reserve_floor(now);
+        self.reservation.iter().for_each(Reservation::record_version_failure);
     }
 
     fn reserve_floor(&mut self, now: Duration) {
         if self.pin.is_none() {
             self.reservation.get_or_insert_with(|| self.floor.create_reservation(self.started_at, now));
         }
-    }
-
-    /// A result waits for other lookups until `until`, and for reservations until its own deadline.
-    fn must_hold_result(&mut self, result: &VerifiedResult, until: Duration, now: Duration) -> bool {
-        let version = result.manifest.version;
-        if now >= self.deadline {
-            return false;
-        }
-        if self.floor.would_overtake_reservation(version, result.end_reservation_id, result.verified_at, now) {
-            // The results that wait with this one must then return in order of version.
-            self.reserve_floor(now);
-            // The reserving operation may need the permit.
-            self.backlog_state = BacklogState::Outside;
-            return true;
-        }
-        now < until && self.floor.would_overtake_lookup(version)
     }
 
     fn check_deadline(&self, now: Duration) -> Result<(), RefusalReason> {
@@ -420,10 +401,10 @@ impl Lookup {
         self.register_version(manifest.version);
         let (attempt_started_at, end_reservation_id) = (now - latency, self.floor.get_next_reservation_id());
         Phase::Verified(VerifiedResult {
+            queue_entry: self.floor.queue_result(manifest.version, now),
             manifest,
             attempt_started_at,
             verified_at: now,
-            held_at: now,
             end_reservation_id,
         })
     }

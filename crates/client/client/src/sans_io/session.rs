@@ -32,6 +32,7 @@ const HEAD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const BUSY_ATTEMPT_COUNT: u64 = 16;
 /// While newer metadata downloads, lookups use the previous choice of version for at most this long.
 const MAX_FALLBACK_AGE: Duration = Duration::from_secs(1);
+const MAX_KEPT_VERSION_AGE: Duration = Duration::from_secs(5);
 
 /// Operator statuses, endpoints, manifests and metadata. Clones share them.
 #[derive(Clone)]
@@ -254,16 +255,15 @@ impl SessionState {
         Some(snapshot)
     }
 
-    /// Renews and returns the fallback if its version was first chosen less than `interval` ago.
+    /// Renews and returns the fallback if its version was first chosen less than [`MAX_KEPT_VERSION_AGE`] ago.
     pub(super) fn find_kept_snapshot(
         &mut self,
         matrix: MatrixId,
         chosen_version: u64,
         min_version: u64,
-        interval: Duration,
         now: Duration,
     ) -> Option<Snapshot> {
-        if now.saturating_sub(self.matrices[matrix].version_changed_at) >= interval {
+        if now.saturating_sub(self.matrices[matrix].version_changed_at) >= MAX_KEPT_VERSION_AGE {
             return None;
         }
         self.matrices[matrix].previous_choice.as_mut()?.1 = now;

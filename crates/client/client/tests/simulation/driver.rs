@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, RequestContext, Session, Step};
+use tpir_client::sans_io::{Floor, Lookup, LookupOptions, Request, RequestContext, Session, Step, VersionPin};
 use tpir_client::{ClientConfig, EndpointPolicy, FetchedRow, Outcome, Refusal};
 use tpir_pir::{OperatorId, QUORUM_SIZE};
 use tpir_protocol::advice::Advice;
@@ -94,6 +94,10 @@ pub enum Reader {
     Warm,
     /// A new reader with no state.
     Cold,
+    /// The simulation's one client, with a new [`VersionPin`] as in a search.
+    Pinned,
+    /// One of this many sessions that share the simulation's floor, as processes do.
+    SharedFloor(usize),
 }
 
 enum Action {
@@ -123,6 +127,9 @@ pub struct Simulation<'a> {
     pub storage_delay: Duration,
     /// The version of each such update, by the time at which it ends.
     updates: BTreeMap<Duration, u64>,
+    sharing_sessions: BTreeMap<usize, Session>,
+    /// Exceeds the number of results if the floor has overtaken a verified row.
+    pub verified_row_count: usize,
     pub options: LookupOptions,
     pub rng: StdRng,
     pub now: Duration,
@@ -145,6 +152,8 @@ impl<'a> Simulation<'a> {
             get_stored_floor: |_| 0,
             storage_delay: Duration::ZERO,
             updates: BTreeMap::new(),
+            sharing_sessions: BTreeMap::new(),
+            verified_row_count: 0,
             options: LookupOptions::default(),
             rng: StdRng::seed_from_u64(seed),
             now: START_TIME,
@@ -235,10 +244,16 @@ impl<'a> Simulation<'a> {
                     let (session, floor) = match reader {
                         Reader::Cold => (Session::new(&self.config, EndpointPolicy::Sticky).unwrap(), Floor::default()),
                         Reader::Warm => (self.session.clone(), Floor::default()),
-                        Reader::Same => (self.session.clone(), self.floor.clone()),
+                        Reader::Same | Reader::Pinned => (self.session.clone(), self.floor.clone()),
+                        Reader::SharedFloor(session_count) => {
+                            let create_session = || Session::new(&self.config, EndpointPolicy::Sticky).unwrap();
+                            let entry = self.sharing_sessions.entry(lookup_id % session_count);
+                            (entry.or_insert_with(create_session).clone(), self.floor.clone())
+                        }
                     };
                     let lookup =
                         Lookup::new(session.clone(), floor, key.as_bytes(), self.options, self.rng.random(), now);
+                    let lookup = if reader == Reader::Pinned { lookup.with_pin(VersionPin::default()) } else { lookup };
                     self.lookups.insert(
                         lookup_id,
                         RunningLookup {
@@ -302,7 +317,7 @@ impl<'a> Simulation<'a> {
                     return None;
                 }
                 Step::PersistFloor(_) => _ = self.floor.raise((self.get_stored_floor)(self.now)),
-                Step::Verified(_) => {}
+                Step::Verified(_) => self.verified_row_count += 1,
                 Step::WaitUntil(time) => {
                     assert!(time > self.now, "the lookup would busy-loop");
                     running.wake_at = Some(time);

@@ -5,10 +5,12 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tpir_client::RefusalReason;
+use tpir_protocol::advice::Advice;
 use tpir_protocol::lookup::{HEAD_PATH, QUERY_PATH, Refusal};
 
-use crate::driver::{Response, START_TIME, SentRequest, Simulation};
+use crate::driver::{Reader, Response, START_TIME, SentRequest, Simulation};
 use crate::operator::{QUERY_LATENCY, Server, respond_honestly};
+use crate::privacy::assert_key_independence;
 use crate::table::get_version_at;
 
 #[test]
@@ -37,6 +39,30 @@ fn slow_lookup_is_repeated_and_delays_a_later_one_only_briefly() {
     let completions = simulation.run_lookups(2, Duration::from_secs(4));
     assert!(completions[0].latency < 4 * QUERY_LATENCY);
     assert_eq!((completions[1].started_at, completions[1].get_outcome().attempt_count()), (START_TIME, 2));
+}
+
+/// Operators 1 and 2 advise the longest delay, and answer up to 3 s late. The others take up to 400 ms.
+fn create_simulation_with_late_operators(seed: u64) -> Simulation<'static> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    Simulation::new(seed, move |request| {
+        let (response, is_late) = (respond_honestly(request), request.operator.get() <= 2);
+        let delay_ms = if request.is_query() { rng.random_range(..if is_late { 3000 } else { 340 }) } else { 0 };
+        let advice = is_late.then(|| Advice { delay: Duration::MAX, ..Advice::default() });
+        Response { advice, delay: response.delay + Duration::from_millis(delay_ms), ..response }
+    })
+}
+
+#[test]
+fn no_verified_row_is_fetched_again_beside_two_late_operators() {
+    for seed in 0..3 {
+        let mut simulation = create_simulation_with_late_operators(seed);
+        let completions = simulation.run_lookups(500, Duration::from_millis(20));
+        assert_eq!(simulation.verified_row_count, completions.len());
+        for completion in completions {
+            assert!(completion.result.is_ok() && completion.latency < Duration::from_secs(5), "{completion:?}");
+        }
+    }
+    assert_key_independence(|| create_simulation_with_late_operators(1), Reader::Same, 100);
 }
 
 #[test]
@@ -102,11 +128,24 @@ fn liars_that_keep_raising_the_floor_above_a_lagging_operator_time_out_no_lookup
     }
 }
 
-/// This asserts a known bug: a result that has waited until its own timeout overtakes the lookups that it waited for.
+/// Operators 6 and 7 answer a few queries at any time, so some result always waits at a new version.
+fn respond_with_selective_liars(lag: Duration, request: &SentRequest) -> Response {
+    match request.operator.get() {
+        6 | 7 if StdRng::seed_from_u64(request.time.as_nanos() as u64).random_ratio(1, 8) => respond_honestly(request),
+        _ => respond_with_intermittent_liars(lag, request),
+    }
+}
+
 #[test]
-fn liars_still_time_out_lookups_if_an_operator_lags_by_most_of_the_timeout() {
-    let mut simulation =
-        Simulation::new(2, |request| respond_with_intermittent_liars(Duration::from_secs(28), request));
-    let completions = simulation.run_lookups(200, Duration::from_millis(250));
-    assert!(completions.iter().any(|completion| completion.result.is_err()));
+fn liars_time_out_no_lookup_if_an_operator_lags_by_most_of_the_timeout() {
+    for respond in [respond_with_intermittent_liars, respond_with_selective_liars] {
+        for (seed, lag) in (0..).zip([22, 26, 28].map(Duration::from_secs)) {
+            let mut simulation = Simulation::new(seed, |request| respond(lag, request));
+            for completion in simulation.run_lookups(300, Duration::from_millis(250)) {
+                assert!(completion.result.is_ok(), "lag {lag:?}: {completion:?}");
+            }
+        }
+    }
+    let respond = |request: &SentRequest| respond_with_selective_liars(Duration::from_secs(4), request);
+    assert_key_independence(|| Simulation::new(1, respond), Reader::Same, 120);
 }

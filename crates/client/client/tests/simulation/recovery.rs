@@ -171,6 +171,24 @@ fn lookups_keep_a_version_while_the_storage_is_slower_than_the_edits() {
     assert_key_independence(|| create_simulation(Duration::from_millis(400)), Reader::Same, 150);
 }
 
+#[test]
+fn searches_and_other_sessions_keep_a_version_while_the_storage_is_slower_than_the_edits() {
+    let create_simulation = || {
+        let mut simulation = Simulation::new(1, respond_honestly);
+        simulation.storage_delay = Duration::from_millis(800);
+        simulation
+    };
+    for reader in [Reader::Pinned, Reader::SharedFloor(2)] {
+        for completion in create_simulation().repeat_lookup("key-1", reader, 1500, Duration::from_millis(50)) {
+            assert!(
+                completion.result.is_ok() && completion.latency < Duration::from_secs(8),
+                "{reader:?}: {completion:?}"
+            );
+        }
+        assert_key_independence(create_simulation, reader, 100);
+    }
+}
+
 /// The directory changes twice in each round trip.
 fn respond_over_long_link(request: &SentRequest) -> Response {
     respond_honestly(request).with_delay(Duration::from_millis(400))

@@ -122,10 +122,11 @@ impl Lookup {
         // After a failure only the chosen candidate will do: see `version_choice`.
         let is_first_choice = self.attempt_count == 0
             && self.pin.as_ref().is_none_or(|pin| !pin.is_renewed() && pin.get_manifest().is_none());
-        let may_keep_version = self.pin.is_none() && !self.awaits_lagging_operator;
-        let interval = if may_keep_version { self.floor.get_version_interval(now) } else { Duration::ZERO };
-        let mut snapshot = session
-            .find_kept_snapshot(self.matrix, manifest.version, min_version, interval, now)
+        let may_keep_version = (self.pin.is_none() || is_first_choice) && !self.awaits_lagging_operator;
+        let mut snapshot = (self.floor.get_min_kept_version(now).filter(|_| may_keep_version))
+            .and_then(|version| {
+                session.find_kept_snapshot(self.matrix, manifest.version, version.max(min_version), now)
+            })
             .or_else(|| session.select_snapshot(self.matrix, &manifest, now))
             .or_else(|| is_first_choice.then(|| session.find_newer_snapshot(self.matrix, manifest.version, now))?);
         let recheck_time = self.compute_recheck_time(now);

@@ -1,0 +1,51 @@
+"""F472, promise B5: a Node.js client that gets too little CPU time for its lookups answers a part of them, and recovers.
+
+The process starts 100 lookups a second, and for 75 s runs for 3 ms in every 100 ms. The control does not throttle it.
+"""
+
+import json
+import signal
+import subprocess
+import time
+from collections import Counter
+
+from client_test_support import IS_CONTROL, build_node_command, generate_edits, run_main, start_cluster
+
+LOOKUPS_PER_SECOND, PERIOD_SECONDS, THROTTLED_PERIOD_COUNT, PERIOD_COUNT = 100, 15, 5, 7
+RUNNING_SECONDS, STOPPED_SECONDS = 0.003, 0.097
+READER_SOURCE = """
+const client = await createClient(await loadConfig(parameters[0])), [rate, count] = parameters.slice(1).map(Number);
+await client.get("key-1");
+console.log("ready");
+const codes = [], startMs = performance.now();
+for (let index = 0; index < count; index++) {
+  const delayMs = startMs + (1000 * index) / rate - performance.now();
+  if (delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
+  codes.push(client.get("key-1").then(() => "ok", (error) => error.code));
+}
+process.stdout.write(JSON.stringify(await Promise.all(codes)), () => process.exit());
+"""
+
+
+def check_behavior() -> tuple[bool, str]:
+    period_length = LOOKUPS_PER_SECOND * PERIOD_SECONDS
+    with start_cluster("--synthetic", "100x100") as cluster, generate_edits(cluster, 8.3):
+        arguments = (cluster.client_config, LOOKUPS_PER_SECOND, period_length * PERIOD_COUNT)
+        reader = subprocess.Popen(build_node_command(READER_SOURCE, *arguments), stdout=subprocess.PIPE)
+        try:
+            assert reader.stdout and reader.stdout.readline() == b"ready\n"
+            end_time = time.monotonic() + THROTTLED_PERIOD_COUNT * PERIOD_SECONDS
+            while time.monotonic() < end_time and not IS_CONTROL:
+                reader.send_signal(signal.SIGSTOP)
+                time.sleep(STOPPED_SECONDS)
+                reader.send_signal(signal.SIGCONT)
+                time.sleep(RUNNING_SECONDS)
+            codes = json.loads(reader.communicate(timeout=200)[0])
+        finally:
+            reader.kill()
+    counts = [Counter(codes[index * period_length :][:period_length]) for index in range(PERIOD_COUNT)]
+    has_collapsed = any(period["ok"] < period_length / 100 for period in counts)
+    return has_collapsed or counts[-1]["timed_out"] > 0, f"outcomes by period: {[dict(period) for period in counts]}"
+
+
+run_main(check_behavior)
