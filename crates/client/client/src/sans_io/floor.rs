@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
 use tpir_protocol::{decode, encode};
+use tpir_table::VerifiedManifest;
 
 /// A reservation lapses unless it is renewed, so an operation that its owner has stopped polling blocks no other.
 const MIN_RESERVATION_DURATION: Duration = Duration::from_millis(250);
@@ -19,6 +19,7 @@ const CONTENTION_DURATION: Duration = Duration::from_secs(5);
 const MAX_EXPECTED_OVERTAKING_COUNT: u32 = 2;
 /// The publisher creates versions no faster, so a shorter wait builds no queue of results.
 const MIN_VERSION_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_KEPT_VERSION_AGE: Duration = Duration::from_secs(5);
 /// A queued result lapses if its poll is overdue by this long plus twice the duration of the storage's latest update.
 const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
 /// A result waits at most this long for another client's lookups that have no reservation.
@@ -44,8 +45,8 @@ struct FloorState {
     contended_until: Duration,
     /// The duration of the latest update that raised the stored floor.
     storage_delay: Duration,
-    /// The time from the verification of each [`QueuedResult`] until it lapses, by its version and id.
-    results: BTreeMap<(u64, u64), Range<Duration>>,
+    /// Each [`QueuedResult`], by its version and id.
+    results: BTreeMap<(u64, u64), ResultState>,
     next_result_id: u64,
     /// The highest version of a result that has stopped waiting for unverified operations.
     released_version: u64,
@@ -70,12 +71,18 @@ struct ReservationState {
     awaits_lagging_operator: bool,
 }
 
+#[derive(Debug)]
+struct ResultState {
+    manifest: VerifiedManifest,
+    verified_at: Duration,
+    lapses_at: Duration,
+}
+
 /// A verified result that has not returned. Results return in order of version, so that none has to repeat its query.
 pub(super) struct QueuedResult {
     floor: Floor,
     version: u64,
     id: u64,
-    verified_at: Duration,
     /// Present after [`Self::release`]. The result waits only for those with lower ids.
     end_result_id: Option<u64>,
 }
@@ -174,21 +181,25 @@ impl Floor {
         self.0.lock().storage_delay = delay;
     }
 
-    pub(super) fn queue_result(&self, version: u64, verified_at: Duration) -> QueuedResult {
+    pub(super) fn queue_result(&self, manifest: VerifiedManifest, verified_at: Duration) -> QueuedResult {
         let mut state = self.0.lock();
+        let (version, id) = (manifest.version, state.next_result_id);
         state.next_result_id += 1;
-        QueuedResult { floor: self.clone(), version, id: state.next_result_id - 1, verified_at, end_result_id: None }
+        state.results.insert((version, id), ResultState { manifest, verified_at, lapses_at: Duration::ZERO });
+        QueuedResult { floor: self.clone(), version, id, end_result_id: None }
     }
 
-    /// While a result waits to raise the floor, returns the lowest version that new lookups should keep using. Each version
+    /// While results wait to raise the floor, returns the highest of their versions, for new operations to use. Each version
     /// needs its own update of the storage, so the queue would grow without bound if versions changed faster than that.
-    pub(super) fn get_min_kept_version(&self, now: Duration) -> Option<u64> {
+    pub(super) fn find_kept_version(&self, now: Duration) -> Option<VerifiedManifest> {
         let state = self.0.lock();
-        let next_version = state.version.checked_add(1)?;
-        let mut intervals = state.results.range((next_version, 0)..).map(|(_, interval)| interval);
-        let has_waiting_result =
-            intervals.any(|interval| (interval.start + MIN_VERSION_INTERVAL..interval.end).contains(&now));
-        has_waiting_result.then_some(next_version)
+        let iterate_results = |min_version| {
+            state.results.range((min_version, 0)..).map(|(_, result)| result).filter(|result| now < result.lapses_at)
+        };
+        let mut results = iterate_results(state.version.checked_add(1)?);
+        let first_highest = iterate_results(results.clone().next_back()?.manifest.version).next()?;
+        let has_queue = results.any(|result| now >= result.verified_at + MIN_VERSION_INTERVAL);
+        (has_queue && now < first_highest.verified_at + MAX_KEPT_VERSION_AGE).then(|| first_highest.manifest.clone())
     }
 
     /// Records that the floor has passed the version of an operation that has `reservation`. Returns whether another
@@ -277,7 +288,7 @@ impl QueuedResult {
     pub(super) fn renew(&self, poll_time: Duration) {
         let state = &mut *self.floor.0.lock();
         let lapses_at = poll_time + MAX_POLL_DELAY + 2 * state.storage_delay;
-        state.results.insert((self.version, self.id), self.verified_at..lapses_at);
+        state.results.entry((self.version, self.id)).and_modify(|result| result.lapses_at = lapses_at);
     }
 
     /// Returns whether this result or one at the same or a higher version has been released. To wait for an unverified
@@ -292,7 +303,7 @@ impl QueuedResult {
         state.released_version = state.released_version.max(self.version);
         let end_id = *self.end_result_id.get_or_insert(state.next_result_id);
         let mut lower_results = state.results.range((state.version.min(self.version), 0)..(self.version, 0));
-        lower_results.all(|(&(_, id), interval)| id >= end_id || now >= interval.end)
+        lower_results.all(|(&(_, id), result)| id >= end_id || now >= result.lapses_at)
     }
 }
 

@@ -401,7 +401,7 @@ impl Lookup {
         self.register_version(manifest.version);
         let (attempt_started_at, end_reservation_id) = (now - latency, self.floor.get_next_reservation_id());
         Phase::Verified(VerifiedResult {
-            queue_entry: self.floor.queue_result(manifest.version, now),
+            queue_entry: self.floor.queue_result(manifest.clone(), now),
             manifest,
             attempt_started_at,
             verified_at: now,

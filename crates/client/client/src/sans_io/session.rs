@@ -32,7 +32,6 @@ const HEAD_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const BUSY_ATTEMPT_COUNT: u64 = 16;
 /// While newer metadata downloads, lookups use the previous choice of version for at most this long.
 const MAX_FALLBACK_AGE: Duration = Duration::from_secs(1);
-const MAX_KEPT_VERSION_AGE: Duration = Duration::from_secs(5);
 
 /// Operator statuses, endpoints, manifests and metadata. Clones share them.
 #[derive(Clone)]
@@ -68,8 +67,6 @@ pub(super) struct MatrixKnowledge {
     pub(super) download_reserved_until: Duration,
     /// The latest chosen version whose metadata was cached, and the time of that choice.
     pub(super) previous_choice: Option<(Snapshot, Duration)>,
-    /// When the version of `previous_choice` last changed.
-    version_changed_at: Duration,
 }
 
 impl Session {
@@ -248,26 +245,8 @@ impl SessionState {
         now: Duration,
     ) -> Option<Snapshot> {
         let snapshot = self.matrices[matrix].cache.find_snapshot(manifest)?;
-        let previous_choice = self.matrices[matrix].previous_choice.replace((snapshot.clone(), now));
-        if previous_choice.is_none_or(|(previous, _)| previous.manifest.version != manifest.version) {
-            self.matrices[matrix].version_changed_at = now;
-        }
+        self.matrices[matrix].previous_choice = Some((snapshot.clone(), now));
         Some(snapshot)
-    }
-
-    /// Renews and returns the fallback if its version was first chosen less than [`MAX_KEPT_VERSION_AGE`] ago.
-    pub(super) fn find_kept_snapshot(
-        &mut self,
-        matrix: MatrixId,
-        chosen_version: u64,
-        min_version: u64,
-        now: Duration,
-    ) -> Option<Snapshot> {
-        if now.saturating_sub(self.matrices[matrix].version_changed_at) >= MAX_KEPT_VERSION_AGE {
-            return None;
-        }
-        self.matrices[matrix].previous_choice.as_mut()?.1 = now;
-        self.find_fallback(matrix, chosen_version, min_version, now)
     }
 
     /// Returns the version of the cached index metadata, if a search may start with it instead of a head round.

@@ -36,6 +36,8 @@ struct PinState {
     /// Overloaded servers then shed the whole group or none of it.
     priority: Option<u8>,
     renewal_count: u32,
+    /// The highest version that the group has given up.
+    abandoned_version: Option<u64>,
 }
 
 impl VersionPin {
@@ -45,6 +47,7 @@ impl VersionPin {
         let mut state = self.0.lock().clone();
         if let Some((manifest, _)) = state.pinned.take() {
             state.candidates.reject_version(&manifest);
+            state.abandoned_version = state.abandoned_version.max(Some(manifest.version));
         }
         state.renewal_count += 1;
         Self(Arc::new(Mutex::new(state)))
@@ -68,6 +71,11 @@ impl VersionPin {
 
     pub(super) fn is_renewed(&self) -> bool {
         self.0.lock().renewal_count > 0
+    }
+
+    /// Returns whether the group has given up a version that `floor` has not passed.
+    pub(super) fn has_expired_since(&self, floor: u64) -> bool {
+        self.0.lock().abandoned_version >= Some(floor)
     }
 
     pub(super) fn has_floor(&self) -> bool {

@@ -10,6 +10,7 @@ use super::{Lookup, Phase, Step, Transition};
 use crate::RefusalReason;
 use crate::sans_io::backlog::{BacklogState, MIN_BACKLOG_AGE};
 use crate::sans_io::round::{Action, MIN_LATE_MARGIN, Round};
+use crate::sans_io::session::SessionState;
 use crate::sans_io::version_choice::Preference;
 use crate::sans_io::version_pin::VersionPin;
 
@@ -50,11 +51,33 @@ impl Lookup {
                     preference,
                     now,
                 );
+                let manifest = manifest.map(|chosen| self.find_kept_version(&chosen, session, now).unwrap_or(chosen));
                 manifest.or_else(|| may_skip_heads.then(|| session.find_recent_index_version(min_version, now))?)
             }
         };
         self.lacks_common_version &= manifest.is_none();
         Ok(manifest.map(Phase::AwaitingMetadata))
+    }
+
+    /// Returns the version of the waiting results if as many operators serve it as serve `chosen`. After a version has failed,
+    /// only the candidate will do: see `version_choice`.
+    fn find_kept_version(
+        &self,
+        chosen: &VerifiedManifest,
+        session: &mut SessionState,
+        now: Duration,
+    ) -> Option<VerifiedManifest> {
+        let has_failed = match &self.pin {
+            Some(pin) => self.attempt_count > 0 || pin.has_expired_since(self.floor.get()),
+            None => self.awaits_lagging_operator,
+        };
+        self.floor.find_kept_version(now).filter(|kept| {
+            !has_failed
+                && (self.get_min_version()..chosen.version).contains(&kept.version)
+                && session.statuses.count_support(kept.version, now)
+                    >= session.statuses.count_support(chosen.version, now)
+                && session.verifier.is_trusted(kept)
+        })
     }
 
     pub(super) fn poll_versions(&mut self, now: Duration) -> Phase {
@@ -122,12 +145,8 @@ impl Lookup {
         // After a failure only the chosen candidate will do: see `version_choice`.
         let is_first_choice = self.attempt_count == 0
             && self.pin.as_ref().is_none_or(|pin| !pin.is_renewed() && pin.get_manifest().is_none());
-        let may_keep_version = (self.pin.is_none() || is_first_choice) && !self.awaits_lagging_operator;
-        let mut snapshot = (self.floor.get_min_kept_version(now).filter(|_| may_keep_version))
-            .and_then(|version| {
-                session.find_kept_snapshot(self.matrix, manifest.version, version.max(min_version), now)
-            })
-            .or_else(|| session.select_snapshot(self.matrix, &manifest, now))
+        let mut snapshot = session
+            .select_snapshot(self.matrix, &manifest, now)
             .or_else(|| is_first_choice.then(|| session.find_newer_snapshot(self.matrix, manifest.version, now))?);
         let recheck_time = self.compute_recheck_time(now);
         if snapshot.is_none() {
