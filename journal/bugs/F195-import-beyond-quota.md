@@ -18,7 +18,7 @@ Only each edit request checked the quota.
 the size of each title, and the editor and the publisher share one formula.
 
 The publisher checks each request, so a file whose result fits could still fail half-way. Requests that shrink the table now
-complete before the others start.
+complete before the others start. A request that is sent in halves has its shrinking edits first; only a unit test shows that case.
 
 ## Cost
 

@@ -20,14 +20,20 @@ A row accepts its candidates in the order of their signatures, so no eviction ca
 count or seed changes its probes, and moving one of 32 probes moves about 3% of all records. One version cannot hold that for a
 large table, so the added rows are limited to 32 MB of source rows, and placement widens beyond that.
 
-In the placement tests' table, with values of 0 to 4,000 bytes in rows of 6,144, the width now held until 88,500 and 57,500
-records (two seeds). Before, the script widened it within 8,000. The rest stays open. Refusing the edit until a relayout would
-be worse than rows that are an eighth wider. A lower load for such tables was not tried.
+That held the width until about 60,000 records of 0 to 4,000 bytes in rows of 6,144. The second fix avoids the rejection instead.
+From 2,048 rows, `estimate_unplaced_count` computes the probability `p` that a probe rejects a record of each size, and sums `p^32` over
+the records. With a fixed width, genesis, relayouts and growth add rows while that sum exceeds 0.00001.
+
+A limit of 0.001 was too high: one record was rejected at 137,500 records. Every insert and added row changes the probes of other records,
+so a doubling of the table meets an estimated 50 times the sum. No limit makes the probability zero, since the directory's format
+gives a key 32 probes. Such a record still adds rows or, failing that, widens them; refusing its edit would be worse.
 
 ## Cost
 
-Such a version rewrote up to 116 MB of rows. The matrix was 67% to 69% full, and 61% just after widening.
+The matrix of that table is 60% full instead of 68%. A request that adds bytes to a table with a fixed width examines 2,048 rows once more.
+A rejected record can still rewrite 116 MB of rows.
 
 ## Test
 
-`growth_keeps_a_fixed_width_of_which_records_fill_two_thirds` in `placement.rs`. The script with `--large` is the expected failure.
+`growth_keeps_a_fixed_width_of_which_records_fill_two_thirds` and `a_fixed_width_holds_in_a_table_that_is_too_large_for_one_step_of_growth`
+in `placement.rs`.

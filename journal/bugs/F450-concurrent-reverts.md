@@ -18,7 +18,7 @@ was the other revert.
 The skipped keys are planned again on the newer version, until none is left.
 
 A key that is edited in every version would never finish, so after eight retries without progress the rest is listed as
-before, without a marker. Running the revert again adds it.
+before, without a marker. Running the revert again adds it; see [F903](F903-overtaken-revert-exits-with-0.md).
 
 ## Cost
 

@@ -15,12 +15,16 @@ Nothing is lost.
 
 ## Fix
 
-Open.
+The conflict protected against a row that an omitted correction had replaced. The provenance now also has the hash of every content
+that a correction replaced or wrote, so a row without such a content is known to be new. A higher count would only have moved the limit.
+
+The hashes are absent once expiry may have dropped a correction, and beyond 1,000. [K36](K36-feed-catches-up.md) shows why that conflict must stay.
 
 ## Cost
 
-None.
+19 bytes of the reply for each content.
 
 ## Test
 
-`confirmation_fails_after_three_imports.py`, as an expected failure.
+`a_feed_that_has_caught_up_with_many_imports_may_write_any_value_that_they_did_not_replace` in `cluster/corrections.rs`. The property
+test now requires that a feed which has caught up gets no conflict, and that no row is written which any standing correction replaced.

@@ -2,14 +2,19 @@
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tpir_protocol::history::{EditNote, RevertReply, RevertRequest};
+use tpir_protocol::history::{
+    EditNote, REVERT_PREFIX, RevertReply, RevertRequest, insert_run_number, split_run_number,
+};
 
 use super::import::WRITE_TIMEOUT;
 use super::import::indexing::{WrittenRecords, index_deferred_titles};
-use crate::editing::{EditorArguments, NoteArguments, run_editor_task, start_progress};
+use crate::editing::{EditorArguments, NoteArguments, Refusal, run_editor_task, start_progress};
 use crate::history_format::format_later_edits;
+
+/// Joins the ids of a revert that has written under several. No single id contains it.
+const ID_SEPARATOR: &str = ",";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,8 +58,11 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         editor,
     } = arguments;
     let EditNote { author, reason } = note.to_note();
+    let import_id = import_id.unwrap_or_default();
+    let max_id_count = if import_id.starts_with(REVERT_PREFIX) { usize::MAX } else { 1 };
+    let mut import_ids = import_id.splitn(max_id_count, ID_SEPARATOR).map(str::to_owned);
     let mut request = RevertRequest {
-        import_id: import_id.unwrap_or_default(),
+        import_id: import_ids.next().unwrap_or_default(),
         after_version,
         before_version,
         editor: editor_name,
@@ -72,7 +80,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         let table = client.get_table_info().await?;
         let (client, progress) =
             (client.with_timeout(WRITE_TIMEOUT), start_progress("Reverting", after_version.is_none().then_some(1)));
-        let mut total = RevertReply::default();
+        let (mut total, mut written_ids, mut names) = (RevertReply::default(), Vec::new(), Vec::new());
         loop {
             let page = client.revert_page(&request).await.with_context(|| match progress.position() {
                 0 => "cannot revert".to_owned(),
@@ -81,14 +89,21 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             progress.set_length(page.total_edit_count);
             progress.inc(page.page_edit_count);
             total.version = total.version.max(page.version);
-            total.revert_id = total.revert_id.max(page.revert_id);
+            written_ids.extend([page.revert_id].into_iter().chain(page.second_revert_id).filter(|id| !id.is_empty()));
             total.reverted += page.reverted;
             total.unchanged += page.unchanged;
             total.out_of_scope += page.out_of_scope;
             total.later_edits.extend(page.later_edits);
-            let Some(cursor) = page.next_cursor else { break };
-            request.cursor = Some(cursor);
+            total.overtaken_keys.extend(page.overtaken_keys);
+            request.cursor = page.next_cursor;
+            if request.cursor.is_none() {
+                names.extend(disambiguate_ids(std::mem::take(&mut written_ids)));
+                let Some(import_id) = import_ids.next() else { break };
+                request.import_id = import_id;
+            }
         }
+        names.reverse();
+        total.revert_id = names.join(ID_SEPARATOR);
         progress.finish_and_clear();
         if !dry_run {
             let has_deferred = client.get_table_info().await?.unindexed_record_count != table.unindexed_record_count;
@@ -106,8 +121,21 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     })
 }
 
+/// `ids` are those under which the pages of one revert were written. They gain `@EDITOR` once another editor uses the
+/// import's id, and the earlier id then matches both parts. Returns a name for each part.
+fn disambiguate_ids(mut ids: Vec<String>) -> Vec<String> {
+    ids.dedup();
+    if let [earlier_ids @ .., last_id] = &mut ids[..] {
+        for id in earlier_ids {
+            *id = insert_run_number(&split_run_number(last_id).0, split_run_number(id).1.unwrap_or(1));
+        }
+    }
+    ids
+}
+
 fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) -> Result<()> {
-    let RevertReply { version, reverted, unchanged, out_of_scope, mut later_edits, revert_id, .. } = total;
+    let RevertReply { version, reverted, unchanged, out_of_scope, mut later_edits, revert_id, overtaken_keys, .. } =
+        total;
     let revert_id = Some(revert_id).filter(|id| !dry_run && !id.is_empty());
     if let Some(revert_id) = &revert_id {
         eprintln!("revert id {revert_id}");
@@ -124,5 +152,29 @@ fn print_summary(editor: &EditorArguments, total: RevertReply, dry_run: bool) ->
         "version": version, "dry_run": dry_run, "reverted": reverted, "unchanged": unchanged,
         "out_of_scope": out_of_scope, "later_edits": later_edits, "revert_id": revert_id,
     });
-    editor.print_result(report, text)
+    editor.print_result(report, text)?;
+    if let Some(key) = overtaken_keys.iter().min() {
+        bail!(Refusal(format!(
+            "{} of the kept records, such as {key:?}, are edited too often for their history to record the revert, so a \
+             later revert or restore could bring its edits back. Run the command again once their edits pause",
+            overtaken_keys.len()
+        )));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_revert_with_several_ids_gets_their_full_names() {
+        for (ids, expected) in [
+            ("revert:w revert:w", "revert:w"),
+            ("revert:w revert:2:w@cms revert:2:w@cms", "revert:1:w@cms revert:2:w@cms"),
+            ("revert:2:w revert:3:w@cms", "revert:2:w@cms revert:3:w@cms"),
+        ] {
+            assert_eq!(disambiguate_ids(ids.split(' ').map(Into::into).collect()).join(" "), expected);
+        }
+    }
 }

@@ -8,6 +8,7 @@ use tpir_editor::{ApiClient, ImportOptions, ImportOutcome, ImportPlan, ScannedFi
 use tpir_fixtures::wait_until;
 
 use crate::fixture::{ChildGuard, Fixture};
+use crate::reverts::expire_history;
 
 pub const TABLE: &str = "id,name,text\na,Asthma,one\nb,Burns,two\nc,Cough,three\ndose,Dosage,500 mg\n";
 
@@ -277,17 +278,67 @@ fn an_import_writes_a_record_that_another_has_confirmed_since_its_comparison() {
     assert_eq!(export_records(&fixture)["dose"]["value"], "700 mg");
 }
 
-/// Asserts the open part of bug K36.
+/// Asserts the unfixable part of bug K36.
 #[test]
-fn a_feed_confirms_no_deletion_and_no_record_of_which_it_lacks_a_corrected_field() {
+fn a_feed_confirms_no_deletion() {
     let fixture = start_fixture();
-    run_pharmacy(&fixture, "put dose --value 650mg --rank 3");
     run_pharmacy(&fixture, "delete b");
-    fixture.write_file("feed.csv", TABLE.replace("500 mg", "650mg").replace("b,Burns,two\n", ""));
+    fixture.write_file("feed.csv", TABLE.replace("b,Burns,two\n", ""));
     run_editor(&fixture, "import feed.csv --delete-missing");
-    fixture.write_file("feed.csv", TABLE.replace("500", "700").replace("two", "dos"));
-    let stderr = String::from_utf8(fixture.assert_exit_code("import feed.csv --config editor.toml", 3).stderr).unwrap();
-    assert!(stderr.contains("conflict \"b\"") && stderr.contains("conflict \"dose\""), "{stderr}");
+    fixture.write_file("feed.csv", TABLE.replace("two", "dos"));
+    assert_conflict(&fixture, "feed.csv", "b");
+}
+
+#[track_caller]
+fn assert_conflict(fixture: &Fixture, file_name: &str, key: &str) {
+    let output = fixture.assert_exit_code(&format!("import {file_name} --config editor.toml"), 3);
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(stderr.contains(&format!("conflict {key:?}")), "{stderr}");
+}
+
+#[test]
+fn a_feed_confirms_exactly_the_fields_that_its_file_has() {
+    let fixture = start_fixture();
+    run_pharmacy(&fixture, "put dose --value 650mg --title Doses --keywords pain --rank 3");
+    fixture.write_file("feed.csv", "id,text\ndose,650mg\n");
+    for expected in [vec!["dose"], vec![]] {
+        assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv --reason weekly")["confirmed_edits"]), expected);
+    }
+    let assert_conflicts = |fields: &[&str]| {
+        for field in fields {
+            fixture.write_file("column.csv", format!("id,text,{field}\ndose,650mg,9\n"));
+            assert_conflict(&fixture, "column.csv", "dose");
+        }
+    };
+    assert_conflicts(&["name", "keywords", "search_rank"]);
+    for row in ["name\ndose,650mg,Doses", "search_rank\ndose,650mg,3"] {
+        fixture.write_file("feed.csv", format!("id,text,{row}\n"));
+        assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv")["confirmed_edits"]), ["dose"]);
+    }
+
+    expire_history(&fixture);
+    wait_until("the edits expire", || run_editor(&fixture, "history dose")["edits"] == json!([]));
+    assert_conflicts(&["keywords"]);
+    fixture.write_file("feed.csv", "id,text,name,search_rank\ndose,700mg,Renamed,4\n");
+    assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv")["overwritten_edits"]), ["dose"]);
+}
+
+#[test]
+fn a_feed_that_has_caught_up_with_many_imports_may_write_any_value_that_they_did_not_replace() {
+    let fixture = start_fixture();
+    for dose in 600..605 {
+        fixture.write_file("feed.csv", TABLE.replace("500", &dose.to_string()));
+        run_pharmacy(&fixture, "import feed.csv");
+    }
+    assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv")["confirmed_edits"]), ["dose"]);
+    assert_conflict(&fixture, "table.csv", "dose");
+    fixture.write_file("feed.csv", TABLE.replace("500", "700"));
+    assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv --dry-run")["overwritten_edits"]), ["dose"]);
+
+    // Without the oldest imports, the outdated row and the new one cannot be told apart.
+    expire_history(&fixture);
+    wait_until("the edits expire", || run_editor(&fixture, "history dose")["edits"] == json!([]));
+    ["table.csv", "feed.csv"].into_iter().for_each(|file_name| assert_conflict(&fixture, file_name, "dose"));
 }
 
 pub fn set_history_limit(fixture: &Fixture, max_bytes: u64) {
@@ -426,6 +477,8 @@ fn a_restore_refuses_a_file_that_is_older_than_its_stated_version() {
     let version = run_pharmacy(&fixture, "put a --value uno")["version"].clone();
     let expected = export_records(&fixture);
     run_editor(&fixture, "import table.csv --overwrite-corrections --delete-missing --import-id outdated");
+    // Every row is unchanged, but the corrections would stay overwritten.
+    fixture.assert_exit_code(&format!("import table.csv --keep-edits-after {version} --config editor.toml"), 3);
     run_editor(&fixture, "revert outdated");
     // More imports than the provenance retains.
     for index in 0..5 {

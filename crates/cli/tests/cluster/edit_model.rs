@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
@@ -33,6 +33,8 @@ struct Edit {
     import_id: Option<String>,
     /// Present for a revert.
     target: Option<Target>,
+    /// Whether the edit's file has no title field, so that it confirms only the value.
+    omits_title: bool,
     before: Record,
     after: Record,
 }
@@ -130,6 +132,14 @@ impl KeyModel {
         })
     }
 
+    /// Returns whether a standing correction since `editor`'s imports last changed the value replaced that of `row`.
+    fn is_outdated_row(&self, row: &Record, editor: &str) -> bool {
+        let changes = self.list_standing_edits().into_iter().rev().filter(|edit| edit.changes_field(0));
+        changes
+            .take_while(|edit| !edit.is_import_of(editor))
+            .any(|edit| get_field(&edit.before, 0) == get_field(row, 0))
+    }
+
     /// Returns each edit that wrote the value of `record`, with each of its reverts since `editor`'s imports last
     /// changed the value.
     fn list_reverted_edits(&self, record: &Record, editor: &str) -> Vec<(&Edit, &Edit)> {
@@ -190,6 +200,7 @@ impl Run<'_> {
             editor,
             import_id: import_id.map(Into::into),
             target: None,
+            omits_title: false,
             before: None,
             after: None,
         }
@@ -262,16 +273,54 @@ impl Run<'_> {
         self.import_rows(editor, rows, option);
     }
 
+    /// Another editor changes the records several times. `editor` confirms them with or without their titles, and
+    /// changes their values and then their titles.
+    fn catch_up_with_releases(&mut self, editor: &'static str) {
+        let other_editor = EDITORS.into_iter().filter(|&other| other != editor).choose(&mut self.rng).unwrap();
+        let (keys, mut releases) = (Vec::from_iter(self.keys.keys().cloned()), Vec::new());
+        for _ in 0..self.rng.random_range(2..7) {
+            let rows = BTreeMap::from_iter(keys.iter().map(|key| (key.clone(), Some(self.change_record(key)))));
+            self.import_rows(other_editor, &rows, "--overwrite-corrections");
+            releases.push(rows);
+        }
+        let (mut rows, omits_title) = (releases.pop().unwrap(), self.rng.random_bool(0.5));
+        self.import_fields(editor, &rows, "", omits_title);
+        self.import_rows(editor, &releases[0], "");
+        for index in [0, 1] {
+            rows.values_mut().flatten().for_each(|fields| fields[index] = self.create_text());
+            self.import_fields(editor, &rows, "", omits_title && index == 0);
+            if index == 0 || !omits_title {
+                self.outcomes.insert(if omits_title { "catch up with values" } else { "catch up" });
+                assert!(rows.iter().all(|(key, row)| self.keys[key].get_record() == *row), "a false conflict");
+            }
+        }
+    }
+
     fn import_rows(&mut self, editor: &'static str, rows: &BTreeMap<String, Record>, option: &str) {
+        self.import_fields(editor, rows, option, false);
+    }
+
+    /// With `omits_title`, the titles of `rows` must be those of the records.
+    fn import_fields(
+        &mut self,
+        editor: &'static str,
+        rows: &BTreeMap<String, Record>,
+        option: &str,
+        omits_title: bool,
+    ) {
         let mut lines = format!("{}\n", create_constant_row(&self.prefix));
         for (key, row) in rows {
-            lines.extend(
-                row.iter().map(|[value, title]| format!("{}\n", json!({"key": key, "value": value, "title": title}))),
-            );
+            let Some([value, title]) = row else { continue };
+            let mut line = json!({"key": key, "value": value});
+            if !omits_title {
+                line["title"] = json!(title);
+            }
+            lines += &format!("{line}\n");
         }
         eprint!("{lines}");
         self.fixture.write_file("feed.jsonl", lines);
         let (result, origin) = self.run_import(editor, &format!("feed.jsonl {option}"));
+        let origin = Edit { omits_title, ..origin };
         let report = match result {
             Ok(report) => report,
             Err(error) => {
@@ -284,7 +333,8 @@ impl Run<'_> {
         for (key, model) in &mut self.keys {
             let (row, old_record) = (&rows[key], model.get_record());
             let indices = [0, 1].into_iter().filter(|&index| get_field(row, index) != get_field(&old_record, index));
-            let corrections = Vec::from_iter(indices.filter_map(|index| model.find_correction(index, editor)));
+            let corrections =
+                Vec::from_iter(indices.filter_map(|index| Some((index, model.find_correction(index, editor)?))));
             if is_listed(&report, "confirmed_edits", key) {
                 self.outcomes.insert("confirm");
                 model.add_edit(&origin, old_record);
@@ -308,15 +358,19 @@ impl Run<'_> {
                 assert!(!corrections.is_empty() || has_reverted_edit, "{key} has no correction: {model:?}");
             } else if old_record != *row {
                 let changes_value = get_field(row, 0) != get_field(&old_record, 0);
+                let is_outdated = changes_value && model.is_outdated_row(row, editor);
+                assert!(!is_outdated || option == "--overwrite-corrections", "{key}: {model:?}");
                 let reverted_edits = if changes_value { model.list_reverted_edits(row, editor) } else { Vec::new() };
                 if corrections.len() + reverted_edits.len() > 0 && option != "--overwrite-corrections" {
                     self.outcomes.insert("overwrite");
                     assert!(option.is_empty() && is_listed(&report, "overwritten_edits", key), "{key}: {model:?}");
-                    for correction in corrections.into_iter().filter(|edit| edit.editor != editor) {
+                    for (index, correction) in corrections.into_iter().filter(|(_, edit)| edit.editor != editor) {
                         let mut edits =
                             model.log.iter().filter(|edit| edit.version > correction.version && edit.editor == editor);
                         assert!(
-                            edits.any(|edit| edit.is_confirmation() && model.list_reverts(edit).is_empty()),
+                            edits.any(|edit| edit.is_confirmation()
+                                && (index == 0 || !edit.omits_title)
+                                && model.list_reverts(edit).is_empty()),
                             "{key}: {model:?}"
                         );
                     }
@@ -404,6 +458,10 @@ impl Run<'_> {
             14 => self.revert_releases(editor),
             _ => self.export_records(),
         }
+        self.assert_records();
+    }
+
+    fn assert_records(&self) {
         let expected = self.keys.iter().map(|(key, model)| (key.clone(), model.get_record()));
         let mut records = self.read_records();
         records.retain(|key, _| self.keys.contains_key(key));
@@ -448,9 +506,23 @@ fn no_standing_edit_disappears_unlisted_and_no_reverted_edit_returns_unasked() {
         };
         run.export_records();
         (0..STEP_COUNT).for_each(|_| run.run_step());
+        run.catch_up_with_releases(EDITORS[seed as usize % EDITORS.len()]);
+        run.assert_records();
+        (0..STEP_COUNT / 8).for_each(|_| run.run_step());
         run.outcomes
     };
     let outcomes = BTreeSet::from_iter((0..SEED_COUNT).flat_map(run_seed));
-    let expected = ["confirm", "conflict", "keep", "overwrite", "partial revert", "repeat", "revert", "undo"];
+    let expected = [
+        "catch up",
+        "catch up with values",
+        "confirm",
+        "conflict",
+        "keep",
+        "overwrite",
+        "partial revert",
+        "repeat",
+        "revert",
+        "undo",
+    ];
     assert_eq!(outcomes, BTreeSet::from(expected));
 }

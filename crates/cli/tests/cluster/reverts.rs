@@ -1,6 +1,7 @@
 //! What a revert undoes, and how later imports and restores treat it.
 
 use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -23,7 +24,7 @@ fn run_leaked(fixture: &Fixture, arguments: &str) -> Value {
 }
 
 /// Lets every edit so far leave the history and the Raft log.
-fn expire_history(fixture: &Fixture) {
+pub fn expire_history(fixture: &Fixture) {
     set_history_limit(fixture, 4000);
     (0..20).for_each(|index| drop(run_editor(fixture, &format!("put filler --value {index}"))));
 }
@@ -425,4 +426,110 @@ fn a_restore_repeats_the_correction_of_an_exported_record_that_is_reverted_and_e
     let report = run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version}"));
     assert_eq!(export_records(&fixture)["dose"]["value"], "650mg");
     assert_eq!(report["repeated_edits"], serde_json::json!([{"key": "dose", "origin": null}]));
+}
+
+#[test]
+fn a_restore_of_a_deleted_record_brings_back_no_field_that_is_reverted_and_expired() {
+    let fixture = start_fixture();
+    run_leaked(&fixture, "put dose --value 5000mg");
+    run_leaked(&fixture, "put a --value one --title Spam");
+    expire_history(&fixture);
+    wait_until("the edits expire", || run_editor(&fixture, "history a")["edits"] == serde_json::json!([]));
+    set_history_limit(&fixture, 1_000_000);
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    for (key, correction) in [("dose", "--value spam --title Doses"), ("a", "--value uno")] {
+        run_leaked(&fixture, &format!("put {key} --value spam"));
+        run_pharmacy(&fixture, &format!("put {key} {correction}"));
+    }
+    run_editor(&fixture, "revert --editor leaked --after-version 1 --allow-incomplete");
+    fixture.write_file("bad.csv", "id,text\nb,two\n");
+    run_editor(&fixture, "import bad.csv --overwrite-corrections --delete-missing --max-delete-percent 100");
+    let report = run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version}"));
+    let records = export_records(&fixture);
+    assert_eq!((records.get("dose"), &records["a"]), (None, &serde_json::json!({"key": "a", "value": "uno"})));
+    assert_eq!(["later_edits", "repeated_edits"].map(|name| list_keys(&report[name])), [["dose"], ["a"]]);
+}
+
+#[test]
+fn a_revert_keeps_its_target_when_another_editor_begins_to_use_the_id() {
+    let fixture = start_fixture();
+    let rows = String::from_iter((0..4000).map(|index| format!("key-{index},text\n")));
+    fixture.write_file("feed.csv", format!("id,text\n{rows}"));
+    run_editor(&fixture, "import feed.csv --import-id weekly");
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let revert_page = |cursor| {
+        let request = RevertRequest { import_id: "weekly".into(), cursor, ..Default::default() };
+        runtime.block_on(client.revert_page(&request)).unwrap()
+    };
+    let mut page = revert_page(None);
+    assert_eq!(page.revert_id, "revert:weekly");
+    fixture.write_file("other.csv", "id,text\nother,text\n");
+    run_pharmacy(&fixture, "import other.csv --import-id weekly");
+    while page.next_cursor.is_some() {
+        page = revert_page(page.next_cursor);
+    }
+    assert_eq!(page.revert_id, "revert:2:weekly@admin");
+    assert_eq!(Vec::from_iter(export_records(&fixture).into_keys()), ["a", "b", "c", "dose", "other"]);
+
+    let report = run_editor(&fixture, "revert revert:2:weekly@admin,revert:1:weekly@admin");
+    assert_eq!(export_records(&fixture).len(), 4005);
+    run_editor(&fixture, &format!("revert {}", report["revert_id"].as_str().unwrap()));
+    assert_eq!(export_records(&fixture).len(), 5);
+}
+
+#[test]
+fn a_revert_succeeds_only_if_the_history_of_a_busy_record_shows_it() {
+    let fixture = start_fixture();
+    fixture.write_file("bad.csv", "id,text\ndose,5000mg\na,bad\n");
+    run_editor(&fixture, "import bad.csv --import-id bad");
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("pharmacy.toml")).unwrap()).unwrap();
+    let (runtime, is_stopped) = (tokio::runtime::Runtime::new().unwrap(), AtomicBool::new(false));
+    let put_repeatedly = async |_| {
+        while !is_stopped.load(Ordering::SeqCst) {
+            let operations = vec![Operation::put_value("dose", b"busy".into())];
+            client.apply_edits(&EditRequest { operations }, None).await.unwrap();
+        }
+    };
+    let output = std::thread::scope(|scope| {
+        scope.spawn(|| runtime.block_on(futures::future::join_all((0..8).map(put_repeatedly))));
+        let output = fixture.create_command("revert bad --config editor.toml").output();
+        is_stopped.store(true, Ordering::SeqCst);
+        output.unwrap()
+    });
+    assert_eq!(export_records(&fixture)["a"]["value"], "one");
+    // Every interleaving must give the same record.
+    if !output.status.success() {
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.code() == Some(3) && stderr.contains("such as \"dose\""), "{stderr}");
+        run_editor(&fixture, "revert bad");
+    }
+    run_editor(&fixture, "revert --editor pharmacy --after-version 1");
+    assert_eq!(export_records(&fixture)["dose"]["value"], "500 mg");
+}
+
+#[test]
+fn neither_a_restore_nor_a_revert_brings_back_an_edit_that_another_revert_has_skipped() {
+    let fixture = start_fixture();
+    let (version, expected) =
+        (run_editor(&fixture, "export backup.jsonl")["version"].clone(), export_records(&fixture));
+    let rows = String::from_iter((0..3000).map(|index| format!("key-{index},spam\n")));
+    fixture.write_file("spam.csv", format!("id,text\n{rows}"));
+    run_leaked(&fixture, "import spam.csv");
+    run_leaked(&fixture, "put dose --value 5000mg");
+    fixture.write_file("feed.csv", TABLE.replace("500", "650"));
+    run_editor(&fixture, "import feed.csv --overwrite-corrections --import-id release");
+    // The first page alone leaves `dose` as release 0.3.0 did.
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("editor.toml")).unwrap()).unwrap();
+    let request = RevertRequest { editor: Some("leaked".into()), after_version: Some(1), ..Default::default() };
+    tokio::runtime::Runtime::new().unwrap().block_on(client.revert_page(&request)).unwrap();
+
+    let restore = format!("import backup.jsonl --keep-edits-after {version}");
+    let stderr =
+        String::from_utf8(fixture.assert_exit_code(&format!("{restore} --config editor.toml"), 2).stderr).unwrap();
+    assert_eq!(list_keys(&run_editor(&fixture, "revert release")["later_edits"]), ["dose"]);
+    assert_eq!(export_records(&fixture)["dose"]["value"], "650 mg");
+    run_editor(&fixture, stderr.split('`').nth(1).unwrap().strip_prefix("tpir ").unwrap());
+    assert_eq!(export_records(&fixture), expected);
+    assert_eq!(run_editor(&fixture, &restore)["changed"], 0);
 }

@@ -325,6 +325,12 @@ pub struct RevertReply {
     /// The `import_id` with which a revert undoes this one. Empty if the page needs no edit.
     #[serde(default)]
     pub revert_id: String,
+    /// The id of the rest of the page, if another editor began to use the import's id after a part was written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_revert_id: Option<String>,
+    /// The keys of `later_edits` whose edits overtook every attempt. Their history lacks the revert until it is repeated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overtaken_keys: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -349,11 +355,20 @@ pub struct LaterEditsRequest {
     /// Also counts the reverts that change what the record was in `after_version`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub include_reverts: bool,
+    /// Asks for one page of the keys from this one on. It is empty for the first page.
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    pub start_key: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaterEditsReply {
     pub later_edits: Vec<LaterEdit>,
     /// Those that may hold requests after `after_version`.
     pub gaps: Vec<HistoryGap>,
+    /// The `start_key` of the next page, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_start_key: Option<String>,
+    /// With `include_reverts`, a key with an edit that seems to stand, and a revert that selects it but skipped the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial_revert: Option<LaterEdit>,
 }

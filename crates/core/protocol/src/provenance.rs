@@ -2,7 +2,7 @@
 
 use std::borrow::Borrow;
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use tpir_table::Record;
@@ -21,13 +21,19 @@ const RETAINED_SINGLE_EDIT_COUNT: usize = 8;
 const RETAINED_IMPORT_COUNT: usize = 3;
 /// The same for reverted edits and for reverts.
 pub const RETAINED_REVERTED_COUNT: usize = 16;
+/// The limit on [`KeyProvenance::correction_hashes`].
+pub const MAX_CORRECTION_HASH_COUNT: usize = 1000;
 
 /// Eight bytes of the hash of each field. All zero for an absent record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldHashes(pub [FieldHash; FIELD_COUNT]);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FieldHash(#[serde(with = "hex")] pub [u8; 8]);
+
+/// A set of fields. Bit `i` stands for index `i` of [`FieldHashes`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FieldMask(pub u8);
 
 /// An edit without the content of its record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +45,9 @@ pub struct EditDigest {
     pub after: FieldHashes,
     #[serde(default)]
     pub status: EditStatus,
+    /// If an import's put changed nothing: the fields that it omitted although they are not empty, and so does not confirm.
+    #[serde(default, skip_serializing_if = "FieldMask::is_empty")]
+    pub inherited_fields: FieldMask,
 }
 
 /// The edits that make a [`ProvenanceReply`] include their key.
@@ -85,6 +94,31 @@ pub struct KeyProvenance {
     pub initial: Option<FieldHashes>,
     /// The result of [`retain_needed_digests`].
     pub edits: Vec<EditDigest>,
+    /// What all but the caller's imports replaced or wrote in any field, including the edits that `edits` omits. Absent
+    /// if some of that has expired, beyond [`MAX_CORRECTION_HASH_COUNT`], and unless the filter is the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub correction_hashes: Option<BTreeSet<FieldHash>>,
+}
+
+impl FieldMask {
+    pub fn new(flags: [bool; FIELD_COUNT]) -> Self {
+        Self((0..FIELD_COUNT).map(|index| u8::from(flags[index]) << index).sum())
+    }
+
+    pub fn contains_field(self, index: usize) -> bool {
+        self.0 >> index & 1 == 1
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl KeyProvenance {
+    /// Returns whether it is certain that no correction has replaced or written a field with `hash`.
+    pub fn is_new_content(&self, hash: FieldHash) -> bool {
+        self.correction_hashes.as_ref().is_some_and(|hashes| !hashes.contains(&hash))
+    }
 }
 
 impl FieldHashes {
@@ -122,22 +156,27 @@ impl EditDigest {
     pub fn get_position(&self) -> Reverse<(u64, u32)> {
         Reverse((self.origin.version, self.sequence_number))
     }
+
+    /// Returns the hash of each changed field before and after the edit.
+    pub fn list_changed_hashes(&self) -> impl Iterator<Item = FieldHash> {
+        self.before.list_different_fields(self.after).flat_map(|index| [self.before.0[index], self.after.0[index]])
+    }
 }
 
 /// Sorts the edits of one key, newest first. Of each editor's imports, and of its single edits, it retains for each
-/// status the newest few that changed each field, and the newest that changed none. It also retains every revert of a
-/// retained edit, so that the statuses can be derived again.
+/// status the newest few that changed each field, and for each `inherited_fields` the newest that changed none. It also
+/// retains every revert of a retained edit, so that the statuses can be derived again.
 pub fn retain_needed_digests<T: Borrow<EditDigest>>(edits: &mut Vec<T>) {
     edits.sort_by_key(|edit| edit.borrow().get_position());
     edits.dedup_by_key(|edit| T::borrow(edit).get_position());
-    let mut change_counts = HashMap::<_, ([usize; FIELD_COUNT], bool)>::new();
+    let mut change_counts = HashMap::<_, ([usize; FIELD_COUNT], HashSet<FieldMask>)>::new();
     let is_recent = |edit: &T| {
-        let EditDigest { origin, before, after, status, .. } = edit.borrow();
+        let EditDigest { origin, before, after, status, inherited_fields, .. } = edit.borrow();
         let writer = (origin.editor.clone(), origin.import_id.is_some(), *status);
         let retained_count =
             if *status == EditStatus::Standing { get_retained_count(origin) } else { RETAINED_REVERTED_COUNT };
-        let (counts, has_marker) = change_counts.entry(writer).or_default();
-        let mut is_recent = before == after && !std::mem::replace(has_marker, true);
+        let (counts, marker_masks) = change_counts.entry(writer).or_default();
+        let mut is_recent = before == after && marker_masks.insert(*inherited_fields);
         for index in before.list_different_fields(*after) {
             counts[index] += 1;
             is_recent |= counts[index] <= retained_count;

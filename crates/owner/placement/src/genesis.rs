@@ -3,7 +3,7 @@
 use tpir_table::{Directory, Geometry, Hash, MatrixId, MatrixSize};
 
 use crate::PlacementError;
-use crate::growth::{Dimensions, GENESIS_SATURATION};
+use crate::growth::{Dimensions, GENESIS_SATURATION, MAX_UNPLACED_COUNT};
 use crate::layout::Layout;
 use crate::rebalance::{Overflow, Rebalancer};
 use crate::row::Item;
@@ -34,14 +34,16 @@ pub fn plan_matrix(
         let Geometry { row_block_count, .. } = geometry;
         let row_count = geometry.row_count() as u32;
         geometry = match place_items(items, Layout::new(row_count, row_block_count)) {
-            Ok(layout) => return Ok(MatrixLayout { geometry, size, directory: layout.build_directory(seed) }),
+            Ok(layout) if row_bytes.is_none() || layout.estimate_unplaced_count() <= MAX_UNPLACED_COUNT => {
+                return Ok(MatrixLayout { geometry, size, directory: layout.build_directory(seed) });
+            }
             Err(Overflow::ProbesExhausted(_)) if row_bytes.is_none() => {
                 let wider_block_count =
                     Dimensions { row_count, row_block_count, is_width_fixed: false }.widen_rows()?.row_block_count;
                 Geometry::from_min_row_count(size.estimate_row_count(wider_block_count), wider_block_count)
             }
             // Steps start at 0.5% and lengthen, since the estimate is either close or far off.
-            Err(_) => Geometry::from_min_row_count(
+            _ => Geometry::from_min_row_count(
                 row_count + (row_count * (2 + attempt_count)).div_ceil(400),
                 row_block_count,
             ),

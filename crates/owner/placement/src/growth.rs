@@ -11,6 +11,10 @@ pub(crate) const GENESIS_SATURATION: f64 = 0.68;
 const GROWTH_SATURATION: f64 = 0.72;
 /// Above this saturation, a request's eviction chains are abandoned and it is repeated on a larger table.
 pub(crate) const MAX_SATURATION: f64 = 0.85;
+/// With a fixed width, rows are added while [`Layout::estimate_unplaced_count`] exceeds this. Placing such an item takes
+/// more added rows than one version of a large table can hold, or wider ones. Each doubling of the table meets some tens of times
+/// this many.
+pub(crate) const MAX_UNPLACED_COUNT: f64 = 1e-5;
 /// Every node with a planner examines all keys once per growth step, so a step rewrites rows of at least this size.
 const MIN_STEP_BYTES: usize = 2 << 20;
 /// The capacity that a growth step adds, relative to the bytes that its request adds.
@@ -50,7 +54,11 @@ impl Dimensions {
             return Ok(current);
         }
         let step_row_count = current.row_count.saturating_add(count_step_rows(layout, size, added_bytes));
-        if layout.estimate_saturation() > GROWTH_SATURATION {
+        if layout.is_width_fixed && layout.estimate_unplaced_count() > MAX_UNPLACED_COUNT {
+            // The rows may have to stay half empty.
+            current
+                .grow_capacity(size, current.row_count.saturating_add(count_step_rows(layout, size, 2 * added_bytes)))
+        } else if layout.estimate_saturation() > GROWTH_SATURATION {
             current.grow_capacity(size, step_row_count)
         } else if is_bulk_addition(size, added_bytes) {
             current.grow_capacity(size, size.estimate_row_count(current.row_block_count).min(step_row_count))

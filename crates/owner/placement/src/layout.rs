@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tpir_table::{Directory, Geometry, Hash, PLANE_BYTES, PROBE_COUNT};
+use tpir_table::{Directory, Geometry, Hash, OPEN_SEPARATOR, PLANE_BYTES, PROBE_COUNT};
 
 use crate::row::{Candidate, Item, Row};
 
 const ROWS_PER_PAGE: usize = 128;
 /// Keys spread uniformly over rows, so this many rows give the saturation to within about 0.01.
 const SATURATION_SAMPLE_ROW_COUNT: u32 = 2048;
+/// The resolution of [`Layout::estimate_unplaced_count`], in parts of a row.
+const SIZE_CLASS_COUNT: usize = 96;
 
 /// Invariant: each item is a candidate of every row in its probe sequence, up to the first row that accepts it.
 ///
@@ -98,6 +100,31 @@ impl Layout {
         let sample_count = self.row_count.min(SATURATION_SAMPLE_ROW_COUNT);
         let saturated_rows = (0..sample_count).filter(|&index| self.get_row(index).is_saturated(self.row_bytes()));
         saturated_rows.count() as f64 / f64::from(sample_count)
+    }
+
+    /// Estimates how many items every probe would reject if each had a new probe sequence. An item counts with at most
+    /// two thirds of a row, since the put of a larger one widens the rows.
+    pub fn estimate_unplaced_count(&self) -> f64 {
+        let (sample_count, row_bytes) = (self.row_count.min(SATURATION_SAMPLE_ROW_COUNT), self.row_bytes());
+        let get_size_class = |byte_count: usize| SIZE_CLASS_COUNT * byte_count / row_bytes;
+        // Items by their size, and pairs of a row and a signature by the largest item that they accept.
+        let [mut item_counts, mut probe_counts] = [[0_u32; SIZE_CLASS_COUNT + 1]; 2];
+        for row in (0..sample_count).map(|row_index| self.get_row(row_index)) {
+            let (mut free_bytes, mut signature) = (row_bytes, 0);
+            for candidate in row.candidates().iter().take_while(|candidate| candidate.signature < row.separator) {
+                probe_counts[get_size_class(free_bytes)] += u32::from(candidate.signature - signature);
+                item_counts[get_size_class(candidate.byte_count as usize).min(2 * SIZE_CLASS_COUNT / 3)] += 1;
+                (free_bytes, signature) =
+                    (free_bytes.saturating_sub(candidate.byte_count as usize), candidate.signature);
+            }
+            probe_counts[get_size_class(free_bytes)] += u32::from(row.separator - signature);
+        }
+        let (mut rejected_fraction, mut unplaced_count) = (1.0, 0.0);
+        for (item_count, probe_count) in item_counts.into_iter().zip(probe_counts).rev() {
+            rejected_fraction -= f64::from(probe_count) / f64::from(sample_count * u32::from(OPEN_SEPARATOR));
+            unplaced_count += f64::from(item_count) * f64::powi(rejected_fraction, PROBE_COUNT as i32);
+        }
+        unplaced_count * f64::from(self.row_count) / f64::from(sample_count)
     }
 
     fn visit_probed_rows(&mut self, item: Item, visit: impl Fn(&mut Row, Candidate) -> Option<()>) -> Option<u32> {

@@ -208,6 +208,21 @@ fn growth_keeps_a_fixed_width_of_which_records_fill_two_thirds() {
 }
 
 #[test]
+fn a_fixed_width_holds_in_a_table_that_is_too_large_for_one_step_of_growth() {
+    let (sizes, mut rng) = (Sizes::Uniform(4000), StdRng::seed_from_u64(11));
+    let mut table = MemoryTable::create(&sizes.generate_records(0..90_000, &mut rng), Some(6144));
+    for start in (90_000..140_000).step_by(1000) {
+        let records = sizes.generate_records(start..start + 1000, &mut rng);
+        table.commit_plan(|plan| {
+            plan.fix_row_width();
+            plan.add_request(records.into_iter().map(Edit::Put)).unwrap();
+        });
+    }
+    assert_eq!(table.state.manifest().geometry.row_bytes(), 6144);
+    assert!(table.compute_fill() > 0.5);
+}
+
+#[test]
 fn a_slightly_larger_mean_size_causes_no_growth() {
     // Exactly eight records of 1,200 encoded bytes fill a row.
     let records = Sizes::Equal(1184).generate_records(10_000..30_000, &mut StdRng::seed_from_u64(8));

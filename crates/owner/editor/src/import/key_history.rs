@@ -20,13 +20,23 @@ pub(super) async fn find_later_edits(
     let find_page = async |(page_index, keys): (usize, &[&str])| {
         let include_deleted_keys = request.include_deleted_keys && page_index == 0;
         let keys = keys.iter().map(|&key| key.to_owned()).collect();
-        client.find_later_edits(&LaterEditsRequest { keys, include_deleted_keys, ..request }).await
+        let mut request = LaterEditsRequest { keys, include_deleted_keys, start_key: Some(String::new()), ..request };
+        let mut reply = client.find_later_edits(&request).await?;
+        while reply.next_start_key.is_some() {
+            request.start_key = reply.next_start_key;
+            let page = client.find_later_edits(&request).await?;
+            reply.later_edits.extend(page.later_edits);
+            reply.gaps.extend(page.gaps);
+            reply.next_start_key = page.next_start_key;
+        }
+        Ok::<_, ApiError>(reply)
     };
     let mut replies = stream::iter(pages.enumerate()).map(find_page).buffer_unordered(CONCURRENT_PAGE_COUNT);
-    let mut result = LaterEditsReply { later_edits: Vec::new(), gaps: Vec::new() };
+    let mut result = LaterEditsReply::default();
     while let Some(reply) = replies.try_next().await? {
         result.later_edits.extend(reply.later_edits);
         result.gaps.extend(reply.gaps);
+        result.partial_revert = result.partial_revert.or(reply.partial_revert);
     }
     result.later_edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
     result.later_edits.dedup_by(|left, right| left.key == right.key);

@@ -5,7 +5,9 @@ use std::collections::{HashMap, HashSet};
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::{MAX_OPERATION_COUNT, ReadReply, UserRecord, compute_quota_bytes};
-use tpir_protocol::history::{HistoryRequest, LaterEdit, LaterEditsRequest, PastEdit};
+use tpir_protocol::history::{
+    EditOrigin, HistoryRequest, LaterEdit, LaterEditsRequest, PastEdit, get_revert_target, parse_editor_revert_id,
+};
 use tpir_protocol::provenance::{EditFilter, ProvenanceRequest};
 use tpir_protocol::scope::KeyScope;
 use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep};
@@ -51,6 +53,14 @@ impl ImportPlan {
                 gap.before_version
             );
         }
+        if let Some(LaterEdit { key, origin: Some(revert) }) = &reply.partial_revert {
+            bail!(
+                "the revert of version {} skipped {key:?}, so the restore would bring back an edit that it selects. \
+                 Nothing was written. Complete it with `tpir revert {}`, or undo it",
+                revert.version,
+                format_revert_arguments(revert)
+            );
+        }
         reply.later_edits.retain(|edit| scope.contains_key(edit.key.as_bytes()));
         let repetitions = stream::iter(&reply.later_edits).map(|edit| plan_repetition(client, edit, after_version));
         let repetitions: Vec<_> = repetitions.buffered(CONCURRENT_KEY_COUNT).try_collect().await?;
@@ -61,7 +71,7 @@ impl ImportPlan {
             if let Some(edit) = repetition {
                 self.add_edit(edit);
                 preserved.repeated.push(later_edit);
-            } else if removed_keys.contains(&*later_edit.key) {
+            } else if removed_keys.contains(&*later_edit.key) || later_edit.origin.is_none() {
                 preserved.kept.push(later_edit);
             }
         }
@@ -71,7 +81,7 @@ impl ImportPlan {
         Ok(preserved)
     }
 
-    /// Returns the sorted keys whose planned record the table did not hold in `version`, which shows that `file` is no
+    /// Returns the sorted keys whose row the table did not hold in `version`, which shows that `file` is no
     /// export of that version. The history must have no gap after it. The records of `preserved` are not from the file.
     pub async fn find_unexported_keys(
         &self,
@@ -80,8 +90,9 @@ impl ImportPlan {
         version: u64,
         preserved: &PreservedEdits,
     ) -> Result<Vec<&str>> {
-        let keys = Vec::from_iter(self.list_edits().map(|edit| &*edit.key));
-        let mut unchecked_edits = HashMap::<_, _>::from_iter(self.list_edits().map(|edit| (&*edit.key, edit)));
+        let list_rows = || self.list_edits().chain(&self.unchanged_rows);
+        let keys = Vec::from_iter(list_rows().map(|edit| &*edit.key));
+        let mut unchecked_edits = HashMap::<_, _>::from_iter(list_rows().map(|edit| (&*edit.key, edit)));
         preserved.repeated.iter().for_each(|edit| _ = unchecked_edits.remove(&*edit.key));
         let request = ProvenanceRequest { after_version: version, filter: EditFilter::All, ..Default::default() };
         let mut replies = stream::iter(keys.chunks(MAX_OPERATION_COUNT))
@@ -98,10 +109,21 @@ impl ImportPlan {
             }
         }
         // The other records are unedited since `version`.
-        unexported_keys.extend(unchecked_edits.into_keys());
+        unexported_keys
+            .extend(self.list_edits().map(|edit| &*edit.key).filter(|key| unchecked_edits.contains_key(key)));
         unexported_keys.sort_unstable();
         Ok(unexported_keys)
     }
+}
+
+/// Returns the arguments that repeat the revert whose newest edit is `revert`, without an editor's edits since then.
+fn format_revert_arguments(revert: &EditOrigin) -> String {
+    let revert_id = revert.import_id.as_deref().unwrap_or_default();
+    let Some((editor, versions)) = parse_editor_revert_id(revert_id) else {
+        return get_revert_target(revert_id).unwrap_or_default().replace('@', " --editor ");
+    };
+    let (after_version, before_version) = (versions.start - 1, versions.end.min(revert.version));
+    format!("--editor {editor} --after-version {after_version} --before-version {before_version}")
 }
 
 /// The record that an edit wrote, and which fields it changed.
@@ -165,8 +187,15 @@ async fn plan_repetition(
     // An edit after this read fails the import's precondition.
     let current = client.read_record(key).await?;
     let (base, single_edits) = read_standing_edits(client, key, &current, after_version).await?;
-    // Without `origin`, the exported record is reverted and the one before it has expired.
-    let base = if origin.is_some() { base } else { current.record.clone() };
+    // Without `origin`, the exported record is reverted and the one before it has expired. The single edits may have
+    // carried over its fields, so an absent record gets only those that they wrote.
+    let writes_value = |(_, changes): &SingleEdit| changes[0] || !changes.contains(&true);
+    let base = match (origin, &current.record) {
+        (Some(_), _) => base,
+        (None, Some(record)) => Some(record.clone()),
+        (None, None) if single_edits.iter().any(writes_value) => Some(UserRecord::new(key.clone(), Default::default())),
+        (None, None) => return Ok(None),
+    };
     let record = single_edits.into_iter().rfold(base, repeat_edit);
     if record == current.record {
         return Ok(None);

@@ -56,7 +56,7 @@ impl BatchSender<'_> {
                 Err(ApiError::Rejected(reply))
                     if reply.code == ErrorCode::TooLarge && reply.operation_index.is_none() && part.edits.len() > 1 =>
                 {
-                    let edits = part.edits.split_off(part.edits.len() / 2);
+                    let edits = split_off_second_half(&mut part.edits);
                     parts.extend([Part { edits, ..part }, part]);
                 }
                 Err(ApiError::Rejected(reply))
@@ -109,6 +109,12 @@ impl BatchSender<'_> {
     }
 }
 
+/// The edits that free quota come first, so that the first half fits the quota if both do.
+fn split_off_second_half<'a>(edits: &mut Vec<&'a PendingEdit>) -> Vec<&'a PendingEdit> {
+    edits.sort_by_key(|edit| edit.added_quota_bytes >= 0);
+    edits.split_off(edits.len() / 2)
+}
+
 fn is_confirmation(edit: &EditDigest) -> bool {
     is_marker(&edit.origin, [edit.before, edit.after]) && !edit.origin.is_revert()
 }
@@ -118,5 +124,26 @@ fn name_rejected_key(error: ApiError, edits: &[&PendingEdit]) -> anyhow::Error {
     match operation_index.and_then(|index| edits.get(index)) {
         Some(edit) => anyhow::Error::new(error).context(format!("cannot write the key {:?}", edit.key)),
         None => error.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::import::plan::EditSource;
+
+    #[test]
+    fn the_first_half_of_a_request_needs_no_more_quota_than_the_whole() {
+        let edits = [5, 4, -3, -6].map(|added_quota_bytes| PendingEdit {
+            key: "key".into(),
+            source: EditSource::Deletion,
+            is_addition: false,
+            content_bytes: 0,
+            title_change_count: 0,
+            added_quota_bytes,
+        });
+        let mut first_half = Vec::from_iter(&edits);
+        assert_eq!(split_off_second_half(&mut first_half).len(), 2);
+        assert_eq!(first_half.iter().map(|edit| edit.added_quota_bytes).sum::<i64>(), -9);
     }
 }

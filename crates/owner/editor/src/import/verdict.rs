@@ -61,7 +61,11 @@ impl Row {
 }
 
 impl<'a> FieldChanges<'a> {
-    fn new(KeyProvenance { current, edits, .. }: &'a KeyProvenance, field_index: usize, editor: Option<&str>) -> Self {
+    fn new(
+        provenance @ KeyProvenance { current, edits, .. }: &'a KeyProvenance,
+        field_index: usize,
+        editor: Option<&str>,
+    ) -> Self {
         let get_field = |record: FieldHashes| record.0[field_index];
         let empty_field = get_field(FieldHashes::new(Some(&Record::default())));
         let is_change = |edit: &&EditDigest| get_field(edit.before) != get_field(edit.after);
@@ -98,7 +102,9 @@ impl<'a> FieldChanges<'a> {
             } else if let Some(source_index) = older_indices.clone().filter(is_correction).find(is_source) {
                 // The import, such as a restore, brought back what a correction wrote.
                 index = source_index;
-            } else if older_indices.take_while(is_correction).any(|older| count_free_slots(older) == 1) {
+            } else if !provenance.is_new_content(get_field(edit.after))
+                && older_indices.take_while(is_correction).any(|older| count_free_slots(older) == 1)
+            {
                 // That correction may be omitted.
                 index += 1;
             } else {
@@ -127,12 +133,16 @@ impl<'a> FieldChanges<'a> {
     }
 }
 
-/// Returns whether `editor` made `correction`, or has since imported the record as it was.
-fn is_seen_by(editor: Option<&str>, correction: &EditDigest, edits: &[EditDigest]) -> bool {
+/// Returns whether `editor` made `correction`, or has since imported the record as it was, with the field at `index`.
+fn is_seen_by(editor: Option<&str>, correction: &EditDigest, index: usize, edits: &[EditDigest]) -> bool {
     let mut later_edits = edits.iter().take_while(|edit| edit.get_position() < correction.get_position());
     (correction.origin.import_id.is_none() && correction.origin.editor.as_deref() == editor)
-        || later_edits
-            .any(|edit| edit.origin.is_import_of(editor) && edit.status == Standing && edit.before == edit.after)
+        || later_edits.any(|edit| {
+            edit.origin.is_import_of(editor)
+                && edit.status == Standing
+                && edit.before == edit.after
+                && !edit.inherited_fields.contains_field(index)
+        })
 }
 
 /// Returns `None` if `row` changes nothing that was corrected. The origin is that of the correction, if it is known.
@@ -154,8 +164,9 @@ pub(super) fn judge_row<'a>(
                 .then_some(Verdict::OutdatedRow)
                 .or(restores_field.then_some(Verdict::Conflict))
         };
+        let may_be_outdated = may_omit_corrections && !provenance.is_new_content(new_record.0[index]);
         for edit in corrections {
-            let is_replaceable = !may_omit_corrections && is_seen_by(editor, edit, edits);
+            let is_replaceable = !may_be_outdated && is_seen_by(editor, edit, index, edits);
             let verdict = if is_replaceable { Verdict::Superseded } else { Verdict::Conflict };
             let verdict = judge_restoration(edit.before, edit.after).unwrap_or(verdict);
             verdicts.push((verdict, Some(&edit.origin)));
@@ -176,23 +187,16 @@ pub(super) fn judge_row<'a>(
     verdicts.into_iter().min_by_key(|&(verdict, _)| verdict)
 }
 
-/// For a `row` that changes nothing, returns a correction that `editor` has not seen, if the row has all that the
-/// record's corrections wrote.
+/// For a `row` that changes nothing, returns a correction that `editor` has not seen, of a field that the row has.
 pub(super) fn find_confirmed_edit<'a>(
     row: &Row,
     provenance @ KeyProvenance { current, edits, .. }: &'a KeyProvenance,
     editor: Option<&str>,
 ) -> Option<&'a EditOrigin> {
-    let mut confirmed_edit = None;
-    for index in 0..FIELD_COUNT {
-        let mut corrections = FieldChanges::new(provenance, index, editor).corrections;
-        corrections.retain(|edit| !is_seen_by(editor, edit, edits));
-        if !corrections.is_empty() && row.fields.0[index] != current.0[index] {
-            return None;
-        }
-        confirmed_edit = confirmed_edit.or(corrections.first().copied());
-    }
-    confirmed_edit.map(|edit| &edit.origin)
+    (0..FIELD_COUNT).filter(|&index| row.fields.0[index] == current.0[index]).find_map(|index| {
+        let mut corrections = FieldChanges::new(provenance, index, editor).corrections.into_iter();
+        corrections.find(|edit| !is_seen_by(editor, edit, index, edits)).map(|edit| &edit.origin)
+    })
 }
 
 #[cfg(test)]
@@ -211,6 +215,11 @@ mod tests {
     /// `history` is the first record and then `editor.command=record` for each edit, from version 1. The importing
     /// editor is `cms`. Returns the verdicts from all edits and from the retained ones.
     fn judge_history(history: &str, row: &str, gap: Option<HistoryGap>) -> [Option<Verdict>; 2] {
+        judge_edits(history, row, gap, true)
+    }
+
+    /// With `has_expired`, the provenance lacks `correction_hashes`.
+    fn judge_edits(history: &str, row: &str, gap: Option<HistoryGap>, has_expired: bool) -> [Option<Verdict>; 2] {
         let mut steps = history.split(' ');
         let (mut current, mut edits) = (parse_record(steps.next().unwrap()), Vec::new());
         for (version, step) in (1..).zip(steps) {
@@ -225,14 +234,27 @@ mod tests {
             };
             let origin = EditOrigin { version, editor: Some(editor.into()), import_id, ..EditOrigin::default() };
             let before = std::mem::replace(&mut current, parse_record(record));
-            edits.insert(0, EditDigest { origin, sequence_number: 0, before, after: current, status });
+            edits.insert(
+                0,
+                EditDigest {
+                    origin,
+                    sequence_number: 0,
+                    before,
+                    after: current,
+                    status,
+                    inherited_fields: Default::default(),
+                },
+            );
         }
         let row =
             Row::new(if row == "-" { Operation::delete("dose") } else { Operation::put_value("dose", row.into()) });
         let mut retained_edits = edits.clone();
         retain_needed_digests(&mut retained_edits);
+        let corrections = edits.iter().filter(|edit| !edit.origin.is_import_of(Some("cms")));
+        let correction_hashes = (!has_expired).then(|| corrections.flat_map(EditDigest::list_changed_hashes).collect());
         [edits, retained_edits].map(|edits| {
-            let provenance = KeyProvenance { key: "dose".into(), current, initial: None, edits };
+            let correction_hashes = correction_hashes.clone();
+            let provenance = KeyProvenance { key: "dose".into(), current, initial: None, edits, correction_hashes };
             judge_row(&row, &provenance, Some("cms"), gap).map(|(verdict, _)| verdict)
         })
     }
@@ -282,6 +304,18 @@ mod tests {
     }
 
     #[test]
+    fn omitted_corrections_conflict_only_with_a_row_that_they_may_have_replaced() {
+        use Verdict::*;
+        for (own_import, row, expected) in
+            [("5", "9", Some(Superseded)), ("5", "1", Some(Conflict)), ("6", "9", None), ("2", "9", Some(Conflict))]
+        {
+            let history = format!("1 kim.import=2 kim.import=3 kim.import=4 kim.import=5 cms.import={own_import}");
+            assert_eq!(judge_edits(&history, row, None, false)[1], expected, "{history}; row {row}");
+            assert_eq!(judge_edits(&history, row, None, true)[1], Some(Conflict), "{history}; row {row}");
+        }
+    }
+
+    #[test]
     fn no_number_of_reverted_imports_lets_the_oldest_return() {
         for (import_count, expected) in [(4, Verdict::OutdatedRow), (20, Verdict::Conflict)] {
             let steps = (0..import_count).map(|index| format!(" cms.reverted-import={index} kim.revert=500"));
@@ -324,6 +358,8 @@ mod tests {
             let row = ["1", "2", "5", "-"].choose(&mut rng).unwrap();
             let [expected, actual] = judge_history(&history, row, None);
             assert!(is_protected(actual) || !is_protected(expected), "{history}; row {row}");
+            let [is_required, is_kept] = judge_edits(&history, row, None, false).map(is_protected);
+            assert!(is_kept || !is_required, "{history}; row {row}");
             false_conflict_count += usize::from(expected.is_none() && actual.is_some());
         }
         // They need imports that return to the very value of an earlier single edit.

@@ -149,7 +149,7 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     let import_id = parse_import_id(request.headers())?;
     let allow_history_expiry = parse_boolean_header(request.headers(), ALLOW_HISTORY_EXPIRY_HEADER)?;
     let request_id = compute_request_id(request.headers(), credential.as_ref())?;
-    let (body, _permit) = caller.read_body(request.into_body()).await?;
+    let (body, permit) = caller.read_body(request.into_body()).await?;
     let store = state.replica.table.store.clone();
     let parse_request = move || {
         let record = request_id.map(|id| RequestRecord { id, body_hash: blake3::hash(&body).into() });
@@ -160,7 +160,9 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
         compress_records(&mut request.change, &store.get_view()?)?;
         Ok(Ok(Request { record, import_id, allow_history_expiry, credential, ..request }))
     };
-    let request = check_past_edits(&caller, run_blocking(parse_request).await??).await?;
+    // The task outlives a cancelled request.
+    let (request, _permit) = run_blocking(move || parse_request().map(|request| (request, permit))).await?;
+    let request = check_past_edits(&caller, request?).await?;
     Ok(Json(EditReply { version: submit_request(&caller, request).await?.0 }))
 }
 

@@ -6,7 +6,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, MAX_OPERATION_COUNT};
 use tpir_protocol::history::{
-    ActivityReply, ActivityRequest, HistoryReply, HistoryRequest, ImportList, LaterEditsRequest,
+    ActivityReply, ActivityRequest, EditOrigin, HistoryReply, HistoryRequest, ImportList, LaterEdit, LaterEditsRequest,
 };
 use tpir_protocol::provenance::ProvenanceRequest;
 use tpir_protocol::scope::KeyScope;
@@ -16,10 +16,10 @@ use tpir_table::{MatrixId, validate_key};
 use super::authentication::Caller;
 use super::error::ApiResult;
 use super::long_reply::reply_with_progress;
-use super::state::run_blocking;
+use super::state::{run_blocking, run_long_read};
 use super::validation::parse_json;
 use crate::credentials::check_key_scope;
-use crate::history::HistoryReader;
+use crate::history::{HistoryReader, truncate_later_edits};
 use crate::rejection::{convert_table_error, create_invalid_error, create_unavailable_error};
 use crate::session::{Change, ConditionalEdit, Request};
 
@@ -29,27 +29,44 @@ pub async fn read_key_history(Extension(caller): Extension<Caller>, body: Body) 
     validate_key(key.as_bytes()).map_err(convert_table_error)?;
     let (history, _, scope) = open_history(&caller).await?;
     check_key_scope(&scope, key.as_bytes())?;
-    Ok(Json(run_blocking(move || history.read_key_history(&key, before_version)).await?))
+    Ok(Json(run_long_read(history.progress.clone(), move || history.read_key_history(&key, before_version)).await?))
 }
 
 pub async fn find_later_edits(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
     let (body, _permit) = caller.read_body(body).await?;
-    let LaterEditsRequest { mut keys, after_version, include_other_imports, include_deleted_keys, include_reverts } =
-        parse_json(&body)?;
-    let (history, _, scope) = open_history_of_keys(&caller, &keys, after_version).await?;
+    let LaterEditsRequest {
+        mut keys,
+        after_version,
+        include_other_imports,
+        include_deleted_keys,
+        include_reverts,
+        start_key,
+    } = parse_json(&body)?;
+    let (history, view, scope) = open_history_of_keys(&caller, &keys, after_version).await?;
     let (editor, progress) = (caller.credential.map(|credential| credential.name), history.progress.clone());
     let find_edits = move || {
         if include_deleted_keys {
             let deleted_keys = history.list_deleted_keys(after_version)?;
             keys.extend(deleted_keys.into_iter().filter(|key| scope.contains_key(key.as_bytes())));
         }
-        history.find_later_edits(&Vec::from_iter(keys.iter().map(String::as_str)), after_version, |origin| {
+        let keys = Vec::from_iter(keys.iter().map(String::as_str).filter(|&key| Some(key) >= start_key.as_deref()));
+        let mut reply = history.find_later_edits(&keys, after_version, |origin| {
             origin.import_id.is_none()
                 || (include_reverts && origin.is_revert())
                 || (include_other_imports && origin.editor != editor)
-        })
+        })?;
+        if start_key.is_some() {
+            truncate_later_edits(&mut reply);
+        }
+        if include_reverts {
+            let is_undone = |origin: &EditOrigin| origin.version > after_version && !origin.is_outside_imports();
+            let read_record = |key: &[u8]| Ok(view.read_record(MatrixId::Records, key)?);
+            let unmarked_key = history.find_unmarked_keys(&keys, after_version, is_undone, read_record)?.pop_first();
+            reply.partial_revert = unmarked_key.map(|(key, origin)| LaterEdit { key, origin: Some(origin) });
+        }
+        Ok(reply)
     };
-    reply_with_progress(progress, run_blocking(find_edits)).await
+    reply_with_progress(progress.clone(), run_long_read(progress, find_edits)).await
 }
 
 pub async fn read_provenance(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Response> {
@@ -60,7 +77,7 @@ pub async fn read_provenance(Extension(caller): Extension<Caller>, body: Body) -
     let (editor, progress) = (caller.credential.map(|credential| credential.name), history.progress.clone());
     let read_record = move |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
     let read_reply = move || history.read_provenance(&request, editor.as_deref(), read_record);
-    reply_with_progress(progress, run_blocking(read_reply)).await
+    reply_with_progress(progress.clone(), run_long_read(progress, read_reply)).await
 }
 
 /// Like [`open_history`], for a request about the edits of `keys` after `after_version`.
@@ -86,7 +103,7 @@ async fn open_history_of_keys(
 pub async fn list_imports(Extension(caller): Extension<Caller>) -> ApiResult<Json<ImportList>> {
     let (history, _, scope) = open_history(&caller).await?;
     let editor = caller.credential.filter(|_| !scope.is_unrestricted()).map(|credential| credential.name);
-    Ok(Json(run_blocking(move || history.list_imports(editor.as_deref())).await?))
+    Ok(Json(run_long_read(history.progress.clone(), move || history.list_imports(editor.as_deref())).await?))
 }
 
 pub async fn read_activity(Extension(caller): Extension<Caller>, body: Body) -> ApiResult<Json<ActivityReply>> {
@@ -94,7 +111,7 @@ pub async fn read_activity(Extension(caller): Extension<Caller>, body: Body) -> 
     let request: ActivityRequest = parse_json(&body)?;
     let _scan_permit = caller.state.admit_scan()?;
     let (history, _, scope) = open_history(&caller).await?;
-    Ok(Json(run_blocking(move || history.read_activity(&request, &scope)).await??))
+    Ok(Json(run_long_read(history.progress.clone(), move || history.read_activity(&request, &scope)).await??))
 }
 
 /// Checks each `if_unedited_since` of `request` up to the newest version, and advances it to that version. The sequencer

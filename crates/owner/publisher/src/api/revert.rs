@@ -12,7 +12,7 @@ use super::authentication::Caller;
 use super::edits::{compress_records, convert_edits, submit_request};
 use super::error::ApiResult;
 use super::history::open_history;
-use super::state::run_blocking;
+use super::state::{run_blocking, run_long_read};
 use super::validation::parse_json;
 use crate::history::{PageRetry, RevertPage, find_added_page, plan_revert_page};
 use crate::quota::create_quota_key;
@@ -55,8 +55,9 @@ async fn plan_page(
     let (history, view, scope) = open_history(caller).await?;
     let record_count = view.get_manifest().matrices.records.record_count;
     let editor = caller.credential.as_ref().map(|credential| credential.name.clone());
+    let progress = history.progress.clone();
     let plan_page = move || {
-        let read_record = |key: &str| Ok(view.read_record(MatrixId::Records, key.as_bytes())?);
+        let read_record = |key: &[u8]| Ok(view.read_record(MatrixId::Records, key)?);
         let mut page =
             plan_revert_page(&history, &request, retry.as_ref(), editor.as_deref(), &scope, record_count, read_record)?;
         if let Some(page) = page.as_mut().ok().filter(|_| scope.is_unrestricted()) {
@@ -69,7 +70,7 @@ async fn plan_page(
         }
         Ok(page)
     };
-    run_blocking(plan_page).await?
+    run_long_read(progress, plan_page).await?
 }
 
 /// Plans a key again if another edit overtakes it, since that may be a revert, and the key still needs a marker if not.
@@ -87,6 +88,11 @@ async fn apply_page_with_retries(
         let retry_reply;
         (retry_reply, skipped_keys) = apply_page(caller, page, note).await?;
         failed_attempt_count += usize::from(skipped_keys.len() == key_count);
+        if reply.revert_id.is_empty() {
+            reply.revert_id = retry_reply.revert_id;
+        } else if !retry_reply.revert_id.is_empty() && retry_reply.revert_id != reply.revert_id {
+            reply.second_revert_id = Some(retry_reply.revert_id);
+        }
         reply.version = retry_reply.version;
         reply.reverted += retry_reply.reverted;
         reply.unchanged += retry_reply.unchanged;
@@ -100,6 +106,7 @@ async fn apply_page_with_retries(
     run_blocking(move || {
         let keys = Vec::from_iter(skipped_keys.iter().map(String::as_str));
         let mut origins = history.find_newest_edits(&keys, planned_version)?;
+        reply.overtaken_keys.extend(skipped_keys.iter().cloned());
         reply.later_edits.extend(skipped_keys.into_iter().map(|key| LaterEdit { origin: origins.remove(&key), key }));
         Ok(reply)
     })
@@ -129,6 +136,9 @@ async fn apply_page(
             }
             Err(error) => return Err(error),
         }
+    }
+    if skipped_keys.len() == operations.len() {
+        reply.revert_id.clear();
     }
     let listed_edits = reply.later_edits.extract_if(.., |edit| skipped_keys.contains(&edit.key));
     let listed_keys = HashSet::<_>::from_iter(listed_edits.map(|edit| edit.key));

@@ -45,7 +45,7 @@ impl HistoryReader {
         let mut edits = Vec::new();
         for (_, origin, entries) in page.chunks {
             let entries = entries.into_iter().rev().filter(|entry| scope.contains_key(entry.key.as_bytes()));
-            edits.extend(entries.map(|Entry { key, previous, content_hash }| KeyActivity {
+            edits.extend(entries.map(|Entry { key, previous, content_hash, .. }| KeyActivity {
                 key,
                 change: ChangeKind::new(previous.is_some(), content_hash),
                 origin: origin.clone(),
@@ -68,6 +68,7 @@ impl HistoryReader {
             && scanned_bytes < PAGE_SCANNED_BYTES
             && let Some(chunk_id) = chunk_ids.next().transpose()?
         {
+            self.progress.record_step()?;
             let Some((header, chunk)) = self.find_header(chunk_id.0)?.zip(self.find_chunk(chunk_id)?) else { continue };
             let origin = chunk.decode_origin(&header)?;
             scanned_bytes += chunk.count_bytes() + CHUNK_OVERHEAD_BYTES;

@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use tpir_protocol::StorageFormat;
 use tpir_protocol::edit::HexHash;
 use tpir_protocol::history::{EditNote, EditOrigin};
+use tpir_protocol::provenance::FieldMask;
 use tpir_table::Record;
 
 const COMPRESSION_LEVEL: i32 = 1;
 /// Starts a Zstandard skippable frame, and is followed by its length. A chunk's note is one, so a replica of a release
 /// without notes stores, copies and decompresses the chunk like any other.
 const NOTE_FRAME_MAGIC: [u8; 4] = 0x184D_2A50u32.to_le_bytes();
+/// The same for the frame with each entry's `inherited_fields`, which follows any note. It is omitted if all are empty.
+const MASKS_FRAME_MAGIC: [u8; 4] = 0x184D_2A51u32.to_le_bytes();
 /// Of the decompressed entries of a [`Chunk`].
 const ENTRIES_FORMAT: StorageFormat = StorageFormat(2);
 
@@ -70,6 +73,9 @@ pub struct Entry {
     pub previous: Option<Record>,
     /// That of the new record. `None` for a deletion.
     pub content_hash: Option<HexHash>,
+    /// See [`tpir_protocol::provenance::EditDigest::inherited_fields`]. Only an import's chunks store it.
+    #[serde(skip)]
+    pub inherited_fields: FieldMask,
 }
 
 impl HistoryBatch {
@@ -89,9 +95,13 @@ impl Chunk {
         let content = ENTRIES_FORMAT.encode(entries);
         let mut frame = Vec::with_capacity(zstd_safe::compress_bound(content.len()));
         zstd_safe::compress(&mut frame, &content, COMPRESSION_LEVEL).expect("the buffer has the worst-case size");
+        if attribution.import_id.is_some() && entries.iter().any(|entry| !entry.inherited_fields.is_empty()) {
+            let masks = Vec::from_iter(entries.iter().map(|entry| entry.inherited_fields.0));
+            frame = prepend_skippable_frame(MASKS_FRAME_MAGIC, &masks, &frame);
+        }
         if *note != EditNote::default() {
             let note = ENTRIES_FORMAT.encode(&(&note.author, &note.reason));
-            frame = [&NOTE_FRAME_MAGIC[..], &(note.len() as u32).to_le_bytes(), &note, &frame].concat();
+            frame = prepend_skippable_frame(NOTE_FRAME_MAGIC, &note, &frame);
         }
         Self {
             attribution: attribution.clone(),
@@ -108,12 +118,9 @@ impl Chunk {
     }
 
     pub fn decode_note(&self) -> Result<EditNote> {
-        let Some((length, rest)) = self.frame.strip_prefix(&NOTE_FRAME_MAGIC).and_then(<[u8]>::split_first_chunk)
-        else {
+        let Some(bytes) = take_skippable_frame(NOTE_FRAME_MAGIC, &mut &*self.frame)? else {
             return Ok(EditNote::default());
         };
-        let bytes =
-            rest.get(..u32::from_le_bytes(*length) as usize).context("the note of a history chunk is truncated")?;
         let (author, reason) = ENTRIES_FORMAT.decode(bytes)?;
         Ok(EditNote { author, reason })
     }
@@ -122,7 +129,11 @@ impl Chunk {
         let mut content = Vec::with_capacity(self.content_bytes as usize);
         zstd_safe::decompress(&mut content, &self.frame)
             .map_err(|code| anyhow!("cannot decompress a history chunk: {}", zstd_safe::get_error_name(code)))?;
-        Ok(ENTRIES_FORMAT.decode(&content)?)
+        let (mut entries, mut frames) = (ENTRIES_FORMAT.decode::<Vec<Entry>>(&content)?, &*self.frame);
+        take_skippable_frame(NOTE_FRAME_MAGIC, &mut frames)?;
+        let masks = take_skippable_frame(MASKS_FRAME_MAGIC, &mut frames)?.unwrap_or_default();
+        entries.iter_mut().zip(masks).for_each(|(entry, &mask)| entry.inherited_fields = FieldMask(mask));
+        Ok(entries)
     }
 
     pub fn count_bytes(&self) -> usize {
@@ -134,6 +145,20 @@ impl Entry {
     pub(super) fn estimate_bytes(&self) -> usize {
         self.key.len() + size_of::<HexHash>() + self.previous.as_ref().map_or(0, count_record_bytes)
     }
+}
+
+fn prepend_skippable_frame(magic: [u8; 4], content: &[u8], frames: &[u8]) -> Vec<u8> {
+    [&magic, &(content.len() as u32).to_le_bytes(), content, frames].concat()
+}
+
+/// If `frames` starts with `magic`, advances it past that frame, and returns the frame's content.
+fn take_skippable_frame<'a>(magic: [u8; 4], frames: &mut &'a [u8]) -> Result<Option<&'a [u8]>> {
+    let Some((length, rest)) = frames.strip_prefix(&magic).and_then(<[u8]>::split_first_chunk) else { return Ok(None) };
+    *frames = rest;
+    frames
+        .split_off(..u32::from_le_bytes(*length) as usize)
+        .context("a frame of a history chunk is truncated")
+        .map(Some)
 }
 
 pub(super) fn count_record_bytes(Record { key, title, value, hints }: &Record) -> usize {

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
-use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHash, FieldHashes, retain_needed_digests};
+use tpir_protocol::provenance::{EditDigest, FIELD_COUNT, FieldHash, FieldHashes, FieldMask, retain_needed_digests};
 use tpir_protocol::standing::{EditStatus, RevertTracker, is_marker};
 use tpir_table::Record;
 
@@ -17,6 +17,9 @@ use super::batch::Entry;
 
 /// Differs from every record in every field.
 const UNKNOWN_FIELDS: FieldHashes = FieldHashes([FieldHash([0xFF; 8]); FIELD_COUNT]);
+
+/// A batch has far fewer chunks than this many bits can count.
+const SEQUENCE_NUMBER_BITS: u32 = 24;
 
 /// The first bytes of a hash. Zero for an absent record.
 pub(super) type ShortHash = [u8; 8];
@@ -35,6 +38,7 @@ pub(super) struct Digest {
 #[derive(Serialize, Deserialize)]
 struct StoredDigest {
     version: u64,
+    /// [`EditDigest::inherited_fields`] is above its [`SEQUENCE_NUMBER_BITS`], so that release 0.3.0 reads the same format.
     sequence_number: u32,
     unix_time_ms: u64,
     editor: Option<String>,
@@ -44,10 +48,11 @@ struct StoredDigest {
 }
 
 impl Digest {
-    pub fn new(origin: EditOrigin, chunk_index: u32, Entry { previous, content_hash, .. }: &Entry) -> Self {
+    pub fn new(origin: EditOrigin, chunk_index: u32, entry @ Entry { previous, content_hash, .. }: &Entry) -> Self {
         let (before, status) = (FieldHashes::new(previous.as_ref()), EditStatus::Standing);
+        let (sequence_number, inherited_fields) = (chunk_index, entry.inherited_fields);
         Self {
-            edit: EditDigest { origin, sequence_number: chunk_index, before, after: UNKNOWN_FIELDS, status },
+            edit: EditDigest { origin, sequence_number, before, after: UNKNOWN_FIELDS, status, inherited_fields },
             content_hashes: [previous.as_ref().map(compute_record_hash), *content_hash].map(shorten_hash),
         }
     }
@@ -118,7 +123,8 @@ impl Borrow<EditDigest> for Digest {
 
 impl From<Digest> for StoredDigest {
     fn from(Digest { edit, content_hashes }: Digest) -> Self {
-        let EditDigest { origin, sequence_number, before, after, .. } = edit;
+        let EditDigest { origin, sequence_number, before, after, inherited_fields, .. } = edit;
+        let sequence_number = sequence_number | u32::from(inherited_fields.0) << SEQUENCE_NUMBER_BITS;
         let EditOrigin { version, unix_time_ms, editor, import_id, .. } = origin;
         let field_hashes = [before, after].map(|fields| fields.0.map(|hash| hash.0));
         Self { version, sequence_number, unix_time_ms, editor, import_id, field_hashes, content_hashes }
@@ -130,8 +136,10 @@ impl From<StoredDigest> for Digest {
         let StoredDigest { version, sequence_number, unix_time_ms, editor, import_id, content_hashes, .. } = stored;
         let origin = EditOrigin { version, unix_time_ms, editor, import_id, note: Default::default() };
         let [before, after] = stored.field_hashes.map(|fields| FieldHashes(fields.map(FieldHash)));
+        let inherited_fields = FieldMask((sequence_number >> SEQUENCE_NUMBER_BITS) as u8);
+        let sequence_number = sequence_number % (1 << SEQUENCE_NUMBER_BITS);
         Self {
-            edit: EditDigest { origin, sequence_number, before, after, status: EditStatus::Standing },
+            edit: EditDigest { origin, sequence_number, before, after, status: EditStatus::Standing, inherited_fields },
             content_hashes,
         }
     }

@@ -85,6 +85,13 @@ impl KeyRevert {
         }
     }
 
+    /// Keeps and lists the record, since the one to restore may come from an edit that `revert` selects but has not marked.
+    pub fn add_partial_revert(&mut self, revert: EditOrigin) {
+        if self.restored.take().is_some() {
+            (self.later_edit, self.is_incomplete) = (Some(Some(revert)), true);
+        }
+    }
+
     pub fn finish(&mut self, current_hash: Option<HexHash>) -> KeyPlan {
         let restored = self.restored.take().filter(|_| self.rollback.content_hash != current_hash);
         // Undoing a revert does not bring back an edit that another revert selects too.

@@ -30,12 +30,14 @@ mod tests;
 mod timeline;
 #[cfg(test)]
 mod timeline_tests;
+mod unmarked;
 
 pub use batch::{Attribution, Entry, HistoryBatch, get_unix_time_ms};
 pub use maintenance::maintain_history;
 pub use peers::build_router;
 pub use precondition::UneditedCondition;
 pub use progress::ReadProgress;
+pub use provenance::truncate_later_edits;
 pub use reader::HistoryReader;
 pub use recorder::{MAX_HISTORY_BATCH_BYTES, MAX_STORED_SIZE_RATIO, Recorder, ReplacedBytes, bound_stored_bytes};
 pub use revert::{PageRetry, RevertPage, find_added_page, plan_revert_page};

@@ -1,12 +1,13 @@
 //! The edits of keys and whether they stand, from the archive and the stored batches together. Blocks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 
 use anyhow::Result;
 use tpir_protocol::history::{EditOrigin, LaterEdit, LaterEditsReply};
 use tpir_protocol::provenance::{
-    EditFilter, FieldHashes, KeyProvenance, ProvenanceReply, ProvenanceRequest, may_omit_edits,
+    EditFilter, FieldHash, FieldHashes, KeyProvenance, MAX_CORRECTION_HASH_COUNT, ProvenanceReply, ProvenanceRequest,
+    may_omit_edits,
 };
 use tpir_protocol::standing::{EditStatus, RevertTracker, Rollback};
 use tpir_table::Record;
@@ -21,11 +22,17 @@ const PAGE_BYTES: usize = 32 << 20;
 /// An upper bound on the JSON text of an edit without its note, and on that of a byte of the note.
 const EDIT_BYTES: usize = 500;
 const ESCAPED_BYTE_BYTES: usize = 6;
+/// The JSON text of a [`FieldHash`] in an array.
+const HASH_BYTES: usize = 19;
 /// Bounds the memory for a key with many stored edits.
 const COMPACTION_INTERVAL: usize = 32;
 
 /// Collects the provenance of one key from its edits, newest first.
-struct KeyDigests {
+struct KeyDigests<'a> {
+    /// The caller.
+    editor: Option<&'a str>,
+    /// See [`KeyProvenance::correction_hashes`].
+    correction_hashes: Option<BTreeSet<FieldHash>>,
     current: FieldHashes,
     /// The record before the edits so far.
     record: RecordHashes,
@@ -87,14 +94,16 @@ impl HistoryReader {
         {
             reply.key_count += 1;
             let Some(key_digests) = digests_by_key.remove(key) else { continue };
-            let (current, (initial, mut digests)) = (key_digests.current, key_digests.finish());
+            let KeyDigests { current, record: (_, initial), mut digests, correction_hashes, .. } = key_digests.finish();
+            let correction_hashes = correction_hashes.filter(|_| filter == EditFilter::Corrections);
+            byte_count += correction_hashes.as_ref().map_or(0, BTreeSet::len) * HASH_BYTES;
             // The caller's import ends a correction only if it is known to have changed that field.
             let is_listed = |origin: &EditOrigin| filter == EditFilter::All || !origin.is_import_of(editor);
             digests.retain(|digest| digest.is_resolved() || is_listed(digest.get_origin()));
             byte_count += digests.iter().map(|digest| bound_json_bytes(digest.get_origin())).sum::<usize>();
             let edits = digests.into_iter().map(|digest| digest.edit).collect();
             let initial = (filter == EditFilter::All).then_some(initial);
-            reply.records.push(KeyProvenance { key: key.into(), current, initial, edits });
+            reply.records.push(KeyProvenance { key: key.into(), current, initial, edits, correction_hashes });
         }
         Ok(reply)
     }
@@ -143,7 +152,11 @@ impl HistoryReader {
             let revert = search.revert.filter(|_| search.rollback.content_hash != search.first_hash);
             Some(LaterEdit { key, origin: Some(search.edit.or(revert)?) })
         });
-        Ok(LaterEditsReply { later_edits: later_edits.collect(), gaps: self.list_gaps_after(after_version)? })
+        Ok(LaterEditsReply {
+            later_edits: later_edits.collect(),
+            gaps: self.list_gaps_after(after_version)?,
+            ..Default::default()
+        })
     }
 
     /// Calls `visit` for each stored edit of `keys` after `after_version`, newest first.
@@ -160,8 +173,8 @@ impl HistoryReader {
     }
 }
 
-impl KeyDigests {
-    fn new(mut archive: Vec<Digest>, current: Option<&Record>, after_version: u64, editor: Option<&str>) -> Self {
+impl<'a> KeyDigests<'a> {
+    fn new(mut archive: Vec<Digest>, current: Option<&Record>, after_version: u64, editor: Option<&'a str>) -> Self {
         compact_archived_digests(&mut archive, current);
         // Cancelling all that the archive has of an editor would hide the edits that it omits. Those of the caller's
         // imports and reverts protect nothing.
@@ -171,6 +184,8 @@ impl KeyDigests {
         let digests = archive.iter().rev().filter(|digest| digest.get_origin().version > after_version);
         let record = hash_record(current);
         Self {
+            editor,
+            correction_hashes: Some(BTreeSet::new()),
             current: record.1,
             record,
             archived_digests: digests.map(|digest| (digest.clone(), is_cancellable(digest.get_origin()))).collect(),
@@ -195,6 +210,13 @@ impl KeyDigests {
 
     fn add_digest(&mut self, mut digest: Digest, is_cancellable: bool) {
         digest.resolve_against(&mut self.record);
+        if let Some(hashes) = self.correction_hashes.as_mut().filter(|_| !digest.get_origin().is_import_of(self.editor))
+        {
+            hashes.extend(digest.edit.list_changed_hashes());
+            if !is_cancellable || !digest.is_resolved() || hashes.len() > MAX_CORRECTION_HASH_COUNT {
+                self.correction_hashes = None;
+            }
+        }
         if is_cancellable {
             digest.edit.status = self.tracker.add_edit(&digest.edit.origin, digest.content_hashes);
         } else {
@@ -217,15 +239,25 @@ impl KeyDigests {
         self.digests.append(&mut self.open_reverts);
     }
 
-    /// Also returns the record before all the edits.
-    fn finish(mut self) -> (FieldHashes, Vec<Digest>) {
+    /// Adds the rest of the archive, and completes `digests`.
+    fn finish(mut self) -> Self {
         while let Some((digest, is_cancellable)) = self.archived_digests.pop() {
             self.add_digest(digest, is_cancellable);
         }
         self.reset_tracker();
         compact_digests(&mut self.digests, None);
-        (self.record.1, self.digests)
+        self
     }
+}
+
+/// Shortens `reply`, whose edits are sorted by key, to one page.
+pub fn truncate_later_edits(reply: &mut LaterEditsReply) {
+    let mut byte_count = 0;
+    let end = reply.later_edits.iter().position(|edit| {
+        byte_count += serde_json::to_vec(edit).map_or(0, |text| text.len());
+        byte_count > PAGE_BYTES
+    });
+    reply.next_start_key = end.and_then(|end| reply.later_edits.drain(end..).next()).map(|edit| edit.key);
 }
 
 fn bound_json_bytes(EditOrigin { note, .. }: &EditOrigin) -> usize {

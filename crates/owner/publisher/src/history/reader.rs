@@ -32,8 +32,8 @@ pub struct HistoryReader {
 pub(super) struct LocatedPart {
     pub part: ImportPart,
     pub batch: u64,
-    version: u64,
-    unix_time_ms: u64,
+    pub version: u64,
+    pub unix_time_ms: u64,
 }
 
 impl LocatedPart {

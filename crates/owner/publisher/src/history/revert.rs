@@ -45,6 +45,8 @@ pub struct PageEnd {
     /// That of the manifest of the version that the page was planned on.
     request_count: u64,
     run_number: u32,
+    /// The newest chunk of the import, which identifies its editor.
+    last_chunk_id: Option<ChunkId>,
 }
 
 /// The keys of a page that were edited after it was planned.
@@ -63,11 +65,13 @@ pub fn plan_revert_page(
     editor: Option<&str>,
     scope: &KeyScope,
     record_count: u64,
-    read_record: impl Fn(&str) -> Result<Option<Record>> + Sync,
+    read_record: impl Fn(&[u8]) -> Result<Option<Record>> + Sync,
 ) -> Result<Result<RevertPage, ErrorReply>> {
     let (cursor, run_number) = split_cursor(request.cursor.as_deref());
+    let cursor = parse_cursor(&cursor);
+    let known_chunk_id = retry.map_or_else(|| cursor.clone().ok().flatten(), |retry| retry.end.last_chunk_id);
     let (mut target, cursor) =
-        match RevertTarget::select(history, request)?.and_then(|target| Ok((target, parse_cursor(&cursor)?))) {
+        match RevertTarget::select(history, request, known_chunk_id)?.and_then(|target| Ok((target, cursor?))) {
             Ok(parsed) => parsed,
             Err(error) => return Ok(Err(error)),
         };
@@ -107,11 +111,16 @@ pub fn plan_revert_page(
 
     let is_in_scope = |entry: &Entry| scope.contains_key(entry.key.as_bytes());
     let current_hashes = entries.par_iter().filter(|(_, entry)| is_in_scope(entry)).map(|(_, entry)| {
-        let content_hash = read_record(&entry.key)?.as_ref().map(compute_record_hash);
+        let content_hash = read_record(entry.key.as_bytes())?.as_ref().map(compute_record_hash);
         Ok((&*entry.key, content_hash))
     });
     let current_hashes: HashMap<_, _> = current_hashes.collect::<Result<_>>()?;
     let (mut reverts, mut operations) = (read_key_reverts(history, &current_hashes, &target)?, Vec::new());
+    let (keys, after_version) = (Vec::from_iter(current_hashes.keys().copied()), target.selection.versions.start - 1);
+    let is_undone = |origin: &EditOrigin| target.contains(origin) || target.has_written(origin);
+    for (key, revert) in history.find_unmarked_keys(&keys, after_version, is_undone, &read_record)? {
+        reverts.get_mut(&*key).expect("only `keys` are returned").add_partial_revert(revert);
+    }
     let may_restore_rank = scope.is_unrestricted() || target.selection.editor.as_deref() == editor;
     let (mut marked_keys, mut marker_bytes, mut last_chunk_id) = (HashSet::new(), 0, None);
     for (chunk_id, entry @ Entry { key, .. }) in &entries {
@@ -136,7 +145,7 @@ pub fn plan_revert_page(
         let operation = match restored {
             Some(record) => Operation { defer_index, ..create_operation(key, record) },
             None if needs_marker => {
-                let record = read_record(key)?;
+                let record = read_record(key.as_bytes())?;
                 // After a marker, the revert of the caller's own later edit would restore that rank.
                 if !may_restore_rank && revert.max_rank > record.as_ref().map_or(0, |record| record.hints.rank.max(0)) {
                     continue;
@@ -152,8 +161,9 @@ pub fn plan_revert_page(
     }
     reply.revert_id.extend((!operations.is_empty()).then(|| target.revert_id.clone()));
     let earlier_editors = target.list_earlier_editors(history)?;
-    let RevertTarget { revert_id, selection, .. } = target;
-    let end = PageEnd { request_count: history.request_count, run_number };
+    let RevertTarget { revert_id, selection, chunk_ids, .. } = target;
+    let last_chunk_id = chunk_ids.unwrap_or_default().pop();
+    let end = PageEnd { request_count: history.request_count, run_number, last_chunk_id };
     Ok(Ok(RevertPage {
         operations,
         marked_keys,
@@ -174,9 +184,9 @@ fn create_expiry_error() -> ErrorReply {
 pub fn find_added_page(
     history: &HistoryReader,
     request: &RevertRequest,
-    PageEnd { request_count, run_number }: PageEnd,
+    PageEnd { request_count, run_number, last_chunk_id }: PageEnd,
 ) -> Result<Result<Option<String>, ErrorReply>> {
-    Ok(RevertTarget::select(history, request)?.map(|target| {
+    Ok(RevertTarget::select(history, request, last_chunk_id)?.map(|target| {
         let chunk_id = target.chunk_ids.into_iter().flatten().find(|&(batch, _)| batch >= request_count)?;
         Some(append_run_number(format_cursor(chunk_id), run_number))
     }))

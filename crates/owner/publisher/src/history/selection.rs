@@ -63,9 +63,16 @@ impl Selection {
 }
 
 impl RevertTarget {
-    pub fn select(history: &HistoryReader, request: &RevertRequest) -> Result<Result<Self, ErrorReply>> {
+    /// A running revert passes a chunk of its import, which decides if another editor has begun to use the same id.
+    pub fn select(
+        history: &HistoryReader,
+        request: &RevertRequest,
+        known_chunk_id: Option<ChunkId>,
+    ) -> Result<Result<Self, ErrorReply>> {
         match (request.import_id.is_empty(), &request.editor, request.after_version, request.before_version) {
-            (false, editor, None, None) => Self::select_import(history, &request.import_id, editor.as_deref()),
+            (false, editor, None, None) => {
+                Self::select_import(history, &request.import_id, editor.as_deref(), known_chunk_id)
+            }
             (true, Some(editor), Some(after_version), before_version) if after_version <= history.version => {
                 let gaps = history.list_gaps_after(after_version)?;
                 let end = before_version.map_or(String::new(), |version| format!("-{version}"));
@@ -116,6 +123,7 @@ impl RevertTarget {
             history.list_chunk_ids(first_chunk_id..history.find_chunk_range(&self.selection.versions)?.end)?
         {
             let chunk_id = chunk_id?;
+            history.progress.record_step()?;
             if let Some((header, chunk)) = history.find_header(chunk_id.0)?.zip(history.find_chunk(chunk_id)?)
                 && self.contains(&chunk.decode_origin(&header)?)
             {
@@ -160,6 +168,7 @@ impl RevertTarget {
         history: &HistoryReader,
         import_id: &str,
         editor: Option<&str>,
+        known_chunk_id: Option<ChunkId>,
     ) -> Result<Result<Self, ErrorReply>> {
         let import_id = &match resolve_import_id(history, import_id)? {
             Ok(import_id) => import_id,
@@ -168,6 +177,10 @@ impl RevertTarget {
         let mut imports = history.read_imports(import_id)?;
         let (is_id_shared, first_editor) = (imports.len() > 1, find_first_editor(&imports).cloned());
         imports.retain(|name, _| editor.is_none_or(|editor| format_editor(name) == editor));
+        let has_known_chunk = |parts: &[LocatedPart]| list_chunk_ids(parts).any(|id| Some(id) == known_chunk_id);
+        if imports.values().any(|parts| has_known_chunk(parts)) {
+            imports.retain(|_, parts| has_known_chunk(parts));
+        }
         if imports.len() > 1 {
             let names = Vec::from_iter(imports.keys().map(format_editor)).join(", ");
             let message =
@@ -186,8 +199,6 @@ impl RevertTarget {
         let follows_short_id =
             is_qualified && (first_editor.as_ref() == Some(&editor) || has_run_by(history, &short_id, &editor)?);
         let former_revert_id = follows_short_id.then(|| short_id.clone());
-        let chunk_ids =
-            parts.iter().flat_map(|located| located.part.chunk_indices.clone().map(|index| (located.batch, index)));
         Ok(Ok(Self {
             selection: Selection {
                 editor,
@@ -196,12 +207,16 @@ impl RevertTarget {
             },
             revert_id: if is_qualified { qualified_id } else { short_id },
             former_revert_id,
-            chunk_ids: Some(chunk_ids.collect()),
+            chunk_ids: Some(list_chunk_ids(&parts).collect()),
             edit_count: summary.added + summary.changed + summary.deleted,
             missing_history: describe_missing_history(history, &summary)?,
             deleted_count: Some(summary.deleted),
         }))
     }
+}
+
+fn list_chunk_ids(parts: &[LocatedPart]) -> impl Iterator<Item = ChunkId> {
+    parts.iter().flat_map(|located| located.part.chunk_indices.clone().map(|index| (located.batch, index)))
 }
 
 /// Returns the number and the import id of the newest run of `revert_id`.

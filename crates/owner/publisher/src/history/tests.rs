@@ -42,7 +42,12 @@ fn create_batch(history: &History, version: u64, requests: Range<u64>, entries: 
 }
 
 fn create_entry(key: &str, value: Vec<u8>) -> Entry {
-    Entry { key: key.into(), previous: Some(Record::new(key, value)), content_hash: None }
+    Entry {
+        key: key.into(),
+        previous: Some(Record::new(key, value)),
+        content_hash: None,
+        inherited_fields: Default::default(),
+    }
 }
 
 fn insert_edit(history: &History, version: u64, requests: Range<u64>) {
@@ -159,7 +164,12 @@ fn provenance_is_the_same_from_batches_from_the_archive_and_from_a_copy_onto_a_s
         |index: u64| Record { title: Some((index > 5).to_string()), ..Record::new("key", index.to_string()) };
     for index in 0..200 {
         let content_hash = Some(compute_record_hash(&create_record(index + 1)));
-        let entry = Entry { key: "key".into(), previous: Some(create_record(index)), content_hash };
+        let entry = Entry {
+            key: "key".into(),
+            previous: Some(create_record(index)),
+            content_hash,
+            inherited_fields: Default::default(),
+        };
         let batches = [create_batch(&history, index + 2, index..index + 1, &[entry])];
         for history in [&history].into_iter().chain((index < 50).then_some(&stale)) {
             history.insert_batches(&batches, Durability::None).unwrap();
@@ -173,7 +183,9 @@ fn provenance_is_the_same_from_batches_from_the_archive_and_from_a_copy_onto_a_s
             .read_provenance(&request, None, |_| Ok(Some(create_record(200))))
             .unwrap()
     };
-    let expected = read_provenance(&history);
+    let mut expected = read_provenance(&history);
+    // 201 values and two titles. The archive omits most of them, and so must report none.
+    assert_eq!(expected.records[0].correction_hashes.take().unwrap().len(), 203);
     let versions = Vec::from_iter(expected.records[0].edits.iter().map(|edit| edit.origin.version));
     assert_eq!((versions, expected.gap), (vec![201, 200, 199, 198, 197, 196, 195, 194, 7], None));
 
@@ -200,7 +212,12 @@ fn a_revert_lists_a_record_whose_earlier_content_is_reverted_and_expired() {
     let history = History::open(directory.path(), HistorySettings::default()).unwrap();
     let insert_import = |index: u64, import_id: &str, values: [&str; 2]| {
         let [previous, record] = values.map(|value| Some(Record::new("dose", value)));
-        let entry = Entry { key: "dose".into(), previous, content_hash: record.as_ref().map(compute_record_hash) };
+        let entry = Entry {
+            key: "dose".into(),
+            previous,
+            content_hash: record.as_ref().map(compute_record_hash),
+            inherited_fields: Default::default(),
+        };
         let mut recorder = Recorder::default();
         recorder.add_request(
             Attribution { editor: None, import_id: Some(import_id.into()) },
@@ -241,7 +258,7 @@ fn two_reverts_of_one_import_by_release_0_3_0_have_distinct_names() {
     let reader = history.begin_read_at(6, 5).unwrap();
     let select_revert_id = |name: &str| {
         let request = RevertRequest { import_id: name.into(), ..Default::default() };
-        selection::RevertTarget::select(&reader, &request).unwrap().map(|target| target.revert_id)
+        selection::RevertTarget::select(&reader, &request, None).unwrap().map(|target| target.revert_id)
     };
     let message = select_revert_id("revert:w").unwrap_err().message;
     assert!(message.ends_with("name one of revert:0:w@cms, revert:1:w@cms"), "{message}");
@@ -258,7 +275,12 @@ fn the_archive_keeps_a_standing_edit_below_reverted_ones_and_the_markers_of_thei
     let (mut record, mut digests) = (Record::new("key", "initial"), Vec::new());
     for (version, (import_id, value)) in (1..).zip(edits) {
         let previous = Some(std::mem::replace(&mut record, Record::new("key", value)));
-        let entry = Entry { key: "key".into(), previous, content_hash: Some(compute_record_hash(&record)) };
+        let entry = Entry {
+            key: "key".into(),
+            previous,
+            content_hash: Some(compute_record_hash(&record)),
+            inherited_fields: Default::default(),
+        };
         let origin = EditOrigin { version, import_id: Some(import_id), ..Default::default() };
         digests.push(digest::Digest::new(origin, 0, &entry));
     }
@@ -267,4 +289,16 @@ fn the_archive_keeps_a_standing_edit_below_reverted_ones_and_the_markers_of_thei
         Vec::from_iter(digests.iter().map(|digest| digest.get_origin().version)),
         Vec::from_iter((1..=12).rev())
     );
+}
+
+#[test]
+fn a_page_of_later_edits_fits_the_reply_limit_and_names_the_next_key() {
+    let note = tpir_protocol::history::EditNote { author: None, reason: Some("\u{1}".repeat(512)) };
+    let origin = Some(EditOrigin { note, ..Default::default() });
+    let later_edits =
+        Vec::from_iter((0..25_000).map(|index| LaterEdit { key: format!("{index:05}"), origin: origin.clone() }));
+    let mut reply = tpir_protocol::history::LaterEditsReply { later_edits, ..Default::default() };
+    truncate_later_edits(&mut reply);
+    assert!(serde_json::to_vec(&reply).unwrap().len() < 64 << 20);
+    assert_eq!(reply.next_start_key, Some(format!("{:05}", reply.later_edits.len())));
 }

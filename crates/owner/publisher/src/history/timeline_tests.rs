@@ -38,7 +38,12 @@ impl Timeline {
             let version = timeline.table.apply_requests([create_put(&record)], vec![request]);
             timeline.store.append(&version).unwrap();
             let mut recorder = Recorder::default();
-            let entry = Entry { key: "key".into(), previous: Some(record), content_hash: None };
+            let entry = Entry {
+                key: "key".into(),
+                previous: Some(record),
+                content_hash: None,
+                inherited_fields: Default::default(),
+            };
             recorder.add_request(Attribution::default(), Default::default(), vec![entry]);
             let reader = empty_history.begin_read(&previous_view).unwrap();
             let mut batch = recorder.finish(&reader, version.manifest.version, 1).unwrap().unwrap();
@@ -223,8 +228,12 @@ fn a_lower_size_limit_shrinks_the_file_without_first_enlarging_it() {
     let ((directory, history), view) = (open_history(Default::default()), timeline.get_view());
     let history = history.with_table(view.get_manifest().table_id, Some(&view)).unwrap();
     for (request_index, (_, manifest)) in (0..).zip(&timeline.versions) {
-        let create_entry =
-            |index| Entry { key: format!("{request_index}-{index}"), previous: None, content_hash: None };
+        let create_entry = |index| Entry {
+            key: format!("{request_index}-{index}"),
+            previous: None,
+            content_hash: None,
+            inherited_fields: Default::default(),
+        };
         let mut recorder = Recorder::default();
         recorder.add_request(Attribution::default(), Default::default(), (0..10_000).map(create_entry).collect());
         let reader = history.begin_read_at(manifest.version - 1, request_index).unwrap();

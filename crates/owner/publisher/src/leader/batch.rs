@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use tokio::sync::oneshot;
 use tpir_placement::{Edit, PlacementError, Reservation};
 use tpir_protocol::edit::{ErrorCode, ErrorReply, Precondition, ReserveRequest, compute_record_hash};
+use tpir_protocol::provenance::FieldMask;
 use tpir_protocol::scope::KeyScope;
 use tpir_search::is_searchable;
 use tpir_store::{Position, View};
@@ -403,10 +404,14 @@ impl BatchBuilder<'_> {
             .map_err(|error| error.with_operation_index(operation_index))?;
         old_record.iter().try_for_each(|record| replaced_bytes.add_record(record))?;
         let (defer_index, user_key) = (edit.defer_index, String::from_utf8(edit.get_key().to_vec()).ok());
+        let mut inherited_fields = FieldMask::default();
         let (edit, new_record, content_hash, usage) = match edit.action {
             EditAction::Put(mut put) => {
                 let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
                 put.inherit_fields(old_record.as_ref());
+                if old_record.as_ref() == Some(&put.record) {
+                    inherited_fields = put.get_inherited_fields();
+                }
                 put.record.validate(self.plan.max_value_bytes).map_err(convert_error)?;
                 check_rank(&put.record, old_record.as_ref(), rank_scope)
                     .map_err(|error| error.with_operation_index(operation_index))?;
@@ -419,7 +424,7 @@ impl BatchBuilder<'_> {
             EditAction::Delete(key) => (Edit::Delete(key), None, None, Usage::from_edit(old_record.as_ref(), None)),
         };
         let searchable_record = old_record.as_ref().filter(|record| is_searchable(record)).cloned();
-        let entry = user_key.map(|key| Entry { key, previous: old_record, content_hash });
+        let entry = user_key.map(|key| Entry { key, previous: old_record, content_hash, inherited_fields });
         Ok((RecordEdit { edit, old_record: searchable_record, new_record, defer_index }, entry, usage))
     }
 

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use tpir_protocol::edit::{HintChanges, Precondition};
+use tpir_protocol::provenance::FieldMask;
 use tpir_store::View;
 use tpir_table::{LayoutId, MatrixId, Record, StoredRecord, TableError};
 
@@ -73,6 +74,17 @@ impl Put {
         if (title, &hints) != (&self.record.title, &self.record.hints) {
             (self.record.title, self.record.hints, self.encoding) = (title.clone(), hints, None);
         }
+    }
+
+    /// Returns the fields that [`Self::inherit_fields`] has filled.
+    pub fn get_inherited_fields(&self) -> FieldMask {
+        let Record { title, hints, .. } = &self.record;
+        FieldMask::new([
+            false,
+            self.keep_title && title.is_some(),
+            self.hint_changes.keywords.is_none() && !hints.keywords.is_empty(),
+            self.hint_changes.rank.is_none() && hints.rank != 0,
+        ])
     }
 
     /// Returns the record in the encoding of `view`.

@@ -1,0 +1,47 @@
+"""F641, O11 (the fix of F92 is incomplete): after a mass deletion, the runbook's restore fails if many deleted records have a put.
+
+The first /v1/later-edits reply lists every deleted key with a put since the export. It is not paged, and the editor reads at
+most 64 MiB. By default 100,000 puts have an author and a reason near their limits. --no-notes makes 720,000 puts without
+either, which is one day at the brief's edit rate.
+
+--control makes the same puts, but the bad import deletes only a tenth of the records.
+"""
+
+import sys
+import time
+
+from local_cluster import IS_CONTROL, Cluster, SetupError, run_scenario
+
+HAS_NOTES = "--no-notes" not in sys.argv
+RECORD_COUNT = 100_000 if HAS_NOTES else 720_000
+NOTE = {"author": "a" * 120, "reason": "r" * 500} if HAS_NOTES else {}
+REQUEST_KEY_COUNT = 5000
+TIMEOUT_SECONDS = 900
+
+
+def restore_export() -> tuple[bool, str]:
+    keys = [f"clinic/opening-hours/{index:07}" for index in range(RECORD_COUNT)]
+    with Cluster([{"key": key, "value": "old"} for key in keys]) as cluster:
+        path = cluster.create_file_path("jsonl")
+        version = cluster.run_for_version("admin", "export", path)
+        for start in range(0, RECORD_COUNT, REQUEST_KEY_COUNT):
+            operations = [{"op": "put", "key": key, "value": "new"} for key in keys[start : start + REQUEST_KEY_COUNT]]
+            status, reply = cluster.send_request(
+                cluster.find_leader(), "admin", "/v1/edits", {"operations": operations, **NOTE}
+            )
+            if status != 200:
+                raise SetupError(f"/v1/edits returned {status}: {reply}")
+        remaining_keys = keys[: RECORD_COUNT * 9 // 10 if IS_CONTROL else 100]
+        feed_path = cluster.write_feed([{"key": key, "value": "new"} for key in remaining_keys])
+        options = ["--delete-missing", "--max-delete-percent", 100, "--overwrite-corrections"]
+        cluster.run_as_editor("admin", "import", feed_path, *options, timeout=TIMEOUT_SECONDS)
+        options = ["--keep-edits-after", version, "--delete-missing", "--delete-missing-titles"]
+        started_at = time.monotonic()
+        result = cluster.run_as_editor("admin", "import", path, *options, check=False, timeout=TIMEOUT_SECONDS)
+        duration_seconds = time.monotonic() - started_at
+        value = cluster.look_up_value(keys[-1])
+    message = f"the restore exits with {result.returncode} after {duration_seconds:.0f} s, and a reader gets {value!r}"
+    return value != "new", message
+
+
+run_scenario(restore_export)
