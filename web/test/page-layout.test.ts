@@ -35,6 +35,8 @@ const EXAMPLE_LINES = [
   "תרופות {Warfarin - stop; Aspirin - 100 mg}",
   "תרופות {Warfarin tab. 5 mg; Aspirin tab. 100 mg}",
   "תרופות {Warfarin, 5 mg; Aspirin, 100 mg}",
+  "תרופות {Digoxin:  0.25 mg, Atenolol:  50 mg}",
+  "الأدوية {Amlodipine - 5 mg/Valsartan - 160 mg}",
   "תרופות {5-FU - 500 mg; MTX - 10 mg}",
   "תרופות {5 mg - Warfarin, 100 mg - Aspirin}",
   "עד גיל {12} – {Panadol Extra 250 mg}, {3} פעמים",
@@ -276,7 +278,8 @@ describe("the layout of a guide", () => {
           await assertTabbedSource(source, "ltr");
         }
         await getReader().openKey("detached-row");
-        await assertTabbedSource("Iron\t\t3", "ltr");
+        assert.deepEqual(await getReader().listTexts("#guide-text dl > div"), ["AIron", "B", "C3"]);
+        await getReader().checkAppearance("detached-row");
       });
 
       test("gives no row the headings of an earlier table", async () => {

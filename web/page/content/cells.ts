@@ -107,7 +107,7 @@ function splitAtHeadings(lines: string[]): string[][] | undefined {
   return rows;
 }
 
-function splitLines(lines: string[], delimiter: string | RegExp): string[][] {
+export function splitLines(lines: string[], delimiter: string | RegExp): string[][] {
   return lines.map((line) => line.split(delimiter).map((cell) => cell.trim()));
 }
 

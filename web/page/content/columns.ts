@@ -4,7 +4,7 @@ import { createElement } from "../dom.js";
 import { hasInnerTab, listPositionedCells, type PositionedCell, splitCells } from "./cells.js";
 import { isRightToLeft } from "./direction.js";
 import { linkPhoneNumbers } from "./phone.js";
-import { MAX_REPEATED_HEADER_LENGTH, renderTable } from "./table.js";
+import { MAX_REPEATED_HEADER_LENGTH, renderDetachedFields, renderTable, type TableCell } from "./table.js";
 
 /** The number of spaces that end a cell. */
 const MIN_GAP_WIDTH = 2;
@@ -15,20 +15,32 @@ const MAX_LINE_LENGTH = 400;
 export function renderColumns(lines: string[], hasGroups: boolean, position: number): HTMLElement {
   const rows = splitCells(lines) ?? [];
   const [header] = rows;
-  const columnCount = rows.reduce((most, row) => Math.max(most, row.length), 0);
+  const columnCount = countColumns(rows);
   if (!header || (header.join().length + columnCount) * rows.length > MAX_REPEATED_HEADER_LENGTH) {
     return hasInnerTab(lines) ? renderTabbedSource(lines) : renderAlignedSource(lines);
   }
-  const cells = rows.map((row) =>
-    Array.from({ length: columnCount }, (_, index) => ({
+  return renderTable(
+    createCells(rows),
+    position,
+    !hasGroups && header.length === columnCount && isOnlyHeader(header, rows.slice(1)),
+  );
+}
+
+export function renderDetachedRows(rows: string[][]): HTMLElement {
+  return renderDetachedFields(createCells(rows));
+}
+
+function countColumns(rows: string[][]): number {
+  return rows.reduce((most, row) => Math.max(most, row.length), 0);
+}
+
+function createCells(rows: string[][]): TableCell[][] {
+  const length = countColumns(rows);
+  return rows.map((row) =>
+    Array.from({ length }, (_, index) => ({
       alignment: "",
       renderContent: () => linkPhoneNumbers(row[index] ?? "", ""),
     })),
-  );
-  return renderTable(
-    cells,
-    position,
-    !hasGroups && header.length === columnCount && isOnlyHeader(header, rows.slice(1)),
   );
 }
 
@@ -45,9 +57,13 @@ function isOnlyHeader(header: string[], bodyRows: string[][]): boolean {
 function renderTabbedSource(lines: string[]): HTMLElement {
   // A directional mark makes the cells of every line follow each other in the direction of the headings.
   const hasRightToLeftHeader = isRightToLeft(lines.join());
-  const getMark = (line: string): string => (hasRightToLeftHeader ? "\u200f" : isRightToLeft(line) ? "\u200e" : "");
-  const paragraphs = lines.map((line) => createElement("p", {}, [getMark(line) + line.replaceAll("\t", " ⇥ ")]));
-  return createElement("div", {}, paragraphs);
+  const formatLine = (line: string): string => {
+    const cells = line.split("\t");
+    if (hasRightToLeftHeader) return `\u200f${cells.join(" ⇥ ")}`;
+    return cells.map((cell) => (isRightToLeft(cell) ? `\u200e${cell}\u200e` : cell)).join(" ⇥ ");
+  };
+  const paragraphs = lines.map((line) => createElement("p", {}, [formatLine(line)]));
+  return createElement("div", { className: "tabbed" }, paragraphs);
 }
 
 /** Gives each cell the offsets that it has in a fixed-width font, whatever its script. */

@@ -5,6 +5,7 @@
 
 import { createElement, listTextNodes } from "../dom.js";
 import { replaceInvisibleCharacters } from "./characters.js";
+import { listLineBreaks } from "./line-breaks.js";
 import { EMBEDDING_CONTROLS, findValues, JOINING_SPACE, RTL_RANGES, type ValueRange } from "./values.js";
 
 const RTL_MARKS = "\\u061c\\u200f";
@@ -86,7 +87,14 @@ function listMarkers(line: string, lineOffset: number, isRightToLeftContext: boo
     const needsGap = isRightToLeftLine && ranges[index + 1]?.start === end + 1 && /\s/.test(line.charAt(end));
     return needsGap ? [...markers, { offset: lineOffset + end, className: "value-gap" }] : markers;
   });
-  return [...lineMarkers, ...valueMarkers];
+  const className = isRightToLeftLine ? "rtl-break" : "ltr-break";
+  const breakMarkers = listLineBreaks(line, ranges, isRightToLeftLine).map((offset) => ({
+    offset: lineOffset + offset,
+    className,
+  }));
+  // At one offset, a break follows the end of a value and precedes the start of the next.
+  const getOrder = (marker: Marker): number => 2 * marker.offset + Number(marker.className.startsWith("value-start"));
+  return [...lineMarkers, ...valueMarkers, ...breakMarkers].sort((left, right) => getOrder(left) - getOrder(right));
 }
 
 function listLeftToRightRanges(line: string): ValueRange[] {

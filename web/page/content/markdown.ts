@@ -22,7 +22,8 @@ import { gfmTable } from "micromark-extension-gfm-table";
 import { createElement, listTextNodes } from "../dom.js";
 import { createLink, parseLinkUrl } from "../link-dialog.js";
 import { normalizeLineSeparators } from "./characters.js";
-import { renderColumns } from "./columns.js";
+import { renderColumns, renderDetachedRows } from "./columns.js";
+import { collapseGaps } from "./detached-rows.js";
 import { isIntendedEmphasis } from "./emphasis.js";
 import { linkPhoneNumbers, MAX_LABEL_LENGTH } from "./phone.js";
 import { splitBlocks } from "./plain-blocks.js";
@@ -68,11 +69,14 @@ export function renderMarkdown(text: string): HTMLElement {
   const outline = { headingDepths: [...new Set(depths)].sort(), tableCount: 0 };
   const children = blocks.flatMap((block, index) => {
     if (block.kind === "columns") return renderColumns(block.lines, block.hasGroups, ++outline.tableCount);
+    if (block.kind === "detached") return renderDetachedRows(block.rows);
     const root = roots[index];
     if (!root) return createElement("p", { className: "code" }, [block.text]);
     return new Renderer(block.text, outline).renderChildren(root, 0);
   });
-  return createElement("div", {}, children);
+  const container = createElement("div", {}, children);
+  collapseGaps(container);
+  return container;
 }
 
 /** Text exported from markup often has runs of spaces, instead of line breaks, between its paragraphs. */

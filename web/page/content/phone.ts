@@ -99,7 +99,7 @@ function parseNumber(number: string): string | undefined {
     groups.slice(isInternational ? 2 : 1).every((group) => group.length > 1) &&
     !HOURS_PATTERN.test(text) &&
     // Some countries dial the zero of an area code after their country code, and others do not.
-    !(isInternational && /^\(?[+\d ]\d+\)?[-. ]*\(0\d|^\(?[+\d ]\d+\)?[-. ]+0\d/.test(text)) &&
+    !(isInternational && mayHaveTrunkPrefix(groups)) &&
     !mayBeSeveralNumbers(text, isInternational) &&
     // A space after a group of four or more digits that follows a hyphen starts other text: "555-1234 24".
     !/-\d{4,} \d{1,3}$|-\d+-\d+ /.test(text) &&
@@ -107,10 +107,15 @@ function parseNumber(number: string): string | undefined {
   return isOneNumber && /^\d+$/.test(digits) ? (/[+*]/.exec(text)?.[0] ?? "") + digits : undefined;
 }
 
-/** Returns whether a space in `text` can have a whole number on each side: `112 113` has the shape of `116 117`. */
+/** Returns whether a zero starts the group after the country code. */
+function mayHaveTrunkPrefix(groups: string[]): boolean {
+  return groups[groups[0] === "00" ? 2 : 1]?.startsWith("0") ?? false;
+}
+
+/** Returns whether a separator in `text` can have a whole number on each side: `112 113` has the shape of `116 117`. */
 function mayBeSeveralNumbers(text: string, isInternational: boolean): boolean {
-  if (!text.includes(" ")) return false;
   const countDigits = (part: string): number => part.replace(/\D/g, "").length;
+  if (!text.includes(" ")) return /^\d{3}[-.]\d{3}$/.test(text);
   const number = isInternational ? text.replace(/^\(?00|\(0\)/g, "") : text;
   if (!DIALING_PREFIX_PATTERN.test(text) || countDigits(number) < MIN_SPACED_NUMBER_LENGTH) return true;
   return [...number.matchAll(/ /g)].some(

@@ -1,10 +1,13 @@
 // Separates the parts of a text whose white space has a meaning, which the Markdown parser would discard: fenced code,
 // and columns that tabs, bars or runs of spaces separate.
 
-import { hasInnerTab, splitCells } from "./cells.js";
+import { splitCells } from "./cells.js";
+import { mayHideEmptyColumn, splitDetachedRows } from "./detached-rows.js";
 
 export type Block =
-  { kind: "markdown" | "code"; text: string } | { kind: "columns"; lines: string[]; hasGroups: boolean };
+  | { kind: "markdown" | "code"; text: string }
+  | { kind: "columns"; lines: string[]; hasGroups: boolean }
+  | { kind: "detached"; rows: string[][] };
 
 /** A longer line with runs of spaces is prose. */
 const MAX_ALIGNED_LINE_LENGTH = 160;
@@ -15,6 +18,8 @@ const ITEM_PREFIX_PATTERN = /^\s*(?:(?:[-+*•]|\d{1,9}[.)])\s+)?/;
 const GAP_PATTERN = /[^\s.!?:][ \u00a0]{2,}\S|\S[ \u00a0]{3,}\S/;
 /** Beside rows, the marker of such a list item is a cell. */
 const ITEM_ROW_PATTERN = /^\s*(?:[-+*•]|\d{1,9}[.)])(?:\t|\s{2})/;
+/** More indentation than prose has, before text that is no list item. */
+const EMPTY_CELLS_PATTERN = /^(?:\t{2}|\s{9})(?!\s*(?:$|(?:[-+*•]|\d{1,9}[.)])\s))/;
 const DELIMITER_ROW_PATTERN = /^(?=.*\|)(?=.*-)[-|:\s]+$/;
 
 export function splitBlocks(text: string): Block[] {
@@ -32,7 +37,47 @@ export function splitBlocks(text: string): Block[] {
     blocks.push(...findColumns(lines.slice(index, end + 1), "code"));
     [start, index] = [end + 1, end];
   }
-  return [...blocks, ...findColumns(lines.slice(start), "markdown")];
+  return findDetachedRows([...blocks, ...findColumns(lines.slice(start), "markdown")]);
+}
+
+/** Separates the rows that have no header of their own, and fit the columns of the latest table. */
+function findDetachedRows(blocks: Block[]): Block[] {
+  let tableStart: string[] = [];
+  const selectTableStart = (lines: string[]): string[] =>
+    lines.filter((line) => /[\p{L}\p{N}]/u.test(line)).slice(0, 2);
+  return blocks.flatMap((block): Block[] => {
+    if (block.kind === "detached") return [block];
+    if (block.kind === "columns") {
+      const rows = splitDetachedRows(tableStart, block.lines);
+      const isData = (cell: string): boolean => !cell || /\p{N}/u.test(cell);
+      if (rows?.[0]?.slice(1).some(isData)) return [{ kind: "detached", rows }];
+      if (mayHideEmptyColumn(tableStart, block.lines)) return [{ kind: "markdown", text: block.lines.join("\n") }];
+      tableStart = selectTableStart(block.lines);
+      return [block];
+    }
+    const parts: Block[] = [];
+    let textLines: string[] = [];
+    const addText = (): void => {
+      if (textLines.some((line) => line.trim())) parts.push({ kind: block.kind, text: textLines.join("\n") });
+      textLines = [];
+    };
+    let isInsideMarkdownTable = false;
+    const lines = block.text.split("\n");
+    for (const [index, line] of lines.entries()) {
+      isInsideMarkdownTable &&= line.trim() !== "";
+      if (line.includes("|") && DELIMITER_ROW_PATTERN.test(lines[index + 1] ?? "")) {
+        [isInsideMarkdownTable, tableStart] = [true, selectTableStart(lines.slice(index, index + 3))];
+      }
+      const hasCells = (isRow(line) && !isProse([line])) || EMPTY_CELLS_PATTERN.test(line);
+      const rows = hasCells && !isInsideMarkdownTable ? splitDetachedRows(tableStart, [line]) : undefined;
+      if (rows) {
+        addText();
+        parts.push({ kind: "detached", rows });
+      } else textLines.push(line);
+    }
+    addText();
+    return parts;
+  });
 }
 
 /** Splits `lines` into blocks of columns and blocks of `kind`. */
@@ -45,9 +90,7 @@ function findColumns(lines: string[], kind: "markdown" | "code"): Block[] {
   };
   for (const { start, end, hasGroups } of listRowRanges(lines, kind === "markdown")) {
     const rows = lines.slice(start, end).filter((line) => line.trim());
-    // Tab stops would put the cells of a single row below the headings of an earlier table.
-    const isDetachedRow = copiedCount > 0 && hasInnerTab(rows);
-    if ((rows.length < 2 && !isDetachedRow) || isProse(rows)) continue;
+    if (rows.length < 2 || isProse(rows)) continue;
     addText(start);
     blocks.push({ kind: "columns", lines: rows, hasGroups });
     copiedCount = end;

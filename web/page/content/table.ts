@@ -27,9 +27,16 @@ export function renderTable(rows: TableCell[][], position: number, hasHeader: bo
   return region;
 }
 
+/** Labels each cell with the letter of its column, at every width. */
+export function renderDetachedFields(rows: TableCell[][]): HTMLElement {
+  const fields = renderFields([(rows[0] ?? []).map(createColumnLabel), ...rows]);
+  const text = Array.from(fields.querySelectorAll("dd"), (cell) => cell.textContent).join();
+  return createElement("div", { className: "table", dir: isRightToLeft(text) ? "rtl" : "ltr" }, [fields]);
+}
+
 /** Gives each table in `container`, which must be displayed, the layout for its current width. */
 export function selectTableLayouts(container: Element): void {
-  const regions = [...container.querySelectorAll(".table")];
+  const regions = [...container.querySelectorAll("section.table")];
   for (const region of regions) region.replaceChildren(layoutsByRegion.get(region)?.grid ?? "");
   const overflowingRegions = regions.filter((region) => region.scrollWidth > region.clientWidth);
   for (const region of overflowingRegions) region.replaceChildren(layoutsByRegion.get(region)?.fields ?? "");

@@ -32,7 +32,9 @@ const RTL_QUANTITY_PATTERN = new RegExp(`\\p{N} ?[${RTL_RANGES}"']+$`, "u");
 const LABEL_PATTERN = new RegExp(`(?:^|\\P{L})${RTL_PREFIXES}${RTL_LABELS}\\s?\\p{N}+\\s:$`, "u");
 const UNIT_PATTERN = new RegExp(`^${LATIN_UNITS}(?!\\p{L})`, "iu");
 const ENDS_WITH_QUANTITY_PATTERN = new RegExp(`\\p{N}\\s?${LATIN_UNITS}(?:/\\p{L}+)*$`, "iu");
-const QUANTITY_PATTERN = new RegExp(`\\p{N}\\s?(?:${LATIN_UNITS}|x)(?:/\\p{L}+)*(?!\\p{L})`, "giu");
+const SINGLE_WORD_PATTERN = /^\p{L}[\p{L}\p{M}\p{N}]*[^\p{L}\p{N}]*$/u;
+/** A number after a unit. */
+const SECOND_QUANTITY_PATTERN = /(?!x)[\p{L}%°][^\p{L}\p{N}%°]*\p{N}/u;
 const STARTS_WITH_DOSE_PATTERN = new RegExp(
   `^[\\p{N}.,٫٬]+\\s?(?:${LATIN_UNITS}|${RTL_UNITS})(?![\\p{L}\\p{M}])`,
   "iu",
@@ -50,7 +52,7 @@ const NUMERIC_COMMA_PATTERN = /(\p{Nd})،(?=\p{Nd})/gu;
 const MIN_CODE_LENGTH = 6;
 /** Brackets, column separators, and the operators and dashes that can stand between two values. */
 const DELIMITER_PATTERN = /[()[\]{}\t|¦│⇥،←⇐⟵•]|\s{2,}|=>?|(?:\p{Pd}+>?|−)(?=\s|$)/gu;
-const LATIN_TEXT_END_PATTERN = new RegExp(`[${RTL_RANGES}${EMBEDDING_CONTROLS}()[\\]{}\\t|¦│⇥،←⇐⟵]|\\s{2}`, "u");
+const LATIN_TEXT_END_PATTERN = new RegExp(`[${RTL_RANGES}${EMBEDDING_CONTROLS}()[\\]{}\\t|¦│⇥،←⇐⟵]`, "u");
 /** Captures the symbols before the first word or bracket, the words, and the symbols after them. */
 const VALUE_PARTS_PATTERN = /^([^\p{L}\p{N}([{]*)(.*[\p{L}\p{M}\p{N})\]}])(.*)$/u;
 
@@ -67,41 +69,37 @@ export function findValues(line: string): ValueRange[] {
   return joinLatinText(text, values);
 }
 
-/**
- * Latin text of several words is one value, with all the numbers that follow it. Otherwise a dose of
- * `Warfarin: 5 mg, Aspirin: 100 mg` would stand beside the other name.
- */
+/** Returns whether the value `text` is neither one word nor one quantity with known units. */
+export function isLatinPhrase(text: string): boolean {
+  if (SINGLE_WORD_PATTERN.test(text)) return false;
+  const isName = (word: string): boolean => word !== "x" && (!UNIT_PATTERN.test(word) || /^\p{Lu}\p{Ll}/u.test(word));
+  return (text.match(/°?\p{L}+/gu) ?? []).some(isName) || SECOND_QUANTITY_PATTERN.test(text);
+}
+
+/** Latin text with a name is one value, from its first letter or unit through all the numbers that follow it. */
 function joinLatinText(line: string, values: ValueRange[]): ValueRange[] {
   const startsWithName = ({ start, end }: ValueRange): boolean => /^(?:\d-)?\p{L}/u.test(line.slice(start, end));
   const runs: ValueRange[][] = [];
   let latinRun: ValueRange[] | undefined;
   for (const value of values) {
-    const hasLetters = /\p{L}/u.test(line.slice(value.start, value.end));
-    const previousEnd = latinRun?.at(-1)?.end ?? value.start;
-    const gap = line.slice(previousEnd, value.start);
-    // In `5 ml, 10 ml` the last quantity can belong to the next phrase.
+    const previous = latinRun?.at(-1) ?? value;
+    const gap = line.slice(previous.end, value.start);
+    // In `Panadol 250 mg, 3` the last number belongs to a right-to-left word that follows it.
     const startsPhrase =
       !startsWithName(value) &&
-      /^[.,;]?\s$/.test(gap) &&
-      /(?:^|\s)\p{N}/u.test(line.slice(latinRun?.at(-1)?.start ?? previousEnd, previousEnd));
-    // A quantity starts Latin text only as the label of a name: `5 mg - Warfarin`.
-    const hasName = latinRun?.slice(0, 2).some(startsWithName) || (startsWithName(value) && /[:=\p{Pd}]/u.test(gap));
-    const precedesRightToLeftWord = STARTS_WITH_RTL_PATTERN.test(line.slice(value.end, value.end + 3).trimStart());
-    if (latinRun && hasName && !LATIN_TEXT_END_PATTERN.test(gap) && !(startsPhrase && precedesRightToLeftWord)) {
+      /^[.,;]?\s+$/.test(gap) &&
+      /(?:^|\s)\p{N}/u.test(line.slice(previous.start, previous.end)) &&
+      STARTS_WITH_RTL_PATTERN.test(line.slice(value.end, value.end + 3).trimStart());
+    if (latinRun && !LATIN_TEXT_END_PATTERN.test(gap) && !startsPhrase) {
       latinRun.push(value);
     } else {
       runs.push([value]);
-      latinRun = hasLetters ? runs.at(-1) : undefined;
+      latinRun = /\p{L}/u.test(line.slice(value.start, value.end)) ? runs.at(-1) : undefined;
     }
   }
-  return runs.flatMap((run) => {
-    const range = { start: run[0]?.start ?? 0, end: run.at(-1)?.end ?? 0 };
-    const tokens = line
-      .slice(range.start, range.end)
-      .replace(QUANTITY_PATTERN, "0")
-      .split(/[\s,;]/);
-    return tokens.filter((token) => /\p{L}/u.test(token)).length > 1 ? [range] : run;
-  });
+  return runs.flatMap((run) =>
+    run.some(startsWithName) ? [{ start: run[0]?.start ?? 0, end: run.at(-1)?.end ?? 0 }] : run,
+  );
 }
 
 /** Text in a pair of brackets is not split, except into columns. `offset` is that of `segment` in `line`. */
@@ -146,7 +144,7 @@ function splitAtSpaces(line: string, clause: ValueRange): ValueRange[] {
 /** Decides for the space between `before` and `after`. `hasLetters` describes the value that precedes it. */
 function isValueBoundary(before: string, after: string, hasLetters: boolean): boolean {
   if (/\p{N}\s:$/u.test(before) && /^\p{N}/u.test(after)) return !isRatio(before, after);
-  if (/[.,;:!?]$/.test(before)) return !hasLetters || !/^\p{L}/u.test(after);
+  if (/[.,;:!?]$/.test(before)) return true;
   if (!hasLetters && /\p{N}$/u.test(before) && /^(?:[([{]|\p{Lu}\p{Ll}{2})/u.test(after))
     return !UNIT_PATTERN.test(after);
   if (!STARTS_WITH_NUMBER_PATTERN.test(after)) return false;

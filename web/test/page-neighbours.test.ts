@@ -1,0 +1,101 @@
+// No number is drawn beside another item's label, or below another column's heading.
+// SEQUENCE_SEED_COUNT sets the number of generated guides.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { describeInBrowsers, useServedPage } from "./support/deployment.js";
+import type { Direction } from "./support/generated-layouts.js";
+import { generateSequence, type Item, listDetachedRowGuides } from "./support/generated-sequences.js";
+import { findOccurrences, type Glyph, isOnSameLine, listGlyphs } from "./support/glyphs.js";
+
+const LINE_COUNT = 50;
+const SEQUENCE_GUIDES = Array.from({ length: Number(process.env.SEQUENCE_SEED_COUNT ?? 9) }, (_, seed) => {
+  const direction: Direction = seed % 3 === 2 ? "ltr" : "rtl";
+  const lines = Array.from({ length: LINE_COUNT }, (_, index) =>
+    generateSequence(seed * LINE_COUNT + index, direction),
+  );
+  return { key: `sequences/${seed}`, direction, lines };
+});
+const DETACHED_ROW_GUIDES = listDetachedRowGuides().map((value, index) => ({ key: `detached/${index}`, value }));
+
+function joinItems(items: Item[]): string {
+  return items.map(({ text, separator }) => text + separator).join("");
+}
+
+/** Returns the indexes of the items that are drawn side by side, each pair ascending. Each item has one of `glyphs`. */
+function listDrawnNeighbours(glyphs: Glyph[]): [number, number][] {
+  return glyphs.flatMap((glyph, index): [number, number][] => {
+    const [next] = glyphs
+      .filter((other) => isOnSameLine(glyph, other) && other.x > glyph.x)
+      .sort((left, right) => left.x - right.x);
+    return next ? [[Math.min(index, glyphs.indexOf(next)), Math.max(index, glyphs.indexOf(next))]] : [];
+  });
+}
+
+/** Returns whether the first and the last of the consecutive `items` may be drawn side by side. */
+function canBeNeighbours(items: Item[], direction: Direction): boolean {
+  if (items.length === 2) return true;
+  const endKinds = [items[0]?.kind, items.at(-1)?.kind];
+  // Only the far end of a phrase in the other script can touch an item that is not its stored neighbour.
+  if (endKinds.filter((kind) => kind === "word").length !== 1) return false;
+  return direction === "rtl" ? items.filter(({ kind }) => kind === "number").length < 2 : !endKinds.includes("number");
+}
+
+describe("the neighbours of a number", () => {
+  const served = useServedPage([
+    ...SEQUENCE_GUIDES.map(({ key, lines }) => ({ key, value: JSON.stringify(lines.map(joinItems)) })),
+    ...DETACHED_ROW_GUIDES,
+  ]);
+
+  describeInBrowsers(
+    () => served.url,
+    (getReader) => {
+      test("are its stored neighbours, whatever separates them", async () => {
+        const failures: string[] = [];
+        for (const [seed, { key, direction, lines }] of SEQUENCE_GUIDES.entries()) {
+          await getReader().setWidth(seed % 2 === 0 ? 800 : 360);
+          await getReader().openKey(key);
+          const glyphs = await listGlyphs(getReader());
+          const lineFailures = lines.flatMap((items) => {
+            const firstGlyphs = items.map(({ text, separator }) => {
+              const expectedText = (text + separator).replaceAll(/\s/g, "");
+              const itemGlyphs = glyphs.splice(0, expectedText.length);
+              assert.equal(
+                itemGlyphs.map(({ character, isVisible }) => (isVisible ? character : "")).join(""),
+                expectedText,
+              );
+              return itemGlyphs[0] ?? assert.fail();
+            });
+            return listDrawnNeighbours(firstGlyphs)
+              .filter(([first, last]) => !canBeNeighbours(items.slice(first, last + 1), direction))
+              .map((indexes) => `items ${indexes.join(" and ")} of ${JSON.stringify(joinItems(items))}`);
+          });
+          failures.push(...lineFailures);
+        }
+        assert.deepEqual(failures, []);
+      });
+
+      test("include no other column's heading if its row is detached", async () => {
+        for (const [index, { key, value }] of DETACHED_ROW_GUIDES.entries()) {
+          await getReader().setWidth(index % 2 === 0 ? 360 : 800);
+          await getReader().openKey(key);
+          const { label, hasDelimiters } = await getReader().page.$$eval("#guide-text :is(p, td, th)", (blocks) => {
+            const block = blocks.find(({ textContent }) => textContent.includes("4000"));
+            const gap = block?.querySelector(".gap");
+            const symbol = gap ? getComputedStyle(gap, "::after").content : "none";
+            return {
+              label: block?.closest("dd")?.previousElementSibling?.textContent,
+              hasDelimiters: symbol !== "none" || /[|⇥]/.test(block?.closest("div")?.textContent ?? ""),
+            };
+          });
+          if (label) assert.match(label, /^(?:Adults|C)$/, value);
+          else if (!hasDelimiters) {
+            const glyphs = await listGlyphs(getReader());
+            const getX = (text: string): number => findOccurrences(glyphs, text)[0]?.[0]?.x ?? assert.fail(value);
+            assert.ok(Math.abs(getX("4000") - getX("Adults")) < 5, value);
+          }
+        }
+      });
+    },
+  );
+});
