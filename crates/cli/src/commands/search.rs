@@ -41,8 +41,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn print_lines(results: &SearchResults) -> io::Result<()> {
     for hit in &results.hits {
-        // With a space in place of a character, the key could be that of another record.
-        let key = escape_layout_characters(&String::from_utf8_lossy(&hit.key));
+        // With a space in place of a character, the key could be that of another record. So could a literal `\u`.
+        let key = escape_layout_characters(&escape_literal_escapes(&String::from_utf8_lossy(&hit.key)));
         writeln!(io::stdout(), "{key}\t{}", hit.title.replace(changes_layout, " "))?;
     }
     describe_results(results).into_iter().for_each(|notice| eprintln!("{notice}"));
@@ -52,6 +52,15 @@ fn print_lines(results: &SearchResults) -> io::Result<()> {
 /// Returns whether a terminal or a program may take `character` for a command, a line break or a change of direction.
 fn changes_layout(character: char) -> bool {
     character.is_control() || matches!(character, '\u{2028}'..='\u{202E}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Escapes each backslash that starts the form `\u0009`, and no other.
+fn escape_literal_escapes(text: &str) -> String {
+    let escape_character = |(offset, character): (usize, char)| match text.as_bytes().get(offset..offset + 6) {
+        Some([b'\\', b'u', digits @ ..]) if digits.iter().all(u8::is_ascii_hexdigit) => "\\u005c".to_owned(),
+        _ => character.to_string(),
+    };
+    text.char_indices().map(escape_character).collect()
 }
 
 fn escape_layout_characters(text: &str) -> String {

@@ -1,7 +1,7 @@
 //! Comparing one typed word with one word of a record.
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
-use crate::number::{continues_number, join_digit_groups, split_quantity};
+use crate::number::{continues_number, join_digit_groups, normalize_number, split_quantity};
 use crate::query::{
     INNER_QUALITY, KNOWN_WORD_FACTOR, MAX_WORD_COUNT, PREFIX_QUALITY, QueryWord, get_correction_quality,
 };
@@ -15,7 +15,7 @@ pub(crate) const STEM_QUALITY: f32 = 0.95;
 const MISMATCH_QUALITY: f32 = 0.3;
 
 /// Later tokens of a term change no title's meaning. It bounds the work for each record.
-const MAX_COMPARED_TOKEN_COUNT: usize = 4 * MAX_WORD_COUNT;
+pub(crate) const MAX_COMPARED_TOKEN_COUNT: usize = 4 * MAX_WORD_COUNT;
 
 /// How literally a record has a word of the term.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,8 @@ pub(crate) enum Grade {
     /// It lacks the word, or needs a correction or a guessed stem.
     #[default]
     Approximate,
+    /// It has the number in one of two readings of a dash, a dot or a letter: "MPS I" for "mps 1".
+    Ambiguous,
     /// The word starts a longer one, is inside one, is joined or split, shares only its stem, is only in the text, or
     /// lacks a sign that may be punctuation.
     Partial,
@@ -35,7 +37,7 @@ pub(crate) enum Grade {
 /// Returns whether the `typed` words are those of `title`, apart from the notation of numbers and omitted signs.
 pub(crate) fn are_equivalent(typed: &[Token], title: &[Token]) -> bool {
     let is_equivalent = |(token, other): (&Token, &Token)| {
-        (token.text == other.text || token.has_same_number(other)) && grade_signs(token, other) > Grade::Approximate
+        (token.text == other.text || token.has_same_number(other)) && grade_signs(token, other) > Grade::Ambiguous
     };
     typed.len() == title.len() && typed.iter().zip(title).all(is_equivalent)
 }
@@ -61,7 +63,7 @@ pub(crate) fn changes_meaning(typed: &[Token], title: &[Token]) -> bool {
             if pair[1].text == "a" {
                 matches!(token.text.as_bytes(), [b'b'..=b'z'])
             } else {
-                token.number.is_some_and(|number| number > 1 && !token.has_fixed_notation)
+                token.number.is_some_and(|number| number > 1 && token.unit.is_none())
             }
         };
         let list_next_tokens = || title.windows(2).filter(|other| other[0].text == pair[0].text).map(|other| &other[1]);
@@ -123,6 +125,8 @@ pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
     match lacks_sign {
         _ if token.contradicts(other) => Grade::Contradicted,
         _ if other.is_digit_group && token.preceding_number != other.preceding_number => Grade::Approximate,
+        _ if token.may_be_decimals != other.may_be_decimals => Grade::Approximate,
+        _ if token.is_negative() != other.is_negative() && token.adjacent_sign != Some('-') => Grade::Ambiguous,
         true if token.requires_sign() => Grade::Approximate,
         true => Grade::Partial,
         false => Grade::Whole,
@@ -144,6 +148,10 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
         || is_same_dilution(token, other)
     {
         (1.0, Grade::Whole)
+    } else if token.number.is_some() && token.number == other.number && token.unit.or(other.unit).is_none() {
+        return (PREFIX_QUALITY, grade_signs(token, other).min(Grade::Ambiguous));
+    } else if may_be_decimals_of(token, other) || may_be_decimals_of(other, token) {
+        return (PREFIX_QUALITY, Grade::Ambiguous);
     } else if may_be_same_number(token, other) {
         return (PREFIX_QUALITY, Grade::Approximate);
     } else {
@@ -173,6 +181,12 @@ pub(crate) fn compare_tokens(word: &QueryWord, other: &Token, other_stem: &str) 
     }
 }
 
+fn may_be_decimals_of(token: &Token, other: &Token) -> bool {
+    token.may_lack_zero()
+        && other.text.strip_prefix("0.") == Some(&normalize_number(&token.text))
+        && !token.contradicts(other)
+}
+
 /// Returns whether the tokens are one dilution, as `1/1000` and `1:1000` are. `1/2` and `1:2` are not.
 fn is_same_dilution(token: &Token, other: &Token) -> bool {
     let is_dilution = |text: &str| text.len() >= "1:100".len() && (text.starts_with("1:") || text.starts_with("1/"));
@@ -194,7 +208,8 @@ fn may_be_same_number(token: &Token, other: &Token) -> bool {
             && join_digit_groups(number).and(join_digit_groups(other_number)).is_some()
             && !token.contradicts(other)
     };
-    (token.number.is_some() && token.number == other.number)
+    let is_letter = |token: &Token| !token.is_numeric() && token.text.len() == 1 && token.has_fixed_notation;
+    (token.number.is_some() && token.number == other.number && !is_letter(token) && !is_letter(other))
         || split_quantity(&token.text).zip(split_quantity(&other.text)).is_some_and(has_same_groups)
 }
 

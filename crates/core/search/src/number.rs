@@ -11,7 +11,7 @@ const ZERO_DIGITS: [char; 6] = ['\u{660}', '\u{6F0}', '\u{966}', '\u{9E6}', '\u{
 /// The Arabic one, which is never a decimal separator.
 const THOUSANDS_SEPARATOR: &str = "\u{66C}";
 
-const ARABIC_COMMA: &str = "\u{60C}";
+pub(crate) const ARABIC_COMMA: &str = "\u{60C}";
 
 fn parse_digit(character: char) -> Option<u32> {
     ZERO_DIGITS.iter().map(|&zero| (character as u32).wrapping_sub(zero as u32)).find(|&digit| digit < 10)

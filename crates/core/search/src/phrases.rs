@@ -35,6 +35,9 @@ const MAX_ARTICLE_LENGTH: usize = 4;
 
 const BUCKET_COUNT: usize = 128;
 
+/// Only this much of each end of a term selects pins. It bounds the work that depends on the term.
+const PINNED_END_BYTES: usize = 2 << 10;
+
 /// One way to read the tokens from some index as a word of a phrase.
 struct Reading {
     stem: String,
@@ -82,6 +85,14 @@ fn list_readings(tokens: &[Token], has_whole_terms: bool) -> Vec<Vec<Reading>> {
         readings
     };
     tokens.iter().enumerate().map(list_token_readings).collect()
+}
+
+pub(crate) fn select_pinned_text(term: &str) -> String {
+    if term.len() <= 2 * PINNED_END_BYTES {
+        return term.to_owned();
+    }
+    let [start, end] = [PINNED_END_BYTES, term.len() - PINNED_END_BYTES].map(|offset| term.floor_char_boundary(offset));
+    [&term[..start], " ", &term[end..]].concat()
 }
 
 /// Keeps the apostrophe after a digit, which can be a decimal separator.
@@ -225,6 +236,9 @@ impl<'a> PhraseTable<'a> {
                 has_other_words |= !prefix.is_empty() || !suffix.is_empty();
             } else {
                 let text = if token.is_designation { token.text.to_ascii_uppercase() } else { token.text.clone() };
+                replaced.extend(
+                    token.adjacent_sign.filter(|_| token.is_numeric()).into_iter().flat_map(|sign| [sign, ' ']),
+                );
                 replaced.push_str(&token.attach_sign(&text, token.written_sign));
                 replaced.extend(token.unit.filter(|&unit| unit == "%"));
                 (index, has_other_words) = (index + 1, has_other_words || !is_stop_word(&token.text));
@@ -254,16 +268,20 @@ impl PhraseRules {
         for tokens in [Some(term), split_term.as_deref()].into_iter().flatten().map(split_tokens) {
             let readings = list_readings(&tokens, has_whole_terms);
             mark_pins(&readings);
-            if let Some((replaced, _)) = synonyms.replace_phrases(&tokens, &readings) {
-                mark_pins(&read_text(&replaced));
-            }
+            let (replaced, _) = synonyms.replace_phrases(&tokens, &readings).unwrap_or_default();
+            mark_pins(&read_text(&select_pinned_text(&replaced)));
+            let is_truncated = replaced.len() > 2 * PINNED_END_BYTES;
             if tokens.iter().any(has_alternatives) {
                 mark_pins(&list_readings(&Vec::from_iter(tokens.iter().flat_map(split_alternatives)), has_whole_terms));
             }
-            // A sentence without spaces is one token, in which only one phrase is replaced.
-            let indexes = (0..tokens.len()).filter(|&index| tokens[index].text.contains(starts_syllable));
+            // A sentence without spaces is one token, in which only one phrase is replaced. The meanings that
+            // `replaced` thus lacks, or has lost by its length, are read once each.
+            let indexes =
+                (0..tokens.len()).filter(|&index| is_truncated || tokens[index].text.contains(starts_syllable));
             for inner in indexes.flat_map(|index| synonyms.find_matches(&readings[index..])) {
-                if inner.count_affix_bytes() > 0 && !std::mem::replace(&mut is_meaning_read[inner.rule_index], true) {
+                if (is_truncated || inner.count_affix_bytes() > 0)
+                    && !std::mem::replace(&mut is_meaning_read[inner.rule_index], true)
+                {
                     mark_pins(&read_text(&self.synonyms[inner.rule_index].text));
                 }
             }

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use crate::inner_words::{can_be_inner_word, list_inner_words, strip_article};
-use crate::list::{ListKey, OwnedEntry};
+use crate::list::{Entry, ListKey};
+use crate::matching::MAX_COMPARED_TOKEN_COUNT;
 use crate::number::{continues_number, split_quantity};
 use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, is_paged_stop_word};
 use crate::score::compute_word_weight;
@@ -207,9 +208,14 @@ impl Query {
         self.choices.push(ListChoice { key, word_indexes: 0..0, quality: 0.0, priority });
     }
 
+    /// Returns the relative time of rating one byte of a title. A content word costs 1.
+    pub fn estimate_rating_cost(&self) -> usize {
+        self.words.len() + (self.all_tokens.len().min(MAX_COMPARED_TOKEN_COUNT) - self.words.len()) / 4
+    }
+
     /// Estimates cheaply how many words of the term `entry` has. An inflection counts a little less, and a title
     /// that may equal the term counts more.
-    pub fn count_matching_words(&self, entry: &OwnedEntry) -> f32 {
+    pub fn count_matching_words(&self, entry: Entry) -> f32 {
         let mut qualities = [0.0; MAX_WORD_COUNT];
         let mut compare_word = |other: &str, _| {
             for (word, quality) in self.words.iter().zip(&mut qualities) {
@@ -221,12 +227,12 @@ impl Query {
             }
         };
         let (stop_word, mut has_stop_word, mut title_word_count) = (self.find_stop_word(), false, 0);
-        visit_words(&entry.title, |word, capital_count| {
+        visit_words(entry.title, |word, capital_count| {
             title_word_count += 1;
             has_stop_word |= stop_word == Some(word);
             compare_word(word, capital_count);
         });
-        visit_words(&entry.keywords, &mut compare_word);
+        visit_words(entry.keywords, &mut compare_word);
         for (word, quality) in self.words.iter().zip(&mut qualities) {
             if !word.token.parts.is_empty() && entry.title.contains(&word.token.text) {
                 *quality = 1.0;
@@ -235,7 +241,7 @@ impl Query {
         let bonus = match title_word_count
             == self.all_tokens.iter().map(|token| token.list_index_words().len()).sum::<usize>()
         {
-            true if normalize_spelling(&entry.title) == self.spelling => 1.0,
+            true if normalize_spelling(entry.title) == self.spelling => 1.0,
             true => 0.09,
             false => 0.0,
         };

@@ -6,7 +6,9 @@ use crate::coverage::Coverage;
 use crate::digit_groups::list_grouped_numbers;
 use crate::inner_words::{has_inner_word, strip_article};
 use crate::list::{ABBREVIATION_STRENGTH, Entry, KEYWORD_STRENGTH};
-use crate::matching::{Grade, STEM_QUALITY, are_equivalent, changes_meaning, compare_tokens, grade_signs};
+use crate::matching::{
+    Grade, MAX_COMPARED_TOKEN_COUNT, STEM_QUALITY, are_equivalent, changes_meaning, compare_tokens, grade_signs,
+};
 use crate::number::{continues_number, is_digit, split_quantity};
 use crate::query::{ListChoice, MAX_WORD_COUNT, PREFIX_QUALITY, Query, QueryWord, normalize_spelling};
 use crate::score::{Overlap, compute_score, compute_word_weight, get_text_quality};
@@ -45,6 +47,8 @@ pub(crate) struct Rating {
     pub has_all_words_in_title: bool,
     /// Whether the record has each word, number and sign of the query, without a spelling correction.
     pub has_all_words: bool,
+    /// Whether the record has a word of the query, and lacks at most its numbers and their units.
+    pub has_all_names: bool,
     /// For the term, and for the term with its synonyms replaced.
     coverages: [Coverage; 2],
     /// The index of the query that gave the score.
@@ -166,19 +170,21 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
         score = score.max(FULL_MATCH_SCORE + 0.1 * score);
     }
     let is_exact = are_equivalent(&query.all_tokens, &all_title_tokens);
+    let has_same_spelling = is_exact && normalize_spelling(candidate.entry.title) == query.spelling;
     if is_exact {
-        score +=
-            EXACT_TITLE_BONUS * if normalize_spelling(candidate.entry.title) == query.spelling { 2.0 } else { 1.0 };
+        score += EXACT_TITLE_BONUS * if has_same_spelling { 2.0 } else { 1.0 };
     }
     let has_later_word =
         |token: &Token| all_title_tokens.iter().any(|other| are_equivalent(from_ref(token), from_ref(other)));
     let has_later_words = || query.later_tokens.iter().all(has_later_word);
     let is_opposite = changes_meaning(&query.all_tokens, &all_title_tokens);
-    let has_word =
-        |word_match: &WordMatch| word_match.get_best_grade() > Grade::Approximate && !word_match.is_ambiguous;
+    let has_word = |word_match: &WordMatch| word_match.get_best_grade() > Grade::Ambiguous && !word_match.is_ambiguous;
     let has_all_words = is_exact || (!is_opposite && matcher.query_matches.iter().all(has_word) && has_later_words());
-    let mut coverage = matcher.measure_coverage();
+    let mut coverage = matcher.measure_coverage(has_same_spelling);
     coverage.add_polarity(is_opposite);
+    let is_unit = |text: &str| query.words.iter().any(|word| word.token.unit == Some(text));
+    let name_words = matcher.collect_words(|word, _| !word.token.is_numeric() && !is_unit(&word.token.text));
+    let has_all_names = name_words != 0 && name_words & !coverage.whole_words == 0;
     let matched_words = matcher.collect_words(|_, word_match| word_match.title_quality > 0.0);
     let match_pattern = (matcher.title_stems.into_iter().next().unwrap_or_default(), matched_words);
     let has_stop_word =
@@ -190,6 +196,7 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
         predecessor_count: 0,
         has_all_words_in_title,
         has_all_words,
+        has_all_names,
         coverages: [coverage, Coverage::default()],
         query_index: 0,
         has_stop_word,
@@ -349,8 +356,11 @@ impl Matcher<'_> {
             for (word, word_match) in self.query.words.iter().zip(&mut self.query_matches) {
                 let has_same_sign = word.token.get_sign().is_some() && word.token.get_sign() == other.get_sign();
                 if !word.token.is_designation || other.text.len() > 1 || other.capital_count > 0 || has_same_sign {
-                    word_match.grade =
-                        word_match.grade.max(compare_tokens(word, other, &other.text).1.min(Grade::Partial));
+                    let (quality, grade) = compare_tokens(word, other, &other.text);
+                    word_match.grade = word_match.grade.max(grade.min(Grade::Partial));
+                    if grade == Grade::Ambiguous {
+                        word_match.title_quality = word_match.title_quality.max(quality);
+                    }
                 }
             }
         }
@@ -418,7 +428,7 @@ impl Matcher<'_> {
         word_matches.fold(0, |set, (word, word_match)| set << 1 | u16::from(is_member(word, word_match)))
     }
 
-    fn measure_coverage(&self) -> Coverage {
+    fn measure_coverage(&self, has_same_spelling: bool) -> Coverage {
         let mut title_matches = self.title_tokens.iter().zip(&self.title_qualities);
         let has_other_number =
             title_matches.any(|(token, &quality)| (token.is_numeric() || token.number.is_some()) && quality == 0.0);
@@ -431,12 +441,25 @@ impl Matcher<'_> {
         let whole_words = self.collect_words(|_, word_match| word_match.get_best_grade() == Grade::Whole);
         let literal_words = self.collect_words(|_, word_match| word_match.get_best_grade() > Grade::Approximate);
         let is_designated = |typed: &&Token| {
-            typed.text.len() > 1
-                && self.title_tokens.iter().any(|token| token.is_designation && token.text == typed.text)
+            let sign = typed.adjacent_sign.filter(|_| typed.named_sign.is_none());
+            self.title_tokens.iter().filter(|token| token.text == typed.text).any(|token| {
+                (token.is_designation && typed.text.len() > 1)
+                    || (sign.is_some() && (has_same_spelling || sign == token.get_sign()))
+            })
         };
         Coverage {
-            designation_count: self.query.all_tokens.iter().filter(is_designated).take(3).count() as u8,
-            has_joined_word: self.collect_words(|_, word_match| word_match.is_joined) & !whole_words != 0,
+            designation_count: self
+                .query
+                .all_tokens
+                .iter()
+                .take(MAX_COMPARED_TOKEN_COUNT)
+                .filter(is_designated)
+                .take(3)
+                .count() as u8,
+            has_joined_word: self
+                .collect_words(|_, word_match| word_match.is_joined || word_match.grade == Grade::Ambiguous)
+                & !whole_words
+                != 0,
             whole_words,
             entry_words: whole_words | self.collect_words(|_, word_match| word_match.grade > Grade::Approximate),
             resembled_words: similar_words & !whole_words,

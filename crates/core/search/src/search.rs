@@ -4,6 +4,7 @@ use std::fmt;
 
 use crate::entry_codec::{decode_entries, list_coded_words};
 use crate::list::{Entry, ListKey, ListKind, OwnedEntry, PostingList};
+use crate::phrases::select_pinned_text;
 use crate::query::{Query, take_best};
 use crate::ranking::{Candidate, Rating, rate_candidate};
 use crate::selection::select_hits;
@@ -15,8 +16,9 @@ pub const LOOKUP_COUNT: usize = 4;
 /// Most hits that a search returns.
 pub const MAX_HIT_COUNT: usize = 50;
 
-/// Only this much of each end of a term selects pins. It bounds the work that depends on the term.
-const PINNED_END_BYTES: usize = 2 << 10;
+/// Limits the bytes of the rated titles and keywords, multiplied by [`Query::estimate_rating_cost`]. A term of four
+/// words rates four full lists, and a longer one takes no more time.
+const MAX_RATING_COST: usize = 4 * (16 << 10);
 
 /// The most entries of a pair page that are rated.
 const MAX_PAGED_CANDIDATE_COUNT: usize = 32;
@@ -110,10 +112,13 @@ impl Search {
                 pages.push(decode_entries(value, &list_coded_words(vocabulary))?);
             }
         }
-        let count_words = |entry: &_| queries().map(|query| query.count_matching_words(entry)).fold(0.0, f32::max);
+        let count_words = |entry: Entry| queries().map(|query| query.count_matching_words(entry)).fold(0.0, f32::max);
         let paged_entries =
             pages.iter().flat_map(|entries| select_paged_entries(entries, vocabulary.get_scopes(), count_words));
         lists.push((&self.query.title_list_key, paged_entries.map(|entry| (entry, 0)).collect()));
+
+        let max_bytes = MAX_RATING_COST / queries().map(Query::estimate_rating_cost).sum::<usize>().max(1);
+        let has_all_entries = limit_entries(&mut lists, max_bytes, vocabulary.get_scopes(), count_words);
 
         let mut ratings = queries().map(|query| rate_lists(&lists, query, vocabulary));
         let mut best_ratings = ratings.next().unwrap_or_default();
@@ -125,28 +130,21 @@ impl Search {
             &vocabulary.extension.rules.find_pins(&self.pinned_term, vocabulary.has_whole_terms()),
             vocabulary.get_scopes(),
         );
-        results.is_exhaustive &=
-            !vocabulary.parameters.has_unindexed_records && self.query.is_covered_by(&complete_keys, vocabulary);
+        results.is_exhaustive &= has_all_entries
+            && !vocabulary.parameters.has_unindexed_records
+            && self.query.is_covered_by(&complete_keys, vocabulary);
         Ok(results)
     }
-}
-
-fn select_pinned_text(term: &str) -> String {
-    if term.len() <= 2 * PINNED_END_BYTES {
-        return term.to_owned();
-    }
-    let [start, end] = [PINNED_END_BYTES, term.len() - PINNED_END_BYTES].map(|offset| term.floor_char_boundary(offset));
-    [&term[..start], " ", &term[end..]].concat()
 }
 
 /// Returns the entries of a pair page that have most words of the term, then the highest ranks and shortest titles.
 fn select_paged_entries<'a>(
     entries: &'a [OwnedEntry],
     scopes: &EditorScopes,
-    count_words: impl Fn(&OwnedEntry) -> f32,
+    count_words: impl Fn(Entry) -> f32,
 ) -> Vec<Entry<'a>> {
     let estimate_score = |entry: &'a OwnedEntry| {
-        let word_count = Some(count_words(entry)).filter(|&word_count| word_count > 1.5)?;
+        let word_count = Some(count_words(entry.to_ref())).filter(|&word_count| word_count > 1.5)?;
         let tie_breaker = 32.0 * f32::from(entry.rank.clamp(-16, 16)) - entry.title.len() as f32;
         Some((word_count + tie_breaker / 20_000.0, entry.to_ref()))
     };
@@ -155,6 +153,41 @@ fn select_paged_entries<'a>(
     scopes.limit_shares(&mut selected, |&entry| entry);
     selected.truncate(MAX_PAGED_CANDIDATE_COUNT);
     selected
+}
+
+/// Keeps the records of `lists` that have most words of the term, up to `max_bytes` of titles and keywords. Returns
+/// whether all of them fit.
+fn limit_entries(
+    lists: &mut [FetchedList],
+    max_bytes: usize,
+    scopes: &EditorScopes,
+    count_words: impl Fn(Entry) -> f32,
+) -> bool {
+    let count_bytes = |entry: &Entry| entry.title.len() + entry.keywords.len();
+    // A list also stands for the corrections and the words of the text that `count_words` does not see.
+    let mut scored_entries: Vec<(f32, Entry)> = Vec::new();
+    for &(entry, _) in lists.iter().flat_map(|(_, postings)| postings) {
+        match scored_entries.iter_mut().find(|(_, other)| other.key == entry.key) {
+            Some((score, _)) => *score += 0.5,
+            None => scored_entries.push((0.0, entry)),
+        }
+    }
+    if scored_entries.iter().map(|(_, entry)| count_bytes(entry)).sum::<usize>() <= max_bytes {
+        return true;
+    }
+    scored_entries.iter_mut().for_each(|(score, entry)| *score += count_words(*entry));
+    let mut entries =
+        Vec::from_iter(std::iter::from_fn(|| Some(take_best(&mut scored_entries, |&(score, _)| score)?.1)));
+    scopes.limit_hit_shares(&mut entries, |&entry| entry);
+    let mut byte_count = 0;
+    entries.retain(|entry| {
+        byte_count += count_bytes(entry);
+        byte_count <= max_bytes
+    });
+    for (_, postings) in lists {
+        postings.retain(|(entry, _)| entries.iter().any(|other| other.key == entry.key));
+    }
+    false
 }
 
 /// Rates each record of `lists` once, in an order that does not depend on `query`.

@@ -5,7 +5,8 @@ use crate::query::take_best;
 use crate::ranking::{EXACT_TITLE_BONUS, Rating};
 use crate::{EditorScopes, MAX_HIT_COUNT, SearchHit, SearchResults};
 
-/// A record that lacks a word of the term must reach this share of the best score, and [`MIN_SCORE`].
+/// A record that lacks a word of the term must reach this share of the best score, and [`MIN_SCORE`] unless it
+/// lacks only numbers.
 const MIN_SCORE_RATIO: f32 = 0.4;
 const MIN_SCORE: f32 = 0.08;
 
@@ -34,7 +35,8 @@ fn remove_weak_candidates(ratings: &mut Vec<(Entry, Rating)>, scopes: &EditorSco
     let is_strong = |(entry, rating): &(Entry, Rating)| {
         let scope_ids = scopes.find_scope_ids(entry.key);
         let comparable = best_scores.iter().filter(|(other_ids, _)| other_ids.iter().all(|id| scope_ids.contains(id)));
-        let min_score = comparable.map(|(_, best_score)| MIN_SCORE_RATIO * best_score).fold(MIN_SCORE, f32::max);
+        let score_floor = if rating.has_all_names { 0.0 } else { MIN_SCORE };
+        let min_score = comparable.map(|(_, best_score)| MIN_SCORE_RATIO * best_score).fold(score_floor, f32::max);
         rating.has_all_words || rating.has_all_words_in_title || rating.score >= min_score
     };
     let strong_ratings = Vec::from_iter(ratings.iter().filter(|item| is_strong(item)).map(|(_, rating)| rating));

@@ -4,10 +4,11 @@
 use std::ops::Range;
 
 use crate::number::{
-    find_infix, format_roman_numeral, is_digit, is_digit_group, mark_number_separators, normalize_number, parse_digits,
-    parse_roman_numeral, split_quantity,
+    ARABIC_COMMA, find_infix, format_roman_numeral, is_digit, is_digit_group, mark_number_separators, normalize_number,
+    parse_digits, parse_roman_numeral, split_quantity,
 };
 use crate::text::{decompose_text, is_stop_word, split_words, visit_word_spans};
+use crate::vocabulary::SIGN_NOTATION_REVISION;
 
 /// After these, `a`, `i`, `v` and `x` are designations, as in "type I" and "group A".
 #[rustfmt::skip]
@@ -39,7 +40,13 @@ pub(crate) const CONTRACTION_SUFFIXES: [&str; 7] = ["d", "ll", "m", "re", "s", "
 /// Decomposed characters that people type for an apostrophe, and at which an index word ends.
 const OTHER_APOSTROPHES: [&str; 5] = ["`", " \u{301}", "\u{2018}", "\u{201B}", "\u{2032}"];
 
+/// What other keyboards and typing errors give for a decimal point.
+const OTHER_DOTS: [&str; 8] = ["。", "・", "‧", "∙", "⋅", "..", ".,", ",."];
+
 const QUOTATION_MARKS: &str = "\"'`‘’‚‛“”„‟«»‹›";
+
+/// Keeps a doubtful sign doubtful when its token is written as text and split again.
+const DOUBTFUL_SIGN: &str = "、-";
 
 /// One word of [`split_words`], or the words of one number.
 #[derive(Clone, Default)]
@@ -51,6 +58,12 @@ pub(crate) struct Token {
     /// The `+`, `-`, `<` or `>` of "O-", "HER2+", "-20" or "<5".
     pub written_sign: Option<char>,
     pub is_sign_leading: bool,
+    /// Whether the leading `-` may be a hyphen, because its script has no spaces: "保存-70".
+    pub is_sign_doubtful: bool,
+    /// A `+` or `-` before a number or after a word that is probably punctuation: "freezer - 20", "HIV-partner".
+    pub adjacent_sign: Option<char>,
+    /// Whether it may follow a decimal separator: "0. 5", "2 .5", "2。5", "،5".
+    pub may_be_decimals: bool,
     /// The sign that the next word names: "HER2-negative".
     pub named_sign: Option<char>,
     /// A sign between spaces after a blood group or a receptor, which may also be a dash: "O - donor".
@@ -59,7 +72,8 @@ pub(crate) struct Token {
     /// "1 in 1000" is also `1:1000`.
     pub spaced_number: Option<String>,
     pub number: Option<u32>,
-    /// Whether it is not known to equal the other notation of `number`: "4 mg", or "IV" without a label.
+    /// Whether it is not known to equal the other notation of `number`: "4 mg", or "I", "IV", "V" or "X" without a
+    /// label.
     pub has_fixed_notation: bool,
     /// Whether it may continue the previous number, as "500" may in "3 500".
     pub is_digit_group: bool,
@@ -79,6 +93,15 @@ impl Token {
         self.written_sign.or(self.named_sign)
     }
 
+    pub fn is_negative(&self) -> bool {
+        self.is_sign_leading && self.written_sign == Some('-')
+    }
+
+    /// Returns whether it may be the decimals of a number without its leading zero.
+    pub fn may_lack_zero(&self) -> bool {
+        self.may_be_decimals && self.spaced_number.is_none()
+    }
+
     pub fn is_numeric(&self) -> bool {
         self.text.starts_with(is_digit)
     }
@@ -96,9 +119,12 @@ impl Token {
     /// Returns whether this word excludes an otherwise equal `other`, as "O-" excludes "O+", "-20" excludes "20", and
     /// "5 mg" excludes "5 ml".
     pub fn contradicts(&self, other: &Self) -> bool {
-        let is_negative = |token: &Self| token.is_sign_leading && token.written_sign == Some('-');
+        let excludes_sign = |token: &Self, other: &Self| {
+            token.is_negative() && !token.is_sign_doubtful && !other.is_negative() && other.adjacent_sign != Some('-')
+        };
         self.get_sign().or(self.detached_sign).zip(other.get_sign()).is_some_and(|(left, right)| left != right)
-            || is_negative(self) != is_negative(other)
+            || excludes_sign(self, other)
+            || excludes_sign(other, self)
             || self.unit.zip(other.unit).is_some_and(|(left, right)| !is_same_word(left, right))
     }
 
@@ -126,7 +152,12 @@ impl Token {
     /// Returns `text` with `sign` on the side where this token has its sign.
     pub fn attach_sign(&self, text: &str, sign: Option<char>) -> String {
         let mut signed = text.to_owned();
-        if let Some(sign) = sign {
+        if self.may_lack_zero() {
+            signed.insert_str(0, ARABIC_COMMA);
+        }
+        if sign.is_some() && self.is_sign_doubtful {
+            signed.insert_str(0, DOUBTFUL_SIGN);
+        } else if let Some(sign) = sign {
             signed.insert(if self.is_sign_leading { 0 } else { text.len() }, sign);
         }
         signed
@@ -159,6 +190,12 @@ pub(crate) fn is_same_word(word: &str, other: &str) -> bool {
 }
 
 pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
+    split_revision_tokens(text, u8::MAX)
+}
+
+/// Returns the tokens that an index of `revision` has for `text`.
+pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
+    let has_all_notations = revision >= SIGN_NOTATION_REVISION;
     let decomposed = if text.is_ascii() && !text.contains(['\'', '`']) {
         text
     } else {
@@ -176,24 +213,36 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
             .into_iter()
             .find(|mark| separator.is_empty() && decomposed[spans[index].start..].starts_with(mark));
         let (separator, text) = leading_separator.zip(text.strip_prefix("0.")).unwrap_or((separator, text));
-        let infix = find_infix(previous, separator, text, "");
+        let is_other_dot = OTHER_DOTS.contains(&separator);
+        let infix = find_infix(previous, if is_other_dot { "." } else { separator }, text, "");
+        let may_be_decimals = infix == Some(".")
+            && parse_digits(previous).is_some()
+            && (previous == "0" || leading_separator.is_some() || ![",", ARABIC_COMMA].contains(&separator));
         let is_dilution = previous == "in" && index > 1 && tokens[index - 2].text == "1" && text.starts_with(is_digit);
         let number =
             if is_dilution { Some(["1:", text].concat()) } else { infix.map(|infix| [previous, infix, text].concat()) };
         tokens[index].spaced_number = number.map(|number| normalize_number(&number));
+        tokens[index].may_be_decimals = may_be_decimals;
     }
-    for (token, span) in tokens.iter_mut().zip(spans) {
+    let sign_text = if has_all_notations { &decomposed.to_ascii_lowercase() } else { decomposed };
+    for (token, span) in tokens.iter_mut().zip(&spans) {
+        token.may_be_decimals |= has_all_notations
+            && token.is_numeric()
+            && decomposed[..span.start].strip_suffix(ARABIC_COMMA).is_some_and(can_start_number);
         let leading_sign = token.is_numeric().then(|| find_leading_sign(&decomposed[..span.start])).flatten();
         token.is_sign_leading = leading_sign.is_some();
-        token.written_sign = leading_sign.or_else(|| find_trailing_sign(&token.text, &decomposed[span.end..]));
+        token.written_sign = leading_sign.or_else(|| find_trailing_sign(&token.text, &sign_text[span.end..]));
         token.detached_sign = find_detached_sign(&token.text, &decomposed[span.end..]);
         token.unit = decomposed[span.end..].trim_start().starts_with('%').then_some("%");
         if !token.parts.is_empty() {
             token.text = normalize_number(&token.text);
         }
     }
+    if has_all_notations {
+        mark_possible_signs(&mut tokens, &spans, decomposed);
+    }
     // "O-ve" is one token.
-    tokens.dedup_by(|next, token| next.text == "ve" && token.written_sign.is_some());
+    tokens.dedup_by(|next, token| next.text == "ve" && token.written_sign.is_some() && !token.is_sign_doubtful);
     let has_lowercase = decomposed.contains(|character: char| character.is_ascii_lowercase());
     for index in 0..tokens.len() {
         let get_text = |index: usize| tokens.get(index).map(|token| &*token.text);
@@ -213,19 +262,61 @@ pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
                 && (follows_label
                     || is_blood_group
                     || tokens[index].written_sign.or(tokens[index].detached_sign).is_some()));
-        let number =
-            parse_digits(word).or_else(|| parse_roman_numeral(word).filter(|_| follows_label || word.len() > 1));
+        // A letter after a name may be a numeral: "MPS I". The "x" of "2 x 5" and the pronoun "i" are none.
+        let follows_name = get_text(index.wrapping_sub(1)).is_some_and(|previous| {
+            !is_stop_word(previous) && !previous.starts_with(is_digit) && !UNITS.contains(&previous)
+        });
+        let is_known_numeral = follows_label || (word.len() > 1 && word != "iv");
+        let may_be_numeral =
+            follows_label || word.len() > 1 || (follows_name && (word != "i" || tokens[index].capital_count > 0));
+        let number = parse_digits(word).or_else(|| parse_roman_numeral(word).filter(|_| may_be_numeral));
         let ends_clause = tokens.get(index + 1).is_none_or(|next| next.starts_clause);
         let unit_text =
             split_quantity(word).map(|(_, suffix)| if suffix.is_empty() && !ends_clause { next } else { suffix });
         let unit = UNITS.into_iter().find(|&unit| Some(unit) == unit_text);
         let unit = tokens[index].unit.or(unit);
-        let has_fixed_notation = unit.is_some() || (word == "iv" && !follows_label);
+        let has_fixed_notation =
+            unit.is_some() || (number.is_some() && !word.starts_with(is_digit) && !is_known_numeral);
         let token = &mut tokens[index];
         token.has_fixed_notation = has_fixed_notation;
         (token.named_sign, token.is_designation, token.number, token.unit) = (named_sign, is_designation, number, unit);
     }
     tokens
+}
+
+/// Records each `+` or `-` beside a token without a sign, so that no reading of it is lost.
+fn mark_possible_signs(tokens: &mut [Token], spans: &[Range<usize>], decomposed: &str) {
+    for (index, span) in spans.iter().enumerate() {
+        if tokens[index].written_sign.is_some() {
+            continue;
+        } else if !tokens[index].is_numeric() {
+            tokens[index].adjacent_sign = decomposed[span.end..].trim_start().chars().next().and_then(parse_sign);
+            continue;
+        }
+        let mut characters = decomposed[..span.start].trim_end().chars();
+        let sign = characters.next_back().and_then(parse_sign);
+        // "5-12" and "5岁-12岁".
+        let ends_range = match &tokens[..index] {
+            [.., previous] if previous.text.ends_with(is_digit) && previous.is_numeric() => true,
+            [.., first, unit] => first.is_numeric() && tokens.get(index + 1).is_some_and(|next| next.text == unit.text),
+            _ => false,
+        };
+        if sign.is_none() || ends_range {
+            continue;
+        }
+        let token = &mut tokens[index];
+        let is_attached = !decomposed[..span.start].ends_with(char::is_whitespace);
+        if sign == Some('-') && is_attached && characters.next_back().is_some_and(is_unspaced_script) {
+            (token.written_sign, token.is_sign_leading, token.is_sign_doubtful) = (sign, true, true);
+        } else {
+            token.adjacent_sign = sign;
+        }
+    }
+}
+
+/// Thai, Lao, Tibetan, Burmese, Khmer, Chinese and Japanese, with their punctuation.
+fn is_unspaced_script(character: char) -> bool {
+    matches!(character, '\u{E00}'..='\u{109F}' | '\u{1780}'..='\u{17FF}' | '\u{3001}'..='\u{9FFF}')
 }
 
 /// Joins the words of each number. Also returns the byte range of each token in `decomposed`.

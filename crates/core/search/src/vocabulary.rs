@@ -13,12 +13,13 @@ const FORMAT_VERSION: u8 = 2;
 
 /// Each revision of a format only adds postings, so every reader of the format can use every revision. A publisher
 /// writes only the postings of an index's own revision, which a rebuild raises. Revision 1 added inner words and pair
-/// pages, 2 the editors' scopes, 3 stop words in smaller pair pages, and 4 whole numbers, designations and the signs of
-/// keywords.
+/// pages, 2 the editors' scopes, 3 stop words in smaller pair pages, 4 whole numbers, designations and the signs of
+/// keywords, and 5 more notations of signs.
 #[cfg(not(target_family = "wasm"))]
-pub const INDEX_REVISION: u8 = 4;
+pub const INDEX_REVISION: u8 = 5;
 
 pub(crate) const WHOLE_TERM_REVISION: u8 = 4;
+pub(crate) const SIGN_NOTATION_REVISION: u8 = 5;
 
 /// The most words whose edit distance is computed for one typed word. It bounds the work that depends on the term.
 const MAX_COMPARED_WORD_COUNT: usize = 200;

@@ -3,6 +3,7 @@
 mod common;
 
 use common::{MemoryIndex, create_indexes, create_record, create_titled_records};
+use tpir_search::PhraseRules;
 
 /// Each case is a term, the expected first hit, and the expected `is_approximate`.
 fn assert_first_hits(titles: &[&str], cases: &[(&str, &str, bool)]) {
@@ -58,6 +59,8 @@ fn signs_match_in_every_notation() {
         &[
             ("o- blood", "Blood group O-", false),
             ("blood o\u{2212}", "Blood group O-", false),
+            ("BLOOD GROUP O-VE", "Blood group O-", false),
+            ("blood group A -Ve", "Blood group A-", false),
             ("blood group o -", "Blood group O-", false),
             ("blood group O(-)", "Blood group O-", false),
             ("o negative blood", "Blood group O-", false),
@@ -174,4 +177,95 @@ fn title_with_three_common_words_survives_in_full_pair_lists() {
     }
     let results = MemoryIndex::build(&records).run_search("kidney pain diet");
     assert_eq!((&results.hits[0].key[..], results.is_approximate), (&b"expected"[..], false));
+}
+
+#[test]
+fn dash_before_a_number_selects_the_negative_title_after_any_word() {
+    for word in ["Freezer", "疫苗保存", "検体保管、", "ワクチン", "เก็บที่", "보관", "הקפאה", "التخزين،", "Хранение"]
+    {
+        let (negative, positive) = (format!("{word} -70 C, full instructions"), format!("{word} 70 C"));
+        for dash in [" -", "-", "\u{2212}", "\u{FF0D}", " - ", " \u{2013} "] {
+            assert_first_hits(&[&negative, &positive], &[(&format!("{word}{dash}70 C"), &negative, false)]);
+        }
+    }
+}
+
+#[test]
+fn minus_sign_after_a_script_without_spaces_is_no_exact_match_for_its_absence() {
+    let (negative, positive) = ("疫苗保存-70度 使用说明", "疫苗保存70度 使用说明");
+    assert_first_hits(
+        &[negative, "疫苗保存70度"],
+        &[("疫苗保存-70度", negative, false), ("保存 -70", negative, false)],
+    );
+    assert_first_hits(&[positive, "疫苗保存-70度"], &[("疫苗保存70度", positive, false)]);
+    assert_first_hits(&[positive], &[("疫苗保存-70度", positive, true)]);
+    assert_first_hits(&["布洛芬-200mg 使用说明", "布洛芬400mg"], &[("布洛芬200mg", "布洛芬-200mg 使用说明", true)]);
+    assert_first_hits(
+        &["儿童5岁-12岁", "COVID-19"],
+        &[("儿童 12岁", "儿童5岁-12岁", false), ("covid 19", "COVID-19", false)],
+    );
+}
+
+#[test]
+fn keyword_and_synonym_keep_a_minus_sign_after_a_script_without_spaces() {
+    let mut records = create_titled_records(&["Vaccine"]);
+    records[0].hints.keywords = vec!["保存-70度".to_owned()];
+    let mut rules = PhraseRules::default();
+    rules.add_synonym(&["jab".to_owned()], "vaccine");
+    let index = MemoryIndex::build(&records).with_rules(rules);
+    for (term, is_approximate) in [("保存-70", false), ("保存70", true), ("jab 保存-70", false), ("jab 保存70", true)]
+    {
+        let results = index.run_search(term);
+        assert_eq!((results.hits.len(), results.is_approximate), (1, is_approximate), "{term}");
+    }
+}
+
+#[test]
+fn dash_after_a_word_selects_the_negative_title() {
+    let titles = ["HIV- partner of a patient", "HIV+ partner"];
+    assert_first_hits(&titles, &[("HIV - partner", titles[0], false), ("hiv-partner", titles[0], false)]);
+    assert_first_hits(&[titles[0], "HIV-partner"], &[("hiv-partner", "HIV-partner", false)]);
+}
+
+#[test]
+fn numeral_without_a_label_precedes_all_other_numerals() {
+    let numerals = ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI"];
+    for (index, numeral) in numerals.iter().enumerate() {
+        let mut titles = numerals.map(|other| format!("MPS {other}"));
+        titles[index].push_str(" in young children");
+        let titles = titles.each_ref().map(String::as_str);
+        let is_ambiguous = numeral.len() == 1 || *numeral == "IV";
+        let terms = [format!("mps {}", index + 1), format!("mps {}", numeral.to_lowercase())];
+        assert_first_hits(&titles, &[(&terms[0], titles[index], is_ambiguous), (&terms[1], titles[index], false)]);
+    }
+}
+
+#[test]
+fn letter_follows_the_typed_number_and_is_no_dose() {
+    let titles = ["Trisomy X", "Trisomy 10 in young children", "Penicillin V", "Penicillin G 5 mg for young children"];
+    assert_first_hits(&titles, &[("trisomy 10", titles[1], false), ("penicillin 5 mg", titles[3], false)]);
+}
+
+#[test]
+fn other_dot_between_digits_selects_the_decimal_number() {
+    for dot in ["。", "・", "..", ". "] {
+        let (title, term) = ("Warfarin 0.5 mg tablets", format!("Warfarin 0{dot}5 mg"));
+        assert_first_hits(&[title, "Warfarin 5 mg"], &[(&term, title, true)]);
+        let title = "Warfarin 5 mg tablets for adults";
+        assert_first_hits(&[title, &term], &[("warfarin 5 mg", title, false), (&term, &term, false)]);
+    }
+}
+
+#[test]
+fn unknown_dose_lists_the_drug_in_a_table_of_few_titles() {
+    let titles = ["Adrenaline 1:1000", "Adrenaline 1:10,000 for cardiac arrest in adults", "Warfarin", "Heparin"];
+    assert_first_hits(&titles, &[("adrenaline 0.3 mg", titles[0], true)]);
+    assert_first_hits(&titles[1..], &[("adrenaline 0.3 mg", titles[1], true)]);
+}
+
+#[test]
+fn leading_separator_is_no_exact_match_for_another_dose() {
+    let titles = ["Warfarin 0.5 mg for older people", "Warfarin 5 mg", "Warfarin 2 .5 mg"];
+    assert_first_hits(&titles[..2], &[("warfarin ،5 mg", titles[0], true)]);
+    assert_first_hits(&titles, &[("warfarin 0.5 mg", titles[0], false), ("warfarin 2.5 mg", titles[2], true)]);
 }

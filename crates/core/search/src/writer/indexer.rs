@@ -15,7 +15,7 @@ use crate::list::{ABBREVIATION_STRENGTH, KEYWORD_STRENGTH, ListKey, OwnedEntry, 
 use crate::query::take_rarest_term;
 use crate::score::{MAX_SCORE, Overlap, compute_score, compute_word_weight, get_text_quality};
 use crate::text::{find_expansion, select_content_words, split_words};
-use crate::token::{Token, select_content_tokens, split_tokens};
+use crate::token::{Token, select_content_tokens, split_revision_tokens};
 use crate::vocabulary::{TitleFrequency, Vocabulary, WHOLE_TERM_REVISION, Word, WordStatistics};
 
 /// Every posting repeats this much of the keywords. Later ones are only in their own lists.
@@ -35,7 +35,7 @@ impl OwnedEntry {
         let keywords = if revision < WHOLE_TERM_REVISION {
             join_keywords(list_keyword_words(record))
         } else {
-            join_keywords(list_keyword_tokens(record).iter().map(format_keyword))
+            join_keywords(list_keyword_tokens(record, revision).iter().map(format_keyword))
         };
         Some(Self {
             title: record.title.as_deref().map_or_else(|| String::from_utf8_lossy(&record.key), Cow::from).into(),
@@ -66,9 +66,10 @@ pub(super) fn list_keyword_words(record: &Record) -> Vec<String> {
     record.hints.keywords.iter().flat_map(list_words).collect()
 }
 
-fn list_keyword_tokens(record: &Record) -> Vec<Token> {
-    let list_tokens =
-        |keyword: &String| Vec::from_iter(select_content_tokens(&split_tokens(keyword)).into_iter().cloned());
+fn list_keyword_tokens(record: &Record, revision: u8) -> Vec<Token> {
+    let list_tokens = |keyword: &String| {
+        Vec::from_iter(select_content_tokens(&split_revision_tokens(keyword, revision)).into_iter().cloned())
+    };
     record.hints.keywords.iter().flat_map(list_tokens).collect()
 }
 
@@ -176,7 +177,9 @@ impl Indexer {
         }
         if revision >= WHOLE_TERM_REVISION {
             let weight = compute_word_weight(None, &self.vocabulary).min(title_weight);
-            for token in split_tokens(&entry.title).into_iter().chain(list_keyword_tokens(record)) {
+            for token in
+                split_revision_tokens(&entry.title, revision).into_iter().chain(list_keyword_tokens(record, revision))
+            {
                 // A designation is also found without its sign.
                 for term in token.get_whole_term().into_iter().chain(token.is_designation.then_some(token.text)) {
                     add_posting(ListKey::for_term(&term), compute_relevance(weight, weight, 0));
@@ -216,7 +219,7 @@ impl Indexer {
     /// match a beginning, a sign or a whole number.
     fn add_later_keywords(&self, record: &Record, entry: &OwnedEntry, postings: &mut [(ListKey, OwnedPosting)]) {
         let mut keywords_by_list: HashMap<ListKey, Vec<String>> = HashMap::default();
-        for token in list_keyword_tokens(record) {
+        for token in list_keyword_tokens(record, self.vocabulary.get_revision()) {
             let keyword = format_keyword(&token);
             if entry.keywords.split(' ').any(|other| other == keyword) {
                 continue;
