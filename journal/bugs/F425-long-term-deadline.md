@@ -5,9 +5,8 @@
 - **Cause:** Each record was compared with every token of the term, and each ideograph took every comparison of a word.
 - **Fix:** Word order counts in the first 25 tokens and negation in the first 48. Two ideographs are only tested for
   equality. Three runs on an overloaded host then refused 1 or 2 of 16.
-- **Still open, as F495:** The reference workload underestimates the costliest ranking. An English term of 1,000
-  characters with 100 matching synonyms was refused in 4 and 6 of 16 searches on that host. A larger workload should fix
-  that at the cost of every search's latency; it was not tried.
+- **Remainder:** An English term of 1,000 characters with 100 matching synonyms was still refused: see
+  [F495](F495-synonyms-miss-deadline.md).
 - **Cost:** None in the labelled searches, whose first hits are unchanged.
 - **Test:** `word_order_counts_only_at_the_start_of_a_long_term` in `crates/core/search/tests/literal_matches.rs`. Only the
   script measures the time.

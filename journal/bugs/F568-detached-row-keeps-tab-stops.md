@@ -1,8 +1,12 @@
-# F568: detached row keeps tab stops
+# F568: a detached row stood below another heading
 
 - **Found by:** An independent model tester.
-- **Symptom:** The page can draw a single row that is detached from its table below another heading. Repeat the header
-  above such a row.
-- **Cause:** A single row of spaces, of leading tabs, or after a Markdown table is still a paragraph.
-- **Fix:** Open. None has been tried, and the cause is from reading.
-- **Test:** `reproductions/page/detached_row_keeps_tab_stops.mjs`, which is expected to fail.
+- **Symptom:** After a subheading, a blank line or a Markdown table, the adults' dose of a further row was below
+  "Children".
+- **Cause:** Each block has its own widths, so white space outside a table puts a cell at an arbitrary position.
+- **Fix:** After a table, white space positions nothing. Rows of data that fit its columns are fields with column
+  letters, at any width. In other text, a wide gap is drawn as a symbol.
+- **Cost:** A second table with equally many columns, whose headings have digits, is shown as fields on a wide screen
+  too.
+- **Test:** `web/test/page-neighbours.test.ts` combines four formats of the table, three of the row and three
+  interruptions.

@@ -1,8 +1,9 @@
-# F571: single letter numeral is not found
+# F571: the numerals I, V and X needed a label
 
 - **Found by:** An independent model tester.
-- **Symptom:** The numerals I, V and X match digits only after a word such as `type`, so `mps 1` lists MPS II before MPS
-  I.
-- **Cause:** A single letter is a numeral only after one of `LABEL_WORDS`.
-- **Fix:** Open. None has been tried, and the cause is from reading.
-- **Test:** `reproductions/page/single_letter_numeral_is_not_found.mjs`, which is expected to fail.
+- **Symptom:** "mps 1" listed MPS II before MPS I.
+- **Cause:** Without a word such as "type", a single letter was no number.
+- **Fix:** After a name it matches a number without a unit, with the grade `Ambiguous` of F567. It cannot be exact:
+  trisomy X is not trisomy 10.
+- **Cost:** None in the labelled searches.
+- **Test:** `crates/core/search/tests/notation.rs`.

@@ -95,6 +95,7 @@ const RECORDS = [
   ...Object.entries(TABLE_CELLS).map(([key, [value]]) => ({ key, value })),
   { key: "two-tables", value: "Drug\tChildren\nASA\t250 mg\nMaximum\nDrug\tAdults\nASA\t4000 mg" },
   { key: "two-sections", value: "Drug\tChildren\nASA\t250 mg\n## Maximum\nDrug\tAdults\nASA\t4000 mg" },
+  { key: "numeric-headings", value: "Drug\tChildren\nASA\t250 mg\nDrug\t65+ years\nASA\t4000 mg" },
   { key: "table-and-note", value: "Drug\tChildren\nASA\t250 mg\n•\tMax 4000 mg" },
   { key: "one-or-two-numbers", value: 'עד גיל 12 250 מ"ג' },
   ...LAYOUTS.map(({ key, title, value }) => ({ key, title, value })),
@@ -286,6 +287,8 @@ describe("the layout of a guide", () => {
         await readGlyphs("two-tables");
         assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
         await readGlyphs("two-sections");
+        assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
+        await readGlyphs("numeric-headings");
         assert.deepEqual(await getReader().listTexts("#guide-text th"), []);
         await readGlyphs("table-and-note");
         assert.deepEqual(await getReader().listTexts("#guide-text th"), []);

@@ -47,7 +47,8 @@ function createCells(rows: string[][]): TableCell[][] {
 /** A first row with numbers may be data. A later row that is unlike the others may be a note or another header. */
 function isOnlyHeader(header: string[], bodyRows: string[][]): boolean {
   const hasNumber = (row: string[]): boolean => /\p{N}/u.test(row.join());
-  const isData = (row: string[]): boolean => hasNumber(row) && row.filter(Boolean).length > 1;
+  const isData = (row: string[]): boolean =>
+    hasNumber(row) && row.filter(Boolean).length > 1 && !row.some((text, index) => text && text === header[index]);
   const mixesWordsAndNumbers = (_: string, index: number): boolean =>
     index > 0 && new Set(bodyRows.flatMap((row) => (row[index] ? [/^\p{L}/u.test(row[index])] : []))).size > 1;
   return (header[0] === "" || !hasNumber(header)) && bodyRows.every(isData) && !header.some(mixesWordsAndNumbers);
