@@ -83,10 +83,14 @@ fn search_prints_no_line_separator_or_direction_override() {
     let fixture = Fixture::new();
     fixture.start_cluster("");
     let title = "Zyzzyva\u{2028}1\u{202E}25\u{85}mg";
-    fixture.write_file("titles.jsonl", json!({"key": "dose\t1\\u0009\\usr", "title": title, "value": "text"}).to_string());
+    fixture
+        .write_file("titles.jsonl", json!({"key": "dose\t1\\u0009\\usr", "title": title, "value": "text"}).to_string());
     fixture.run_command("import titles.jsonl --config editor.toml");
     run_edit(&fixture, "put other --value text");
-    assert_eq!(fixture.run_command("search zyzzyva --config client.toml"), b"dose\\u00091\\u005cu0009\\usr\tZyzzyva 1 25 mg\n");
+    assert_eq!(
+        fixture.run_command("search zyzzyva --config client.toml"),
+        b"dose\\u00091\\u005cu0009\\usr\tZyzzyva 1 25 mg\n"
+    );
     assert!(fixture.run_command("search zyzzyva --config client.toml --json").is_ascii());
     assert_eq!(run_search(&fixture, "zyzzyva")["hits"][0]["title"], title);
 }
