@@ -33,6 +33,8 @@ pub const ACKNOWLEDGED_VERSION_HEADER: &str = "tpir-acknowledged-version";
 pub const ACKNOWLEDGMENT_HEADER: &str = "tpir-acknowledgment";
 /// Is present if [`HeadReply::detects_copies`].
 pub const DETECTS_COPIES_HEADER: &str = "tpir-detects-copies";
+/// Carries [`HeadReply::replica_count`] in decimal.
+pub const REPLICA_COUNT_HEADER: &str = "tpir-replica-count";
 
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
 pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
@@ -95,6 +97,9 @@ pub struct HeadReply {
     /// its `acknowledgment` shows.
     #[serde(skip)]
     pub detects_copies: bool,
+    /// The size of a publisher's Raft group. Mirrors and release 0.3.0 send none.
+    #[serde(skip)]
+    pub replica_count: Option<usize>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

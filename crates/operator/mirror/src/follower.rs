@@ -17,6 +17,7 @@ use tpir_server_runtime::{Node, PeerIdentity};
 use tpir_transport::HttpClient;
 
 use crate::download_slots::{DownloadLimits, DownloadSlots};
+use crate::leading_group::LeadingGroup;
 use crate::metrics::Metrics;
 use crate::replica::{ClaimContext, Replica, SourceId};
 
@@ -64,6 +65,7 @@ pub(crate) fn spawn_followers(
         peer_slots: DownloadSlots::new(PEER_LIMITS),
         locks: PullLocks::default(),
         snapshot_demands: Default::default(),
+        leading_group: LeadingGroup::default(),
     });
     let followers = sources.into_iter().enumerate().map(|(index, (identity, http))| {
         let source = SourceId { index, identity };
@@ -76,6 +78,8 @@ pub(crate) fn spawn_followers(
             versions_tolerance: get_initial_versions_tolerance(source),
             snapshot_demand: None,
             detects_copies: false,
+            replica_count: None,
+            is_excluded: false,
         }
     });
     let mut tasks: JoinSet<()> = followers.map(Follower::run).collect();
@@ -91,6 +95,7 @@ struct Shared {
     peer_slots: DownloadSlots,
     locks: PullLocks,
     snapshot_demands: parking_lot::Mutex<HashSet<PeerIdentity>>,
+    leading_group: LeadingGroup,
 }
 
 /// First-in, first-out locks that keep tasks from downloading the same data.
@@ -111,6 +116,9 @@ struct Follower {
     snapshot_demand: Option<SnapshotDemand>,
     /// From the source's previous reply.
     detects_copies: bool,
+    replica_count: Option<usize>,
+    /// Whether the source's previous request carried no receipt because another group leads.
+    is_excluded: bool,
 }
 
 /// The source has said that only a snapshot leads to `version`. Smaller progress does not withdraw the demand, since
@@ -148,10 +156,18 @@ impl Follower {
         let store = &replica.store;
         // A leader that was restored unawares would take the receipts of restored mirrors for proof that nothing was lost.
         // The receipt's token is void in any other process than the one that sent the previous reply.
-        let may_send_receipt = self.detects_copies || !self.source.is_publisher() || replica.is_disk_intact();
+        let is_receipt_safe = self.detects_copies || !self.source.is_publisher() || replica.is_disk_intact();
+        self.update_exclusion();
+        let may_send_receipt = is_receipt_safe && !self.is_excluded;
         let position = store.get_position().filter(|_| may_send_receipt);
         let reply = self.client.poll_head(position, store.get_acknowledged_version(), needs_status).await;
         self.detects_copies = reply.as_ref().map_or(self.detects_copies, |reply| reply.detects_copies);
+        if let Ok(reply) = &reply
+            && self.source.is_publisher()
+        {
+            self.replica_count = reply.replica_count;
+            self.shared.leading_group.record_reply(reply);
+        }
         record_reply(&replica, context, reply.as_ref().ok()).await?;
         let reply = reply?;
         replica.record_source_reply();
@@ -172,6 +188,15 @@ impl Follower {
             result = self.advance_towards(position.version) => result,
             Err(error) = poll_claims(&replica, &client, source), if needs_status && !source.is_publisher() => Err(error),
         }
+    }
+
+    fn update_exclusion(&mut self) {
+        let is_excluded = self.replica_count.is_some_and(|count| self.shared.leading_group.excludes_group(count));
+        if is_excluded && !self.is_excluded {
+            let (source, replica_count) = (self.client.address(), self.replica_count);
+            tracing::warn!(source, replica_count, "a publisher gets no receipts while a group of another size leads");
+        }
+        self.is_excluded = is_excluded;
     }
 
     async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {

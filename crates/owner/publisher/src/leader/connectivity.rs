@@ -107,6 +107,7 @@ async fn find_successor(replica: &Replica, min_reachable_count: Option<usize>) -
         Some((status.version, index as u64))
     };
     let clients = replica.member.get_heartbeat_clients().iter().enumerate();
-    let requests = clients.filter(|&(index, _)| index != replica.config.replica_index).map(fetch_candidate);
+    let is_eligible = |index| index != replica.config.replica_index && !replica.member.is_in_impaired_minority(index);
+    let requests = clients.filter(|&(index, _)| is_eligible(index)).map(fetch_candidate);
     join_all(requests).await.into_iter().flatten().max().map(|(_, index)| index)
 }

@@ -49,7 +49,8 @@ pub struct Member {
     /// The replica neither votes for a log that ends before this id nor campaigns with one.
     log_bound: Mutex<Option<LogId>>,
     has_reached_bound: AtomicBool,
-    campaigns_deferred_at: Mutex<Option<std::time::Instant>>,
+    /// With the position that was committed then.
+    campaigns_deferred_at: Mutex<Option<(std::time::Instant, Option<Position>)>>,
     session_token: Mutex<CancellationToken>,
     /// With the token that ends its state machine.
     raft: Mutex<Option<(Raft, CancellationToken)>>,
@@ -120,7 +121,12 @@ impl Member {
     /// Returns whether this leader's entries fail to reach so many replicas that it cannot commit them.
     pub fn are_appends_failing(&self) -> bool {
         let replica_count = self.network.clients().len();
-        2 * (replica_count - self.network.count_failing_peers(self.get_term())) <= replica_count
+        2 * (replica_count - self.network.list_failing_peers(self.get_term()).len()) <= replica_count
+    }
+
+    /// Returns whether replica `index` gets the entries that reach no majority, and so may be behind the same broken link.
+    pub fn is_in_impaired_minority(&self, index: usize) -> bool {
+        self.are_appends_failing() && !self.network.list_failing_peers(self.get_term()).contains(&index)
     }
 
     /// Returns the token that ends the session which is about to compare its head with the mirrors.
@@ -148,7 +154,16 @@ impl Member {
 
     /// Lets the others elect one of themselves, although this replica has the longest log.
     pub fn defer_campaigns(&self) {
-        *self.campaigns_deferred_at.lock() = Some(std::time::Instant::now());
+        *self.campaigns_deferred_at.lock() = Some((std::time::Instant::now(), self.get_committed_position()));
+    }
+
+    /// Defers campaigns again if no version has been committed since this replica gave up leadership. Two replicas behind
+    /// one broken link would otherwise lead in turn.
+    pub(super) fn renew_campaign_deferral(&self) {
+        let deferral = *self.campaigns_deferred_at.lock();
+        if deferral.is_some_and(|(_, position)| position == self.get_committed_position()) {
+            self.defer_campaigns();
+        }
     }
 
     /// On the leader, counts itself and the replicas that have recently acknowledged a heartbeat. Otherwise 0.
@@ -289,7 +304,8 @@ impl Member {
     async fn control_elections(&self, raft: &Raft) {
         loop {
             let has_reached_bound = self.has_reached_bound.load(Ordering::SeqCst);
-            let is_deferred = self.campaigns_deferred_at.lock().is_some_and(|time| time.elapsed() < CAMPAIGN_DELAY);
+            let is_deferred =
+                self.campaigns_deferred_at.lock().is_some_and(|(time, _)| time.elapsed() < CAMPAIGN_DELAY);
             raft.runtime_config().elect(has_reached_bound && !is_deferred && !self.log.is_election_in_progress());
             tokio::time::sleep(ELECTION_CONTROL_INTERVAL).await;
         }

@@ -74,9 +74,10 @@ impl NetworkFactory {
         &self.heartbeat_clients
     }
 
-    /// Counts the replicas to which the newest transfer of entries in `term` has failed. Heartbeats may still arrive.
-    pub fn count_failing_peers(&self, term: u64) -> usize {
-        self.failed_append_terms.lock().iter().filter(|&&failed_term| failed_term == Some(term)).count()
+    /// Lists the replicas to which the newest transfer of entries in `term` has failed. Heartbeats may still arrive.
+    pub fn list_failing_peers(&self, term: u64) -> Vec<usize> {
+        let failed_terms = self.failed_append_terms.lock();
+        (0..failed_terms.len()).filter(|&index| failed_terms[index] == Some(term)).collect()
     }
 
     pub fn create_network(&self, target_index: usize, clients: &[HttpClient]) -> Network {

@@ -181,5 +181,6 @@ async fn handle_transfer(
     _: Option<LogSummary>,
     request: TransferLeaderRequest<TypeConfig>,
 ) -> Result<TransferLeaderResponse<TypeConfig>> {
+    member.renew_campaign_deferral();
     Ok(get_raft_for_election(&member, member.log.get_header().last_log_id)?.handle_transfer_leader(request).await?)
 }

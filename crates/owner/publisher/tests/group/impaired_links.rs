@@ -20,7 +20,7 @@ use tpir_replication::SourceClient;
 use tpir_server_runtime::{Node, NodeConfig};
 use tpir_table::synthetic::generate_value;
 
-use crate::fixture::{Fixture, spawn_node};
+use crate::fixture::{Fixture, create_client, spawn_node};
 
 /// Takes effect at the replica's next start.
 fn set_deployment(fixture: &mut Fixture, index: usize, deployment: &Deployment) {
@@ -255,6 +255,44 @@ fn a_leader_whose_entries_do_not_arrive_transfers_leadership() {
     assert_eq!(fixture.wait_for_leader(), 0);
     put_large_request(&fixture);
     assert_ne!(fixture.wait_for_leader(), 0);
+}
+
+#[test]
+fn two_replicas_whose_entries_reach_only_each_other_yield_to_the_majority() {
+    let mut fixture = Fixture::create_with_replica_count(5);
+    let (mut deployment, _proxies) = start_custom_proxies(&fixture, run_truncating_proxy);
+    deployment.publishers[3..].clone_from_slice(&fixture.deployment.publishers[3..]);
+    (3..5).for_each(|index| set_deployment(&mut fixture, index, &deployment));
+    (0..3).for_each(|index| fixture.publisher_configs[index].raft.leader_lease_ms = 5000);
+    let fixture = fixture.start_nodes();
+    fixture.wait_until_all_joined();
+    put_large_request(&fixture);
+    assert!(fixture.wait_for_leader() < 3);
+}
+
+#[test]
+fn a_group_of_another_size_signs_nothing_while_the_former_group_has_a_leader() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    let (mut new_deployment, mut remainder) = (fixture.deployment.clone(), fixture.deployment.clone());
+    remainder.publishers = new_deployment.publishers.split_off(1);
+    let [new_client, former_client] =
+        [&new_deployment, &remainder].map(|deployment| create_client(deployment, &fixture.token));
+    fixture.kill_publisher(0);
+    fixture.put_value("before", "1");
+    fs::remove_file(fixture.get_data_directory(0).join("raft.redb")).unwrap();
+    set_deployment(&mut fixture, 0, &new_deployment);
+    fixture.start_publisher(0);
+    wait_until("the new group has a leader", || fixture.get_status(0).is_some_and(|status| status.is_leader));
+    fixture.client = new_client.clone();
+    fixture.assert_unacknowledged("early", 3);
+    fixture.client = former_client;
+    fixture.put_value("during", "1");
+
+    (1..3).for_each(|index| fixture.kill_publisher(index));
+    fixture.client = new_client;
+    fixture.put_value("after", "1");
+    assert!(["before", "during", "after"].iter().all(|key| fixture.read_value(key).is_some()));
 }
 
 #[test]
