@@ -3,8 +3,10 @@
 The owner goes from five replicas to one, and stops all five as the runbook says. The hosts of the four that leave reboot, and
 their units, which no step disables, start them. They are a majority of the old group, and editors reach them. The owner then
 starts replica 0 with the new `publishers` and without `raft.redb`. It adopts the mirrors' version and signs its epoch on that,
-while the old group acknowledges a later version. The mirrors then replace that version with the epoch.
+while the old group acknowledges a later version. The mirrors then replace that version with the epoch. The owner stops
+the four again after 15 s.
 
+It is a race. $EDITS_PER_SECOND is 30 by default; the brief's rate is 8.3.
 --control leaves the four replicas stopped.
 """
 
@@ -21,7 +23,7 @@ import uuid
 
 from deployment_fixture import IS_CONTROL, Deployment, SetupError, log_message, run_scenario, wait_until
 
-EDITS_PER_SECOND = float(os.environ.get("EDITS_PER_SECOND", "8.3"))
+EDITS_PER_SECOND = float(os.environ.get("EDITS_PER_SECOND", "30"))
 
 
 class Editor:
@@ -40,7 +42,8 @@ class Editor:
         key = uuid.uuid4().hex
         body = json.dumps({"operations": [{"op": "put", "key": key, "value": "value"}]})
         for index in range(5):
-            connection = http.client.HTTPSConnection("127.0.0.1", self.base_port + index, context=self.context, timeout=5)
+            port = self.base_port + index
+            connection = http.client.HTTPSConnection("127.0.0.1", port, context=self.context, timeout=5)
             try:
                 connection.request("POST", "/v1/edits", body, {**self.headers, "Idempotency-Key": key})
                 response = connection.getresponse()
@@ -76,19 +79,29 @@ def shrink_group(deployment: Deployment) -> tuple[bool, str]:
         deployment.start_nodes(*deployment.publishers[1:])
     time.sleep(8)
     setting = f"publishers = {json.dumps([deployment.format_address(0)])}"
-    for file_name in ("publisher-0/deployment.toml", "owner/deployment.toml", "owner/editor.toml"):
-        path = deployment.directory / file_name
+    for path in [*deployment.directory.glob("*/deployment.toml"), deployment.directory / "owner/editor.toml"]:
         path.write_text(re.sub(r"publishers = \[[^\]]*\]", setting, path.read_text()))
-    (deployment.directory / "publisher-0/data/raft.redb").unlink()
+    for name in deployment.publishers:
+        (deployment.directory / name / "data/raft.redb").unlink()
     log_message("starting replica 0 after version", max(version for _, version in editor.acknowledgments.values()))
     deployment.start_nodes("publisher-0")
+    time.sleep(15)
+    if not IS_CONTROL:
+        deployment.stop_nodes(*deployment.publishers[1:])
     if not wait_until(lambda: deployment.put_record("probe", "value"), 60):
         raise SetupError(f"replica 0 accepts no edit: {deployment.read_log('publisher-0')[-1500:]}")
     editor.is_stopped = True
     time.sleep(6)
     lines = deployment.run_command("export", "--config", "owner/editor.toml").stdout.splitlines()
-    lost_keys = editor.acknowledgments.keys() - {json.loads(line)["key"] for line in lines}
-    details = [f"{editor.acknowledgments[key]} -> {deployment.get_record(key)}" for key in lost_keys]
+    missing_keys = editor.acknowledgments.keys() - {json.loads(line)["key"] for line in lines}
+    records = {key: deployment.get_record(key) for key in missing_keys}
+    # An edit is lost if a reader gets a verified absence at or above its acknowledged version.
+    lost_keys = [
+        key
+        for key, record in records.items()
+        if record and record[1] is None and record[0] >= editor.acknowledgments[key][1]
+    ]
+    details = sorted({f"{editor.acknowledgments[key]} -> {records[key]}" for key in lost_keys})
     superseded_count = len(list(deployment.directory.glob("mirror-*/data/superseded-*")))
     return bool(lost_keys), (
         f"{len(lost_keys)} of {len(editor.acknowledgments)} acknowledged edits are lost, and the mirrors have "

@@ -274,7 +274,8 @@ fn the_group_shrinks_to_one_replica_once_its_raft_log_is_deleted() {
     config.node.metrics_listen = None;
     fixture.deployment.publishers.truncate(1);
     std::fs::write(&config.node.deployment_file, toml::to_string(&fixture.deployment).unwrap()).unwrap();
-    let error = fixture.runtime.block_on(tpir_publisher::run(config)).unwrap_err();
+    // Dropping the runtime waits for the blocking tasks that hold the history.
+    let error = tokio::runtime::Runtime::new().unwrap().block_on(tpir_publisher::run(config)).unwrap_err();
     assert!(error.to_string().contains("belongs to a group of 3"), "{error}");
 
     // The failed start may still hold the data directory on a background thread.
