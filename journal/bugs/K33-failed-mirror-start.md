@@ -1,6 +1,6 @@
 # K33: one start of a mirror failed after a key rotation
 
-Open: not reproduced.
+One cause is reproduced and fixed. Without the log, nothing shows that it was this one, so the entry stays open.
 
 ## Found by
 
@@ -15,6 +15,26 @@ after a rotation and a retirement, one mirror was stopped 500 times, lost that f
 document 285 times, and always became ready. The retry does not overlap the first attempt's directory lock either: a failed
 `Store::open` has started no thread, and releases the lock before it returns. If only the mark has the unknown key, dropping the store joins its thread.
 
-## Change
+## Cause
 
-A failed cluster test keeps its files and logs.
+Those attempts all waited for the old process. The kernel closes a killed process's files only after it has freed its memory, by which time its command
+line is already empty. On release 0.3.0 and a busy host:
+
+| After SIGKILL, the mirror starts | Failed with "Address already in use" |
+|---|---|
+| At once | 18 of 60 |
+| Once the old command line is empty, as a search for the process would report | 14 of 60 |
+| Once the old process is reaped | 0 of 60 |
+| Through `tpir cluster up` | 0 of 166 |
+
+## Fix
+
+A node waits until nobody listens on its addresses, before it locks any file. A failed cluster test keeps its files and logs.
+
+## Cost
+
+A port that another program holds is reported 5 s later.
+
+## Test
+
+`lifecycle::start_waits_until_a_predecessor_has_closed_its_listeners` in `server-runtime`, and `recovery/k33_start_collides_with_killed_process.py`.

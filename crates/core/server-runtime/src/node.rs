@@ -1,5 +1,7 @@
 //! The handle through which a role uses the shared server infrastructure.
 
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use axum::Router;
 use parking_lot::Mutex;
 use prometheus_client::registry::{Metric, Registry};
+use tokio::net::TcpSocket;
 use tokio_util::sync::CancellationToken;
 use tpir_pir::OperatorId;
 use tpir_protocol::deployment::Deployment;
@@ -26,6 +29,22 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Between a scan server's polls of each node other than its mirror.
 const SECONDARY_POLL_INTERVAL: Duration = Duration::from_secs(20);
+
+/// A killed process keeps its listeners and file locks until the kernel has freed its memory.
+const PREDECESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+const ADDRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns once no process listens on an address of `config`.
+async fn wait_for_free_addresses(config: &NodeConfig) {
+    let is_in_use = |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() };
+        let result = socket.and_then(|socket| socket.set_reuseaddr(true).and_then(|()| socket.bind(address)));
+        result.is_err_and(|error| error.kind() == ErrorKind::AddrInUse)
+    };
+    while [Some(config.listen), config.plaintext_listen, config.metrics_listen].into_iter().flatten().any(is_in_use) {
+        tokio::time::sleep(ADDRESS_POLL_INTERVAL).await;
+    }
+}
 
 /// Clones refer to the same node.
 #[derive(Clone)]
@@ -78,6 +97,8 @@ impl Node {
             certificates.expiry_timestamp.clone(),
         );
         monitoring.registry.write().register("root_serial", "Serial of the newest root document", root.serial.clone());
+        // After the timeout, `bind_listener` reports the address.
+        let _ = tokio::time::timeout(PREDECESSOR_EXIT_TIMEOUT, wait_for_free_addresses(config)).await;
         if let Some(address) = config.metrics_listen {
             let server = axum::serve(bind_listener(address)?, monitoring.clone().create_router());
             tokio::spawn(server.with_graceful_shutdown(shutdown_token.clone().cancelled_owned()).into_future());

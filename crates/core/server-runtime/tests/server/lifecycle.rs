@@ -84,3 +84,16 @@ async fn open_request_outlives_the_keep_alive_timeout_and_fails_once_the_link_is
     let result = timeout(Duration::from_secs(60), request).await.unwrap().unwrap();
     assert!(matches!(result, Err(NetError::Transport(_))), "{result:?}");
 }
+
+#[tokio::test]
+async fn start_waits_until_a_predecessor_has_closed_its_listeners() {
+    for is_metrics_listener in [true, false] {
+        let config = &Fixture::new().config;
+        let address = if is_metrics_listener { config.metrics_listen.unwrap() } else { config.listen };
+        let listener = std::net::TcpListener::bind(address).unwrap();
+        let mut start = Box::pin(Node::start("test", config));
+        assert!(futures::poll!(&mut start).is_pending());
+        drop(listener);
+        start.await.unwrap();
+    }
+}
