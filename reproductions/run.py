@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,6 +28,11 @@ TIMEOUT_SECONDS = 1500
 FIRST_PORT, PORTS_PER_JOB, MAX_JOB_COUNT = 10000, 500, 16
 NAMESPACE_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 NAMESPACE_COMMAND += ["bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?', "bash"]
+# These take minutes, and start first so that none runs alone at the end.
+SLOW_PATTERNS = ("scale/", "F7", "F14", "F20", "F22", "F55", "F85", "F148", "F247", "F289")
+# These check a rate or a latency, and run after the others with more cores each.
+TIMING_PATTERNS = ("K18", "K20", "K23", "K24", "F225", "F226", "F227", "F330", "F332", "F463", "F501", "F502")
+TIMING_CORES_PER_JOB = 8
 
 
 @dataclass
@@ -64,6 +70,10 @@ def list_cases(bugs: list[Bug]) -> list[Case]:
 
 def matches_pattern(case: Case, pattern: str) -> bool:
     return pattern in case.bug_ids or pattern in case.script
+
+
+def matches_any_pattern(case: Case, patterns: Iterable[str]) -> bool:
+    return any(matches_pattern(case, pattern) for pattern in patterns)
 
 
 def create_jobs(cores_per_job: int) -> list[Job]:
@@ -125,32 +135,12 @@ def check_case(case: Case, job: Job, log_directory: Path) -> bool:
     return is_expected
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("patterns", nargs="*", help="bug ids, or parts of the scripts' paths [default: every script]")
-    parser.add_argument("--open", action="store_true", help="only the scripts that are expected to show")
-    parser.add_argument("--ci", action="store_true", help="only those of them whose entry sets `ci`")
-    parser.add_argument("--control", action="store_true", help="leave each trigger out")
-    parser.add_argument("--cores-per-job", type=int, default=4, help="the process's cores are divided into such sets")
-    parser.add_argument("--log-directory", type=Path, help="[default: a temporary one, kept after a failure]")
-    options = parser.parse_args()
-
-    cases = list_cases(load_bugs())
-    for pattern in options.patterns:
-        if not any(matches_pattern(case, pattern) for case in cases):
-            parser.error(f"no script matches {pattern!r}")
-    cases = [
-        Case(f"{case.script} --control", case.bug_ids) if options.control else case
-        for case in cases
-        if (not options.patterns or any(matches_pattern(case, pattern) for pattern in options.patterns))
-        and (not options.open or case.expected_outcome == SHOWS)
-        and (not options.ci or case.runs_in_ci)
-    ]
-    log_directory = options.log_directory or Path(tempfile.mkdtemp(prefix="tpir-reproductions-"))
-    log_directory.mkdir(parents=True, exist_ok=True)
-
+def count_failures(cases: list[Case], cores_per_job: int, log_directory: Path) -> int:
+    """Runs `cases` concurrently, and counts the unexpected outcomes."""
+    if not cases:
+        return 0
     free_jobs: queue.Queue[Job] = queue.Queue()
-    for job in create_jobs(options.cores_per_job):
+    for job in create_jobs(cores_per_job):
         free_jobs.put(job)
 
     def check_on_free_job(case: Case) -> bool:
@@ -161,7 +151,41 @@ def main() -> int:
             free_jobs.put(job)
 
     with ThreadPoolExecutor(free_jobs.qsize()) as pool:
-        failure_count = list(pool.map(check_on_free_job, cases)).count(False)
+        return list(pool.map(check_on_free_job, cases)).count(False)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("patterns", nargs="*", help="bug ids, or parts of the scripts' paths [default: every script]")
+    parser.add_argument("--open", action="store_true", help="only the scripts that are expected to show")
+    parser.add_argument("--ci", action="store_true", help="only those of them whose entry sets `ci`")
+    parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument("--with-controls", action="store_true", help="run each script with and without its trigger")
+    parser.add_argument("--cores-per-job", type=int, default=4, help="the process's cores are divided into such sets")
+    parser.add_argument("--log-directory", type=Path, help="[default: a temporary one, kept after a failure]")
+    options = parser.parse_args()
+
+    cases = list_cases(load_bugs())
+    for pattern in options.patterns:
+        if not any(matches_pattern(case, pattern) for case in cases):
+            parser.error(f"no script matches {pattern!r}")
+    cases = [
+        case
+        for case in cases
+        if (not options.patterns or matches_any_pattern(case, options.patterns))
+        and (not options.open or case.expected_outcome == SHOWS)
+        and (not options.ci or case.runs_in_ci)
+    ]
+    controls = [Case(f"{case.script} --control", case.bug_ids) for case in cases]
+    cases = cases + controls if options.with_controls else controls if options.control else cases
+    cases.sort(key=lambda case: not matches_any_pattern(case, SLOW_PATTERNS))
+    log_directory = options.log_directory or Path(tempfile.mkdtemp(prefix="tpir-reproductions-"))
+    log_directory.mkdir(parents=True, exist_ok=True)
+
+    timing_cases = [case for case in cases if matches_any_pattern(case, TIMING_PATTERNS)]
+    other_cases = [case for case in cases if case not in timing_cases]
+    failure_count = count_failures(other_cases, options.cores_per_job, log_directory)
+    failure_count += count_failures(timing_cases, max(options.cores_per_job, TIMING_CORES_PER_JOB), log_directory)
     print(f"{len(cases) - failure_count} of {len(cases)} scripts had their expected outcome.")
     if failure_count:
         print(f"Logs: {log_directory}. If an open bug is fixed, run `reproductions/bug_table.py mark fixed ID`.")
