@@ -22,6 +22,25 @@ forgeries.
 Three schedules of `torn-writes` after a relayout and after disk faults passed. In them, a deleted table returned 48 times, whole. A partly deleted
 directory is not simulated.
 
-## Still open
+## Browsers, prefixes and forgeries
 
-No schedule of random faults has browsers, credentials with prefixes, or forgeries.
+`reproductions/faults/random_faults_and_forgeries.py` adds these to `random_faults.py`, so the harness's seeds keep their schedules. A second cluster
+with the old key signs versions above every genuine one, and nftables redirects a faulty operator's ports to it.
+
+Each check failed on a build that was broken on purpose:
+
+| Planted bug | Reported as |
+|---|---|
+| The browser client caches records | Versions that go backwards |
+| The publisher ignores prefixes | 200 instead of 403, and wrong values |
+| It accepts a replaced token | 200 instead of 401 |
+| Readers ignore a retirement | A forged answer |
+| Nodes ignore it | Mirrors with a forged version |
+
+The last was first **missed**. Forgeries lasted at most 35 s, and a mirror waits 60 s for a snapshot that only two sources demand. The first now lasts 70 s.
+
+`random_faults.py` also passed if one of its threads ended with an exception. That is now a violation.
+
+## Not covered
+
+The browsers run the package, not the page, and without TLS. The key is retired before the faults start; `random_owner_procedures.py` has forgeries that precede it.

@@ -8,6 +8,7 @@ With --crash-points, every publisher and mirror is instead killed at random fsyn
 import base64
 import bisect
 import collections
+import contextlib
 import itertools
 import json
 import os
@@ -18,6 +19,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 import uuid
 from collections.abc import Callable
 from typing import Any
@@ -55,6 +57,7 @@ int rename(const char *source, const char *target) { return crash_randomly(40, s
 int unlinkat(int fd, const char *path, int flags) { return crash_randomly(40, syscall(SYS_unlinkat, fd, path, flags)); }
 """
 Event = dict[str, Any]
+Action = Callable[[random.Random], None]
 
 
 def get_time() -> float:
@@ -68,15 +71,31 @@ def decode_value(record: Event | None) -> str | None:
 
 
 class Run:
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster, self.stop_event = cluster, threading.Event()
+    def __init__(self, cluster: Cluster, exit_stack: contextlib.ExitStack) -> None:
+        self.cluster, self.exit_stack, self.stop_event = cluster, exit_stack, threading.Event()
         self.events: dict[str, list[Event]] = collections.defaultdict(list)
         self.violations: list[str] = []
         self.blocked_links: set[tuple[int, int]] = set()
         self.link_lock, self.newest_version = threading.Lock(), 1
 
-    def submit_edit(self, operations: list[Event], generator: random.Random) -> None:
-        headers, started_s = {"Idempotency-Key": uuid.uuid4().hex}, get_time()
+    def start_cluster(self) -> None:
+        self.cluster.start_nodes()
+        self.edit_records(random.Random(SEED))
+
+    def list_client_actions(self) -> list[Action]:
+        return [
+            *[self.edit_records] * 3,
+            self.edit_in_bulk,
+            self.start_relayout,
+            self.search_titles,
+            self.read_from_api,
+            self.create_reader("first"),
+            self.create_reader("second"),
+        ]
+
+    def submit_edit(self, operations: list[Event], generator: random.Random, token: str | None = None) -> None:
+        headers = {"Idempotency-Key": uuid.uuid4().hex, "Authorization": f"Bearer {token or self.cluster.token}"}
+        started_s = get_time()
         status, reply = self.cluster.call_leader("/v1/edits", {"operations": operations}, headers, 200)
         self.events["edit"].append(
             {"start": started_s, "end": get_time(), "status": status, "reply": reply, "operations": operations}
@@ -146,7 +165,7 @@ class Run:
             {"start": get_time(), "reply": self.cluster.call_leader("/v1/relayout", body)[0]}
         )
 
-    def create_reader(self, name: str) -> Callable[[random.Random], None]:
+    def create_reader(self, name: str) -> Action:
         config_file = self.cluster.write_client_config(name, has_floor=True)
 
         def look_up_record(generator: random.Random) -> None:
@@ -221,10 +240,7 @@ class Run:
         else:
             node.stop_process(signal.SIGTERM if kind == "terminate" else signal.SIGKILL)
             if kind == "replace_disk":
-                shutil.rmtree(data_directory)
-                data_directory.mkdir()
-                for path in node.directory.glob("data.high-water-mark*"):
-                    path.unlink()
+                node.replace_disk()
             elif kind == "restore" and backup_directory.exists():
                 shutil.rmtree(data_directory)
                 backup_directory.rename(data_directory)
@@ -236,6 +252,9 @@ class Run:
                 time.sleep(generator.random())
                 node.stop_process()
                 node.start_process()
+        self.wait_for_recovery(node, kind, generator)
+
+    def wait_for_recovery(self, node: Node, kind: str, generator: random.Random) -> None:
         nodes = self.cluster.list_nodes(node.operator) if node.operator else [node]
         if not wait_until(lambda: all(member.is_ready() for member in nodes), 60, 0.3):
             self.violations.append(f"{node.name} is not ready 60 s after {kind}, at {get_time()}")
@@ -255,7 +274,7 @@ class Run:
         self.inject_fault(generator.choice(publishers + 2 * leaders), generator)
         time.sleep(3)
 
-    def create_operator_fault(self, operators: tuple[int, ...]) -> Callable[[random.Random], None]:
+    def create_operator_fault(self, operators: tuple[int, ...]) -> Action:
         nodes = self.cluster.list_nodes(*operators) + self.cluster.list_nodes(*operators, role="mirror")
         return lambda generator: self.inject_fault(generator.choice(nodes), generator)
 
@@ -309,7 +328,9 @@ class Run:
         for lookup in self.events["lookup"]:
             reply, key = lookup["reply"], lookup["key"]
             if reply["status"] == "refused":
-                HAS_CRASH_POINTS or report(f"B5: lookup at {lookup['start']} to {lookup['end']}: {reply}")
+                HAS_CRASH_POINTS or report(
+                    f"B5: lookup of {lookup['client']} at {lookup['start']} to {lookup['end']}: {reply}"
+                )
                 continue
             value = base64.b64decode(reply["value_base64"]).decode() if reply["status"] == "found" else None
             if value not in list_states(key, reply["version"]):
@@ -378,10 +399,13 @@ class Run:
         )
 
 
-def run_random_faults(is_control: bool) -> tuple[bool, str]:
+def run_random_faults(is_control: bool, run_type: type[Run] = Run) -> tuple[bool, str]:
     records = [{"key": word, "value": word, "title": f"{word} 0"} for word in WORDS]
     records += [{"key": f"key-{index}", "value": f"value {index}", "title": f"Guide {index}"} for index in range(500)]
-    with Cluster(records, shard_count=SHARD_COUNT, replica_count=REPLICA_COUNT) as cluster:
+    with (
+        Cluster(records, shard_count=SHARD_COUNT, replica_count=REPLICA_COUNT) as cluster,
+        contextlib.ExitStack() as exit_stack,
+    ):
         for index, node in enumerate(cluster.nodes):
             node.group_id = 5000 + index
         marker_file, library_file = cluster.root_directory / "crash-points", cluster.root_directory / "crash_points.so"
@@ -393,18 +417,9 @@ def run_random_faults(is_control: bool) -> tuple[bool, str]:
                 check=True,
             )
             os.environ.update(LD_PRELOAD=str(library_file), CRASH_POINT_FILE=str(marker_file))
-        cluster.start_nodes()
-        run = Run(cluster)
-        run.edit_records(random.Random(SEED))
-        actions = [
-            *[run.edit_records] * 3,
-            run.edit_in_bulk,
-            run.start_relayout,
-            run.search_titles,
-            run.read_from_api,
-            run.create_reader("first"),
-            run.create_reader("second"),
-        ]
+        run = run_type(cluster, exit_stack)
+        run.start_cluster()
+        actions = run.list_client_actions()
         if HAS_CRASH_POINTS:
             marker_file.touch()
             actions.append(run.restart_crashed_nodes)
@@ -415,10 +430,13 @@ def run_random_faults(is_control: bool) -> tuple[bool, str]:
                 run.create_operator_fault((2, 4, 6, 7)),
             ]
 
-        def repeat_action(action: Callable[[random.Random], None], index: int) -> None:
+        def repeat_action(action: Action, index: int) -> None:
             generator = random.Random(f"{SEED}-{index}")
-            while not run.stop_event.is_set():
-                action(generator)
+            try:
+                while not run.stop_event.is_set():
+                    action(generator)
+            except Exception:
+                run.violations.append(f"action {index} ended at {get_time()}: {traceback.format_exc()}")
 
         threads = [threading.Thread(target=repeat_action, args=(action, index)) for index, action in enumerate(actions)]
         for thread in threads:
@@ -429,7 +447,10 @@ def run_random_faults(is_control: bool) -> tuple[bool, str]:
         run.stop_event.set()
         for thread in threads:
             thread.join()
-        run.check_record(records)
+        try:
+            run.check_record(records)
+        except subprocess.SubprocessError as error:
+            run.violations.append(f"the final export failed: {error}")
         for node in cluster.nodes:
             if (
                 node.unexpected_exit_codes
@@ -444,5 +465,6 @@ def run_random_faults(is_control: bool) -> tuple[bool, str]:
         ), f"{len(run.violations)} violations in { {kind: len(events) for kind, events in run.events.items()} }"
 
 
-enter_network_namespace()
-run_scenario(run_random_faults)
+if __name__ == "__main__":
+    enter_network_namespace()
+    run_scenario(run_random_faults)

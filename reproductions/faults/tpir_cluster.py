@@ -88,6 +88,12 @@ class Node:
             self.process.wait(60)
             self.process = None
 
+    def replace_disk(self) -> None:
+        shutil.rmtree(self.directory / "data")
+        (self.directory / "data").mkdir()
+        for path in self.directory.glob("data.high-water-mark*"):
+            path.unlink()
+
     def fetch_text(self, path):
         try:
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -57,6 +57,8 @@ struct ScanServer {
 
 pub struct Cluster {
     pub fault: Fault,
+    /// Also seeds the clients.
+    pub seed: u64,
     /// Without it the servers only refuse queries at their hard limit, each by its own queue.
     pub sheds_early: bool,
     /// Bounds the difference between two servers' wall clocks.
@@ -72,10 +74,15 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(fault: Fault) -> Self {
-        let (servers, clock_origin, rng) = (HashMap::new(), Instant::now(), StdRng::seed_from_u64(2));
+        Self::with_seed(fault, 1)
+    }
+
+    pub fn with_seed(fault: Fault, seed: u64) -> Self {
+        let (servers, clock_origin, rng) = (HashMap::new(), Instant::now(), StdRng::seed_from_u64(seed + 1));
         let (max_clock_offset, max_arrival_jitter) = (Duration::from_millis(5), Duration::ZERO);
         Self {
             fault,
+            seed,
             sheds_early: true,
             max_clock_offset,
             max_arrival_jitter,

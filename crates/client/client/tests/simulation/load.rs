@@ -26,7 +26,7 @@ impl Run {
 
     fn execute_stages(mut cluster: Cluster, replica_count: usize, reader: Reader, stages: &[(f64, f64)]) -> Self {
         let label = format!("{:?}, {reader:?}, {stages:.0?}", cluster.fault);
-        let mut simulation = Simulation::new(1, |request| cluster.handle_request(request));
+        let mut simulation = Simulation::new(cluster.seed, |request| cluster.handle_request(request));
         for operator in &mut simulation.config.operators {
             operator.endpoints.extend((1..replica_count).map(|index| format_address(operator.id, index)));
         }
@@ -162,8 +162,19 @@ fn run_overload(cluster: Cluster, replica_count: usize, reader: Reader, load: f6
 
 #[test]
 fn overload_keeps_the_goodput_and_the_latency() {
+    assert_overload_limits(1);
+}
+
+#[test]
+#[ignore = "needs CPU minutes"]
+#[should_panic(expected = ": goodput ")]
+fn overload_still_misses_its_limits_with_other_seeds() {
+    (2..=30).for_each(assert_overload_limits);
+}
+
+fn assert_overload_limits(seed: u64) {
     for (reader, load) in [1.2, 3.0].into_iter().flat_map(|load| [(Reader::Warm, load), (Reader::Cold, load)]) {
-        let (goodput, p99_ms) = run_overload(Cluster::new(Fault::None), 1, reader, load);
+        let (goodput, p99_ms) = run_overload(Cluster::with_seed(Fault::None, seed), 1, reader, load);
         assert!(goodput >= 0.9 && p99_ms <= 420, "{reader:?}, load {load}: goodput {goodput}, p99 {p99_ms} ms");
     }
 }
