@@ -18,7 +18,7 @@ pub type Body = UnsyncBoxBody<Bytes, NetError>;
 /// The body of a reply. Dropping it resets the stream.
 pub struct ReplyBody {
     pub(crate) stream: h2::RecvStream,
-    pub(crate) _slot: StreamSlot,
+    pub(crate) slot: StreamSlot,
     pub(crate) timer: Option<ReplyTimer>,
 }
 
@@ -35,6 +35,7 @@ impl http_body::Body for ReplyBody {
         if let Some(timer) = &mut self.timer {
             timer.record_progress();
         }
+        self.slot.record_chunk(chunk.len());
         self.stream.flow_control().release_capacity(chunk.len())?;
         Poll::Ready(Some(Ok(Frame::data(chunk))))
     }

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 
 use crate::dial::{connect_any_address, resolve_address};
+use crate::frame_limiter::{FrameCredit, FrameLimiter};
 use crate::stall::UploadProgress;
 use crate::traffic::{Traffic, count_traffic};
 use crate::{BoxError, BufferedSocket, NetError, ReplyBody, SocketDriver, TlsClientConfig, hash_certificate_key};
@@ -94,12 +95,19 @@ struct Activity {
     /// The number of [`StreamSlot`]s.
     stream_count: AtomicUsize,
     slot_released: Notify,
+    frame_credit: Arc<FrameCredit>,
     /// Notified when the server breaks the protocol in a way that h2 accepts.
     violated: Notify,
 }
 
 /// Counts one request against the server's limit on streams.
 pub(crate) struct StreamSlot(Arc<Activity>);
+
+impl StreamSlot {
+    pub fn record_chunk(&self, byte_count: usize) {
+        self.0.frame_credit.record_chunk(byte_count);
+    }
+}
 
 impl Drop for StreamSlot {
     fn drop(&mut self) {
@@ -179,7 +187,7 @@ impl Connection {
                 request.poll_response(&mut response, context).map_err(NetError::from)
             });
             let response = response.await?;
-            Ok(response.map(|stream| ReplyBody { stream, _slot: slot, timer: None }))
+            Ok(response.map(|stream| ReplyBody { stream, slot, timer: None }))
         }
     }
 }
@@ -193,6 +201,7 @@ async fn acquire_stream_slot(
         let max_count = sender.current_max_send_streams();
         let increment = |count: usize| (count < max_count).then_some(count + 1);
         if let Ok(count) = activity.stream_count.fetch_update(Ordering::AcqRel, Ordering::Acquire, increment) {
+            activity.frame_credit.record_request();
             activity.changed.notify_one();
             // Several slots may have become free on one notification.
             if count + 1 < max_count {
@@ -234,6 +243,7 @@ pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)
         if revocation.is_some_and(|(revocations, key)| revocations.contains(&key)) {
             return Err("the server's certificate is revoked".into());
         }
+        let activity = Arc::<Activity>::default();
         // This does not wait for the server.
         let (sender, mut connection) = Builder::new()
             .enable_push(false)
@@ -242,10 +252,9 @@ pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_HTTP2_FRAME_BYTES)
             .max_header_list_size(MAX_HEADER_BYTES)
-            .handshake(Box::new(stream))
+            .handshake(Box::new(FrameLimiter::new(stream, activity.frame_credit.clone())))
             .await?;
         let ping_pong = connection.ping_pong().expect("this is the first call");
-        let activity = Arc::<Activity>::default();
         on_open(Connection { sender, activity: activity.clone() });
         tokio::select! {
             biased;

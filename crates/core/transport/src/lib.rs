@@ -11,6 +11,7 @@ mod connection;
 mod dial;
 mod egress;
 mod error;
+mod frame_limiter;
 mod frames;
 mod identity;
 mod revocations;

@@ -133,3 +133,31 @@ async fn informational_response_ends_the_connection() {
     assert!(error.to_string().contains("informational"), "{error}");
     timeout(Duration::from_secs(30), server).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn frames_that_no_request_reads_delay_the_reply_behind_them() {
+    let started_at = std::time::Instant::now();
+    let (client, mut connection) = connect(&Builder::new()).await;
+    let server = async {
+        let (_request, mut responder) = connection.accept().await.unwrap().unwrap();
+        let mut body = responder.send_response(Response::new(()), false).unwrap();
+        let (_request, mut responder) = connection.accept().await.unwrap().unwrap();
+        (0..16_000).for_each(|_| body.send_data(Bytes::from_static(&[0; 256]), false).unwrap());
+        // Streams take turns, so the reply waits until most frames have left h2's queue.
+        body.reserve_capacity(1);
+        tokio::select! {
+            _ = connection.accept() => panic!("there is no third request"),
+            _ = std::future::poll_fn(|context| body.poll_capacity(context)) => {}
+        }
+        responder.send_response(Response::new(()), true).unwrap();
+        connection.accept().await;
+    };
+    let requests = async {
+        let _unread_body = client.send(http::Request::get("/").body(Bytes::new()).unwrap()).await.unwrap();
+        client.get("/", 0).await.unwrap();
+    };
+    tokio::select! {
+        () = server => panic!("the connection has closed"),
+        () = requests => assert!(started_at.elapsed() > Duration::from_secs(1)),
+    }
+}
