@@ -26,6 +26,11 @@ impl RootSigner {
     pub fn open(key_directory: &Path, root_key_file: Option<&Path>) -> Result<Self> {
         let deployment: Deployment = tpir_files::load_toml(&key_directory.join(DEPLOYMENT))?;
         let document = deployment.verify_root()?;
+        // An interrupted change cannot always be repeated, so every command completes it, even one with a former key.
+        let client_config = tpir_files::load_toml::<ClientConfig>(&key_directory.join(CLIENT_CONFIG));
+        if client_config.is_ok_and(|config| config.root_chain.get_claimed_serial() < document.serial) {
+            write_derived_files(key_directory, &deployment, &document)?;
+        }
         let is_root_online =
             document.delegations.iter().any(|entry| entry.key == document.root_key && !entry.is_retired);
         let default_path = key_directory.join(if is_root_online { SIGNING_KEY } else { ROOT_KEY });
@@ -33,11 +38,6 @@ impl RootSigner {
         let root_key =
             load_signing_key(path).context("this change needs the root key; name its file with --root-key")?;
         ensure!(PublisherKey::from(&root_key) == document.root_key, "{} is not the current root key", path.display());
-        // An interrupted change cannot always be repeated, so every command completes it.
-        let client_config = tpir_files::load_toml::<ClientConfig>(&key_directory.join(CLIENT_CONFIG));
-        if client_config.is_ok_and(|config| config.root_chain.get_claimed_serial() < document.serial) {
-            write_derived_files(key_directory, &deployment, &document)?;
-        }
         Ok(Self { key_directory: key_directory.into(), root_key, deployment, document })
     }
 

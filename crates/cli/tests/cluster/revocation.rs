@@ -144,6 +144,20 @@ fn repeating_an_interrupted_revocation_completes_its_files() {
 }
 
 #[test]
+fn repeating_an_interrupted_root_rotation_completes_the_client_file() {
+    let fixture = Fixture::new();
+    fixture.run_command(&fixture.format_up_command("--synthetic 10x10 --no-start"));
+    let (command, path) = ("owner rotate-root-key --keys keys/owner --new-root-key new.key", "keys/owner/client.toml");
+    let old_file = fixture.read_file(path);
+    fixture.run_command(command);
+    let expected = fixture.read_file(path);
+    assert_ne!(old_file, expected);
+    fixture.write_file(path, old_file);
+    fixture.assert_usage_error(command, "is not the current root key");
+    assert_eq!(fixture.read_file(path), expected);
+}
+
+#[test]
 fn a_mirror_applies_a_revocation_that_it_cannot_store() {
     let fixture = Fixture::with_synthetic_cluster("");
     let mark_file = fixture.get_path("mirror-1/data.high-water-mark");

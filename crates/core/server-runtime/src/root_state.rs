@@ -211,7 +211,8 @@ impl RootState {
     }
 
     /// The update is durable before it is applied, since the store may then keep versions that only it verifies.
-    fn adopt_update(&self, update: RootUpdate) -> Result<()> {
+    fn adopt_update(&self, mut update: RootUpdate) -> Result<()> {
+        update.chain.remove_padding();
         let file = self.file.lock();
         let Some(document) = update.verify(&self.verifier.get_root())? else { return Ok(()) };
         // Anybody can remove the earlier changes of root key from a chain. Readers and a restart need them.
@@ -277,8 +278,30 @@ async fn exchange_root(State(state): State<Arc<RootState>>, body: Bytes) -> Resu
 mod tests {
     use tokio::io::AsyncWriteExt;
     use tpir_fixtures::deployment::TestDeployment;
+    use tpir_fixtures::table::get_signing_key;
+    use tpir_table::SigningKey;
 
     use super::*;
+
+    #[test]
+    fn unsigned_padding_of_an_adopted_chain_is_not_served() {
+        let (deployment, key) = (TestDeployment::generate().deployment.clone(), get_signing_key());
+        let sign_document = |serial, key: &SigningKey| {
+            let operator_hashes = deployment.operators.iter().map(OperatorDescriptor::compute_hash).collect();
+            let document = RootDocument { serial, operator_hashes, ..deployment.verify_root().unwrap() };
+            decode::<Vec<Vec<u8>>>(&encode(&RootChain::default().append(&document, key, key))).unwrap()
+        };
+        let (expected, other_key) = (sign_document(2, &key), SigningKey::from_bytes(&[99; 32]));
+        let padded = [
+            sign_document(0, &other_key),
+            expected.clone(),
+            sign_document(1, &other_key),
+            sign_document(2, &other_key),
+        ];
+        let (chain, state) = (decode(&encode(&padded.concat())).unwrap(), RootState::new(&deployment).unwrap());
+        state.adopt_update(RootUpdate { chain, operators: deployment.operators.clone() }).unwrap();
+        assert!(encode(&state.get_chain_after(0)) == encode(&expected));
+    }
 
     #[tokio::test]
     async fn a_poll_that_receives_too_many_bytes_ends_and_the_next_has_a_new_connection() {

@@ -156,6 +156,17 @@ impl RootChain {
         Self(self.0.iter().filter(is_newer).cloned().collect())
     }
 
+    /// Removes the documents that [`RootDocument::verify_successor`] skips from every start. Anybody can add those.
+    pub fn remove_padding(&mut self) {
+        let mut max_serial = 0;
+        self.0.retain(|signed| {
+            let serial = split_document(signed).map_or(0, |signed| signed.serial);
+            let is_newer = serial > max_serial;
+            max_serial = max_serial.max(serial);
+            is_newer
+        });
+    }
+
     /// Returns the unverified serial of the last document, or zero.
     pub fn get_claimed_serial(&self) -> u64 {
         self.0.last().and_then(|signed| split_document(signed).ok()).map_or(0, |signed| signed.serial)
