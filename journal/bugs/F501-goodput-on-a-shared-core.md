@@ -1,7 +1,5 @@
 # F501: almost no goodput when overloaded scan servers share one core
 
-Open: no fix was tried.
-
 ## Found by
 
 The fault campaign, seed 5, with the minimum goodput that T16 added to `overload`.
@@ -19,12 +17,50 @@ The scenario pins every scan server to one core, and adds 1,000 new readers a se
 Warm lookups took about 5 s at the median, and many timed out instead of being shed. No answer was wrong. Release 0.3.0 with its own harness and 14 servers
 refused 1,182 of 1,234 new readers and had the same median; that harness required no goodput. Its latency was normal about 2 s sooner after the overload.
 
+With today's harness on eight reserved cores, the servers of 0.3.0 fail both seeds too, with one answer each.
+
 ## Cause
 
-Not established. The servers' I/O threads took about three quarters of the core, and the scan threads, which run at niceness 10, the rest. Each of 14 servers
-has 7% of a core, so it probably admits seconds of work before its controller has measured a delay. The remedy would be a change to the controller, whose
-constants are tuned for a server that has its cores to itself.
+A trace of the controller and profiles showed five:
+
+1. `parking_lot` handed the scan pool's lock to the scan thread, which was waiting for the core, and the I/O thread then called
+   `sched_yield`. That was 62% of all context switches, and a server read one query in each time slice.
+2. Nothing measured the I/O threads' queue. A tick in which no handshake got to run counted as one without a delay.
+3. The scan's delay was estimated from finished passes. A scan thread without CPU time held 800 queries, and reported a few ms.
+4. A shed reader with a second endpoint made 12 connections. Closing them took half of the core, or all of it on a slow host,
+   and left the scan, at niceness 10, a tenth.
+5. Once the queues were empty, the controller returned to the rate from before the overload, and needed seconds to correct that.
+
+## Fix
+
+1. The pool uses the standard library's lock.
+2. A timer's lateness, weighted by the I/O threads' busy share, is a delay of the controller.
+3. So is the age of the queries in progress.
+4. A reader that five operators shed tries no second round. A shed connection whose hello has arrived is closed without a task.
+   The scan has niceness 5, and draft transfers 10 instead of 15.
+5. A very low fraction rises by at most 0.04 a tick, and a return towards the earlier rate shortens the estimate's memory.
+
+Answers during the overload, of which 120 are required, in debug builds. Other work made these cores up to twice as slow, and varied.
+
+| Steps | Seed 5 | Seed 46 |
+|---|---|---|
+| None (release build) | 1, 31, 20 | 0 |
+| 1 and 2, with various weights | 46 to 118 | 6 to 78 |
+| And one round | 70 to 141 | 3 to 42 |
+| And 3 | 598 | 86 to 427 in five runs; 1 with a lower weight |
+| All, with niceness 0 or 4 | | 173 to 508 in six runs |
+
+## Attempts
+
+Timing only the wait in tokio's queue gave 0 or 50 ms, depending on whether the process was preempted in it. Limiting every rise of the
+fraction raised the simulation's p99 at 1.2 times the peak to 444 ms, where 420 are allowed.
+
+## Cost
+
+A server whose I/O threads are saturated now refuses lookups that it used to answer seconds late.
 
 ## Test
 
-`reproductions/faults/harness_schedule_fails.py overload`.
+`reproductions/faults/harness_schedule_fails.py overload`, `long_run_queue_causes_shedding_but_one_pause_does_not`,
+`queries_that_the_scan_never_starts_cause_shedding_until_they_end` and `shed_reader_opens_few_connections_however_many_endpoints_there_are`.
+Only the campaign covers the lock, the niceness and step 5.

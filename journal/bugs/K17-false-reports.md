@@ -31,10 +31,18 @@ client without evidence now also reports from a full query with which it started
 
 On a quiet server, at least three clients must report a liar. Each still avoids it by itself.
 
-## What remains
+## Why the rest has no fix
 
-Reports are anonymous, and a proof of a wrong answer would reveal shares. Three public addresses, or repeated
-connections from a private one, can therefore still name two operators. That only changes which five are asked first.
+Three public addresses, or repeated connections from a private one, can still name two operators. Take two executions:
+
+- Operators 1 and 2 send garbage to some readers and answer everybody else correctly. Those readers report them.
+- All operators are honest. Hostile readers at the same addresses discard the answers of 1 and 2, and send the same fallbacks and reports.
+
+Server 3 receives the same bytes in both, even if it makes lookups of its own. The protocol promises that it names 1 and 2 in the first, so it
+names them in the second. Signed answers would not help, since a liar omits the signature and no reader can prove that. Readers are
+anonymous, so a higher threshold only needs more addresses, and misses real liars on a quiet server.
+
+The advice changes only which five operators are asked first. A suspect is still used if no other five answer, and the owner's suspension has priority.
 
 ## Test
 

@@ -2,20 +2,33 @@
 
 ## Found by
 
-The developers, at 15,000 lookups a second on separate hosts. It is open.
+The developers, at 15,000 lookups a second on separate hosts.
 
 ## Symptom
 
 Half of the lookups timed out, and almost none was shed. The generators were late too.
 
-## Attempts
+## Cause
 
-It does not show when scaled down. Five scan servers on one core, offered 2.5 times their capacity by new browsers, refuse the
-excess without a timeout, in 0.3.0 too. So do five behind saturated links with a short queue.
+The controller did not measure the queue of the I/O threads; see [F501](F501-goodput-on-a-shared-core.md). Earlier attempts to scale the
+case down saturated the scan or the link, and did not show it. Five servers with a small table on one core do, at 8,000 warm lookups a second:
 
-A generator that lacked CPU time gave the symptom, also with all seven operators: it started lookups 1 to 8 s late, and
-nearly every refusal was a timeout. That is the likely cause, but only separate hosts can confirm it.
+| Servers, one run each | Refusals | Of them timeouts |
+|---|---|---|
+| 0.3.0 | 77,411 | 77,338 |
+| Before the fix | 3,241 | 3,241 |
+| After it, in a debug build | 78,106 | 0 |
+
+## Fix
+
+That of F501, which also has the cost.
+
+## Not verified
+
+The separate hosts were not measured again, so it is an inference that they had this cause. A generator that lacks CPU time gives
+the same symptom whatever the servers do.
 
 ## Test
 
-`reproductions/servers/k23_overload_with_two_operators_down.py`, which rejects a run whose generator was late.
+`reproductions/servers/k23_overload_with_two_operators_down.py --small-table`, which rejects a run whose generator was late, and
+`long_run_queue_causes_shedding_but_one_pause_does_not`.

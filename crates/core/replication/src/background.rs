@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use crate::run_blocking;
 
 /// A third of a scan thread's weight, because every node of a host transfers a draft at the same time.
-const TRANSFER_THREAD_NICENESS: i32 = 15;
+const TRANSFER_THREAD_NICENESS: i32 = 10;
 /// A step pauses for this multiple of the time in which it waited for a core.
 const PAUSE_FACTOR: u32 = 4;
 /// Keeps a transfer on a saturated host within its timeouts.

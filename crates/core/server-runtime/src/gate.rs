@@ -10,6 +10,7 @@ use tpir_transport::{ClientId, Egress, SocketDriver, TcpInfo};
 
 use crate::link_limiter::{LinkLimiter, SAMPLE_INTERVAL};
 use crate::load_controller::{GateFraction, LoadController};
+use crate::run_queue_meter::measure_run_queue_delay;
 
 /// The handshakes that a thread may start between two polls for I/O.
 const MAX_STARTING_COUNT: usize = 8;
@@ -46,13 +47,14 @@ impl Gate {
     pub async fn monitor_link(&self) {
         let (mut limiter, mut sampled_at) = (LinkLimiter::default(), Instant::now());
         loop {
-            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let run_queue_delay = measure_run_queue_delay(SAMPLE_INTERVAL).await;
             let now = Instant::now();
             let sample = self.egress.collect_sample(now);
             let duration = now - std::mem::replace(&mut sampled_at, now);
             let limit = limiter.update_limit(sample, duration);
             self.egress.set_rate_limit(limit, now);
             let mut controller = self.controller.lock();
+            controller.record_run_queue_delay(run_queue_delay, now);
             controller.record_egress_delay(self.egress.get_delay(now), now);
             controller.record_delivery(sample.delivered_bytes, duration);
         }

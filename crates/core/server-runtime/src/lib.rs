@@ -23,6 +23,7 @@ mod newest_deployment;
 mod node;
 mod peer;
 mod root_state;
+mod run_queue_meter;
 mod server;
 mod signals;
 

@@ -39,9 +39,15 @@ const PEAK_RATE_MEMORY: Duration = Duration::from_secs(30);
 const MIN_FRACTION: f64 = 1.0 / 256.0;
 /// One tick lowers the fraction by at most this factor.
 const MAX_DECREASE: f64 = 0.8;
+/// Below this `unshed_rank`, few queries are sampled and the offered rate may be far too low.
+const MIN_SAMPLED_RANK: f64 = 1.0 / 16.0;
+/// One tick then adds at most this to the fraction.
+const MAX_INCREASE: f64 = 0.04;
 /// A longer delay counts as this multiple of `max_delay`. Less is already enough to shed all that can be shed, and a
 /// backlog that no query measures again drains only in real time.
 const MAX_SAMPLE_RATIO: u32 = 10;
+/// A query waits about this often for an I/O thread: for its socket, its connection and its handler, before and after the scan.
+const RUN_QUEUE_WAIT_COUNT: u32 = 6;
 /// Bounds the link delay for which answers are counted when they leave.
 const MAX_TICK_COUNT: usize = 16 * TICKS_PER_PERIOD;
 
@@ -53,6 +59,8 @@ pub struct LoadController {
     ticks: VecDeque<Tick>,
     link: LinkMeter,
     egress_delay: Duration,
+    /// The latest two waits in the I/O threads' run queue. One long wait may be a pause of the process.
+    run_queue_delays: [Duration; 2],
     /// `None` unless the server sheds.
     capacity: Option<Capacity>,
     /// The highest recent rate of answers per tick without shedding. It outlasts a pause.
@@ -109,6 +117,7 @@ impl LoadController {
             ticks: VecDeque::new(),
             link: LinkMeter::new(now),
             egress_delay: Duration::ZERO,
+            run_queue_delays: Default::default(),
             capacity: None,
             peak_rate: 0.0,
             admitted_fraction: 1.0,
@@ -142,6 +151,13 @@ impl LoadController {
     pub(crate) fn record_egress_delay(&mut self, delay: Duration, now: Instant) {
         self.advance_time(now);
         self.egress_delay = self.limit_sample(delay);
+    }
+
+    /// Records how long a task that was ready has waited for an I/O thread.
+    pub(crate) fn record_run_queue_delay(&mut self, delay: Duration, now: Instant) {
+        // The ticks since the previous sample have had this delay.
+        self.run_queue_delays = [self.limit_sample(delay), self.run_queue_delays[0]];
+        self.advance_time(now);
     }
 
     /// Records that the link has delivered `byte_count` bytes in the last `duration`.
@@ -243,9 +259,12 @@ impl LoadController {
             if self.capacity.is_some() { self.max_delay.mul_f64(MIN_TARGET_DELAY_FRACTION / 2.0) } else { start_delay };
         let link_delay = self.link.estimate_delay(self.capacity.is_some(), drained_delay, self.tick_started_at);
         self.ticks[0].link_delay = link_delay;
-        self.delay = query_delay + handshake_delay + self.egress_delay + link_delay;
+        // The other two delays include part of this one, but only in ticks in which their tasks get to run.
+        let io_delay = RUN_QUEUE_WAIT_COUNT * self.run_queue_delays[0].min(self.run_queue_delays[1]);
+        self.delay = io_delay.max(query_delay + handshake_delay) + self.egress_delay + link_delay;
         // The gate's own bursts queue even at a server that is idle between them, so only the standing delay counts.
-        let standing_delay = standing_query_delay + standing_handshake_delay + self.egress_delay + link_delay;
+        let standing_delay =
+            io_delay.max(standing_query_delay + standing_handshake_delay) + self.egress_delay + link_delay;
         let answer_rate = self.count_delivered_answers() / TICKS_PER_PERIOD as f64;
         self.ticks[0].delivery_rate = answer_rate;
         let unshed_rate = if self.capacity.is_none() && self.ticks.len() >= RATE_TICK_COUNT {
@@ -267,7 +286,9 @@ impl LoadController {
             let fraction = if offered_rate > 0.0 { correction * capacity.answers_per_tick / offered_rate } else { 1.0 };
             // Shedding that has ended resumes only at half the target delay.
             let fraction = if !capacity.idle_time.is_zero() && headroom > 0.5 { 1.0 } else { fraction };
-            let max_fraction = if standing_delay > self.max_delay { self.admitted_fraction } else { 1.0 };
+            let max_increase = if self.unshed_rank < MIN_SAMPLED_RANK { MAX_INCREASE } else { 1.0 };
+            let max_fraction =
+                (self.admitted_fraction + if standing_delay > self.max_delay { 0.0 } else { max_increase }).min(1.0);
             self.admitted_fraction =
                 fraction.clamp(MIN_FRACTION.max(MAX_DECREASE * self.admitted_fraction), max_fraction);
             capacity.idle_time =

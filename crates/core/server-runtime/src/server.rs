@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use rustix::net::{RecvFlags, recv};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
+use tpir_transport::tls::PEER_SERVER_NAME;
 use tpir_transport::{BufferedSocket, ClientId, SocketDriver, read_tcp_info};
 
 use crate::Limits;
@@ -29,6 +31,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const RESERVED_PEER_HANDSHAKES: usize = 256;
 /// A full table may evict a handshake that is older, so that silent connections cannot hold every slot.
 const HANDSHAKE_PROTECTION_TIME: Duration = Duration::from_secs(2);
+/// Covers a browser's hello with a hybrid key share.
+const MAX_HELLO_BYTES: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Transport {
@@ -55,6 +59,16 @@ fn compute_max_connections(limits: &Limits) -> usize {
         tracing::info!(max_connections, open_file_limit, "the limit on open files lowers max_connections");
     }
     max_connections as usize
+}
+
+/// Returns whether a whole TLS record has arrived on `stream` and lacks [`PEER_SERVER_NAME`]. A node sends its hello in one
+/// record. Without this shortcut, shedding connections can take all the CPU time that the admitted ones need.
+fn has_anonymous_hello(stream: &TcpStream) -> bool {
+    let mut buffer = [0; MAX_HELLO_BYTES];
+    let Ok((byte_count, _)) = recv(stream, &mut buffer, RecvFlags::PEEK) else { return false };
+    let [_, _, _, high, low, ref payload @ ..] = buffer[..byte_count] else { return false };
+    let record = payload.get(..u16::from_be_bytes([high, low]).into());
+    record.is_some_and(|record| !record.windows(PEER_SERVER_NAME.len()).any(|name| name == PEER_SERVER_NAME.as_bytes()))
 }
 
 pub(crate) struct Server {
@@ -150,6 +164,11 @@ impl Server {
             transport,
         ) {
             (Some(admission), _) => Some(admission),
+            (None, Transport::Tls) if has_anonymous_hello(stream) => {
+                // A failure only costs the packets of an orderly close.
+                _ = stream.set_zero_linger();
+                None
+            }
             (None, Transport::Tls) => {
                 Some(Admission::PeerOnly(self.reserved_permits.clone().try_acquire_owned().ok()?))
             }

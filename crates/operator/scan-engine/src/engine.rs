@@ -13,7 +13,8 @@ use crate::version::MatrixVersion;
 use crate::writer::MatrixLoader;
 
 /// The scan uses all the CPU time that it gets, so it must yield to the threads that receive and send its queries.
-const SCAN_THREAD_NICENESS: i32 = 10;
+/// It keeps a quarter of a contested core, so that admitted queries complete while those threads shed others.
+const SCAN_THREAD_NICENESS: i32 = 5;
 
 /// Dropping the engine stops its threads. Its matrices then answer nothing.
 pub struct Engine {

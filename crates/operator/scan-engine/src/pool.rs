@@ -4,9 +4,9 @@
 //! every stripe, so stripes rotate between the threads after each step, and all advance at the mean speed.
 
 use std::collections::BTreeMap;
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 use tpir_kernel::Scratch;
 
@@ -43,6 +43,8 @@ struct PoolState {
 }
 
 pub(crate) struct Pool {
+    /// Not `parking_lot`'s, which hands the lock to a scan thread before that runs, and makes a waiting I/O thread give up
+    /// its time slice. On a busy core, each query would then wait for the low-priority scan thread to be scheduled.
     state: Mutex<PoolState>,
     state_changed: Condvar,
     max_loaded_thread_count: usize,
@@ -59,7 +61,7 @@ impl Pool {
 
     /// If one of `stripes` fails a check, the pool removes the matrix and cancels `failure_token`.
     pub fn add_matrix(&self, stripes: Vec<Stripe>, failure_token: CancellationToken) -> MatrixKey {
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         state.created_matrix_count += 1;
         let (key, inboxes) = (MatrixKey(state.created_matrix_count), vec![Vec::new(); stripes.len()]);
         let idle_stripes = stripes.into_iter().map(Box::new).enumerate().collect();
@@ -69,7 +71,7 @@ impl Pool {
 
     /// Frees a matrix and drops its queries unanswered. Returns its failure token, unless it was already removed.
     pub fn remove_matrix(&self, key: MatrixKey) -> Option<CancellationToken> {
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         let mut matrix = state.matrices.remove(&key)?;
         let queued_stripes = state.queue.extract_if(.., |queue_key, _| queue_key.1 == key);
         matrix.idle_stripes.extend(queued_stripes.map(|((.., index), stripe)| (index, stripe)));
@@ -81,12 +83,14 @@ impl Pool {
 
     /// Queues `command` for every stripe of a matrix. A removed matrix drops it.
     pub fn broadcast_command(&self, key: MatrixKey, command: &Command) {
-        let PoolState { matrices, queue, .. } = &mut *self.state.lock();
+        let mut state = self.lock_state();
+        let PoolState { matrices, queue, .. } = &mut *state;
         let Some(matrix) = matrices.get_mut(&key) else { return };
         matrix.inboxes.iter_mut().for_each(|inbox| inbox.push(command.clone()));
         if !matrix.idle_stripes.is_empty() {
             let (now, stripes) = (Instant::now(), std::mem::take(&mut matrix.idle_stripes));
             queue.extend(stripes.into_iter().map(|(index, stripe)| ((now.max(stripe.due_at()), key, index), stripe)));
+            drop(state);
             self.state_changed.notify_one();
         }
     }
@@ -94,24 +98,31 @@ impl Pool {
     /// Removes every matrix, and makes the threads return.
     pub fn close(&self) {
         let closed_state = PoolState { is_closed: true, ..PoolState::default() };
-        let _dropped_after_unlock = std::mem::replace(&mut *self.state.lock(), closed_state);
+        let _dropped_after_unlock = std::mem::replace(&mut *self.lock_state(), closed_state);
         self.state_changed.notify_all();
     }
 
     pub fn run_thread(&self) {
         let mut scratch = Scratch::default();
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         while !state.is_closed {
-            match self.find_next_stripe(&state) {
-                Some(queue_key) if queue_key.0 <= Instant::now() => self.run_step(&mut state, queue_key, &mut scratch),
+            let now = Instant::now();
+            state = match self.find_next_stripe(&state) {
+                Some(queue_key) if queue_key.0 <= now => self.run_step(state, queue_key, &mut scratch),
                 Some((due_at, ..)) if state.wake_at.is_none_or(|wake_at| due_at < wake_at) => {
                     state.wake_at = Some(due_at);
-                    self.state_changed.wait_until(&mut state, due_at);
+                    (state, _) =
+                        self.state_changed.wait_timeout(state, due_at - now).unwrap_or_else(PoisonError::into_inner);
                     state.wake_at.take_if(|wake_at| *wake_at == due_at);
+                    state
                 }
-                _ => self.state_changed.wait(&mut state),
-            }
+                _ => self.state_changed.wait(state).unwrap_or_else(PoisonError::into_inner),
+            };
         }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, PoolState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn find_next_stripe(&self, state: &PoolState) -> Option<QueueKey> {
@@ -123,27 +134,45 @@ impl Pool {
         (state.running_count < thread_limit || query_count < MIN_LOADED_QUERY_COUNT).then_some(queue_key)
     }
 
-    fn run_step(&self, state: &mut MutexGuard<PoolState>, queue_key: QueueKey, scratch: &mut Scratch) {
+    fn run_step<'a>(
+        &'a self,
+        mut state: MutexGuard<'a, PoolState>,
+        queue_key: QueueKey,
+        scratch: &mut Scratch,
+    ) -> MutexGuard<'a, PoolState> {
         let (ready_at, key, index) = queue_key;
         let mut stripe = state.queue.remove(&queue_key).expect("the key is from the queue");
         let matrix = state.matrices.get_mut(&key).expect("a removed matrix has no queued stripe");
         let commands = std::mem::take(&mut matrix.inboxes[index]);
         state.running_count += 1;
-        if self.find_next_stripe(state).is_some_and(|(due_at, ..)| state.wake_at.is_none_or(|wake_at| due_at < wake_at))
+        if self
+            .find_next_stripe(&state)
+            .is_some_and(|(due_at, ..)| state.wake_at.is_none_or(|wake_at| due_at < wake_at))
         {
             self.state_changed.notify_one();
         }
-        let result = MutexGuard::unlocked(state, || stripe.advance_scan(commands, ready_at, scratch));
+        drop(state);
+        let result = stripe.advance_scan(commands, ready_at, scratch);
+        let mut state = self.lock_state();
         // Closing resets the count.
         state.running_count = state.running_count.saturating_sub(1);
         match state.matrices.get_mut(&key) {
-            Some(_) if result.is_err() => MutexGuard::unlocked(state, || self.fail_matrix(key, stripe)),
+            Some(_) if result.is_err() => {
+                drop(state);
+                self.fail_matrix(key, stripe);
+                return self.lock_state();
+            }
             Some(matrix) if matrix.inboxes[index].is_empty() && stripe.is_idle() => {
                 _ = matrix.idle_stripes.insert(index, stripe)
             }
             Some(_) => _ = state.queue.insert((Instant::now().max(stripe.due_at()), key, index), stripe),
-            None => MutexGuard::unlocked(state, || drop(stripe)),
+            None => {
+                drop(state);
+                drop(stripe);
+                return self.lock_state();
+            }
         }
+        state
     }
 
     fn fail_matrix(&self, key: MatrixKey, _stripe: Box<Stripe>) {

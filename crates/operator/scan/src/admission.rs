@@ -10,6 +10,8 @@ use tpir_scan_engine::CountGuard;
 use tpir_server_runtime::{DelayMeter, GateFraction, LoadController};
 use tpir_transport::ClientId;
 
+use crate::query_ages::QueryAges;
+
 /// Shedding by priority starts at this fraction of the memory limit, so that the limit itself is rarely reached.
 const MEMORY_SHED_FRACTION: f64 = 0.4;
 /// The weight of one answer in the mean time that queries spend in the server.
@@ -21,6 +23,19 @@ pub(crate) struct Admission {
     reserved_bytes: Arc<AtomicUsize>,
     write_delay: Mutex<DelayMeter>,
     query_duration: Mutex<Duration>,
+    query_ages: Mutex<QueryAges>,
+}
+
+/// Counts a query as in progress until it is dropped.
+pub(crate) struct AdmittedQuery<'a> {
+    admission: &'a Admission,
+    started_at: Instant,
+}
+
+impl Drop for AdmittedQuery<'_> {
+    fn drop(&mut self) {
+        self.admission.query_ages.lock().remove_query(self.started_at);
+    }
 }
 
 impl Admission {
@@ -32,6 +47,7 @@ impl Admission {
             reserved_bytes,
             write_delay: Mutex::new(DelayMeter::new(now)),
             query_duration,
+            query_ages: Mutex::new(QueryAges::new(now)),
         }
     }
 
@@ -50,14 +66,20 @@ impl Admission {
         gate_fraction: GateFraction,
         delay: Duration,
         now: Instant,
-    ) -> Result<(), Refusal> {
+    ) -> Result<AdmittedQuery<'_>, Refusal> {
         let memory_load =
             self.reserved_bytes.load(Relaxed) as f64 / self.max_memory_bytes as f64 / MEMORY_SHED_FRACTION;
+        let measured_delay = self.query_ages.lock().estimate_delay(now);
         let mut controller = self.controller.lock();
-        controller.record_query(priority, gate_fraction, delay, now);
+        controller.record_query(priority, gate_fraction, delay.max(measured_delay), now);
         // Refusing a new reader also wastes five handshakes, so it may wait twice as long.
         let delay = if gate_fraction.0.is_some() { delay / 2 } else { delay };
-        controller.is_within_hard_limit(priority, delay, memory_load).then_some(()).ok_or(Refusal::Overloaded)
+        // The hard limit acts at once, so it ignores `measured_delay`, which a pause of the process raises briefly.
+        if !controller.is_within_hard_limit(priority, delay, memory_load) {
+            return Err(Refusal::Overloaded);
+        }
+        self.query_ages.lock().add_query(now);
+        Ok(AdmittedQuery { admission: self, started_at: now })
     }
 
     /// Records that a query has its answer after `duration`.
@@ -87,6 +109,25 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn queries_that_the_scan_never_starts_cause_shedding_until_they_end() {
+        let mut now = Instant::now();
+        let controller = LoadController::new(LoadController::DEFAULT_MAX_DELAY, now);
+        let admission = Admission::new(Arc::new(Mutex::new(controller)), 1000, now);
+        let mut queries = Vec::new();
+        for is_starved in [false, true, false] {
+            for index in 0..1000u32 {
+                now += Duration::from_millis(5);
+                queries
+                    .push(admission.admit_query((index * 101) as u8, GateFraction(None), Duration::ZERO, now).unwrap());
+                if !is_starved {
+                    queries.drain(..).for_each(|_| admission.record_answer(Duration::ZERO, now));
+                }
+            }
+            assert_eq!(admission.get_advice(GateFraction(None), now).0 > 0, is_starved);
+        }
+    }
 
     #[test]
     fn memory_sheds_by_priority_before_it_refuses_every_query() {

@@ -19,6 +19,7 @@ mod membership;
 mod metrics;
 mod mirror_link;
 mod query;
+mod query_ages;
 mod rate;
 mod routes;
 mod served_versions;

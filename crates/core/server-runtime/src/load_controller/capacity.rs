@@ -47,8 +47,12 @@ impl Capacity {
             let step = headroom.powi(2) * TICK_DURATION.div_duration_f64(drain_time);
             self.underuse += step;
             self.answers_per_tick *= 1.0 + GROWTH_SHARE * step * (1.0 + self.underuse.powi(2));
+            let previous_rate = self.answers_per_tick;
             self.answers_per_tick +=
                 PEAK_RECOVERY_SPEED * step * (PEAK_RATE_FACTOR * peak_rate - self.answers_per_tick).max(0.0);
+            // `peak_rate` may be outdated, so the next saturation must be able to correct that increase quickly.
+            let measured_share = previous_rate / self.answers_per_tick.max(MIN_ANSWERS_PER_TICK);
+            self.measured_time = self.measured_time.mul_f64(measured_share.powi(2));
         }
         self.answers_per_tick = self.answers_per_tick.max(MIN_ANSWERS_PER_TICK);
     }

@@ -194,6 +194,21 @@ fn nearby_client_that_leaves_causes_no_shedding_of_distant_ones() {
 }
 
 #[test]
+fn long_run_queue_causes_shedding_but_one_pause_does_not() {
+    for (delays_ms, expected) in [([100; 10], true), ([0, 0, 0, 0, 0, 0, 0, 0, 900, 0], false)] {
+        let mut now = Instant::now();
+        let mut controller = LoadController::new(LoadController::DEFAULT_MAX_DELAY, now);
+        for delay in delays_ms.map(Duration::from_millis) {
+            (0..100).for_each(|_| controller.record_query(u8::MAX, GateFraction(None), Duration::ZERO, now));
+            (0..10).for_each(|_| controller.record_answer(now));
+            now += Duration::from_millis(50) + delay;
+            controller.record_run_queue_delay(delay, now);
+        }
+        assert_eq!(controller.get_admitted_fraction(now) < 1.0, expected, "{delays_ms:?}");
+    }
+}
+
+#[test]
 fn hard_limit_sheds_the_lowest_priorities_as_the_delay_or_the_load_grows() {
     let controller = LoadController::new(Duration::from_millis(400), Instant::now());
     for (delay_ms, load, expected) in [(0, 0.0, 0), (400, 1.0, 0), (800, 0.0, 192), (0, 2.0, 192), (1600, 2.0, 240)] {
@@ -217,7 +232,7 @@ fn state_stays_finite_after_any_input_and_shedding_ends_within_ten_seconds() {
                 let delay = Duration::from_micros(rng.random_range(max_delay_us / 2..=max_delay_us));
                 let gate_fraction = GateFraction(rng.random::<bool>().then_some(controller.admitted_fraction));
                 let client = ClientId::from_name(rng.random::<u8>());
-                match event_mask & 1 << rng.random_range(0..7) {
+                match event_mask & 1 << rng.random_range(0..8) {
                     1 => controller.record_query(rng.random(), gate_fraction, delay, now),
                     2 => controller.record_further_query(controller.admitted_fraction, now),
                     4 => controller.record_egress_delay(delay, now),
@@ -225,6 +240,7 @@ fn state_stays_finite_after_any_input_and_shedding_ends_within_ten_seconds() {
                     16 => _ = controller.admit_connection(SystemTime::UNIX_EPOCH + delay, now),
                     32 => _ = controller.admit_handshake(delay, now),
                     64 => controller.record_round_trip(client, delay, gate_fraction.0.map(|_| Duration::ZERO), now),
+                    128 => controller.record_run_queue_delay(delay, now),
                     _ => {}
                 }
                 let fraction = controller.get_admitted_fraction(now);
@@ -238,6 +254,7 @@ fn state_stays_finite_after_any_input_and_shedding_ends_within_ten_seconds() {
         for index in 0..100 {
             now += Duration::from_millis(100);
             controller.record_egress_delay(Duration::ZERO, now);
+            controller.record_run_queue_delay(Duration::ZERO, now);
             if let Some(fraction) = controller.admit_connection(SystemTime::UNIX_EPOCH + index * TICK_DURATION, now) {
                 controller.record_query(rng.random(), GateFraction(Some(fraction)), Duration::ZERO, now);
                 controller.record_answer(now);

@@ -55,7 +55,7 @@ pub async fn build_draft(
     BuiltDraft::store_draft(store, table, tail).await.map(Some)
 }
 
-/// That of scan threads, whose cores a build would otherwise take on a shared host.
+/// Above that of scan threads, whose cores a build would otherwise take on a shared host.
 const BUILD_THREAD_NICENESS: i32 = 10;
 
 /// The sequencer plans on the global pool, where its work would queue behind whole chunks.
