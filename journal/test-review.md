@@ -86,3 +86,27 @@ Another model developer read the first reviewer's own changes, and every change 
 The second reviewer's own changes are in [intermittent-tests/cluster.md](intermittent-tests/cluster.md). A third model developer read those under `crates/`, and found them as strict or stricter.
 That reader also checked the last form of `new_configuration_overrides_a_rival_chain_from_a_stolen_root_key`. It no longer asserts the
 refusal's code, which `three_operators_move_no_client_to_their_chain_but_stop_its_shares_under_a_rival_one` now does.
+
+## Third review
+
+The second reviewer read every removed or changed line of an existing test from 685eecdc to 819fb7b3. It ran none of these tests. Changes that only follow a signature are omitted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `client_returns_from_a_rival_chain_to_the_one_that_most_operators_hold` | Two of three rivals may now end in `outdated_config` | **Weaker**, and accepted: returning from them gave forged records (F621). K13 lists the lost availability |
+| `corrections.rs`, K36's expected failure | Keeps only the deletion | The fixed half has a test of its own |
+| `edit_model.rs` | Confirmations by field, and outdated rows | Stricter |
+| `ordering.rs`, a lag of most of the timeout | Asserts the opposite, with more liars and lags | Stricter |
+| `floor.rs`, `failover.rs`, `search_rules.rs`, the controller's random inputs | Five replies; 5 heads instead of 12; a backslash; one more event | Stricter |
+| Publisher, `history/tests.rs` | Sets aside the new field before it compares | As strict; the field is asserted separately |
+| `the_group_shrinks_to_one_replica_once_its_raft_log_is_deleted` | A runtime of its own | As strict |
+| Replication model | A leader may copy its committed version | More behaviours under the same properties |
+| `page-layout.test.ts`, a detached row | Lettered fields instead of the source | Follows F568. Every cell and its column are asserted |
+| F624's script | Fails only if the dose is beside the wrong label | Narrower than the tester's, and accepted: that is the harm. Its author saw it fail on the old page |
+| `node.test.ts` (T11) | 280 KB | The fixes need the room |
+| K23's script | A further mode | The old one is unchanged |
+
+## Fixes that later fixes might have undone
+
+All 290 scripts of fixed bugs ran on release builds of 685eecdc, four at a time on an overloaded host, and 281 passed. Those of K18, K20, K23, K24, F225, F227 and F330
+then passed on reserved cores. F226's failed again on four of them with a busy disk, and passed on eight with tmpfs. F149's had met a race, which is [F801](bugs/F801-export-after-early-failover.md).

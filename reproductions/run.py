@@ -29,9 +29,26 @@ FIRST_PORT, PORTS_PER_JOB, MAX_JOB_COUNT = 10000, 500, 16
 NAMESPACE_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 NAMESPACE_COMMAND += ["bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?', "bash"]
 # These take minutes, and start first so that none runs alone at the end.
-SLOW_PATTERNS = ("scale/", "F7", "F14", "F20", "F22", "F55", "F85", "F148", "F247", "F289")
+SLOW_PATTERNS = ("scale/", "F7", "F14", "F20", "F22", "F55", "F85", "F148", "F247", "F289", "F801", "K41")
 # These check a rate or a latency, and run after the others with more cores each.
-TIMING_PATTERNS = ("K18", "K20", "K23", "K24", "F225", "F226", "F227", "F330", "F332", "F463", "F501", "F502")
+TIMING_PATTERNS = (
+    "K18",
+    "K20",
+    "K23",
+    "K24",
+    "F225",
+    "F226",
+    "F227",
+    "F330",
+    "F332",
+    "F463",
+    "F501",
+    "F502",
+    "F471",
+    "F495",
+    "F562",
+    "F563",
+)
 TIMING_CORES_PER_JOB = 8
 
 

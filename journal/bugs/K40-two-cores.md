@@ -22,6 +22,20 @@ Neither was repeated on two cores. One model, which has since moved to `scripts/
 
 The 198 web tests of commit 216304b passed on two cores of a busy host, in 559 s.
 
+The Python and Kotlin tests passed once on two reserved cores, with their cluster.
+
+## The overload simulations with other seeds
+
+At commit 685eecdc, the controller's two tests passed with each of seeds 1 to 30. Of the client's three, one failed with three of seeds 1 to 10:
+
+| Seed | Readers and load | Result | Limit |
+|---|---|---|---|
+| 3, 4 | New, three times the peak | Goodput of 89.96% and 89.79% | 90% |
+| 10 | Warm, 1.2 times the peak | p99 of 427 ms | 420 ms |
+
+The tuning thus hides no collapse in these runs, but the limits lie within the variation between seeds.
+
 ## Still open
 
-The binding and documentation tests have not run on two cores. The overload simulations still pass narrowly.
+That test passes only with some seeds. Its limits were not widened, nor the constants tuned again. `overload_still_misses_its_limits_with_other_seeds`
+is the expected failure, which `scripts/test-large` runs. The documentation tests have not run on two cores.

@@ -16,7 +16,15 @@ import ssl
 import subprocess
 import time
 
-from storage_cluster import TPIR, Cluster, enter_network_namespace, require_condition, run_scenario, run_tpir, wait_until
+from storage_cluster import (
+    TPIR,
+    Cluster,
+    enter_network_namespace,
+    require_condition,
+    run_scenario,
+    run_tpir,
+    wait_until,
+)
 
 WIRE_FORMAT = b"\x02"
 MAGIC = b"tpir root document 2"
