@@ -45,6 +45,13 @@ describe("the neighbours of a number", () => {
   const served = useServedPage([
     ...SEQUENCE_GUIDES.map(({ key, lines }) => ({ key, value: JSON.stringify(lines.map(joinItems)) })),
     ...DETACHED_ROW_GUIDES,
+    { key: "empty-cell", value: "א\tב\tג\tד\nה\t1\t2\t3\n\nאחת\nשתיים\n\nאספירין\t\t500 mg" },
+    { key: "two-sentences", value: "לילדים: Acamol 250 mg. Aspirin אסור" },
+    { key: "spaced-cells", value: "אספירין  stop  500 mg" },
+    {
+      key: "narrower-table",
+      value: "A\tB\tC\tD\nE\tF\tG\tH\n\nOne\nTwo\n\nAge           1-5 y   6-12 y\nMaximum dose  240 mg  500 mg",
+    },
   ]);
 
   describeInBrowsers(
@@ -75,6 +82,31 @@ describe("the neighbours of a number", () => {
         assert.deepEqual(failures, []);
       });
 
+      test("come from its own sentence, cell or table", async () => {
+        const findFirstGlyphs = async (key: string, texts: [string, string]): Promise<[Glyph, Glyph]> => {
+          await getReader().openKey(key);
+          const glyphs = await listGlyphs(getReader());
+          return texts.map((text) => findOccurrences(glyphs, text)[0]?.[0] ?? assert.fail(text)) as [Glyph, Glyph];
+        };
+        await getReader().setWidth(800);
+        const [label, name] = await findFirstGlyphs("two-sentences", ["לילדים", "Aspirin"]);
+        const [secondCell, thirdCell] = await findFirstGlyphs("spaced-cells", ["stop", "500"]);
+        const [heading, dose] = await findFirstGlyphs("narrower-table", ["1-5", "240"]);
+        assert.deepEqual(
+          [isOnSameLine(label, name), secondCell.x > thirdCell.x, Math.abs(heading.x - dose.x) < 5],
+          [false, true, true],
+        );
+      });
+
+      test("include the symbols of an empty cell on their stored side", async () => {
+        await getReader().openKey("empty-cell");
+        const [dose = assert.fail()] = findOccurrences(await listGlyphs(getReader()), "500")[0] ?? [];
+        const gapX = await getReader().page.$eval("#guide-text .gap", (gap) =>
+          Math.min(...[...gap.getClientRects()].filter(({ width }) => width > 0).map(({ x }) => x)),
+        );
+        assert.ok(gapX > dose.x);
+      });
+
       test("include no other column's heading if its row is detached", async () => {
         for (const [index, { key, value }] of DETACHED_ROW_GUIDES.entries()) {
           await getReader().setWidth(index % 2 === 0 ? 360 : 800);
@@ -82,13 +114,13 @@ describe("the neighbours of a number", () => {
           const { label, hasDelimiters } = await getReader().page.$$eval("#guide-text :is(p, td, th)", (blocks) => {
             const block = blocks.find(({ textContent }) => textContent.includes("4000"));
             const gap = block?.querySelector(".gap");
-            const symbol = gap ? getComputedStyle(gap, "::after").content : "none";
+            const symbol = gap ? getComputedStyle(gap, "::before").content : "none";
             return {
               label: block?.closest("dd")?.previousElementSibling?.textContent,
               hasDelimiters: symbol !== "none" || /[|⇥]/.test(block?.closest("div")?.textContent ?? ""),
             };
           });
-          if (label) assert.match(label, /^(?:Adults|C)$/, value);
+          if (label) assert.match(label, /^(?:Adults|[C-E])$/, value);
           else if (!hasDelimiters) {
             const glyphs = await listGlyphs(getReader());
             const getX = (text: string): number => findOccurrences(glyphs, text)[0]?.[0]?.x ?? assert.fail(value);

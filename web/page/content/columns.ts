@@ -26,8 +26,8 @@ export function renderColumns(lines: string[], hasGroups: boolean, position: num
   );
 }
 
-export function renderDetachedRows(rows: string[][]): HTMLElement {
-  return renderDetachedFields(createCells(rows));
+export function renderDetachedRows(rows: string[][], firstColumnIndex: number): HTMLElement {
+  return renderDetachedFields(createCells(rows), firstColumnIndex);
 }
 
 function countColumns(rows: string[][]): number {

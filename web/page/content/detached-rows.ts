@@ -4,6 +4,11 @@
 import { createElement, listTextNodes } from "../dom.js";
 import { splitCells, splitLines } from "./cells.js";
 
+export interface DetachedRows {
+  rows: string[][];
+  firstColumnIndex?: number;
+}
+
 /** The first rows of a table are split again for each later row, so this limit keeps the time linear. */
 const MAX_TABLE_START_LENGTH = 500;
 const GAP_PATTERN = /([^\S\n]{2,}|\t)/;
@@ -32,13 +37,17 @@ function splitCompleteRows(tableStart: string[], lines: string[]): string[][] | 
   return rows?.every((row) => row.length === columnCount) ? rows : undefined;
 }
 
-/** Returns whether `lines` are full rows of data with fewer cells than the table, and only spaces between them. */
-export function mayHideEmptyColumn(tableStart: string[], lines: string[]): boolean {
-  if (tableStart.join().length > MAX_TABLE_START_LENGTH || /[\t|]/.test(lines.join())) return false;
+/**
+ * Full rows of data with fewer cells than the table, and only spaces between them, are either another table or rows with
+ * an empty column. Returns their cells, and an index past the table's columns so that no label names one of those.
+ */
+export function splitNarrowerRows(tableStart: string[], lines: string[]): DetachedRows | undefined {
+  if (tableStart.join().length > MAX_TABLE_START_LENGTH || /[\t|]/.test(lines.join())) return undefined;
   const [columnCount, rows] = [splitCells(tableStart)?.[0]?.length ?? 0, splitCells(lines) ?? []];
   const [firstRow = []] = rows;
   const isFull = (row: string[]): boolean => row.length === firstRow.length && row.slice(1).every(Boolean);
-  return firstRow.length < columnCount && /\p{N}/u.test(firstRow.join()) && rows.every(isFull);
+  const isNarrower = firstRow.length < columnCount && /\p{N}/u.test(firstRow.join()) && rows.every(isFull);
+  return isNarrower ? { rows, firstColumnIndex: columnCount } : undefined;
 }
 
 /** Draws a symbol in place of each wide gap that follows a table, or a line with such a gap, in `container`. */
@@ -67,6 +76,6 @@ export function collapseGaps(container: HTMLElement): void {
 /** The white space stays in the document, where it still ends a value. */
 function createGapSymbol(gap: string): HTMLElement {
   const element = createElement("span", { className: "gap" }, [gap.replace(/[^\t]/g, " ")]);
-  element.dataset.symbol = "⇥ ".repeat(gap.split("\t").length - 1) || "␣ ";
+  element.dataset.symbol = " ⇥".repeat(gap.split("\t").length - 1) || " ␣";
   return element;
 }

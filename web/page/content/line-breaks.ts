@@ -7,6 +7,8 @@ import { isLatinPhrase, RTL_RANGES, type ValueRange } from "./values.js";
 const RTL_TEXT_PATTERN = new RegExp(`[${RTL_RANGES}](?:[^\\p{L}\\t${RTL_RANGES}]*[${RTL_RANGES}])*`, "gu");
 /** A number that is not part of a name such as `B12`, with its separators. */
 const NUMBER_PATTERN = /(?:^|[^\p{L}\p{N}])\p{N}(?:[^\p{L}\p{N}]?\p{N})*/gu;
+/** Punctuation before a space, or a name after a number. */
+const SECOND_PART_PATTERN = /[^\p{L}\p{M}\p{N}\s]\s|\p{N}\P{N}*\p{Lu}\p{Ll}/u;
 
 /** Returns the offsets at which `line` must wrap, ascending. `values` are all of its values. */
 export function listLineBreaks(line: string, values: ValueRange[], isRightToLeftLine: boolean): number[] {
@@ -16,18 +18,18 @@ export function listLineBreaks(line: string, values: ValueRange[], isRightToLeft
   return [...new Set(offsets.map(includeBracket))].filter((offset) => offset > textStart);
 }
 
-/** A phrase with several numbers is also separated from the words around it, each of which may label one number. */
+/** A phrase with several parts is also separated from the words around it, each of which may belong to one part. */
 function listLatinPhraseBreaks(line: string, values: ValueRange[]): number[] {
   return values.flatMap(({ start, end }, index) => {
     const text = line.slice(start, end);
     if (!isLatinPhrase(text)) return [];
-    const hasSeveralNumbers = (text.match(NUMBER_PATTERN)?.length ?? 0) > 1;
+    const hasSeveralParts = (text.match(NUMBER_PATTERN)?.length ?? 0) > 1 || SECOND_PART_PATTERN.test(text);
     const [previous, next] = [values[index - 1], values[index + 1]];
     const followsValue = previous && !/\p{L}/u.test(line.slice(previous.end, start));
-    const offsets = hasSeveralNumbers || followsValue ? [start] : [];
+    const offsets = hasSeveralParts || followsValue ? [start] : [];
     const wordOffset = line.slice(end, next?.start).search(/\p{L}/u);
     if (wordOffset < 0 && next) offsets.push(next.start);
-    if (wordOffset >= 0 && hasSeveralNumbers) offsets.push(end + wordOffset);
+    if (wordOffset >= 0 && hasSeveralParts) offsets.push(end + wordOffset);
     return offsets;
   });
 }

@@ -99,7 +99,7 @@ function parseNumber(number: string): string | undefined {
     groups.slice(isInternational ? 2 : 1).every((group) => group.length > 1) &&
     !HOURS_PATTERN.test(text) &&
     // Some countries dial the zero of an area code after their country code, and others do not.
-    !(isInternational && mayHaveTrunkPrefix(groups)) &&
+    !(isInternational && mayHaveTrunkPrefix(text, groups)) &&
     !mayBeSeveralNumbers(text, isInternational) &&
     // A space after a group of four or more digits that follows a hyphen starts other text: "555-1234 24".
     !/-\d{4,} \d{1,3}$|-\d+-\d+ /.test(text) &&
@@ -107,15 +107,15 @@ function parseNumber(number: string): string | undefined {
   return isOneNumber && /^\d+$/.test(digits) ? (/[+*]/.exec(text)?.[0] ?? "") + digits : undefined;
 }
 
-/** Returns whether a zero starts the group after the country code. */
-function mayHaveTrunkPrefix(groups: string[]): boolean {
-  return groups[groups[0] === "00" ? 2 : 1]?.startsWith("0") ?? false;
+/** Returns whether one digit is in brackets, or a zero starts the group after the country code. */
+function mayHaveTrunkPrefix(text: string, groups: string[]): boolean {
+  return /\([1-9]\)/.test(text) || (groups[groups[0] === "00" ? 2 : 1] ?? "").startsWith("0");
 }
 
 /** Returns whether a separator in `text` can have a whole number on each side: `112 113` has the shape of `116 117`. */
 function mayBeSeveralNumbers(text: string, isInternational: boolean): boolean {
   const countDigits = (part: string): number => part.replace(/\D/g, "").length;
-  if (!text.includes(" ")) return /^\d{3}[-.]\d{3}$/.test(text);
+  if (!text.includes(" ")) return /^\d{2,3}(?:[-.]\d{2,3}){1,2}$/.test(text);
   const number = isInternational ? text.replace(/^\(?00|\(0\)/g, "") : text;
   if (!DIALING_PREFIX_PATTERN.test(text) || countDigits(number) < MIN_SPACED_NUMBER_LENGTH) return true;
   return [...number.matchAll(/ /g)].some(

@@ -2,12 +2,12 @@
 // and columns that tabs, bars or runs of spaces separate.
 
 import { splitCells } from "./cells.js";
-import { mayHideEmptyColumn, splitDetachedRows } from "./detached-rows.js";
+import { type DetachedRows, splitDetachedRows, splitNarrowerRows } from "./detached-rows.js";
 
 export type Block =
   | { kind: "markdown" | "code"; text: string }
   | { kind: "columns"; lines: string[]; hasGroups: boolean }
-  | { kind: "detached"; rows: string[][] };
+  | ({ kind: "detached" } & DetachedRows);
 
 /** A longer line with runs of spaces is prose. */
 const MAX_ALIGNED_LINE_LENGTH = 160;
@@ -51,7 +51,8 @@ function findDetachedRows(blocks: Block[]): Block[] {
       const rows = splitDetachedRows(tableStart, block.lines);
       const isData = (cell: string): boolean => !cell || /\p{N}/u.test(cell);
       if (rows?.[0]?.slice(1).some(isData)) return [{ kind: "detached", rows }];
-      if (mayHideEmptyColumn(tableStart, block.lines)) return [{ kind: "markdown", text: block.lines.join("\n") }];
+      const narrowerRows = splitNarrowerRows(tableStart, block.lines);
+      if (narrowerRows) return [{ kind: "detached", ...narrowerRows }];
       tableStart = selectTableStart(block.lines);
       return [block];
     }

@@ -28,8 +28,9 @@ export function renderTable(rows: TableCell[][], position: number, hasHeader: bo
 }
 
 /** Labels each cell with the letter of its column, at every width. */
-export function renderDetachedFields(rows: TableCell[][]): HTMLElement {
-  const fields = renderFields([(rows[0] ?? []).map(createColumnLabel), ...rows]);
+export function renderDetachedFields(rows: TableCell[][], firstColumnIndex: number): HTMLElement {
+  const labels = (rows[0] ?? []).map((cell, index) => createColumnLabel(cell, firstColumnIndex + index));
+  const fields = renderFields([labels, ...rows]);
   const text = Array.from(fields.querySelectorAll("dd"), (cell) => cell.textContent).join();
   return createElement("div", { className: "table", dir: isRightToLeft(text) ? "rtl" : "ltr" }, [fields]);
 }

@@ -52,7 +52,10 @@ const NUMERIC_COMMA_PATTERN = /(\p{Nd})،(?=\p{Nd})/gu;
 const MIN_CODE_LENGTH = 6;
 /** Brackets, column separators, and the operators and dashes that can stand between two values. */
 const DELIMITER_PATTERN = /[()[\]{}\t|¦│⇥،←⇐⟵•]|\s{2,}|=>?|(?:\p{Pd}+>?|−)(?=\s|$)/gu;
-const LATIN_TEXT_END_PATTERN = new RegExp(`[${RTL_RANGES}${EMBEDDING_CONTROLS}()[\\]{}\\t|¦│⇥،←⇐⟵]`, "u");
+const LATIN_TEXT_END_PATTERN = new RegExp(
+  `[${RTL_RANGES}${EMBEDDING_CONTROLS}()[\\]{}\\t|¦│⇥،←⇐⟵]|^\\s{2}|\\s{3}`,
+  "u",
+);
 /** Captures the symbols before the first word or bracket, the words, and the symbols after them. */
 const VALUE_PARTS_PATTERN = /^([^\p{L}\p{N}([{]*)(.*[\p{L}\p{M}\p{N})\]}])(.*)$/u;
 

@@ -223,7 +223,7 @@ impl<'a> PhraseTable<'a> {
                 (other.token_count, Reverse(other.count_affix_bytes()), other.is_signed, Reverse(other.rule_index))
             };
             let best_match = self.find_matches(&readings[index..]).into_iter().max_by_key(get_priority);
-            if token.starts_clause {
+            if token.starts_clause && token.spaced_number.is_none() {
                 replaced.push_str(", ");
             }
             if let Some(PhraseMatch { rule_index, token_count, is_signed, affixes: [prefix, suffix] }) = best_match {
@@ -234,6 +234,10 @@ impl<'a> PhraseTable<'a> {
                 let meaning = last.attach_sign(meaning, last.written_sign.filter(|_| !is_signed));
                 replaced.push_str([prefix, &meaning, suffix].join(" ").trim());
                 has_other_words |= !prefix.is_empty() || !suffix.is_empty();
+            } else if token.spaced_number.is_some() {
+                replaced.push_str(&token.spaced_source);
+                replaced.extend(token.unit.filter(|&unit| unit == "%"));
+                (index, has_other_words) = (index + 1, true);
             } else {
                 let text = if token.is_designation { token.text.to_ascii_uppercase() } else { token.text.clone() };
                 replaced.extend(

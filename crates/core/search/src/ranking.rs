@@ -180,7 +180,7 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     let is_opposite = changes_meaning(&query.all_tokens, &all_title_tokens);
     let has_word = |word_match: &WordMatch| word_match.get_best_grade() > Grade::Ambiguous && !word_match.is_ambiguous;
     let has_all_words = is_exact || (!is_opposite && matcher.query_matches.iter().all(has_word) && has_later_words());
-    let mut coverage = matcher.measure_coverage(has_same_spelling);
+    let mut coverage = matcher.measure_coverage();
     coverage.add_polarity(is_opposite);
     let is_unit = |text: &str| query.words.iter().any(|word| word.token.unit == Some(text));
     let name_words = matcher.collect_words(|word, _| !word.token.is_numeric() && !is_unit(&word.token.text));
@@ -428,7 +428,7 @@ impl Matcher<'_> {
         word_matches.fold(0, |set, (word, word_match)| set << 1 | u16::from(is_member(word, word_match)))
     }
 
-    fn measure_coverage(&self, has_same_spelling: bool) -> Coverage {
+    fn measure_coverage(&self) -> Coverage {
         let mut title_matches = self.title_tokens.iter().zip(&self.title_qualities);
         let has_other_number =
             title_matches.any(|(token, &quality)| (token.is_numeric() || token.number.is_some()) && quality == 0.0);
@@ -441,10 +441,10 @@ impl Matcher<'_> {
         let whole_words = self.collect_words(|_, word_match| word_match.get_best_grade() == Grade::Whole);
         let literal_words = self.collect_words(|_, word_match| word_match.get_best_grade() > Grade::Approximate);
         let is_designated = |typed: &&Token| {
-            let sign = typed.adjacent_sign.filter(|_| typed.named_sign.is_none());
+            let sign = typed.adjacent_sign.filter(|_| typed.is_numeric());
             self.title_tokens.iter().filter(|token| token.text == typed.text).any(|token| {
                 (token.is_designation && typed.text.len() > 1)
-                    || (sign.is_some() && (has_same_spelling || sign == token.get_sign()))
+                    || (sign.is_some() && sign == token.written_sign.or(token.adjacent_sign))
             })
         };
         Coverage {

@@ -29,6 +29,8 @@ const UNITS: [&str; 20] = [
 const BLOOD_GROUPS: [&str; 6] = ["a", "ab", "b", "o", "rh", "rhd"];
 const RECEPTORS: [&str; 4] = ["er", "her2", "hr", "pr"];
 
+const DEGREE_UNITS: [&str; 5] = ["°", "度", "摄氏", "攝氏", "องศา"];
+
 const MICROGRAM_SYMBOLS: [&str; 3] = ["mcg", "ug", "μg"];
 
 /// Hebrew dots, the Arabic tatweel and the superscript alef, which index words keep.
@@ -45,7 +47,7 @@ const OTHER_DOTS: [&str; 8] = ["。", "・", "‧", "∙", "⋅", "..", ".,", ",
 
 const QUOTATION_MARKS: &str = "\"'`‘’‚‛“”„‟«»‹›";
 
-/// Keeps a doubtful sign doubtful when its token is written as text and split again.
+/// With a degree sign after the number, keeps a doubtful sign doubtful when its token is written as text and split again.
 const DOUBTFUL_SIGN: &str = "、-";
 
 /// One word of [`split_words`], or the words of one number.
@@ -58,9 +60,9 @@ pub(crate) struct Token {
     /// The `+`, `-`, `<` or `>` of "O-", "HER2+", "-20" or "<5".
     pub written_sign: Option<char>,
     pub is_sign_leading: bool,
-    /// Whether the leading `-` may be a hyphen, because its script has no spaces: "保存-70".
+    /// Whether the leading `-` may be a hyphen, because its script has no spaces: "保存-70度".
     pub is_sign_doubtful: bool,
-    /// A `+` or `-` before a number or after a word that is probably punctuation: "freezer - 20", "HIV-partner".
+    /// A `+` or `-` before a number or after a word that is probably punctuation: "freezer - 20", "HIV - partner".
     pub adjacent_sign: Option<char>,
     /// Whether it may follow a decimal separator: "0. 5", "2 .5", "2。5", "،5".
     pub may_be_decimals: bool,
@@ -71,6 +73,8 @@ pub(crate) struct Token {
     /// This token and the previous one as one number, if only spaces prevent that: "0. 5" and "1 : 1000".
     /// "1 in 1000" is also `1:1000`.
     pub spaced_number: Option<String>,
+    /// With `spaced_number`, the source from the end of the previous token to the end of this one.
+    pub spaced_source: String,
     pub number: Option<u32>,
     /// Whether it is not known to equal the other notation of `number`: "4 mg", or "I", "IV", "V" or "X" without a
     /// label.
@@ -156,7 +160,7 @@ impl Token {
             signed.insert_str(0, ARABIC_COMMA);
         }
         if sign.is_some() && self.is_sign_doubtful {
-            signed.insert_str(0, DOUBTFUL_SIGN);
+            signed = [DOUBTFUL_SIGN, text, DEGREE_UNITS[0]].concat();
         } else if let Some(sign) = sign {
             signed.insert(if self.is_sign_leading { 0 } else { text.len() }, sign);
         }
@@ -221,6 +225,9 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
         let is_dilution = previous == "in" && index > 1 && tokens[index - 2].text == "1" && text.starts_with(is_digit);
         let number =
             if is_dilution { Some(["1:", text].concat()) } else { infix.map(|infix| [previous, infix, text].concat()) };
+        if number.is_some() {
+            tokens[index].spaced_source = decomposed[spans[index - 1].end..spans[index].end].to_owned();
+        }
         tokens[index].spaced_number = number.map(|number| normalize_number(&number));
         tokens[index].may_be_decimals = may_be_decimals;
     }
@@ -251,7 +258,13 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
         };
         let (word, next) = (&*tokens[index].text, get_text(index + 1).unwrap_or_default());
         let follows_label = get_text(index.wrapping_sub(1)).is_some_and(|previous| is_one_of(previous, &LABEL_WORDS));
-        let named_sign = parse_sign_word(next);
+        // "O Rh negative" is "O-".
+        let precedes_rh = has_all_notations && BLOOD_GROUPS.contains(&word) && ["rh", "rhd", "rhesus"].contains(&next);
+        let rh_sign = tokens[index + 1..]
+            .iter()
+            .take(if precedes_rh { 3 } else { 0 })
+            .find_map(|token| token.written_sign.filter(|_| !token.is_sign_leading).or(parse_sign_word(&token.text)));
+        let named_sign = parse_sign_word(next).or(rh_sign);
         let is_blood_group = word == "a"
             && named_sign.is_some()
             && get_text(index + 2).is_none_or(|later| is_stop_word(later) || is_one_of(later, &BLOOD_GROUP_WORDS));
@@ -261,14 +274,17 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
             || (matches!(word, "a" | "i")
                 && (follows_label
                     || is_blood_group
+                    || rh_sign.is_some()
                     || tokens[index].written_sign.or(tokens[index].detached_sign).is_some()));
-        // A letter after a name may be a numeral: "MPS I". The "x" of "2 x 5" and the pronoun "i" are none.
+        // A letter after a name or before another script may be a numeral: "MPS I", "I型".
+        // The "x" of "2 x 5" and the pronoun "i" are none.
         let follows_name = get_text(index.wrapping_sub(1)).is_some_and(|previous| {
             !is_stop_word(previous) && !previous.starts_with(is_digit) && !UNITS.contains(&previous)
         });
         let is_known_numeral = follows_label || (word.len() > 1 && word != "iv");
-        let may_be_numeral =
-            follows_label || word.len() > 1 || (follows_name && (word != "i" || tokens[index].capital_count > 0));
+        let may_be_numeral = follows_label
+            || word.len() > 1
+            || ((follows_name || !next.is_ascii()) && (word != "i" || tokens[index].capital_count > 0));
         let number = parse_digits(word).or_else(|| parse_roman_numeral(word).filter(|_| may_be_numeral));
         let ends_clause = tokens.get(index + 1).is_none_or(|next| next.starts_clause);
         let unit_text =
@@ -284,32 +300,35 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
     tokens
 }
 
-/// Records each `+` or `-` beside a token without a sign, so that no reading of it is lost.
+/// Records each `+` or `-` beside a token without a sign, unless it joins two words of a script with spaces.
 fn mark_possible_signs(tokens: &mut [Token], spans: &[Range<usize>], decomposed: &str) {
     for (index, span) in spans.iter().enumerate() {
+        let (preceding, following) = (&decomposed[..span.start], &decomposed[span.end..]);
         if tokens[index].written_sign.is_some() {
             continue;
         } else if !tokens[index].is_numeric() {
-            tokens[index].adjacent_sign = decomposed[span.end..].trim_start().chars().next().and_then(parse_sign);
+            tokens[index].adjacent_sign = find_spaced_sign(following);
             continue;
         }
-        let mut characters = decomposed[..span.start].trim_end().chars();
-        let sign = characters.next_back().and_then(parse_sign);
-        // "5-12" and "5岁-12岁".
+        let mut characters = preceding.trim_end().chars();
+        let Some(sign) = characters.next_back().and_then(parse_sign) else { continue };
+        let previous = characters.next_back().unwrap_or(' ');
+        // "5 - 12" and "2度-8度".
         let ends_range = match &tokens[..index] {
-            [.., previous] if previous.text.ends_with(is_digit) && previous.is_numeric() => true,
+            _ if previous != ' ' && !previous.is_alphanumeric() => false,
+            [.., first] if first.text.ends_with(is_digit) && first.is_numeric() => true,
             [.., first, unit] => first.is_numeric() && tokens.get(index + 1).is_some_and(|next| next.text == unit.text),
             _ => false,
         };
-        if sign.is_none() || ends_range {
+        if ends_range || (previous.is_alphanumeric() && !is_unspaced_script(previous)) {
             continue;
         }
         let token = &mut tokens[index];
-        let is_attached = !decomposed[..span.start].ends_with(char::is_whitespace);
-        if sign == Some('-') && is_attached && characters.next_back().is_some_and(is_unspaced_script) {
-            (token.written_sign, token.is_sign_leading, token.is_sign_doubtful) = (sign, true, true);
+        let has_degrees = DEGREE_UNITS.iter().any(|unit| following.trim_start().starts_with(unit));
+        if sign == '-' && has_degrees && is_unspaced_script(previous) {
+            (token.written_sign, token.is_sign_leading, token.is_sign_doubtful) = (Some(sign), true, true);
         } else {
-            token.adjacent_sign = sign;
+            token.adjacent_sign = Some(sign);
         }
     }
 }
@@ -417,9 +436,12 @@ fn find_trailing_sign(word: &str, following: &str) -> Option<char> {
 
 /// `following` is the text after `word`.
 fn find_detached_sign(word: &str, following: &str) -> Option<char> {
+    find_spaced_sign(following).filter(|_| BLOOD_GROUPS.contains(&word) || RECEPTORS.contains(&word))
+}
+
+fn find_spaced_sign(following: &str) -> Option<char> {
     let mut characters = following.strip_prefix(' ')?.chars();
-    let has_signs = BLOOD_GROUPS.contains(&word) || RECEPTORS.contains(&word);
-    parse_sign(characters.next()?).filter(|_| has_signs && characters.next() == Some(' '))
+    parse_sign(characters.next()?).filter(|_| characters.next() == Some(' '))
 }
 
 /// Returns whether a sign or a decimal separator after `preceding` belongs to the next number, and is no punctuation.

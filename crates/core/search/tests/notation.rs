@@ -184,7 +184,9 @@ fn dash_before_a_number_selects_the_negative_title_after_any_word() {
     for word in ["Freezer", "疫苗保存", "検体保管、", "ワクチン", "เก็บที่", "보관", "הקפאה", "التخزين،", "Хранение"]
     {
         let (negative, positive) = (format!("{word} -70 C, full instructions"), format!("{word} 70 C"));
-        for dash in [" -", "-", "\u{2212}", "\u{FF0D}", " - ", " \u{2013} "] {
+        let dashes = [" -", " - ", " \u{2013} ", "-", "\u{2212}", "\u{FF0D}"];
+        let has_spaces = ["Freezer", "보관", "הקפאה", "Хранение"].contains(&word);
+        for dash in &dashes[..if has_spaces { 3 } else { 6 }] {
             assert_first_hits(&[&negative, &positive], &[(&format!("{word}{dash}70 C"), &negative, false)]);
         }
     }
@@ -199,7 +201,7 @@ fn minus_sign_after_a_script_without_spaces_is_no_exact_match_for_its_absence() 
     );
     assert_first_hits(&[positive, "疫苗保存-70度"], &[("疫苗保存70度", positive, false)]);
     assert_first_hits(&[positive], &[("疫苗保存-70度", positive, true)]);
-    assert_first_hits(&["布洛芬-200mg 使用说明", "布洛芬400mg"], &[("布洛芬200mg", "布洛芬-200mg 使用说明", true)]);
+    assert_first_hits(&["布洛芬-200mg 使用说明", "布洛芬400mg"], &[("布洛芬200mg", "布洛芬-200mg 使用说明", false)]);
     assert_first_hits(
         &["儿童5岁-12岁", "COVID-19"],
         &[("儿童 12岁", "儿童5岁-12岁", false), ("covid 19", "COVID-19", false)],
@@ -221,10 +223,45 @@ fn keyword_and_synonym_keep_a_minus_sign_after_a_script_without_spaces() {
 }
 
 #[test]
-fn dash_after_a_word_selects_the_negative_title() {
+fn only_a_spaced_dash_after_a_word_selects_the_negative_title() {
     let titles = ["HIV- partner of a patient", "HIV+ partner"];
-    assert_first_hits(&titles, &[("HIV - partner", titles[0], false), ("hiv-partner", titles[0], false)]);
-    assert_first_hits(&[titles[0], "HIV-partner"], &[("hiv-partner", "HIV-partner", false)]);
+    assert_first_hits(&titles, &[("HIV - partner", titles[0], false), ("HIV-infected partner", titles[1], true)]);
+}
+
+#[test]
+fn hyphen_of_a_name_or_a_range_is_no_sign() {
+    for (term, titles) in [
+        ("חיסון ב-25", ["אחסון חיסון ב-25", "אחסון חיסון ב -25 במקפיא"]),
+        ("白介素6检测", ["白介素-6检测", "白介素-2检测 6岁儿童"]),
+        ("布洛芬 6个月~2岁", ["布洛芬 6个月-2岁", "布洛芬 2岁6个月以上 注意事项"]),
+        ("血清保存20℃", ["血清保存20℃ 使用说明和注意事项", "血清保存4℃、-20℃"]),
+    ] {
+        assert_first_hits(&titles, &[(term, titles[0], false)]);
+    }
+}
+
+#[test]
+fn rules_keep_the_readings_of_hyphens_and_separators() {
+    let records = create_titled_records(&["Warfarin 0.5 mg", "Warfarin 2.5 mg", "Warfarin 5 mg", "Emergency"]);
+    let mut rules = PhraseRules::default();
+    rules.add_synonym(&["coumadin".to_owned()], "warfarin");
+    rules.add_pin(&["铯-137中毒".to_owned()], "key-3", Some(&records[3]));
+    let index = MemoryIndex::build(&records).with_rules(rules);
+    for (term, expected_index) in [("coumadin 0。5 mg", 0), ("coumadin 2 .5 mg", 1), ("铯137中毒", 3)] {
+        assert_eq!(index.run_search(term).hits[0].key, records[expected_index].key, "{term}");
+    }
+}
+
+#[test]
+fn blood_group_has_the_sign_of_its_rh_factor() {
+    let titles =
+        ["Group O- donors in hospital", "Group O+ donors", "Plasma A RhD negative for adults", "Plasma A RhD positive"];
+    assert_first_hits(&titles, &[("group O Rh negative", titles[0], true), ("plasma A-", titles[2], false)]);
+}
+
+#[test]
+fn numeral_before_another_script_is_a_number() {
+    assert_first_hits(&["I型糖尿病的饮食和治疗", "II型糖尿病"], &[("1型糖尿病", "I型糖尿病的饮食和治疗", true)]);
 }
 
 #[test]

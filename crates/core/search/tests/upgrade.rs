@@ -114,7 +114,7 @@ fn inner_words_that_release_0_3_0_added_to_revision_0_are_removed() {
 fn signs_of_revision_5_are_written_only_after_a_rebuild() {
     let mut records = common::create_titled_records(&["Plasma", "Vaccine"]);
     records[0].hints.keywords = vec!["A-VE".to_owned()];
-    records[1].hints.keywords = vec!["保存-70".to_owned()];
+    records[1].hints.keywords = vec!["保存-70度".to_owned()];
     for (revision, is_outdated) in [(4, true), (5, false)] {
         let mut index = MemoryIndex::build_revision(&records, &[], revision);
         let flags = ["plasma a-", "vaccine -70"].map(|term| index.run_search(term).is_approximate);
