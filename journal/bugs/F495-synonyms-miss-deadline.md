@@ -9,4 +9,6 @@
   deadlines are unchanged.
 - **Cost:** A term of over four words may list fewer hits, and is then not exhaustive. The labelled searches are
   unchanged. The deadline remains a margin: a device that slows down enough during a search refuses any term.
+- **Result:** On a busy host the script refused 19 and 25 of 32 terms of 170 and 700 words before the fix. In three runs
+  after it, it refused 1 to 3 of 32, and no short term. So a long term still has the smaller margin.
 - **Test:** `crates/core/search/tests/long_terms.rs`. Only the script measures the time.

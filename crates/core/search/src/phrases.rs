@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::inner_words::{list_inner_words, starts_syllable};
 use crate::number::is_digit;
 use crate::text::{get_prefix, is_stop_word, stem_word};
-use crate::token::{CONTRACTION_SUFFIXES, OPTIONAL_MARKS, Token, split_tokens};
+use crate::token::{CONTRACTION_SUFFIXES, OPTIONAL_MARKS, Token, split_revision_tokens, split_tokens};
+use crate::vocabulary::WHOLE_TERM_REVISION;
 
 /// The synonyms and pins of a table.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -267,6 +268,10 @@ impl PhraseRules {
         };
         let read_text = |text: &str| list_readings(&split_tokens(text), has_whole_terms);
         let mut is_meaning_read = vec![false; self.synonyms.len()];
+        // Rules that were set before revision 5 have "RH-VE" as two words.
+        if ["VE", "Ve"].iter().any(|suffix| term.contains(suffix)) {
+            mark_pins(&list_readings(&split_revision_tokens(term, WHOLE_TERM_REVISION), has_whole_terms));
+        }
         // An apostrophe can also end a word, as in "l'overdose".
         let split_term = term.contains(APOSTROPHES).then(|| split_at_apostrophes(term));
         for tokens in [Some(term), split_term.as_deref()].into_iter().flatten().map(split_tokens) {

@@ -10,7 +10,7 @@ use crate::pair_page::{MAX_SHORT_TITLE_TERM_COUNT, PagedTerm, choose_page_ids, i
 use crate::score::compute_word_weight;
 use crate::text::{STOP_WORDS, get_prefix, select_content_words, split_words, stem_word, visit_words};
 use crate::token::{Token, select_content_tokens, split_tokens};
-use crate::vocabulary::{TitleFrequency, Vocabulary, Word, WordStatistics};
+use crate::vocabulary::{SIGN_NOTATION_REVISION, TitleFrequency, Vocabulary, Word, WordStatistics};
 
 /// Later bytes of a term are ignored. It exceeds the longest title.
 const MAX_TERM_BYTES: usize = 1024;
@@ -141,6 +141,10 @@ impl Query {
         }
         query.add_respelled_title(&all_tokens, vocabulary);
         query.add_joined_words(vocabulary);
+        // An earlier index has "A-VE" only under "ve".
+        if vocabulary.extension.revision < SIGN_NOTATION_REVISION && query.spelling.contains("a-ve") {
+            query.add_choice_for_all_words(ListKey::for_term("ve"), 1.0);
+        }
         query.all_tokens = all_tokens;
         if vocabulary.has_pair_pages() {
             query.add_pair_pages(&frequent_terms, vocabulary);

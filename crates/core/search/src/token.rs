@@ -221,7 +221,7 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
         let infix = find_infix(previous, if is_other_dot { "." } else { separator }, text, "");
         let may_be_decimals = infix == Some(".")
             && parse_digits(previous).is_some()
-            && (previous == "0" || leading_separator.is_some() || ![",", ARABIC_COMMA].contains(&separator));
+            && (previous == "0" || leading_separator.is_some() || ![",", ARABIC_COMMA, "・"].contains(&separator));
         let is_dilution = previous == "in" && index > 1 && tokens[index - 2].text == "1" && text.starts_with(is_digit);
         let number =
             if is_dilution { Some(["1:", text].concat()) } else { infix.map(|infix| [previous, infix, text].concat()) };

@@ -111,6 +111,17 @@ fn inner_words_that_release_0_3_0_added_to_revision_0_are_removed() {
 }
 
 #[test]
+fn capital_ve_finds_its_title_and_pin_in_revision_4() {
+    let records = common::create_titled_records(&["Mother A-VE", "Emergency"]);
+    let mut rules = tpir_search::PhraseRules::default();
+    // Revision 4 stores "RH-VE bleeding" as this phrase.
+    rules.add_pin(&["rh ve bleeding".to_owned()], "key-1", Some(&records[1]));
+    let index = MemoryIndex::build_revision(&records, &[], 4).with_rules(rules);
+    let titles = ["A-VE", "RH-VE bleeding"].map(|term| index.run_search(term).hits[0].title.clone());
+    assert_eq!(titles, ["Mother A-VE", "Emergency"]);
+}
+
+#[test]
 fn signs_of_revision_5_are_written_only_after_a_rebuild() {
     let mut records = common::create_titled_records(&["Plasma", "Vaccine"]);
     records[0].hints.keywords = vec!["A-VE".to_owned()];
