@@ -273,19 +273,23 @@ impl Run<'_> {
         self.import_rows(editor, rows, option);
     }
 
-    /// Another editor changes the records several times. `editor` confirms them with or without their titles, and
-    /// changes their values and then their titles.
+    /// Another editor changes the records several times. `editor` confirms them with or without their titles, sends
+    /// the first values again, and then changes the values and the titles.
     fn catch_up_with_releases(&mut self, editor: &'static str) {
         let other_editor = EDITORS.into_iter().filter(|&other| other != editor).choose(&mut self.rng).unwrap();
         let (keys, mut releases) = (Vec::from_iter(self.keys.keys().cloned()), Vec::new());
-        for _ in 0..self.rng.random_range(2..7) {
+        for _ in 0..self.rng.random_range(3..10) {
             let rows = BTreeMap::from_iter(keys.iter().map(|key| (key.clone(), Some(self.change_record(key)))));
             self.import_rows(other_editor, &rows, "--overwrite-corrections");
             releases.push(rows);
         }
         let (mut rows, omits_title) = (releases.pop().unwrap(), self.rng.random_bool(0.5));
         self.import_fields(editor, &rows, "", omits_title);
-        self.import_rows(editor, &releases[0], "");
+        let mut outdated_rows = rows.clone();
+        for (fields, old_fields) in outdated_rows.values_mut().flatten().zip(releases[0].values().flatten()) {
+            fields[0] = old_fields[0].clone();
+        }
+        self.import_fields(editor, &outdated_rows, "", omits_title);
         for index in [0, 1] {
             rows.values_mut().flatten().for_each(|fields| fields[index] = self.create_text());
             self.import_fields(editor, &rows, "", omits_title && index == 0);
