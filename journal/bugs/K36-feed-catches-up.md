@@ -20,7 +20,7 @@ replaces it and is listed as `overwrite`, and an outdated row is still kept. End
 since importing a backup would then expose it to an old feed.
 
 A confirmation covers only the fields that the file has, or a later column would overwrite a correction that nobody saw. The publisher
-records which nonempty fields the put inherited: in a skippable frame of the chunk, and in spare bits of the archive's digest. Earlier
+records which fields the put inherited: in a skippable frame of the chunk, and in spare bits of the archive's digest. Earlier
 releases read both formats, and their confirmations, which needed every corrected field, still cover all.
 
 A confirmation that arrives during another import no longer makes that one skip its row.

@@ -512,3 +512,18 @@ fn a_new_token_is_kept_if_it_may_have_replaced_the_old_one() {
     fixture.start_cluster("");
     fixture.run_command("put dose --value 650mg --config new.toml");
 }
+
+#[test]
+fn a_file_without_a_field_does_not_confirm_its_removal() {
+    let fixture = start_fixture();
+    for rank in [3, 0] {
+        run_pharmacy(&fixture, &format!("put a --value one --rank {rank}"));
+    }
+    run_pharmacy(&fixture, "put a --value uno");
+    fixture.write_file("feed.csv", "id,text\na,uno\n");
+    for expected in [vec!["a"], vec![]] {
+        assert_eq!(list_keys(&run_editor(&fixture, "import feed.csv")["confirmed_edits"]), expected);
+    }
+    fixture.write_file("feed.csv", "id,text,search_rank\na,uno,9\n");
+    assert_conflict(&fixture, "feed.csv", "a");
+}

@@ -529,7 +529,25 @@ fn neither_a_restore_nor_a_revert_brings_back_an_edit_that_another_revert_has_sk
         String::from_utf8(fixture.assert_exit_code(&format!("{restore} --config editor.toml"), 2).stderr).unwrap();
     assert_eq!(list_keys(&run_editor(&fixture, "revert release")["later_edits"]), ["dose"]);
     assert_eq!(export_records(&fixture)["dose"]["value"], "650 mg");
+    fixture.write_file("feed.csv", TABLE.replace("500", "700"));
+    run_editor(&fixture, "import feed.csv --overwrite-corrections --import-id later");
+    assert_eq!(list_keys(&run_editor(&fixture, "revert later")["later_edits"]), ["dose"]);
+    assert_eq!(export_records(&fixture)["dose"]["value"], "700 mg");
     run_editor(&fixture, stderr.split('`').nth(1).unwrap().strip_prefix("tpir ").unwrap());
     assert_eq!(export_records(&fixture), expected);
     assert_eq!(run_editor(&fixture, &restore)["changed"], 0);
+}
+
+#[test]
+fn a_revert_within_prefixes_stays_complete_after_its_credential_is_revoked() {
+    let fixture = start_fixture();
+    fixture.run_command("editor add es --prefix es/ --output es.toml --config publisher-0/config.toml");
+    for name in ["good", "bad"] {
+        fixture.write_file("feed.csv", format!("id,text\ndose,{name}\nes/dose,uno\n"));
+        run_editor(&fixture, &format!("import feed.csv --import-id {name}"));
+    }
+    fixture.run_command("revert good --config es.toml");
+    fixture.run_command("editor revoke es --config publisher-0/config.toml");
+    run_editor(&fixture, "revert bad");
+    assert_eq!(export_records(&fixture)["dose"]["value"], "good");
 }

@@ -45,7 +45,7 @@ pub struct EditDigest {
     pub after: FieldHashes,
     #[serde(default)]
     pub status: EditStatus,
-    /// If an import's put changed nothing: the fields that it omitted although they are not empty, and so does not confirm.
+    /// If an import's put changed nothing: the fields that it omitted, and so does not confirm.
     #[serde(default, skip_serializing_if = "FieldMask::is_empty")]
     pub inherited_fields: FieldMask,
 }

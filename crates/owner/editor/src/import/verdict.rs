@@ -193,10 +193,12 @@ pub(super) fn find_confirmed_edit<'a>(
     provenance @ KeyProvenance { current, edits, .. }: &'a KeyProvenance,
     editor: Option<&str>,
 ) -> Option<&'a EditOrigin> {
-    (0..FIELD_COUNT).filter(|&index| row.fields.0[index] == current.0[index]).find_map(|index| {
-        let mut corrections = FieldChanges::new(provenance, index, editor).corrections.into_iter();
-        corrections.find(|edit| !is_seen_by(editor, edit, index, edits)).map(|edit| &edit.origin)
-    })
+    (0..FIELD_COUNT).filter(|&index| !row.is_inherited[index] && row.fields.0[index] == current.0[index]).find_map(
+        |index| {
+            let mut corrections = FieldChanges::new(provenance, index, editor).corrections.into_iter();
+            corrections.find(|edit| !is_seen_by(editor, edit, index, edits)).map(|edit| &edit.origin)
+        },
+    )
 }
 
 #[cfg(test)]

@@ -18,6 +18,8 @@ const COMPRESSION_LEVEL: i32 = 1;
 const NOTE_FRAME_MAGIC: [u8; 4] = 0x184D_2A50u32.to_le_bytes();
 /// The same for the frame with each entry's `inherited_fields`, which follows any note. It is omitted if all are empty.
 const MASKS_FRAME_MAGIC: [u8; 4] = 0x184D_2A51u32.to_le_bytes();
+/// The bit of a mask in that frame which stores [`Entry::is_scoped_revert`].
+const SCOPED_REVERT_FLAG: u8 = 1 << 7;
 /// Of the decompressed entries of a [`Chunk`].
 const ENTRIES_FORMAT: StorageFormat = StorageFormat(2);
 
@@ -76,6 +78,9 @@ pub struct Entry {
     /// See [`tpir_protocol::provenance::EditDigest::inherited_fields`]. Only an import's chunks store it.
     #[serde(skip)]
     pub inherited_fields: FieldMask,
+    /// Whether the entry belongs to a revert by a credential with key prefixes.
+    #[serde(skip)]
+    pub is_scoped_revert: bool,
 }
 
 impl HistoryBatch {
@@ -95,8 +100,10 @@ impl Chunk {
         let content = ENTRIES_FORMAT.encode(entries);
         let mut frame = Vec::with_capacity(zstd_safe::compress_bound(content.len()));
         zstd_safe::compress(&mut frame, &content, COMPRESSION_LEVEL).expect("the buffer has the worst-case size");
-        if attribution.import_id.is_some() && entries.iter().any(|entry| !entry.inherited_fields.is_empty()) {
-            let masks = Vec::from_iter(entries.iter().map(|entry| entry.inherited_fields.0));
+        let encode_mask =
+            |entry: &Entry| entry.inherited_fields.0 | (SCOPED_REVERT_FLAG * u8::from(entry.is_scoped_revert));
+        let masks = Vec::from_iter(entries.iter().map(encode_mask));
+        if attribution.import_id.is_some() && masks.iter().any(|&mask| mask != 0) {
             frame = prepend_skippable_frame(MASKS_FRAME_MAGIC, &masks, &frame);
         }
         if *note != EditNote::default() {
@@ -132,7 +139,10 @@ impl Chunk {
         let (mut entries, mut frames) = (ENTRIES_FORMAT.decode::<Vec<Entry>>(&content)?, &*self.frame);
         take_skippable_frame(NOTE_FRAME_MAGIC, &mut frames)?;
         let masks = take_skippable_frame(MASKS_FRAME_MAGIC, &mut frames)?.unwrap_or_default();
-        entries.iter_mut().zip(masks).for_each(|(entry, &mask)| entry.inherited_fields = FieldMask(mask));
+        for (entry, mask) in entries.iter_mut().zip(masks) {
+            entry.inherited_fields = FieldMask(mask & !SCOPED_REVERT_FLAG);
+            entry.is_scoped_revert = mask & SCOPED_REVERT_FLAG != 0;
+        }
         Ok(entries)
     }
 

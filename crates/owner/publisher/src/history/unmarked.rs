@@ -40,37 +40,43 @@ impl HistoryReader {
         is_undone: impl Fn(&EditOrigin) -> bool,
         read_record: impl Fn(&[u8]) -> Result<Option<Record>>,
     ) -> Result<BTreeMap<String, EditOrigin>> {
-        let (reverts, mut trackers) =
-            (self.list_partial_reverts(after_version, &is_undone, read_record)?, HashMap::new());
-        for revert in &reverts {
-            let is_selected = |origin: &EditOrigin| revert.selects_edit(origin) && !is_undone(origin);
-            if revert.target.as_ref().is_none_or(|target| !is_undone(target)) {
-                let keys = self.select_edited_keys(keys, 0, is_selected)?;
-                trackers.extend(keys.into_iter().map(|key| (key, (RevertTracker::default(), Vec::new()))));
-            }
+        let mut reverts = self.list_partial_reverts(&is_undone, read_record)?;
+        reverts.retain(|revert| revert.target.as_ref().is_none_or(|target| !is_undone(target)));
+        if reverts.is_empty() {
+            return Ok(BTreeMap::new());
         }
+        let is_selected =
+            |origin: &EditOrigin| !is_undone(origin) && reverts.iter().any(|revert| revert.selects_edit(origin));
+        let keys = self.select_edited_keys(keys, 0, is_selected)?;
+        let mut trackers = HashMap::<_, (RevertTracker<_>, Vec<String>, bool)>::from_iter(
+            keys.into_iter().map(|key| (key, Default::default())),
+        );
         let mut unmarked_keys = BTreeMap::new();
         self.visit_older_entries(&Vec::from_iter(trackers.keys().copied()), u64::MAX, |chunk_id, origin, entry| {
             let hashes = Digest::new(origin.clone(), chunk_id.1, &entry).content_hashes;
-            let (tracker, revert_ids) = trackers.get_mut(&*entry.key).expect("only `keys` are visited");
+            let (tracker, revert_ids, has_older_change) =
+                trackers.get_mut(&*entry.key).expect("only `keys` are visited");
             let status = tracker.add_edit(origin, hashes);
             revert_ids.extend(origin.import_id.clone().filter(|_| origin.is_revert()));
+            let was_covered = *has_older_change;
+            *has_older_change |= origin.version <= after_version && !is_marker(origin, hashes);
             if status != EditStatus::Standing || is_marker(origin, hashes) || is_undone(origin) {
                 return true;
             }
             // A later run of a revert skips what an earlier one has marked, even if that is undone afterwards.
             let was_marked = revert_ids.iter().any(|id| is_reverted_by(origin, id));
-            let revert = reverts.iter().find(|revert| !was_marked && revert.selects_edit(origin));
+            // The record of `after_version` has outlasted the older reverts.
+            let is_relevant = |revert: &&PartialRevert| was_covered || revert.origin.version > after_version;
+            let revert = reverts.iter().filter(is_relevant).find(|revert| !was_marked && revert.selects_edit(origin));
             unmarked_keys.extend(revert.map(|revert| (entry.key, revert.origin.clone())));
             revert.is_none() && origin.version > after_version
         })?;
         Ok(unmarked_keys)
     }
 
-    /// Omits the reverts up to `after_version`, and those that the caller or a later revert undoes.
+    /// Omits the reverts that the caller or a later revert undoes.
     fn list_partial_reverts(
         &self,
-        after_version: u64,
         is_undone: impl Fn(&EditOrigin) -> bool,
         read_record: impl Fn(&[u8]) -> Result<Option<Record>>,
     ) -> Result<Vec<PartialRevert>> {
@@ -79,10 +85,8 @@ impl HistoryReader {
             self.progress.record_step()?;
             let runs = self.read_imports(&revert_id)?;
             let edit_count = count_edits(runs.values().flatten());
-            for origin in runs.values().filter_map(|parts| get_newest_origin(parts)) {
-                if origin.version <= after_version || is_undone(&origin) {
-                    continue;
-                }
+            for parts in runs.values() {
+                let Some(origin) = get_newest_origin(parts).filter(|origin| !is_undone(origin)) else { continue };
                 origins.push((origin.version, revert_id.clone()));
                 let (target_editor, target) = match parse_editor_revert_id(&revert_id) {
                     Some((editor, _)) => (Some(editor.to_owned()), None),
@@ -96,7 +100,9 @@ impl HistoryReader {
                 let other_editor = origin.editor.as_deref().filter(|_| origin.editor != target_editor);
                 let credential = other_editor.map_or(Ok(None), |name| read_record(&create_credential_key(name)))?;
                 // A credential with prefixes skips the other keys on purpose.
-                if credential.as_ref().and_then(parse_grant).is_none_or(|grant| grant.scope.is_unrestricted()) {
+                if credential.as_ref().and_then(parse_grant).is_none_or(|grant| grant.scope.is_unrestricted())
+                    && (other_editor.is_none() || !self.is_scoped_revert(&parts[0])?)
+                {
                     reverts.push(PartialRevert { origin, target });
                 }
             }
@@ -105,6 +111,12 @@ impl HistoryReader {
             !origins.iter().any(|(version, id)| *version > origin.version && is_reverted_by(origin, id))
         });
         Ok(reverts)
+    }
+
+    /// False for a `part` that release 0.3.0 wrote.
+    fn is_scoped_revert(&self, part: &LocatedPart) -> Result<bool> {
+        let Some(chunk) = self.find_chunk(part.get_first_chunk_id())? else { return Ok(false) };
+        Ok(chunk.decode_entries()?.iter().any(|entry| entry.is_scoped_revert))
     }
 
     /// Returns the first edit of the oldest import that `revert_id` names, and its number of edits before `end_version`.

@@ -76,15 +76,11 @@ impl Put {
         }
     }
 
-    /// Returns the fields that [`Self::inherit_fields`] has filled.
+    /// Returns the fields that [`Self::inherit_fields`] takes from the replaced record.
     pub fn get_inherited_fields(&self) -> FieldMask {
-        let Record { title, hints, .. } = &self.record;
-        FieldMask::new([
-            false,
-            self.keep_title && title.is_some(),
-            self.hint_changes.keywords.is_none() && !hints.keywords.is_empty(),
-            self.hint_changes.rank.is_none() && hints.rank != 0,
-        ])
+        let is_omitted =
+            [false, self.keep_title, self.hint_changes.keywords.is_none(), self.hint_changes.rank.is_none()];
+        FieldMask::new(is_omitted.map(|is_omitted| is_omitted && (self.keep_title || self.record.title.is_some())))
     }
 
     /// Returns the record in the encoding of `view`.
