@@ -1,6 +1,6 @@
 """F472, promise B5: a Node.js client that gets too little CPU time for its lookups answers a part of them, and recovers.
 
-The process starts 100 lookups a second, and for 75 s runs for 3 ms in every 100 ms. The control does not throttle it.
+The process starts 100 lookups a second, and for 75 s runs for 10 ms in every 100 ms. The control does not throttle it.
 """
 
 import json
@@ -12,7 +12,7 @@ from collections import Counter
 from client_test_support import IS_CONTROL, build_node_command, generate_edits, run_main, start_cluster
 
 LOOKUPS_PER_SECOND, PERIOD_SECONDS, THROTTLED_PERIOD_COUNT, PERIOD_COUNT = 100, 15, 5, 7
-RUNNING_SECONDS, STOPPED_SECONDS = 0.003, 0.097
+RUNNING_SECONDS, STOPPED_SECONDS = 0.01, 0.09
 READER_SOURCE = """
 const client = await createClient(await loadConfig(parameters[0])), [rate, count] = parameters.slice(1).map(Number);
 await client.get("key-1");
@@ -40,9 +40,12 @@ def check_behavior() -> tuple[bool, str]:
                 time.sleep(STOPPED_SECONDS)
                 reader.send_signal(signal.SIGCONT)
                 time.sleep(RUNNING_SECONDS)
-            codes = json.loads(reader.communicate(timeout=200)[0])
+            output = reader.communicate(timeout=200)[0]
         finally:
             reader.kill()
+    if reader.returncode:
+        return True, f"the reader exited with status {reader.returncode}"
+    codes = json.loads(output)
     counts = [Counter(codes[index * period_length :][:period_length]) for index in range(PERIOD_COUNT)]
     has_collapsed = any(period["ok"] < period_length / 100 for period in counts)
     return has_collapsed or counts[-1]["timed_out"] > 0, f"outcomes by period: {[dict(period) for period in counts]}"

@@ -12,6 +12,7 @@ import { IndexedDbFloorStore } from "../src/floor/indexeddb-store.js";
 import { ResultReceiver, sendResult } from "../src/result-channel.js";
 import { ActivityTracker } from "../src/workers/activity-tracker.js";
 import { DecoderQueue } from "../src/workers/decoder-queue.js";
+import { Semaphore } from "../src/workers/semaphore.js";
 import { StallMonitor } from "../src/workers/stall-monitor.js";
 import { sleep, spinUntil } from "../src/workers/timers.js";
 import { TestCluster } from "./support/cluster.js";
@@ -30,6 +31,28 @@ describe("the Node.js client's workers", () => {
   });
 
   after(() => cluster?.destroy());
+
+  test("start one operation in each turn of the event loop", async () => {
+    const semaphore = new Semaphore(8);
+    let grantCount = 0;
+    const grants = [1, 2, 3].map(async () => (await semaphore.acquirePermit(Infinity)) && grantCount++);
+    await grants[0];
+    assert.equal(grantCount, 1);
+    assert.deepEqual(await Promise.all(grants), [0, 1, 2]);
+  });
+
+  test("start an operation last once it has waited for half of its timeout", async (context) => {
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    const [semaphore, names] = [new Semaphore(1), [] as string[]];
+    const runOperation = async (name: string) => {
+      if (await semaphore.acquirePermit(1000)) names.push(name);
+      semaphore.releasePermit();
+    };
+    const operations = [runOperation("running"), runOperation("old")];
+    context.mock.timers.tick(500);
+    await Promise.all([...operations, runOperation("new")]);
+    assert.deepEqual(names, ["running", "new", "old"]);
+  });
 
   test("refuse a key with a lone surrogate", async (context) => {
     await cluster.putVisibleRecord("guide-\ufffd", "Replacement", "another record");

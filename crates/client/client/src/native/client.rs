@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 
 use super::floor_file::FloorFile;
+use super::lookup_queue::LookupQueue;
 use super::reservation_directory::ReservationDirectory;
 use super::root_directory::RootDirectory;
 use super::stall_monitor::StallMonitor;
@@ -46,7 +47,7 @@ struct Shared {
     /// The session's trust revision that `transport` has received.
     transport_revision: watch::Sender<u32>,
     root_directory: Option<RootDirectory>,
-    lookup_permits: Semaphore,
+    lookup_permits: LookupQueue,
     clock_origin: Instant,
     request_tasks: TaskTracker,
     stall_monitor: StallMonitor,
@@ -81,7 +82,7 @@ impl Client {
         request_tasks.close();
         let (floor, timeout) = (Floor::new(floor), options.lookup_timeout);
         let reader = Reader { session: session.clone(), floor, timeout, generate_seed };
-        let lookup_permits = Semaphore::new(options.max_concurrent_lookups.get().min(Semaphore::MAX_PERMITS));
+        let lookup_permits = LookupQueue::new(options.max_concurrent_lookups.get());
         let shared = Shared {
             session,
             transport,
@@ -217,9 +218,7 @@ impl Client {
         // A verified result needs none, and may be waiting for an operation that does.
         let _permit = match planner.get_verified_version() {
             Some(_) => None,
-            None => {
-                timeout(planner.get_deadline().saturating_sub(self.get_time()), lookup_permits.acquire()).await.ok()
-            }
+            None => lookup_permits.acquire_permit(planner.get_deadline().saturating_sub(self.get_time())).await,
         };
         let (event_sender, mut events) = mpsc::unbounded_channel();
         loop {

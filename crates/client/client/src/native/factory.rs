@@ -39,6 +39,7 @@ pub struct ClientOptions {
     pub floor_file: Option<PathBuf>,
     /// Bounds the lookups that a client, with its clones and forks, runs at once. The default is 1,024. Further ones
     /// wait in order of arrival, without shares or requests, and the wait counts towards `lookup_timeout`.
+    /// After half of that, a lookup yields to newer ones.
     pub max_concurrent_lookups: NonZeroUsize,
     /// Waits for a record or a ranking that has missed its deadline, instead of refusing with `decoding_timed_out`,
     /// and returns records 19 ms sooner. The time of such a result depends on the key, so this is off by default. Turn it on if a person reads each

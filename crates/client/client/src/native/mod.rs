@@ -3,6 +3,7 @@
 mod client;
 mod factory;
 mod floor_file;
+mod lookup_queue;
 mod pinned_reader;
 mod reservation_directory;
 mod root_directory;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use tpir_client::{Client, ClientOptions, RefusalReason};
 use tpir_protocol::lookup::QUERY_PATH;
 
-use crate::driver::{Response, SentRequest};
+use crate::driver::{Response, START_TIME, SentRequest};
 use crate::operator::{QUERY_LATENCY, ROUND_TRIP, Server, respond_honestly};
 use crate::table::Table;
 use crate::transport::SimulatedTransport;
@@ -36,6 +36,31 @@ async fn lookups_beyond_the_bound_wait_without_traffic_until_their_timeout() {
             .all(|result| result.as_ref().is_err_and(|refusal| refusal.reason == RefusalReason::TimedOut))
     );
     assert_eq!(transport.count_requests(QUERY_PATH), 6 * 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_at_twice_its_capacity_answers_half_of_the_lookups_whatever_the_key() {
+    let list_outcomes = async |key| {
+        let transport =
+            SimulatedTransport::new(|request| respond_honestly(&SentRequest { time: START_TIME, ..request.clone() }));
+        let client = transport.create_client(ClientOptions {
+            max_concurrent_lookups: NonZeroUsize::new(3).unwrap(),
+            lookup_timeout: 10 * QUERY_LATENCY,
+            ..ClientOptions::default()
+        });
+        let run_lookup = |index| {
+            let client = client.clone();
+            tokio::spawn(async move {
+                sleep(QUERY_LATENCY / 6 * index).await;
+                client.fetch_row(key, 0).await.is_ok()
+            })
+        };
+        Vec::from_iter(join_all((0..1000).map(run_lookup)).await.into_iter().map(Result::unwrap))
+    };
+    let outcomes = list_outcomes("key-1").await;
+    let answer_count = outcomes.iter().filter(|&&is_ok| is_ok).count();
+    assert!(answer_count >= 480, "{answer_count}");
+    assert!(outcomes == list_outcomes("absent").await);
 }
 
 #[tokio::test(start_paused = true)]
