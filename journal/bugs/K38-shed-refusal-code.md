@@ -15,8 +15,17 @@ A shed connection looked like any failed one.
 ## Fix
 
 Native clients and Node.js recognise a reset during the handshake (F83), and refuse as `overloaded`. A browser does so
-only if three operators advise overload. For the rest no fix exists: `fetch` hides the cause of a network error, and a
-reply would need the handshake that shedding saves. The page's message names both causes.
+only if three operators advise overload. The page's message names both causes.
+
+For the rest no fix exists. Take a new reader in a browser:
+
+1. Each server is overloaded, accepts the connection and resets it.
+2. Each server is down behind a TCP proxy, which accepts the connection and closes it.
+
+`fetch` rejects in the same way and after the same round trips in both. In Chromium and Firefox, a reset, a close and a closed port gave the same
+`TypeError` and message, without a cause or any connection timing. To say more, a server needs the TLS handshake, which the admission invariant forbids it to spend.
+
+The Swift binding has still not been compiled: no compiler was available.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import { after, before, describe, test } from "node:test";
 import { MessagePort, type Worker } from "node:worker_threads";
 import { type ClientConfig, createClient, DirectoryFloorStore, type LookupResult, loadConfig } from "tpir-client/node";
 import { IndexedDbFloorStore } from "../src/floor/indexeddb-store.js";
+import { ReservationChannel } from "../src/floor/reservation-channel.js";
 import { ResultReceiver, sendResult } from "../src/result-channel.js";
 import { ActivityTracker } from "../src/workers/activity-tracker.js";
 import { DecoderQueue } from "../src/workers/decoder-queue.js";
@@ -224,6 +225,20 @@ describe("the parts of the network worker", () => {
     assert.equal(await Promise.race([tracker.waitForCloseTime(), sleep(100).then(() => "waiting")]), "waiting");
     endTask();
     await tracker.waitForCloseTime();
+  });
+
+  test("exchange reservations between the IndexedDB stores of two tabs", { timeout: 60_000 }, async (context) => {
+    const { mock } = context.mock.setter(BroadcastChannel.prototype, "onmessage");
+    const createStore = () => new IndexedDbFloorStore("table", new ReservationChannel());
+    const [exporter, importer] = [createStore(), createStore()];
+    const channels = mock.calls.map((call) => call.this as BroadcastChannel);
+    context.after(() => channels.map((channel) => channel.close()));
+    for (const bytes of [Uint8Array.of(7), undefined]) {
+      const delivery = once(channels[1] as BroadcastChannel, "message");
+      assert.deepEqual(await exporter.exchangeReservations("exporter", bytes), []);
+      await delivery;
+      assert.deepEqual(await importer.exchangeReservations("importer", undefined), bytes ? [bytes] : []);
+    }
   });
 
   test("share one IndexedDB update between concurrent results", async (context) => {
