@@ -373,3 +373,9 @@ the release.
 After the fixes of F401 to F404, 16 seeds with lost and restored disks ran on debug builds of `90270fc`, four at a time at 100 lookups a second on those cores: 2, 11, 12, 19, 25 to 27, 29, 30,
 33, 36 and 126 to 130. None had a wrong, stale, lost or backward result. Seeds 36, 126 and 127 **failed** on latency or refusals. They ran side by side, and their latencies rose together
 under different faults, which suggests a lack of CPU time. Each passed one run without the others, on `ba0ec1b`.
+
+### After the fix of F502
+
+With the campaign's settings on eight cores of a saturated host, seeds 14, 48 and 120 passed once each. Seed 101 **failed** once: 219 lookups that started just after seven
+operators had stopped lying took 5 to 7 s, while the generator ran up to 272 ms late. Two diagnostic runs of the same binary took under 3 s there, and one of the client before the fix 3.6 s.
+The host's varying speed is the likely cause, but that is not shown.

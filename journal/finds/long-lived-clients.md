@@ -13,6 +13,14 @@ From the second fifth of the last run to its last fifth, memory went from 4.8 to
 Kotlin, 85 to 92 in Node.js, 293 to 313 in Chromium and 364 to 368 in Firefox. That is within the script's limit, but Rust, Node.js and
 Chromium had not levelled off.
 
+To look for a leak, the same set-up ran at 50 lookups a second, and measured the live heap after every 3,000 of 24,000 lookups. None was refused.
+
+| Client | Method | First and last sample |
+|---|---|---|
+| Rust | A counting allocator | 10,562 and 10,586 KiB. Resident memory rose from 8 to 21 MiB meanwhile, so that growth is not live data |
+| Node.js, network worker | Heap snapshots | 10,073 and 11,452 KiB, level from 15,000 lookups. In a run of 36,000, the steady part of the growth was compiled code |
+| Chromium, network worker | JavaScript heap after a collection | 954 and 982 KiB. The browser's own memory and the WebAssembly memory were not measured apart |
+
 A slow disk alone ([F471](../bugs/F471-slow-floor-storage.md)) and a lack of CPU time alone
 ([F472](../bugs/F472-client-without-cpu-time.md)) each cause a failure like that of the second run.
 

@@ -6,7 +6,7 @@
 use tpir_pir::OperatorId;
 use tpir_protocol::StorageFormat;
 use tpir_protocol::deployment::OperatorDescriptor;
-use tpir_table::{Hash, RootChain};
+use tpir_table::{Hash, RootChain, RootDocument};
 
 use super::operator_list::Adoption;
 use super::session::{Session, SessionState};
@@ -25,8 +25,29 @@ pub struct RootRecord {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("root record {0} is damaged or has an unsupported format; install the current client.toml, then delete it")]
+#[error(
+    "root record {0} is damaged or has an unsupported format, or conflicts with another; install the current client.toml, then delete it"
+)]
 pub struct DamagedRootRecord(String);
+
+/// A stored chain that continues the configuration's, and its newest document.
+struct StoredChain {
+    document: RootDocument,
+    chain: RootChain,
+}
+
+impl StoredChain {
+    fn is_key_rotated_in(&self, other: &Self) -> bool {
+        self.document.root_key != other.document.root_key && other.chain.keeps_rotations_of(&self.chain)
+    }
+
+    /// Returns whether the root key of `other` is this chain's or a successor of it.
+    fn leads_to(&self, other: &Self) -> bool {
+        self.document.root_key == other.document.root_key
+            || self.is_key_rotated_in(other)
+            || matches!(self.document.verify_successor(&other.chain), Ok(Some(_)))
+    }
+}
 
 impl RootRecord {
     pub const NAME_SUFFIX: &str = ".record";
@@ -58,18 +79,33 @@ impl Session {
     /// Restores all of a store's `records`, in any order. Call it before the first lookup.
     ///
     /// A chain that does not continue this configuration's is ignored, as are the operators that another configuration
-    /// adopted. A new configuration therefore overrides whatever a stolen root key has signed.
+    /// adopted. A new configuration therefore overrides whatever a stolen root key has signed. Two rival rotations of one
+    /// root key are an error, since either may be the owner's.
     pub fn import_root_records(&self, records: &[RootRecord]) -> Result<(), DamagedRootRecord> {
         let state = &mut *self.lock();
         let mut contents: Vec<(u64, Content)> = Vec::new();
+        let (mut chains, configured_serial) = (Vec::<StoredChain>::new(), state.verifier.get_configured_serial());
         for record in records {
             let content = record.parse_content()?;
-            let serial = state.verifier.verify_chain(&content.1).map_or(0, |document| document.serial);
-            // Oldest first, so that each change of root key applies before a rival chain that ignores it.
+            let document = state.verifier.verify_chain(&content.1);
+            let serial = document.as_ref().map_or(0, |document| document.serial);
+            if let Some(document) = document {
+                let stored = StoredChain { document, chain: content.1.skip_through(configured_serial) };
+                if chains.iter().any(|other| !stored.leads_to(other) && !other.leads_to(&stored)) {
+                    return Err(DamagedRootRecord(record.name.clone()));
+                }
+                chains.push(stored);
+            }
+            // Oldest first, as the session has learned them.
             contents.insert(contents.partition_point(|&(other, _)| other <= serial), (serial, content));
         }
         for (_, (config_hash, chain, adoption)) in contents {
-            state.restore_chain(&chain);
+            // The holder of a former root key chooses its documents' serials and restrictions, so neither may count.
+            let newer_chain = chain.skip_through(configured_serial);
+            let stored = chains.iter().find(|stored| stored.chain == newer_chain);
+            if stored.is_some_and(|stored| !chains.iter().any(|other| stored.is_key_rotated_in(other))) {
+                state.adopt_chain(&chain);
+            }
             if config_hash == state.operator_list.compute_config_hash()
                 && let Some((serial, replaced, signed_operators)) = adoption
                 && let Some(changes) =

@@ -78,13 +78,6 @@ impl SessionState {
         }
     }
 
-    /// Like [`Self::adopt_chain`], for a stored `chain`, which may have replaced the one in an earlier record.
-    pub(super) fn restore_chain(&mut self, chain: &RootChain) {
-        if self.verifier.update_root(chain) || self.verifier.replace_chain(chain) {
-            self.apply_root_change();
-        }
-    }
-
     /// Adopts the `chain` that `operator` holds if it continues the session's, or if it may replace that and most operators
     /// hold its root key.
     pub(super) fn process_chain(&mut self, operator: OperatorId, chain: &RootChain) {

@@ -475,6 +475,17 @@ fn restart_does_not_return_to_an_abandoned_rival_chain() {
 }
 
 #[test]
+fn stored_rival_records_hide_no_stored_rotation() {
+    let owner = Owner::new().retire_first_key();
+    let [highest, revoking, rotating] = list_rivals();
+    let session = restart_session(&create_config(), &[&revoking, &highest, &owner].map(create_root_record));
+    assert_eq!(*session.get_trust().root, owner.document);
+    let records = [&owner, &rotating].map(create_root_record);
+    assert!(Session::new(&create_config(), EndpointPolicy::Sticky).unwrap().import_root_records(&records).is_err());
+    assert_eq!(*restart_session(&owner.create_config(), &records).get_trust().root, owner.document);
+}
+
+#[test]
 fn three_operators_move_no_client_to_their_chain_but_stop_its_shares_under_a_rival_one() {
     let owner = Owner::new().sign_document(FIRST_KEY).sign_document(OFFLINE_KEY);
     for rival in list_rivals() {
