@@ -12,7 +12,8 @@ from shaped_link import LinkShape
 def run_load(cluster: Cluster) -> tuple[bool, str]:
     shape = LinkShape(round_trip_seconds=0.01 if IS_CONTROL else 0.3, bytes_per_second=3.75e6, max_queue_seconds=0.05)
     report = run_stages(cluster, start_behind_link(cluster, shape), [120, 120], "--threads 16")
-    return report["refused"] > 0, f"{report['refused']} of {report['lookups']} lookups were refused"
+    counts = [entry["refused"] for entry in report["timeline"]]
+    return report["refused"] > 0, f"{report['refused']} of {report['lookups']} lookups were refused; by second {counts}"
 
 
 enter_namespaces("--net")

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tpir_transport::{ClientId, Egress, SocketDriver, TcpInfo};
 
+use crate::delay_meter::DelayMeter;
 use crate::link_limiter::{LinkLimiter, SAMPLE_INTERVAL};
 use crate::load_controller::{GateFraction, LoadController};
 use crate::run_queue_meter::measure_run_queue_delay;
@@ -46,12 +47,18 @@ impl Gate {
     /// Runs until dropped.
     pub async fn monitor_link(&self) {
         let (mut limiter, mut sampled_at) = (LinkLimiter::default(), Instant::now());
+        let mut queue_meter = DelayMeter::new(sampled_at);
         loop {
             let run_queue_delay = measure_run_queue_delay(SAMPLE_INTERVAL).await;
             let now = Instant::now();
-            let sample = self.egress.collect_sample(now);
+            let (sample, round_trips) = self.egress.collect_sample(now);
             let duration = now - std::mem::replace(&mut sampled_at, now);
-            let limit = limiter.update_limit(sample, duration);
+            // Only the growth of each connection's own round trip proves a queue. Clients may merely be distant.
+            for sample in round_trips {
+                queue_meter.record_sample(sample.client, sample.round_trip.saturating_sub(sample.min_round_trip), now);
+            }
+            let has_long_queue = queue_meter.get_min_sample(now) > Some(self.controller.lock().get_start_delay());
+            let limit = limiter.update_limit(sample, has_long_queue, duration);
             self.egress.set_rate_limit(limit, now);
             let mut controller = self.controller.lock();
             controller.record_run_queue_delay(run_queue_delay, now);

@@ -48,8 +48,9 @@ struct Estimate {
 }
 
 impl LinkLimiter {
-    /// Records a sample that covers `duration`, and returns the limit in bytes per second.
-    pub fn update_limit(&mut self, sample: EgressSample, duration: Duration) -> Option<f64> {
+    /// Records a sample that covers `duration`, and returns the limit in bytes per second. A link that
+    /// `has_long_queue` counts as congested before it drops a packet, since refusals and advice wait in that queue too.
+    pub fn update_limit(&mut self, sample: EgressSample, has_long_queue: bool, duration: Duration) -> Option<f64> {
         self.samples.push_front((sample, duration));
         self.samples.truncate(WINDOW_SAMPLE_COUNT);
         let sum_field = |get_field: fn(&EgressSample) -> u64| {
@@ -63,7 +64,7 @@ impl LinkLimiter {
         let is_shared = sum_field(|sample| sample.retransmitting_socket_count) >= min_lossy_count
             && self.samples.iter().any(|(sample, _)| sample.retransmitting_client_count >= MIN_CLIENT_COUNT as u64);
 
-        if is_shared && loss > self.usual_loss + MIN_EXCESS_LOSS {
+        if has_long_queue || is_shared && loss > self.usual_loss + MIN_EXCESS_LOSS {
             let estimate = self.estimate.get_or_insert_default();
             estimate.record_congestion(delivered_rate, duration);
             if estimate.bytes_per_second < MIN_RATE_SHARE * estimate.max_bytes_per_second {
@@ -127,7 +128,7 @@ mod tests {
                 retransmitting_socket_count: socket_count * u64::from(sent > delivered),
                 retransmitting_client_count: socket_count * u64::from(sent > delivered),
             };
-            limit = limiter.update_limit(sample, SAMPLE_INTERVAL);
+            limit = limiter.update_limit(sample, false, SAMPLE_INTERVAL);
             (sent_sum, delivered_sum) = (sent_sum + sent, delivered_sum + delivered);
         }
         (delivered_sum / seconds, 1.0 - delivered_sum / sent_sum, limit)
@@ -141,6 +142,14 @@ mod tests {
             let (rate, loss, _) = run_link(&mut limiter, 5.0 * LINK_RATE, link_rate, 0.0, 500, 60.0);
             assert!(rate > 0.9 * link_rate && loss < 0.03, "link {link_rate}: rate {rate}, loss {loss}");
         }
+    }
+
+    #[test]
+    fn long_queue_sets_a_limit_before_any_loss() {
+        let delivered_bytes = (LINK_RATE * SAMPLE_INTERVAL.as_secs_f64()) as u64;
+        let sample = EgressSample { sent_bytes: 3 * delivered_bytes, delivered_bytes, ..EgressSample::default() };
+        let limit = LinkLimiter::default().update_limit(sample, true, SAMPLE_INTERVAL).unwrap();
+        assert!((0.8 * LINK_RATE..LINK_RATE).contains(&limit), "{limit}");
     }
 
     #[test]
@@ -177,6 +186,6 @@ mod tests {
             retransmitting_socket_count: 20,
             retransmitting_client_count: 2,
         };
-        assert!((0..100).all(|_| limiter.update_limit(sample, SAMPLE_INTERVAL).is_none()));
+        assert!((0..100).all(|_| limiter.update_limit(sample, false, SAMPLE_INTERVAL).is_none()));
     }
 }

@@ -208,6 +208,11 @@ impl LoadController {
         self.ticks.front().map_or(Duration::ZERO, |tick| tick.link_delay)
     }
 
+    /// Returns the delay from which the server sheds.
+    pub(crate) fn get_start_delay(&self) -> Duration {
+        self.max_delay.mul_f64(START_DELAY_FRACTION)
+    }
+
     pub fn get_admitted_fraction(&mut self, now: Instant) -> f64 {
         self.advance_time(now);
         self.admitted_fraction
@@ -253,7 +258,7 @@ impl LoadController {
         let (_, standing_query_delay) = self.summarize_delays(|tick| Some(tick.scan_backlog));
         let (handshake_delay, standing_handshake_delay) =
             self.summarize_delays(|tick| Some(tick.handshake_delay.get_value().unwrap_or_default()));
-        let start_delay = self.max_delay.mul_f64(START_DELAY_FRACTION);
+        let start_delay = self.get_start_delay();
         // Distant clients could otherwise look like a queue that never starts shedding, but never lets it end.
         let drained_delay =
             if self.capacity.is_some() { self.max_delay.mul_f64(MIN_TARGET_DELAY_FRACTION / 2.0) } else { start_delay };

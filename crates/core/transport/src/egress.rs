@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::ClientId;
+use crate::round_trip::RoundTripSample;
 use crate::tcp_info::TcpInfo;
 
 /// Bounds the effect of requests that are cancelled after their reservation.
@@ -20,8 +21,15 @@ pub struct Egress {
 }
 
 pub(crate) trait SampledSocket: Send {
-    /// Returns whether the socket stays active. Adds its client to `lossy_clients` if it has retransmitted.
-    fn add_to_sample(&mut self, sample: &mut EgressSample, lossy_clients: &mut HashSet<ClientId>) -> bool;
+    /// Returns whether the socket stays active.
+    fn add_to_sample(&mut self, sample: &mut EgressSample, clients: &mut ClientSamples) -> bool;
+}
+
+#[derive(Default)]
+pub(crate) struct ClientSamples {
+    /// Those with a socket that has retransmitted.
+    pub lossy_clients: HashSet<ClientId>,
+    pub round_trips: Vec<RoundTripSample>,
 }
 
 struct Pacer {
@@ -60,16 +68,16 @@ impl Egress {
     }
 
     /// Makes a system call for each active socket. Retransmissions use the link too, so they delay later replies.
-    pub fn collect_sample(&self, now: Instant) -> EgressSample {
+    pub fn collect_sample(&self, now: Instant) -> (EgressSample, Vec<RoundTripSample>) {
         let (mut sockets, mut sample) = (std::mem::take(&mut *self.active_sockets.lock()), EgressSample::default());
-        let mut lossy_clients = HashSet::new();
+        let mut clients = ClientSamples::default();
         sockets.retain(|socket| {
-            socket.upgrade().is_some_and(|socket| socket.lock().add_to_sample(&mut sample, &mut lossy_clients))
+            socket.upgrade().is_some_and(|socket| socket.lock().add_to_sample(&mut sample, &mut clients))
         });
-        sample.retransmitting_client_count = lossy_clients.len() as u64;
+        sample.retransmitting_client_count = clients.lossy_clients.len() as u64;
         self.active_sockets.lock().append(&mut sockets);
         self.reserve_bytes(sample.retransmitted_bytes.min(sample.delivered_bytes) as usize, now);
-        sample
+        (sample, clients.round_trips)
     }
 
     /// Waits until the link has room for `byte_count` bytes.
@@ -135,7 +143,7 @@ mod tests {
     fn closed_sockets_are_freed_without_a_sample() {
         struct IdleSocket;
         impl SampledSocket for IdleSocket {
-            fn add_to_sample(&mut self, _: &mut EgressSample, _: &mut HashSet<ClientId>) -> bool {
+            fn add_to_sample(&mut self, _: &mut EgressSample, _: &mut ClientSamples) -> bool {
                 false
             }
         }

@@ -15,6 +15,7 @@ mod frame_limiter;
 mod frames;
 mod identity;
 mod revocations;
+mod round_trip;
 mod socket;
 mod stall;
 mod tcp_info;

@@ -4,18 +4,19 @@
 //! one poll of the connection has written at once. `journal/io-cost.md` has the measurements.
 
 use std::cell::RefCell;
-use std::collections::HashSet;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::ClientId;
-use crate::egress::{Egress, EgressSample, SampledSocket};
+use crate::egress::{ClientSamples, Egress, EgressSample, SampledSocket};
+use crate::round_trip::{Burst, RoundTripSample};
 use crate::tcp_info::{TcpInfo, read_tcp_info};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -72,8 +73,8 @@ struct SocketState {
 struct EgressShare {
     egress: Arc<Egress>,
     client: ClientId,
-    /// Whether the egress has the socket in its list.
-    is_active: bool,
+    /// Present while the egress has the socket in its list.
+    burst: Option<Burst>,
     sampled_info: TcpInfo,
     socket: Weak<Mutex<SocketState>>,
 }
@@ -86,8 +87,9 @@ impl SocketState {
                 byte_count => self.write_buffer.consume_bytes(byte_count),
             }
             if let Some(share) = &mut self.egress_share
-                && !std::mem::replace(&mut share.is_active, true)
+                && share.burst.is_none()
             {
+                share.burst = Some(Burst::new(Instant::now()));
                 share.egress.add_active_socket(share.socket.clone());
             }
         }
@@ -96,14 +98,20 @@ impl SocketState {
 }
 
 impl SampledSocket for SocketState {
-    fn add_to_sample(&mut self, sample: &mut EgressSample, lossy_clients: &mut HashSet<ClientId>) -> bool {
+    fn add_to_sample(&mut self, sample: &mut EgressSample, clients: &mut ClientSamples) -> bool {
         let Some(share) = &mut self.egress_share else { return false };
         let info = read_tcp_info(&self.stream).unwrap_or_default();
-        lossy_clients
-            .extend((info.retransmitted_bytes > share.sampled_info.retransmitted_bytes).then_some(share.client));
-        sample.add_socket(&std::mem::replace(&mut share.sampled_info, info), &info);
-        share.is_active = info.has_unacknowledged_bytes;
-        share.is_active
+        let (client, previous) = (share.client, std::mem::replace(&mut share.sampled_info, info));
+        clients.lossy_clients.extend((info.retransmitted_bytes > previous.retransmitted_bytes).then_some(client));
+        sample.add_socket(&previous, &info);
+        let segment_count = info.delivered_segment_count.wrapping_sub(previous.delivered_segment_count);
+        if let Some(burst) = &mut share.burst
+            && let Some(round_trip) = burst.measure_round_trip(info.round_trip, segment_count, Instant::now())
+        {
+            clients.round_trips.push(RoundTripSample { client, round_trip, min_round_trip: info.min_round_trip });
+        }
+        share.burst.take_if(|_| !info.has_unacknowledged_bytes);
+        info.has_unacknowledged_bytes
     }
 }
 
@@ -161,9 +169,10 @@ impl SocketDriver {
 
     /// Makes the socket count in the samples of an egress, as one of a client's sockets.
     pub fn set_egress(&self, egress: Option<(Arc<Egress>, ClientId)>) {
-        let (socket, sampled_info) = (Arc::downgrade(&self.0), TcpInfo::default());
+        // The TCP handshake already counts as a delivered segment.
+        let (socket, sampled_info) = (Arc::downgrade(&self.0), self.read_tcp_info().unwrap_or_default());
         self.0.lock().egress_share =
-            egress.map(|(egress, client)| EgressShare { egress, client, is_active: false, sampled_info, socket });
+            egress.map(|(egress, client)| EgressShare { egress, client, burst: None, sampled_info, socket });
     }
 
     /// See [`read_tcp_info`].
@@ -305,7 +314,7 @@ mod tests {
             tokio::join!(server_driver.run_connection(send), client_driver.run_connection(receive)).1.unwrap();
         }
         for expected_bytes in [expected.len() as u64, 0] {
-            let sample = egress.collect_sample(std::time::Instant::now());
+            let (sample, _) = egress.collect_sample(Instant::now());
             assert_eq!(sample.sent_bytes - sample.retransmitted_bytes, expected_bytes);
         }
     }

@@ -16,6 +16,7 @@ pub struct TcpInfo {
     pub(crate) retransmitted_bytes: u64,
     /// An estimate that includes the bytes behind a lost packet.
     pub(crate) delivered_bytes: u64,
+    pub(crate) delivered_segment_count: u32,
     pub(crate) has_unacknowledged_bytes: bool,
 }
 
@@ -40,6 +41,7 @@ pub fn read_tcp_info(stream: &TcpStream) -> Option<TcpInfo> {
         sent_bytes: info.tcpi_bytes_sent,
         retransmitted_bytes: info.tcpi_bytes_retrans,
         delivered_bytes: (segment_bytes * f64::from(info.tcpi_delivered)) as u64,
+        delivered_segment_count: info.tcpi_delivered,
         has_unacknowledged_bytes: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
     })
 }
