@@ -36,7 +36,7 @@ A trace of the controller and profiles showed five:
 1. The pool uses the standard library's lock.
 2. A timer's lateness, weighted by the I/O threads' busy share, is a delay of the controller.
 3. So is the age of the queries in progress.
-4. A reader that five operators shed tries no second round. A shed connection whose hello has arrived is closed without a task.
+4. A shed connection whose hello has arrived is closed without a task.
    The scan has niceness 5, and draft transfers 10 instead of 15.
 5. A very low fraction rises by at most 0.04 a tick, and a return towards the earlier rate shortens the estimate's memory.
 
@@ -52,6 +52,8 @@ Answers during the overload, of which 120 are required, in debug builds. Other w
 
 ## Attempts
 
+The rows from "one round" on had readers that gave up after five resets. That caused [F722](F722-one-round-after-resets.md), and was undone.
+
 Timing only the wait in tokio's queue gave 0 or 50 ms, depending on whether the process was preempted in it. Limiting every rise of the
 fraction raised the simulation's p99 at 1.2 times the peak to 444 ms, where 420 are allowed.
 
@@ -59,8 +61,21 @@ fraction raised the simulation's p99 at 1.2 times the peak to 444 ms, where 420 
 
 A server whose I/O threads are saturated now refuses lookups that it used to answer seconds late.
 
+`scripts/measure-overload` ran twice for each release build, alternately, with 200,000 x 1 KB, the portable kernel and a base rate of 1,500/s:
+
+| Build | Goodput at 1.2 times that | At 3 times | Refused of 6,000 with two operators down |
+|---|---|---|---|
+| 0.3.0 | 120%, 118% | 195%, 129% | 0, 0 |
+| With this fix | 122%, 114% | 162%, 146% | 283, 225 |
+
+Both were normal 0.5 s after the overload. The refusals precede this fix: in another pair of runs, 685eecdc had 617 and this fix 95. Their likely cause is
+the portable kernel's check of its tables (K16).
+
+`tpir-harness overload` **failed** with seven operators: 76% of a peak of 2,410/s, where 80% are required. The cores' speed varied, and the run was
+stopped before five operators had a result. It has not run on an idle host.
+
 ## Test
 
-`reproductions/faults/harness_schedule_fails.py overload`, `long_run_queue_causes_shedding_but_one_pause_does_not`,
-`queries_that_the_scan_never_starts_cause_shedding_until_they_end` and `shed_reader_opens_few_connections_however_many_endpoints_there_are`.
+`reproductions/faults/harness_schedule_fails.py overload`, `long_run_queue_causes_shedding_but_one_pause_does_not` and
+`queries_that_the_scan_never_starts_cause_shedding_until_they_end`.
 Only the campaign covers the lock, the niceness and step 5.

@@ -18,6 +18,7 @@ case down saturated the scan or the link, and did not show it. Five servers with
 | 0.3.0 | 77,411 | 77,338 |
 | Before the fix | 3,241 | 3,241 |
 | After it, in a debug build | 78,106 | 0 |
+| After it, in a release build | 29,627 | 0 |
 
 ## Fix
 

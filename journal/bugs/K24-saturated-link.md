@@ -2,7 +2,7 @@
 
 ## Found by
 
-The developers, on separate hosts. It is fixed for new readers, and open for warm clients.
+The developers, on separate hosts. It is fixed for new readers, and much reduced but open for warm clients.
 
 ## Symptom
 
@@ -37,20 +37,28 @@ Ten distant new readers within 500 ms, with no nearer one, can look like a queue
 `tpir-harness overload` ran once for each build, on four shared cores instead of the eight idle ones that it needs. With seven
 operators the goodput was 81% of the peak (0.3.0: 79%), and recovery took 3 s (1 s). With five, both builds failed: 75% (67%), and
 no recovery within 15 s. On eight reserved cores of a busy host, five passed with 82% and recovery in 1 s. Seven failed, because
-a goodput of 140% showed that their peak had been underestimated.
+a goodput of 140% showed that their peak had been underestimated. The cores' speed must have changed: five operators then peaked at 1,367/s, and seven at 1,125.
+
+## Warm clients
+
+They timed out as in 0.3.0, since the queue overflowed before a refusal or advice could pass it. The server now samples the round trips
+of its sending sockets, bounded by the time of each reply's first acknowledgment. Once those of ten clients, and of all that it samples, have grown by
+the delay that starts shedding, it paces its replies as it does after losses. `long_queue_sets_a_limit_before_any_loss` tests the limit.
+
+| Timeouts in each run, on a busy host | Warm clients | New browsers |
+|---|---|---|
+| Before | 900, with recovery after 11 s | 0 |
+| The controller uses those samples, without pacing | 58, 51 | 0, 2 |
+| With pacing by the controller's delay, which distant clients can raise | 0 | 0 |
+| With pacing by each socket's own growth | 0, 0 | 36, 0 |
+| Chosen: that pacing, and the controller's samples unchanged | 6, 18, 0, with recovery after 1 s | 0; two runs were void, with a late generator |
 
 ## What remains
 
-Warm clients behind that queue time out as in 0.3.0: 617 and 404 timeouts in one run of each, and no recovery within 10 s. The
-likely cause is that a round trip is read when a request arrives, and so describes the previous reply.
-
-One attempt sampled the sending sockets instead, and bounded each smoothed round trip by the time of the reply's first acknowledgment.
-In one run each, warm clients' timeouts fell from 900 to 34 and recovery from 11 to 5 s, but new browsers had 1,672 timeouts, so it
-was not kept. It probably took the TCP handshake, which `tcpi_delivered` counts, for that first acknowledgment. With that corrected,
-two runs had 58 and 51 timeouts of warm clients, and 0 and 2 of new browsers.
+Up to 1% of the warm clients' refusals were still timeouts.
 
 Clients that start together at a round trip of 300 ms send their first second of queries at once. The link then loses most
-packets, and the server sheds for several seconds. At 75% of the capacity, two of four runs at a round trip of 10 ms had
+packets, and the server sheds for several seconds: 183 of 1,446 lookups in one run. At 75% of the capacity, two of four runs at a round trip of 10 ms had
 refusals too, so that script's control can fail. The separate hosts were not measured again.
 
 ## Test

@@ -2,7 +2,7 @@
 
 ## Found by
 
-The developers, by reading. The part about root chains is open.
+The developers, by reading.
 
 ## Fix
 
@@ -12,10 +12,15 @@ The disk bound held for an incompressible table of 76 MiB, in one run of ten imp
 peaked at 174 of the allowed 229 MiB, and publishers at 257 of 357. In a relayout, they took 237 of 305 and 312 of 509.
 It was not measured at the production size.
 
-## What remains
+## Why some limit on rotations remains
 
-A chain has at most 64 KiB, which bounds what a liar can make a reader download and verify. Reaching further back would need a
-chain that is fetched in pages, in every client. That was not built.
+A reader that trusts only root key 0 can trust key n only through n signatures. A shortcut would need key 0, which a rotation exists to
+give up. Take two executions: the owner has rotated n times; or a thief of key 0 has, and one lying operator serves that chain. The chains
+are equally valid, so whatever a reader downloads, verifies and stores in the first, the liar can impose in the second, for any n. A reader that
+bounds that work refuses some honest chain, and one that does not can be stalled by one operator.
+
+The bound is 64 KiB, or about 130 rotations, as the runbook states. A larger one, or a chain in pages, would raise that number but not remove
+it. Beyond it the reader refuses, and works again with a newer configuration.
 
 ## Test
 

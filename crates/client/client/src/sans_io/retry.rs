@@ -239,8 +239,6 @@ impl RetryPolicy {
         let lacks_endpoints = (operators.list_down(since, now) & disconnected).len() > MAX_FAULT_COUNT;
         let max_round_count = match (is_shut_out, lacks_endpoints) {
             (true, true) => 1,
-            // Three honest operators are overloaded, and their replicas share that load.
-            (true, false) if shedding_count >= QUORUM_SIZE => 1,
             (true, false) => 2,
             (false, true) => MAX_DISCONNECTED_ROUND_COUNT,
             (false, false) => MAX_UNAVAILABLE_ROUND_COUNT,

@@ -72,7 +72,7 @@ fn shed_reader_opens_few_connections_however_many_endpoints_there_are() {
         let mut simulation = create_simulation(seed, 50, EndpointPolicy::Sticky, |_| Response::REJECTED);
         let refusal = simulation.run_lookup("key-1").result.unwrap_err();
         assert!(refusal.reason == RefusalReason::Overloaded && refusal.retry_after.is_some(), "{refusal:?}");
-        assert_eq!(simulation.count_requests(HEAD_PATH), 5);
+        assert_eq!(simulation.count_requests(HEAD_PATH), 5 + 7);
 
         let mut simulation = create_simulation(seed, 50, EndpointPolicy::Browser, |_| Response::CONNECTION_REFUSED);
         let completion = simulation.run_lookup("key-1");
