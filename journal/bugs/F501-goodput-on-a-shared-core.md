@@ -49,10 +49,11 @@ Answers during the overload, of which 120 are required, in debug builds. Other w
 | And one round | 70 to 141 | 3 to 42 |
 | And 3 | 598 | 86 to 427 in five runs; 1 with a lower weight |
 | All, with niceness 0 or 4 | | 173 to 508 in six runs |
+| Final, with two rounds (release build) | 1,010 | 254, 264, 162, 809 |
 
 ## Attempts
 
-The rows from "one round" on had readers that gave up after five resets. That caused [F722](F722-one-round-after-resets.md), and was undone.
+The debug rows from "one round" on had readers that gave up after five resets. That caused [F722](F722-one-round-after-resets.md), and was undone.
 
 Timing only the wait in tokio's queue gave 0 or 50 ms, depending on whether the process was preempted in it. Limiting every rise of the
 fraction raised the simulation's p99 at 1.2 times the peak to 444 ms, where 420 are allowed.
@@ -68,7 +69,7 @@ A server whose I/O threads are saturated now refuses lookups that it used to ans
 | 0.3.0 | 120%, 118% | 195%, 129% | 0, 0 |
 | With this fix | 122%, 114% | 162%, 146% | 283, 225 |
 
-Both were normal 0.5 s after the overload. The refusals precede this fix: in another pair of runs, 685eecdc had 617 and this fix 95. Their likely cause is
+Both were normal 0.5 s after the overload. The refusals precede this fix: in two more pairs of runs, 685eecdc had 617 and 162, and this fix 95 and 328. Their likely cause is
 the portable kernel's check of its tables (K16).
 
 `tpir-harness overload` **failed** with seven operators: 76% of a peak of 2,410/s, where 80% are required. The cores' speed varied, and the run was
