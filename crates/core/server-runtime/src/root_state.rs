@@ -219,8 +219,10 @@ impl RootState {
         let first = RootDocument::from_single_key(document.table_id, self.verifier.get_first_root_key());
         let starts_at =
             |start: &RootDocument| start.verify_successor(&update.chain).ok().flatten().as_ref() == Some(&document);
+        // No trusted key verifies the older documents of a trimmed chain, so they must be those of the deployment file.
+        let has_known_start = update.chain.matches_through(&self.deployment.root_chain, self.configured.serial);
         ensure!(
-            starts_at(&first) || update.chain.may_be_trimmed() && starts_at(&self.configured),
+            starts_at(&first) || has_known_start && update.chain.may_be_trimmed() && starts_at(&self.configured),
             "the root chain does not start at publisher_key; install the owner's newest deployment file"
         );
         // A revocation applies even if the write fails or hangs. No stored version depends on it.
@@ -301,6 +303,25 @@ mod tests {
         let (chain, state) = (decode(&encode(&padded.concat())).unwrap(), RootState::new(&deployment).unwrap());
         state.adopt_update(RootUpdate { chain, operators: deployment.operators.clone() }).unwrap();
         assert!(encode(&state.get_chain_after(0)) == encode(&expected));
+    }
+
+    #[test]
+    fn long_chain_that_starts_with_a_foreign_document_is_rejected() {
+        let (mut deployment, key) = (TestDeployment::generate().deployment.clone(), get_signing_key());
+        let operator_hashes = deployment.operators.iter().map(OperatorDescriptor::compute_hash).collect();
+        let second = RootDocument { serial: 2, operator_hashes, ..deployment.verify_root().unwrap() };
+        deployment.root_chain = RootChain::default().append(&second, &key, &key);
+        let foreign_key = SigningKey::from_bytes(&[99; 32]);
+        let (root_key, revoked_node_keys) = ((&foreign_key).into(), vec![[0; 32]; 1100]);
+        let first = RootDocument { serial: 1, root_key, revoked_node_keys, ..second.clone() };
+        let foreign_chain = RootChain::default().append(&first, &SigningKey::from_bytes(&[98; 32]), &foreign_key);
+        let foreign_chain = foreign_chain.append(&second, &foreign_key, &key);
+        let state = RootState::new(&deployment).unwrap();
+        for (prefix, expected) in [(&foreign_chain, false), (&deployment.root_chain, true)] {
+            let chain = prefix.append(&RootDocument { serial: 3, ..second.clone() }, &key, &key);
+            let update = RootUpdate { chain, operators: deployment.operators.clone() };
+            assert_eq!(state.adopt_update(update).is_ok(), expected);
+        }
     }
 
     #[tokio::test]

@@ -150,6 +150,12 @@ impl RootChain {
             && verify_documents().is_some()
     }
 
+    /// Returns whether `known` has every document of this chain up to `serial`, with the same signatures.
+    pub fn matches_through(&self, known: &Self, serial: u64) -> bool {
+        let is_newer = |signed: &ByteBuf| split_document(signed).is_ok_and(|signed| signed.serial > serial);
+        self.0.iter().all(|signed| is_newer(signed) || known.0.contains(signed))
+    }
+
     /// Returns the documents that are newer than `serial`. They start from the root key of that document.
     pub fn skip_through(&self, serial: u64) -> Self {
         let is_newer = |signed: &&ByteBuf| split_document(signed).is_ok_and(|signed| signed.serial > serial);
