@@ -89,7 +89,7 @@ refusal's code, which `three_operators_move_no_client_to_their_chain_but_stop_it
 
 ## Third review
 
-The second reviewer read every removed or changed line of an existing test from 685eecdc to 819fb7b3. It ran none of these tests. Changes that only follow a signature are omitted.
+The second reviewer read every removed or changed line of an existing test from 685eecdc to 4b0bff97. It ran none of these tests. Changes that only follow a signature are omitted.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -105,6 +105,9 @@ The second reviewer read every removed or changed line of an existing test from 
 | F624's script | Fails only if the dose is beside the wrong label | Narrower than the tester's, and accepted: that is the harm. Its author saw it fail on the old page |
 | `node.test.ts` (T11) | 280 KB | The fixes need the room |
 | K23's script | A further mode | The old one is unchanged |
+| F472's script | 10% of the CPU time instead of 3% | **Weaker.** 10% is the case first seen, but 3% still fails. That workload is back, as the expected failure of F802 |
+| `notation.rs`, attached hyphens | They no longer select a negative title | Narrower, and accepted: that rule caused F701, F702 and F708. The opposite has tests |
+| `page-neighbours.test.ts`, a detached row | Its letter may be C to E | Looser. Another column's heading still fails it |
 
 ## Fixes that later fixes might have undone
 

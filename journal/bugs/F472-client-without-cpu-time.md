@@ -9,7 +9,7 @@
   operation that has waited for half of its timeout yields to newer ones.
 - **Result:** With 10% of the time, the client answered none of 7,500 lookups, nor any that started in the next 15 s. It now answered at least 104 of each 1,500, and all
   from 15 s before the end. The others time out in the queue.
-- **Limit:** With 3% of the time it answered as few as 6 of 1,500, and recovered as quickly. A browser has only the second rule.
+- **Limit:** With 3% of the time it answered as few as 6 of 1,500, and recovered as quickly; that is open as F802. A browser has only the second rule.
 - **Cost:** An overloaded client no longer serves its lookups strictly in order of arrival.
 - **Test:** `native::client_at_twice_its_capacity_answers_half_of_the_lookups_whatever_the_key`, the two tests of `Semaphore` in `web/test/workers.test.ts`, and
   `reproductions/clients/node_cpu_starvation.py`.

@@ -1,18 +1,20 @@
 """F472, promise B5: a Node.js client that gets too little CPU time for its lookups answers a part of them, and recovers.
 
 The process starts 100 lookups a second, and for 75 s runs for 10 ms in every 100 ms. The control does not throttle it.
+With --three-percent (F802), it runs for 3 ms.
 """
 
 import json
 import signal
 import subprocess
+import sys
 import time
 from collections import Counter
 
 from client_test_support import IS_CONTROL, build_node_command, generate_edits, run_main, start_cluster
 
 LOOKUPS_PER_SECOND, PERIOD_SECONDS, THROTTLED_PERIOD_COUNT, PERIOD_COUNT = 100, 15, 5, 7
-RUNNING_SECONDS, STOPPED_SECONDS = 0.01, 0.09
+RUNNING_SECONDS, STOPPED_SECONDS = (0.003, 0.097) if "--three-percent" in sys.argv else (0.01, 0.09)
 READER_SOURCE = """
 const client = await createClient(await loadConfig(parameters[0])), [rate, count] = parameters.slice(1).map(Number);
 await client.get("key-1");
