@@ -42,7 +42,7 @@ pub async fn open_mirror_store(
     data_directory: &Path,
     options: StoreOptions,
 ) -> Result<(Store, Option<ArchivedData>)> {
-    let download = Download { verifier: verifier.clone(), ..Download::new(node)? };
+    let download = Download::new(node)?.with_verifier(verifier);
     if !has_format_2_table(data_directory)? && !has_format_2_table(&data_directory.join(PREPARED_DIRECTORY))? {
         let _lock = lock_directory(data_directory)?;
         if let Some(heads) = download.read_heads(data_directory).await? {
@@ -72,6 +72,12 @@ impl Download {
     fn new(node: &NodeConfig) -> Result<Self> {
         let deployment: Deployment = tpir_files::load_toml(&node.deployment_file)?;
         Ok(Self { verifier: deployment.create_verifier(), peers: Peer::list_all(node, &deployment)? })
+    }
+
+    /// Uses a running node's `verifier`, which follows newer root documents than the deployment file's.
+    fn with_verifier(mut self, verifier: &ManifestVerifier) -> Self {
+        self.peers.iter_mut().for_each(|peer| peer.verifier = verifier.clone());
+        Self { verifier: verifier.clone(), ..self }
     }
 
     /// Returns `None` if there are no format 1 files.

@@ -18,7 +18,7 @@ pub struct Peer {
     /// `None` for a mirror.
     pub replica_index: Option<usize>,
     pub client: HttpClient,
-    verifier: ManifestVerifier,
+    pub(crate) verifier: ManifestVerifier,
 }
 
 impl Peer {

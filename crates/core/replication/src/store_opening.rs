@@ -11,14 +11,24 @@ use tpir_table::TableError;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Repeats `open_store` for as long as it fails on an unknown signing key, and asks the other nodes for their root
-/// documents in between.
+/// documents in between. It also asks while `open_store` waits, as it does for a table that replaces format 1 data.
 pub async fn retry_until_key_is_known<T, F: Future<Output = Result<T>>>(
     root: Arc<RootState>,
     open_store: impl Fn() -> F,
 ) -> Result<T> {
     let mut delay = Duration::ZERO;
     loop {
-        match open_store().await {
+        let refresh_root = async {
+            loop {
+                tokio::time::sleep(RETRY_DELAY).await;
+                root.clone().refresh().await;
+            }
+        };
+        let result = tokio::select! {
+            result = open_store() => result,
+            never = refresh_root => never,
+        };
+        match result {
             Err(error)
                 if matches!(error.downcast_ref(), Some(StoreError::Invalid(TableError::UnknownSigningKey { .. }))) =>
             {

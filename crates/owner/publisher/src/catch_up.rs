@@ -94,6 +94,15 @@ impl Sources {
         !list_sufficient_sources(&self.publishers, &[], 1, &is_sufficient).await.is_empty()
     }
 
+    /// Returns the version of the newest valid acknowledgment that a mirror shows, or 0.
+    pub async fn fetch_acknowledged_version(&self) -> u64 {
+        let replies = join_all(self.mirrors.iter().map(|mirror| timeout(HEAD_TIMEOUT, mirror.get_head()))).await;
+        let acknowledgments = replies.into_iter().filter_map(|reply| reply.ok()?.ok()?.acknowledgment);
+        let verified =
+            acknowledgments.filter(|acknowledgment| acknowledgment.verify(self.table.store.get_verifier()).is_ok());
+        verified.map(|acknowledgment| acknowledgment.version).max().unwrap_or(0)
+    }
+
     /// Copies whatever `source` has that is newer than the store, until its head `is_sufficient`. The caller checks the store's position.
     pub async fn pull_from(&self, source: &SourceClient, is_sufficient: impl Fn(Position) -> bool) {
         let table = self.table.clone();

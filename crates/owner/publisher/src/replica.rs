@@ -18,6 +18,7 @@ use crate::local_table::LocalTable;
 use crate::metrics::Metrics;
 use crate::raft::Member;
 use crate::recovery_override::RecoveryOverride;
+use crate::relayout::DraftBuilder;
 use crate::session::Leadership;
 
 pub(crate) struct Replica {
@@ -34,6 +35,7 @@ pub(crate) struct Replica {
     pub source: Source,
     /// Keeps another leader's draft.
     pub drafts: DraftFollower,
+    pub draft_builder: DraftBuilder,
     /// Signs drafts. Only the Raft state machine signs versions.
     pub signer: ManifestSigner,
     /// False while the table is a version 1 that no other node may copy yet.
@@ -91,6 +93,7 @@ impl Replica {
             root: node.get_root_state(),
             has_expired_certificate: node.create_expiry_check(),
             drafts: DraftFollower::new(table.store.clone()),
+            draft_builder: DraftBuilder::default(),
             signer,
             table,
             sources,

@@ -24,3 +24,20 @@ fn readers_editors_and_nodes_keep_their_files_when_the_only_key_is_retired() {
     assert!(records.any(|entry| entry.unwrap().file_name().to_string_lossy().starts_with("3-")));
     fixture.run_command("get rotated --config keys/owner/client.toml");
 }
+
+#[test]
+fn mirror_with_format_1_data_migrates_after_both_keys_were_rotated() {
+    let fixture = extract_old_cluster();
+    fixture.start_cluster("");
+    fixture.run_command("owner rotate-root-key --keys keys/owner --new-root-key offline.key");
+    fixture.run_command("owner rotate-signing-key --keys keys/owner --root-key offline.key");
+    replace_signing_key(&fixture, "offline.key");
+
+    fixture.stop_processes(Signal::KILL, |process| process.name == "mirror-7");
+    restore_old_data(&fixture, "mirror-7", "mirror-7");
+    for name in ["mirror-7/data.high-water-mark", "mirror-7/data.high-water-mark.root"] {
+        fs::remove_file(fixture.get_path(name)).unwrap();
+    }
+    let _mirror = fixture.spawn_node("mirror", "mirror-7");
+    assert!(!wait_for_retirement(&fixture, "mirror-7"));
+}

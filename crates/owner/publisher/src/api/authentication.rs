@@ -124,7 +124,19 @@ impl Caller {
     /// Returns a version that includes every acknowledged edit, and the keys that the caller may read in it.
     pub async fn read_newest_view(&self) -> Result<(View, KeyScope), ErrorReply> {
         self.session.confirm_leadership(ReadPolicy::ReadIndex).await.map_err(create_unavailable_error)?;
+        // Raft does not cover another group's leader, whose edits would have ended this one's receipts.
+        let replica = &self.state.replica;
+        let min_version = if replica.get_status().has_receipt_quorum() {
+            0
+        } else {
+            replica.sources.fetch_acknowledged_version().await
+        };
         let view = self.get_view()?;
+        if view.get_position().version < min_version {
+            return Err(create_unavailable_error(format!(
+                "this leader lacks version {min_version}, which is acknowledged"
+            )));
+        }
         let scope = self.read_scope_at(view.clone()).await?.ok_or_else(create_unauthorized_error)?;
         Ok((view, scope))
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use anyhow::{Context, Result, ensure};
 use tokio_util::sync::CancellationToken;
 use tpir_protocol::relayout::{LayoutFigures, RelayoutJob, RelayoutPhase};
-use tpir_replication::{Position, create_background_pool, run_blocking};
+use tpir_replication::{Position, run_blocking};
 use tpir_store::{Draft, StagedTable, Store, View};
 use tpir_table::{MatrixId, TableChange, Transition};
 
@@ -33,12 +33,10 @@ pub async fn build_draft(
     session: &Arc<Session>,
     job: &RelayoutJob,
 ) -> Result<Option<BuiltDraft>> {
-    let cancellation = CancellationToken::new();
-    let _guard = cancellation.clone().drop_guard();
+    let builder = &replica.draft_builder;
     let (store, replica, session, job) = (replica.table.store.clone(), replica.clone(), session.clone(), job.clone());
     let index_revision = choose_index_revision(&replica, &store.get_view()?).await?;
-    let pool = create_thread_pool()?;
-    let stage_table = move || {
+    let stage_table = move |cancellation: &CancellationToken| {
         let tail = Tail::start(&replica.table.store)?;
         // The spill file and the draft each take about the size of the records.
         let added_bytes = 2 * tail.get_view().get_manifest().sum_record_bytes();
@@ -47,20 +45,11 @@ pub async fn build_draft(
             RequestClass::Bulk,
             added_bytes,
         )?;
-        let table =
-            pool.install(|| stage_draft(&replica, &session, &job, tail.get_view(), index_revision, &cancellation))?;
+        let table = stage_draft(&replica, &session, &job, tail.get_view(), index_revision, cancellation)?;
         anyhow::Ok(table.map(|table| (table, tail)))
     };
-    let Some((table, tail)) = run_blocking(stage_table).await? else { return Ok(None) };
+    let Some((table, tail)) = builder.run_build(stage_table).await? else { return Ok(None) };
     BuiltDraft::store_draft(store, table, tail).await.map(Some)
-}
-
-/// Above that of scan threads, whose cores a build would otherwise take on a shared host.
-const BUILD_THREAD_NICENESS: i32 = 10;
-
-/// The sequencer plans on the global pool, where its work would queue behind whole chunks.
-fn create_thread_pool() -> Result<rayon::ThreadPool> {
-    Ok(create_background_pool(BUILD_THREAD_NICENESS)?)
 }
 
 /// See [`tpir_protocol::relayout::RelayoutRequest::row_bytes`]. Blocks.
@@ -120,14 +109,10 @@ fn stage_draft(
 impl BuiltDraft {
     /// Replaces the draft with a copy that includes the tail, which is then empty. Dropping the future stops the work.
     pub async fn merge_tail(mut self, replica: &Arc<Replica>) -> Result<Self> {
-        let cancellation = CancellationToken::new();
-        let _guard = cancellation.clone().drop_guard();
+        let builder = &replica.draft_builder;
         let (store, replica) = (replica.table.store.clone(), replica.clone());
-        let stage_table = move || {
-            let table = create_thread_pool()?.install(|| self.stage_merged_draft(&replica, &cancellation))?;
-            anyhow::Ok((table, self.tail))
-        };
-        let (table, tail) = run_blocking(stage_table).await?;
+        let stage_table = move |cancellation: &_| Ok((self.stage_merged_draft(&replica, cancellation)?, self.tail));
+        let (table, tail) = builder.run_build(stage_table).await?;
         Self::store_draft(store, table, tail).await
     }
 

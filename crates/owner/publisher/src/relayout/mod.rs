@@ -5,6 +5,7 @@
 //! so a new leader simply orders the draft to be discarded.
 
 mod build;
+mod builder;
 mod follower;
 mod policy;
 mod readiness;
@@ -23,6 +24,7 @@ use tpir_replication::{Position, run_blocking};
 use tpir_table::LayoutId;
 
 use self::build::{BuiltDraft, build_draft};
+pub use self::builder::DraftBuilder;
 pub use self::follower::follow_draft_orders;
 use self::policy::{RelayoutPolicy, is_edit_rate_low};
 use self::readiness::ReadinessTracker;

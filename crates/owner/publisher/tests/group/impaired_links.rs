@@ -288,6 +288,8 @@ fn a_group_of_another_size_signs_nothing_while_the_former_group_has_a_leader() {
     fixture.assert_unacknowledged("early", 3);
     fixture.client = former_client;
     fixture.put_value("during", "1");
+    let export_client = new_client.clone().with_timeout(Duration::from_secs(3));
+    assert!(fixture.runtime.block_on(export_client.export_records()).is_err());
 
     (1..3).for_each(|index| fixture.kill_publisher(index));
     fixture.client = new_client;
