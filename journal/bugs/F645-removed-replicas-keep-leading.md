@@ -17,18 +17,16 @@ no other leader acknowledges afterwards, which Raft ensures only within a group.
 ## Fix
 
 The procedure disables the units and deletes the signing key of replicas that leave. Publishers also state their group's size, and
-a mirror sends no receipts to one size while a leader of another has replied within 4 s. An epoch needs receipts first, so the
-second group signs nothing.
+a mirror sends no receipts to a group of under half of the publishers that it lists. Once it lists only the new group, it no longer
+polls the others. Three honest mirrors thus leave the former group before the new one signs. In any other change, the former group's
+majority needs a member of the new one, all of whose replicas must reply before it forms.
 
-The mirrors' rule is a second defence and depends on timing: it is in memory, and lapses for a leader that no mirror reaches.
-Comparing the size with each mirror's deployment file would not, but would stop edits at every change until five operators had
-edited their files.
+The first fix was a lease, and left F683.
 
 ## Cost
 
-After a change of size, the first edit can wait 4 s longer.
+If most replicas leave, edits wait until five operators have changed their deployment files.
 
 ## Test
 
-`impaired_links::a_group_of_another_size_signs_nothing_while_the_former_group_has_a_leader`, and the script, which omits the new
-steps.
+`impaired_links::a_reduced_group_signs_nothing_while_the_mirrors_list_a_majority_outside_it`, and the script.

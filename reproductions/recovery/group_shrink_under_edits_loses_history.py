@@ -42,6 +42,8 @@ def run_shrink(deployment: Deployment) -> tuple[bool, str]:
     for path in [*deployment.directory.glob("*/deployment.toml"), deployment.directory / "owner/editor.toml"]:
         path.write_text(re.sub(r"publishers = \[[^\]]*\]", setting, path.read_text()))
     (deployment.directory / "publisher-0/data/raft.redb").unlink()
+    for name in deployment.mirrors:
+        deployment.restart_node(name)
     deployment.start_nodes("publisher-0")
     deployment.wait_for_readiness("publisher-0")
     history = json.loads(deployment.run_command("history", "dose", "--json", "--config", "owner/editor.toml").stdout)

@@ -194,6 +194,8 @@ class OwnerRun(Run):
             (deployment.directory / name / "data/raft.redb").unlink()
         self.start_nodes(*deployment.publishers)
         self.inject_crashes()
+        for name in deployment.mirrors:
+            deployment.restart_node(name)
         self.wait_for_recovery()
         self.check_record()
         self.run_resize()

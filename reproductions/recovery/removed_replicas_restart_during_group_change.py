@@ -3,8 +3,8 @@
 The owner goes from five replicas to one, and stops all five as the runbook says. The hosts of the four that leave reboot, and
 their units, which no step disables, start them. They are a majority of the old group, and editors reach them. The owner then
 starts replica 0 with the new `publishers` and without `raft.redb`. It adopts the mirrors' version and signs its epoch on that,
-while the old group acknowledges a later version. The mirrors then replace that version with the epoch. The owner stops
-the four again after 15 s.
+while the old group acknowledges a later version. The mirrors then replace that version with the epoch. The mirrors
+restart with the new `publishers` after 15 s.
 
 It is a race. $EDITS_PER_SECOND is 30 by default; the brief's rate is 8.3.
 --control leaves the four replicas stopped.
@@ -86,8 +86,8 @@ def shrink_group(deployment: Deployment) -> tuple[bool, str]:
     log_message("starting replica 0 after version", max(version for _, version in editor.acknowledgments.values()))
     deployment.start_nodes("publisher-0")
     time.sleep(15)
-    if not IS_CONTROL:
-        deployment.stop_nodes(*deployment.publishers[1:])
+    for name in deployment.mirrors:
+        deployment.restart_node(name)
     if not wait_until(lambda: deployment.put_record("probe", "value"), 60):
         raise SetupError(f"replica 0 accepts no edit: {deployment.read_log('publisher-0')[-1500:]}")
     editor.is_stopped = True

@@ -140,6 +140,12 @@ class Cluster:
         for name in names:
             self.processes[name].wait(60)
 
+    def restart_mirrors_with_deployment(self, source_path: Path) -> None:
+        for name in self.mirrors:
+            self.stop_nodes(name)
+            (self.directory / name / "deployment.toml").write_text(source_path.read_text())
+            self.start_nodes(name)
+
     def is_running(self, name):
         return name in self.processes and self.processes[name].poll() is None
 

@@ -17,7 +17,6 @@ use tpir_server_runtime::{Node, PeerIdentity};
 use tpir_transport::HttpClient;
 
 use crate::download_slots::{DownloadLimits, DownloadSlots};
-use crate::leading_group::LeadingGroup;
 use crate::metrics::Metrics;
 use crate::replica::{ClaimContext, Replica, SourceId};
 
@@ -65,7 +64,7 @@ pub(crate) fn spawn_followers(
         peer_slots: DownloadSlots::new(PEER_LIMITS),
         locks: PullLocks::default(),
         snapshot_demands: Default::default(),
-        leading_group: LeadingGroup::default(),
+        publisher_count: sources.iter().filter(|(identity, _)| *identity == PeerIdentity::Owner).count(),
     });
     let followers = sources.into_iter().enumerate().map(|(index, (identity, http))| {
         let source = SourceId { index, identity };
@@ -78,8 +77,7 @@ pub(crate) fn spawn_followers(
             versions_tolerance: get_initial_versions_tolerance(source),
             snapshot_demand: None,
             detects_copies: false,
-            replica_count: None,
-            is_excluded: false,
+            is_minority_group: false,
         }
     });
     let mut tasks: JoinSet<()> = followers.map(Follower::run).collect();
@@ -95,7 +93,7 @@ struct Shared {
     peer_slots: DownloadSlots,
     locks: PullLocks,
     snapshot_demands: parking_lot::Mutex<HashSet<PeerIdentity>>,
-    leading_group: LeadingGroup,
+    publisher_count: usize,
 }
 
 /// First-in, first-out locks that keep tasks from downloading the same data.
@@ -116,9 +114,8 @@ struct Follower {
     snapshot_demand: Option<SnapshotDemand>,
     /// From the source's previous reply.
     detects_copies: bool,
-    replica_count: Option<usize>,
-    /// Whether the source's previous request carried no receipt because another group leads.
-    is_excluded: bool,
+    /// Likewise. See [`Self::record_group_size`].
+    is_minority_group: bool,
 }
 
 /// The source has said that only a snapshot leads to `version`. Smaller progress does not withdraw the demand, since
@@ -156,17 +153,15 @@ impl Follower {
         let store = &replica.store;
         // A leader that was restored unawares would take the receipts of restored mirrors for proof that nothing was lost.
         // The receipt's token is void in any other process than the one that sent the previous reply.
-        let is_receipt_safe = self.detects_copies || !self.source.is_publisher() || replica.is_disk_intact();
-        self.update_exclusion();
-        let may_send_receipt = is_receipt_safe && !self.is_excluded;
+        let may_send_receipt =
+            !self.is_minority_group && (self.detects_copies || !self.source.is_publisher() || replica.is_disk_intact());
         let position = store.get_position().filter(|_| may_send_receipt);
         let reply = self.client.poll_head(position, store.get_acknowledged_version(), needs_status).await;
         self.detects_copies = reply.as_ref().map_or(self.detects_copies, |reply| reply.detects_copies);
         if let Ok(reply) = &reply
             && self.source.is_publisher()
         {
-            self.replica_count = reply.replica_count;
-            self.shared.leading_group.record_reply(reply);
+            self.record_group_size(reply.replica_count);
         }
         record_reply(&replica, context, reply.as_ref().ok()).await?;
         let reply = reply?;
@@ -190,13 +185,20 @@ impl Follower {
         }
     }
 
-    fn update_exclusion(&mut self) {
-        let is_excluded = self.replica_count.is_some_and(|count| self.shared.leading_group.excludes_group(count));
-        if is_excluded && !self.is_excluded {
-            let (source, replica_count) = (self.client.address(), self.replica_count);
-            tracing::warn!(source, replica_count, "a publisher gets no receipts while a group of another size leads");
+    /// If the source's group has under half of the listed publishers, the others can still form the former group. Neither
+    /// sees the other, and the epoch of one would supersede what the other has acknowledged, so only one may get receipts.
+    fn record_group_size(&mut self, replica_count: Option<usize>) {
+        let (source, publisher_count) = (self.client.address(), self.shared.publisher_count);
+        let is_minority_group = replica_count.is_some_and(|count| count < publisher_count.div_ceil(2));
+        if is_minority_group && !self.is_minority_group {
+            tracing::warn!(
+                source,
+                replica_count,
+                publisher_count,
+                "this publisher gets no receipts until the mirror restarts with its group's `publishers`"
+            );
         }
-        self.is_excluded = is_excluded;
+        self.is_minority_group = is_minority_group;
     }
 
     async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {

@@ -6,7 +6,6 @@ mod download_slots;
 mod feed;
 pub mod feed_encoding;
 mod follower;
-mod leading_group;
 mod metrics;
 mod replica;
 

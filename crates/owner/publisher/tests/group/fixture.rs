@@ -132,6 +132,17 @@ impl Fixture {
         self.mirrors[index] = None;
     }
 
+    /// Restarts the mirrors with a deployment file of their own.
+    pub fn restart_mirrors(&mut self, deployment: &Deployment) {
+        for index in 0..7 {
+            self.kill_mirror(index);
+            let config = &mut self.mirror_configs[index];
+            config.node.deployment_file = config.data_directory.with_extension("toml");
+            fs::write(&config.node.deployment_file, toml::to_string(deployment).unwrap()).unwrap();
+            self.start_mirror(index);
+        }
+    }
+
     pub fn get_data_directory(&self, index: usize) -> &Path {
         &self.publisher_configs[index].data_directory
     }

@@ -271,7 +271,7 @@ fn two_replicas_whose_entries_reach_only_each_other_yield_to_the_majority() {
 }
 
 #[test]
-fn a_group_of_another_size_signs_nothing_while_the_former_group_has_a_leader() {
+fn a_reduced_group_signs_nothing_while_the_mirrors_list_a_majority_outside_it() {
     let mut fixture = Fixture::start();
     fixture.wait_until_all_joined();
     let (mut new_deployment, mut remainder) = (fixture.deployment.clone(), fixture.deployment.clone());
@@ -293,6 +293,8 @@ fn a_group_of_another_size_signs_nothing_while_the_former_group_has_a_leader() {
 
     (1..3).for_each(|index| fixture.kill_publisher(index));
     fixture.client = new_client;
+    fixture.assert_unacknowledged("early", 8);
+    fixture.restart_mirrors(&new_deployment);
     fixture.put_value("after", "1");
     assert!(["before", "during", "after"].iter().all(|key| fixture.read_value(key).is_some()));
 }

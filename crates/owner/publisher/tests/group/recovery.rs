@@ -281,6 +281,7 @@ fn the_group_shrinks_to_one_replica_once_its_raft_log_is_deleted() {
     // The failed start may still hold the data directory on a background thread.
     std::fs::File::open(fixture.get_data_directory(0)).unwrap().lock().unwrap();
     std::fs::remove_file(fixture.get_data_directory(0).join("raft.redb")).unwrap();
+    fixture.restart_mirrors(&fixture.deployment.clone());
     fixture.start_publisher(0);
     fixture.put_value("b", "1");
     assert_eq!(fixture.read_value("a").unwrap(), "1");
