@@ -288,8 +288,8 @@ fn a_reduced_group_signs_nothing_while_the_mirrors_list_a_majority_outside_it() 
     fixture.assert_unacknowledged("early", 3);
     fixture.client = former_client;
     fixture.put_value("during", "1");
-    let export_client = new_client.clone().with_timeout(Duration::from_secs(3));
-    assert!(fixture.runtime.block_on(export_client.export_records()).is_err());
+    let mut export = fixture.run_request(new_client.export_records()).unwrap();
+    assert!(std::iter::from_fn(|| fixture.run_request(export.next()).unwrap()).any(|record| record.key == "during"));
 
     (1..3).for_each(|index| fixture.kill_publisher(index));
     fixture.client = new_client;
