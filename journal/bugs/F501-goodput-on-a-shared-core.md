@@ -35,7 +35,7 @@ A trace of the controller and profiles showed five:
 
 1. The pool uses the standard library's lock.
 2. A timer's lateness, weighted by the I/O threads' busy share, is a delay of the controller.
-3. So is the age of the queries in progress.
+3. So is the age of the queries in the local scan. At first it included waits for other shards, which caused [F723](F723-slow-shard-causes-shedding.md).
 4. A shed connection whose hello has arrived is closed without a task.
    The scan has niceness 5, and draft transfers 10 instead of 15.
 5. A very low fraction rises by at most 0.04 a tick, and a return towards the earlier rate shortens the estimate's memory.
@@ -50,6 +50,9 @@ Answers during the overload, of which 120 are required, in debug builds. Other w
 | And 3 | 598 | 86 to 427 in five runs; 1 with a lower weight |
 | All, with niceness 0 or 4 | | 173 to 508 in six runs |
 | Final, with two rounds (release build) | 1,010 | 254, 264, 162, 809 |
+
+After the fixes of F722 and F723, `tpir-harness run --seeds 5,46` ran once, in a release build on eight reserved cores with unchanged limits.
+Both schedules passed: of 193,281 checked answers none was wrong or stale, and no lookup was refused while the service had to be available.
 
 ## Attempts
 
@@ -71,6 +74,7 @@ A server whose I/O threads are saturated now refuses lookups that it used to ans
 
 Both were normal 0.5 s after the overload. The refusals precede this fix: in two more pairs of runs, 685eecdc had 617 and 162, and this fix 95 and 328. Their likely cause is
 the portable kernel's check of its tables (K16).
+When 1 reply in 50 also stalled, this fix had 957, 1,387, 0 and 0 refusals, 685eecdc 1,527 and 359, and 0.3.0 none.
 
 `tpir-harness overload` **failed** with seven operators: 76% of a peak of 2,410/s, where 80% are required. The cores' speed varied, and the run was
 stopped before five operators had a result. It has not run on an idle host.

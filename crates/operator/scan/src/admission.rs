@@ -26,13 +26,13 @@ pub(crate) struct Admission {
     query_ages: Mutex<QueryAges>,
 }
 
-/// Counts a query as in progress until it is dropped.
-pub(crate) struct AdmittedQuery<'a> {
+/// Counts a query as waiting for the local scan until it is dropped.
+pub(crate) struct ScanGuard<'a> {
     admission: &'a Admission,
     started_at: Instant,
 }
 
-impl Drop for AdmittedQuery<'_> {
+impl Drop for ScanGuard<'_> {
     fn drop(&mut self) {
         self.admission.query_ages.lock().remove_query(self.started_at);
     }
@@ -66,7 +66,7 @@ impl Admission {
         gate_fraction: GateFraction,
         delay: Duration,
         now: Instant,
-    ) -> Result<AdmittedQuery<'_>, Refusal> {
+    ) -> Result<(), Refusal> {
         let memory_load =
             self.reserved_bytes.load(Relaxed) as f64 / self.max_memory_bytes as f64 / MEMORY_SHED_FRACTION;
         let measured_delay = self.query_ages.lock().estimate_delay(now);
@@ -78,8 +78,14 @@ impl Admission {
         if !controller.is_within_hard_limit(priority, delay, memory_load) {
             return Err(Refusal::Overloaded);
         }
+        Ok(())
+    }
+
+    /// Records that a query, forwarded or not, has entered the local scan. The guard must cover no other wait, such as
+    /// that for a peer, because shedding would not shorten it.
+    pub fn track_scan(&self, now: Instant) -> ScanGuard<'_> {
         self.query_ages.lock().add_query(now);
-        Ok(AdmittedQuery { admission: self, started_at: now })
+        ScanGuard { admission: self, started_at: now }
     }
 
     /// Records that a query has its answer after `duration`.
@@ -119,14 +125,29 @@ mod tests {
         for is_starved in [false, true, false] {
             for index in 0..1000u32 {
                 now += Duration::from_millis(5);
-                queries
-                    .push(admission.admit_query((index * 101) as u8, GateFraction(None), Duration::ZERO, now).unwrap());
+                admission.admit_query((index * 101) as u8, GateFraction(None), Duration::ZERO, now).unwrap();
+                queries.push(admission.track_scan(now));
                 if !is_starved {
                     queries.drain(..).for_each(|_| admission.record_answer(Duration::ZERO, now));
                 }
             }
             assert_eq!(admission.get_advice(GateFraction(None), now).0 > 0, is_starved);
         }
+    }
+
+    #[test]
+    fn queries_that_wait_for_another_shard_cause_no_shedding() {
+        let mut now = Instant::now();
+        let controller = LoadController::new(LoadController::DEFAULT_MAX_DELAY, now);
+        let admission = Admission::new(Arc::new(Mutex::new(controller)), 1000, now);
+        // No query is answered, and none is in the local scan.
+        let mut results = Vec::new();
+        for index in 0..1000u32 {
+            now += Duration::from_millis(5);
+            results.push(admission.admit_query((index * 101) as u8, GateFraction(None), Duration::ZERO, now));
+            assert_eq!(admission.get_advice(GateFraction(None), now).0, 0, "min_priority after query {index}");
+        }
+        assert!(results.iter().all(Result::is_ok));
     }
 
     #[test]

@@ -74,7 +74,7 @@ impl Dispatcher {
             max_delay = max_delay.max(delay);
             part_futures.push(self.compute_part(shard, peer, query));
         }
-        let _admitted_query = self.local.admission.admit_query(priority, gate_fraction, max_delay, now)?;
+        self.local.admission.admit_query(priority, gate_fraction, max_delay, now)?;
         let _gauge_guard =
             scopeguard::guard(self.metrics.queries_in_progress.inc(), |_| _ = self.metrics.queries_in_progress.dec());
         let mut parts = try_join_all(part_futures).await?;

@@ -129,6 +129,7 @@ impl LocalShard {
             Ok(layout.matrices[query.matrix].submit_query(version, query.kind.into(), query.share.clone()))
         });
         let submitted_at = Instant::now();
+        let _scan_guard = self.admission.track_scan(submitted_at);
         let part = submission.ok_or(Refusal::Unavailable)??.await.map_err(|_| Refusal::Unavailable)?;
         let now = Instant::now();
         self.balance.record_scan(now - submitted_at, now);

@@ -1,4 +1,4 @@
-//! How long the queries in progress have waited. It reads no clock.
+//! How long the queries in the local scan have waited. It reads no clock.
 //!
 //! The scan's own estimate changes only when a pass ends, so it misses a scan thread that gets no CPU time.
 
