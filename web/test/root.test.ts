@@ -63,6 +63,19 @@ describe("the Node.js client with an old configuration", () => {
     await assert.rejects(getWithNewClient(), { code: "floor_storage", message: /is damaged/ });
   });
 
+  test("reads the records that were stored after its start before each lookup", async (context) => {
+    const records: RootRecord[] = [];
+    const floorStore = { raiseVersion: async (version: bigint) => version, readRootRecords: async () => records };
+    const client = await createClient(config, { floorStore });
+    context.after(() => client.close());
+    const getRecord = () => client.get("binary", { acceptsLateResult: true });
+    await getRecord();
+    records.push({ name: "other.record", bytes: new Uint8Array(40) });
+    await assert.rejects(getRecord(), { code: "floor_storage", message: /other.record is damaged/ });
+    records.pop();
+    assert.equal((await getRecord()).status, "found");
+  });
+
   test("refuses revoked servers, also on open connections", async (context) => {
     const client = await createClient(config, { floorStore: null });
     context.after(() => client.close());

@@ -78,7 +78,8 @@ export class LookupDriver {
     let endTask = this.#activity.beginTask();
     const endExchange = this.#storedState.startExchange();
     try {
-      await this.#loadState();
+      await limitStorageTime(this.#storedState.refreshState(), performance.now() + this.#session.getTimeoutMs());
+      if (this.#session.getTrustRevision() > 0) this.#applyTrust();
       return await this.#runPlanner(operation, async (output) => {
         // No close waits for late work.
         endTask();

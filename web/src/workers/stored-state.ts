@@ -22,6 +22,11 @@ export class StoredState {
   /** The session's trust revision that is durable once `#saving` resolves. */
   #savedRevision = 0;
   #saving: Promise<void> | undefined;
+  #importedNames = new Set<string>();
+  /** Present until that import starts. */
+  #queuedImport: Promise<void> | undefined;
+  /** Resolves when the latest import has ended or timed out. */
+  #previousImport: Promise<void> = Promise.resolve();
 
   readonly #reportState: (addition: SessionState) => void;
   #reportedFloor = 0n;
@@ -53,6 +58,20 @@ export class StoredState {
       },
     );
     return this.#loading;
+  }
+
+  /** Like `loadState`, and also imports the root records that other clients of the store have added before this call. */
+  async refreshState(): Promise<void> {
+    await this.loadState();
+    this.#queuedImport ??= this.#previousImport.then(() => {
+      this.#queuedImport = undefined;
+      const importing = this.#importRootRecords();
+      this.#previousImport = limitStorageTime(importing, 0).catch(() => {});
+      return importing;
+    });
+    await this.#queuedImport.catch((error: unknown) => {
+      throw createRefusal(error);
+    });
   }
 
   async persistFloor(version: bigint): Promise<void> {
@@ -107,8 +126,10 @@ export class StoredState {
 
   async #importRootRecords(): Promise<void> {
     const records = (await this.#store?.readRootRecords?.()) ?? [];
+    if (records.every(({ name }) => this.#importedNames.has(name))) return;
     const isSaved = this.#session.getTrustRevision() === this.#savedRevision;
     this.#session.importRootRecords(records);
+    this.#importedNames = new Set(records.map(({ name }) => name));
     if (isSaved) this.#savedRevision = this.#session.getTrustRevision();
   }
 

@@ -154,6 +154,7 @@ impl Client {
     ) -> Result<T, Refusal> {
         let _sampling = (!self.accepts_late_results).then(|| self.start_stall_sampling());
         let mut planner = self.reader.start_lookup(key.as_ref(), min_version, None, self.get_time());
+        self.import_root_records().await?;
         let mut result = None;
         while let PlannerStep::FindRecord(row) = self.run_planner(&mut planner).await? {
             let (delay, max_value_bytes, overtaken_result) =
@@ -182,11 +183,22 @@ impl Client {
     }
 
     async fn run_lookup(&self, planner: &mut Planner) -> Result<FetchedRow, Refusal> {
+        self.import_root_records().await?;
         let mut last_row = None;
         while let PlannerStep::FindRecord(row) = self.run_planner(planner).await? {
             last_row = Some(row);
         }
         Ok(last_row.expect("a lookup returns only after a row has verified"))
+    }
+
+    /// Precedes each operation, since another process may have stored a retirement or the removal of an operator.
+    pub(super) async fn import_root_records(&self) -> Result<(), Refusal> {
+        let Some(directory) = &self.shared.root_directory else { return Ok(()) };
+        let duration = self.reader.timeout.max(MIN_STORAGE_TIMEOUT);
+        let result = timeout(duration, directory.import_new_records(&self.shared.session)).await;
+        self.shared.update_transport();
+        let result = result.unwrap_or_else(|_| Err(format!("reading the root records timed out after {duration:.1?}")));
+        result.map_err(|message| Refusal::new(RefusalReason::FloorStorage(message), 0))
     }
 
     pub(super) fn start_stall_sampling(&self) -> Arc<()> {

@@ -7,15 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, WeakShared};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tpir_table::TableId;
 
-use super::storage_queue::StorageQueue;
-use super::transport::{Owner, get_current_owner};
+use super::storage_queue::CoalescingQueue;
 
 const FORMAT_VERSION: u32 = 1;
 /// The limit of Linux.
@@ -31,19 +27,10 @@ pub(super) struct FloorFile {
     table_id: TableId,
     /// The highest version that this client has seen under the lock, and thus knows to be durable.
     durable_version: Arc<AtomicU64>,
-    queue: StorageQueue,
-    next_update: Arc<Mutex<NextUpdate>>,
-}
-
-/// Yields the stored floor, and when it was read.
-type Update = BoxFuture<'static, Result<(u64, Instant), String>>;
-
-#[derive(Default)]
-struct NextUpdate {
     /// The highest version that any caller has requested.
-    version: u64,
-    /// Present until an update starts.
-    queued: Option<(Owner, WeakShared<Update>)>,
+    requested_version: Arc<AtomicU64>,
+    /// An update yields the stored floor, and when it was read.
+    updates: CoalescingQueue<Result<(u64, Instant), String>>,
 }
 
 /// Closing the descriptor would not release the lock while the child of a `fork` has a copy of it.
@@ -80,8 +67,8 @@ impl FloorFile {
             path: resolved_path.into(),
             table_id,
             durable_version: Arc::default(),
-            queue: StorageQueue::default(),
-            next_update: Arc::default(),
+            requested_version: Arc::default(),
+            updates: CoalescingQueue::new(),
         })
     }
 
@@ -125,26 +112,14 @@ impl FloorFile {
         Ok(stored_version)
     }
 
-    /// Callers share an update that has not started, so the file's speed does not limit the rate of results.
-    fn join_next_update(&self, version: u64) -> Shared<Update> {
-        let (mut next_update, owner) = (self.next_update.lock(), get_current_owner());
-        next_update.version = next_update.version.max(version);
-        let queued = next_update.queued.as_ref().filter(|(queued_owner, _)| *queued_owner == owner);
-        if let Some(update) = queued.and_then(|(_, update)| update.upgrade()).filter(|update| update.peek().is_none()) {
-            return update;
-        }
-        let (file, job_file) = (self.clone(), self.clone());
-        let job = move || {
-            let mut next_update = job_file.next_update.lock();
-            next_update.queued = None;
-            let version = next_update.version;
-            drop(next_update);
-            Ok((job_file.raise_version_blocking(version)?, Instant::now()))
+    async fn join_next_update(&self, version: u64) -> Result<(u64, Instant), String> {
+        self.requested_version.fetch_max(version, Ordering::SeqCst);
+        let file = self.clone();
+        let update = move || {
+            let version = file.requested_version.load(Ordering::SeqCst);
+            Ok((file.raise_version_blocking(version)?, Instant::now()))
         };
-        let update = async move { file.queue.run_job(job).await.map_err(|error| file.format_error(error))? };
-        let update = update.boxed().shared();
-        next_update.queued = update.downgrade().map(|update| (owner, update));
-        update
+        self.updates.join_next_job(update).await.map_err(|error| self.format_error(error))?
     }
 
     fn raise_version_blocking(&self, version: u64) -> Result<u64, String> {

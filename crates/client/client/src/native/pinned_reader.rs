@@ -56,6 +56,7 @@ impl Client {
         &self,
         mut read: impl FnMut(PinnedReader) -> F,
     ) -> Result<T, Refusal> {
+        self.import_root_records().await?;
         let now = self.get_time();
         let (mut pin, reservation) = (VersionPin::default(), Arc::new(self.reader.floor.create_reservation(now, now)));
         loop {

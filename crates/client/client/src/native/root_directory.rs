@@ -1,14 +1,16 @@
 //! A client's root records on disk, one file each, beside its floor file.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use parking_lot::Mutex;
 use tpir_files::{DEFAULT_MODE, replace_file, sync_directory};
 
-use super::storage_queue::StorageQueue;
+use super::storage_queue::{CoalescingQueue, StorageQueue};
 use crate::sans_io::{RootRecord, Session};
 
 pub(super) struct RootDirectory {
@@ -16,6 +18,9 @@ pub(super) struct RootDirectory {
     /// The session's latest trust revision that is durable.
     saved_revision: Arc<AtomicU32>,
     queue: StorageQueue,
+    /// The directory's records at the latest successful [`Self::import_new_records`].
+    imported_names: Arc<Mutex<BTreeSet<String>>>,
+    imports: CoalescingQueue<Result<(), String>>,
 }
 
 impl RootDirectory {
@@ -32,7 +37,32 @@ impl RootDirectory {
             session.import_root_records(&records).map_err(io::Error::other)
         };
         import_records().map_err(|error| format!("{}: {error}", path.display()))?;
-        Ok(Self { path, saved_revision: Arc::new(session.get_trust_revision().into()), queue: StorageQueue::default() })
+        Ok(Self::new(path, session.get_trust_revision()))
+    }
+
+    fn new(path: PathBuf, saved_revision: u32) -> Self {
+        Self {
+            path,
+            saved_revision: Arc::new(saved_revision.into()),
+            queue: StorageQueue::default(),
+            imported_names: Arc::default(),
+            imports: CoalescingQueue::new(),
+        }
+    }
+
+    /// Returns once `session` has every record that any process stored before this call.
+    pub(super) async fn import_new_records(&self, session: &Session) -> Result<(), String> {
+        let (path, session, imported_names) = (self.path.clone(), session.clone(), self.imported_names.clone());
+        let import_records = move || -> io::Result<()> {
+            let names = list_record_names(&path)?;
+            if names != *imported_names.lock() {
+                session.import_root_records(&read_records(&path)?).map_err(io::Error::other)?;
+                *imported_names.lock() = names;
+            }
+            Ok(())
+        };
+        let result = self.imports.join_next_job(move || import_records().map_err(|error| error.to_string())).await;
+        result.flatten().map_err(|error| format!("{}: {error}", self.path.display()))
     }
 
     /// Returns once all that `session` has learned so far is durable.
@@ -53,20 +83,24 @@ impl RootDirectory {
     }
 }
 
-fn read_records(directory: &Path) -> io::Result<Vec<RootRecord>> {
+fn list_record_names(directory: &Path) -> io::Result<BTreeSet<String>> {
     let entries = match fs::read_dir(directory) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(BTreeSet::new()),
         entries => entries?,
     };
-    let mut records = Vec::new();
+    let mut names = BTreeSet::new();
     for entry in entries {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
+        let name = entry?.file_name().to_string_lossy().into_owned();
         if name.ends_with(RootRecord::NAME_SUFFIX) && !name.starts_with('.') {
-            records.push(RootRecord { name, bytes: fs::read(entry.path())? });
+            names.insert(name);
         }
     }
-    Ok(records)
+    Ok(names)
+}
+
+fn read_records(directory: &Path) -> io::Result<Vec<RootRecord>> {
+    let read_record = |name: String| Ok(RootRecord { bytes: fs::read(directory.join(&name))?, name });
+    list_record_names(directory)?.into_iter().map(read_record).collect()
 }
 
 fn write_record(directory: &Path, record: &RootRecord) -> io::Result<()> {

@@ -80,6 +80,7 @@ impl Client {
         };
         let round_delay = join_task(spawn_blocking(measure_delay)).shared();
         let mut planner = self.reader.start_search(self.get_time());
+        self.import_root_records().await?;
         let mut output = None;
         loop {
             let (step, term) = (self.run_planner(&mut planner).await?, term.to_owned());

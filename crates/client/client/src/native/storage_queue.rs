@@ -5,6 +5,8 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -40,6 +42,40 @@ impl StorageQueue {
         };
         let result = tokio::spawn(timeout(JOB_TIMEOUT, run_in_turn)).await?;
         Ok(result.map_err(|_| io::Error::other(format!("the update timed out after {JOB_TIMEOUT:?}")))??)
+    }
+}
+
+/// A queue of equivalent jobs. Callers share one that has not started, so the disk's speed does not limit their rate.
+#[derive(Clone)]
+pub(super) struct CoalescingQueue<T> {
+    queue: StorageQueue,
+    /// Present until a job starts.
+    queued_job: Arc<parking_lot::Mutex<Option<QueuedJob<T>>>>,
+}
+
+type Job<T> = BoxFuture<'static, Result<T, String>>;
+type QueuedJob<T> = (Owner, WeakShared<Job<T>>);
+
+impl<T: Clone + Send + Sync + 'static> CoalescingQueue<T> {
+    pub(super) fn new() -> Self {
+        Self { queue: StorageQueue::default(), queued_job: Arc::default() }
+    }
+
+    /// Yields the output of a job that starts after this call: `job`, or one that is already queued.
+    pub(super) fn join_next_job(&self, job: impl FnOnce() -> T + Send + 'static) -> Shared<Job<T>> {
+        let (mut queued_job, owner) = (self.queued_job.lock(), get_current_owner());
+        let queued = queued_job.as_ref().filter(|(queued_owner, _)| *queued_owner == owner);
+        if let Some(future) = queued.and_then(|(_, future)| future.upgrade()).filter(|future| future.peek().is_none()) {
+            return future;
+        }
+        let (queue, slot) = (self.queue.clone(), self.queued_job.clone());
+        let start_job = move || {
+            *slot.lock() = None;
+            job()
+        };
+        let future = async move { queue.run_job(start_job).await.map_err(|error| error.to_string()) }.boxed().shared();
+        *queued_job = future.downgrade().map(|future| (owner, future));
+        future
     }
 }
 

@@ -66,11 +66,16 @@ impl ManifestCache {
         {
             return false;
         }
+        self.reset_chain();
+        self.update_root(chain)
+    }
+
+    /// Returns to the configuration's document.
+    pub(super) fn reset_chain(&mut self) {
         self.verifier = ManifestVerifier::new(self.configured_root.table_id, self.verifier.get_first_root_key());
         self.verifier.update_root(&self.configured_chain).expect("`new` has verified this chain");
         self.chain = RootChain::default();
         self.manifests.clear();
-        self.update_root(chain)
     }
 
     /// Moves to the newest document of `chain` if that is a valid successor, and returns whether it did.

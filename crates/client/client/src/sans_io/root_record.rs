@@ -76,7 +76,8 @@ impl Session {
         }
     }
 
-    /// Restores all of a store's `records`, in any order. Call it before the first lookup.
+    /// Restores all of a store's `records`, in any order. Call it before the first lookup, and before any later one if the
+    /// store has new records.
     ///
     /// A chain that does not continue this configuration's is ignored, as are the operators that another configuration
     /// adopted. A new configuration therefore overrides whatever a stolen root key has signed. Two rival rotations of one
@@ -85,6 +86,11 @@ impl Session {
         let state = &mut *self.lock();
         let mut contents: Vec<(u64, Content)> = Vec::new();
         let (mut chains, configured_serial) = (Vec::<StoredChain>::new(), state.verifier.get_configured_serial());
+        let chain = state.verifier.get_chain().skip_through(configured_serial);
+        let has_chain = !chain.is_empty();
+        if has_chain {
+            chains.push(StoredChain { document: (*state.verifier.get_root()).clone(), chain });
+        }
         for record in records {
             let content = record.parse_content()?;
             let document = state.verifier.verify_chain(&content.1);
@@ -98,6 +104,9 @@ impl Session {
             }
             // Oldest first, as the session has learned them.
             contents.insert(contents.partition_point(|&(other, _)| other <= serial), (serial, content));
+        }
+        if has_chain && chains.iter().any(|other| chains[0].is_key_rotated_in(other)) {
+            state.verifier.reset_chain();
         }
         for (_, (config_hash, chain, adoption)) in contents {
             // The holder of a former root key chooses its documents' serials and restrictions, so neither may count.

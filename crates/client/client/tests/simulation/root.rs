@@ -486,6 +486,25 @@ fn stored_rival_records_hide_no_stored_rotation() {
 }
 
 #[test]
+fn running_session_imports_a_stored_rotation_and_never_undoes_its_own() {
+    let owner = Owner::new().retire_first_key();
+    let [highest, revoking, rotating] = list_rivals();
+    for rival in [&highest, &revoking] {
+        for (known, stored) in [(rival, &owner), (&owner, rival)] {
+            let session = restart_session(&create_config(), &[create_root_record(known)]);
+            session.import_root_records(&[create_root_record(stored)]).unwrap();
+            assert_eq!(*session.get_trust().root, owner.document);
+            let revision = session.get_trust_revision();
+            session.import_root_records(&[known, stored].map(create_root_record)).unwrap();
+            assert_eq!(session.get_trust_revision(), revision);
+        }
+    }
+    let session = restart_session(&create_config(), &[create_root_record(&owner)]);
+    assert!(session.import_root_records(&[create_root_record(&rotating)]).is_err());
+    assert_eq!(*session.get_trust().root, owner.document);
+}
+
+#[test]
 fn three_operators_move_no_client_to_their_chain_but_stop_its_shares_under_a_rival_one() {
     let owner = Owner::new().sign_document(FIRST_KEY).sign_document(OFFLINE_KEY);
     for rival in list_rivals() {

@@ -41,11 +41,36 @@ async fn restarted_client_keeps_the_newest_document_and_refuses_a_damaged_record
 }
 
 #[tokio::test(start_paused = true)]
+async fn running_client_applies_a_retirement_or_removal_that_another_has_stored() {
+    for owner in [Owner::new().retire_first_key(), Owner::new().replace_operators(&[5, 6, 7])] {
+        let (directory, transport) = (tempfile::tempdir().unwrap(), create_transport(Owner::new()));
+        let clients = [(); 4].map(|()| transport.create_client(create_options(directory.path())));
+        for client in &clients {
+            client.fetch_row("key-1", 0).await.unwrap();
+            client.wait_until_idle().await;
+        }
+        let other_client = create_transport(owner).create_client(create_options(directory.path()));
+        _ = other_client.fetch_row("key-1", 0).await;
+        other_client.wait_until_idle().await;
+        transport.sent_requests.lock().clear();
+
+        assert!(clients[0].get("key-1").await.is_err());
+        assert!(clients[1].fetch_row("key-1", 0).await.is_err());
+        assert!(clients[2].fetch_search("key").await.is_err());
+        let group = clients[3].read_at_one_version(|reader| async move { reader.fetch_rows(&["key-1"]).await });
+        assert!(group.await.is_err());
+        assert!(!transport.sent_requests.lock().iter().any(SentRequest::is_query));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn result_is_withheld_until_the_document_is_stored() {
     let directory = tempfile::tempdir().unwrap();
     let client = create_transport(Owner::new().retire_first_key()).create_client(create_options(directory.path()));
-    fs::write(directory.path().join("floor.roots"), "").unwrap();
-    assert!(matches!(client.get("key-1").await.unwrap_err().reason, RefusalReason::FloorStorage(_)));
+    // A dangling link reads as an absent directory, and fails every write.
+    std::os::unix::fs::symlink("absent", directory.path().join("floor.roots")).unwrap();
+    let refusal = client.get("key-1").await.unwrap_err();
+    assert!(matches!(refusal.reason, RefusalReason::FloorStorage(_)) && refusal.attempt_count > 0, "{refusal:?}");
     fs::remove_file(directory.path().join("floor.roots")).unwrap();
     client.get("key-1").await.unwrap();
     assert_eq!(fs::read_dir(directory.path().join("floor.roots")).unwrap().count(), 1);
