@@ -3,8 +3,10 @@
 use std::mem;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -12,12 +14,13 @@ use tokio_util::task::TaskTracker;
 
 use super::floor_file::FloorFile;
 use super::lookup_queue::LookupQueue;
+use super::process_local::ProcessLocal;
 use super::reservation_directory::ReservationDirectory;
 use super::root_directory::RootDirectory;
 use super::stall_monitor::StallMonitor;
 use super::worker::{extend_timeout, run_before_deadline, run_with_margin};
 use super::{ClientError, ClientFactory, ClientOptions, Transport, TransportReply};
-use crate::sans_io::{Exchange, ExchangeEvent, Floor, Planner, PlannerStep, Reader, Request, Session};
+use crate::sans_io::{Exchange, ExchangeEvent, Floor, Planner, PlannerStep, Reader, Request, RootRecord, Session};
 use crate::{ClientConfig, FetchedRow, NetError, Outcome, Refusal, RefusalReason};
 
 /// The time that [`Client::get`] allows for decoding a record, besides [`FetchedRow::compute_decoding_delay`]. Decoding
@@ -34,14 +37,26 @@ const MAX_PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A reader of one table. Clones share the connections and the floor. Lookups run inside a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
-    shared: Arc<Shared>,
-    pub(super) reader: Reader,
-    floor_file: Option<FloorFile>,
-    reservation_directory: Option<ReservationDirectory>,
+    shared: Arc<ProcessLocal<Shared>>,
+    state: Arc<ProcessLocal<ClientState>>,
+    clock_origin: Instant,
     pub(super) accepts_late_results: bool,
 }
 
+/// What the clones of a client share, and its [`Client::fork`]s do not.
+pub(super) struct ClientState {
+    pub(super) reader: Reader,
+    /// At least the version of every returned result. A child process reads it without a lock.
+    floor_snapshot: AtomicU64,
+    floor_file: Option<FloorFile>,
+    reservation_directory: Option<ReservationDirectory>,
+}
+
 struct Shared {
+    config: Arc<ClientConfig>,
+    options: ClientOptions,
+    /// The session's record at `transport_revision`. A child process reads it without a lock.
+    root_snapshot: ArcSwap<RootRecord>,
     session: Session,
     transport: Arc<dyn Transport>,
     /// The session's trust revision that `transport` has received.
@@ -70,48 +85,35 @@ impl Client {
     }
 
     pub(super) fn from_parts(
+        config: Arc<ClientConfig>,
         session: Session,
         transport: Arc<dyn Transport>,
         floor: u64,
         floor_file: Option<FloorFile>,
         root_directory: Option<RootDirectory>,
-        options: &ClientOptions,
+        options: ClientOptions,
     ) -> Self {
-        // A closed tracker still accepts tasks; closing only lets `wait` return when there are none.
-        let request_tasks = TaskTracker::new();
-        request_tasks.close();
-        let (floor, timeout) = (Floor::new(floor), options.lookup_timeout);
-        let reader = Reader { session: session.clone(), floor, timeout, generate_seed };
-        let lookup_permits = LookupQueue::new(options.max_concurrent_lookups.get());
-        let shared = Shared {
-            session,
-            transport,
-            transport_revision: watch::Sender::new(0),
-            root_directory,
-            lookup_permits,
-            clock_origin: Instant::now(),
-            request_tasks,
-            stall_monitor: StallMonitor::default(),
-        };
-        let reservation_directory = floor_file.as_ref().map(|file| ReservationDirectory::new(file.get_path()));
-        Self {
-            shared: Arc::new(shared),
-            reader,
-            floor_file,
-            reservation_directory,
-            accepts_late_results: options.accepts_late_results,
-        }
+        let (clock_origin, accepts_late_results) = (Instant::now(), options.accepts_late_results);
+        let shared = Shared::new(config, options, session, transport, root_directory, clock_origin);
+        let state = Arc::new(ProcessLocal::new(ClientState::new(&shared, floor, floor_file)));
+        Self { shared: Arc::new(ProcessLocal::new(shared)), state, clock_origin, accepts_late_results }
+    }
+
+    fn get_shared(&self) -> Arc<Shared> {
+        self.shared.get_or_recreate(Shared::recreate_in_child)
+    }
+
+    pub(super) fn get_state(&self) -> Arc<ClientState> {
+        self.state.get_or_recreate(|ClientState { floor_snapshot, floor_file, .. }| {
+            let floor_file = floor_file.as_ref().map(FloorFile::recreate_in_child);
+            ClientState::new(&self.get_shared(), floor_snapshot.load(Ordering::SeqCst), floor_file)
+        })
     }
 
     /// Returns a separate logical client, with its own in-memory floor of 0, that shares this one's connections
     /// and knowledge of versions.
     pub fn fork(&self) -> Self {
-        Self {
-            reader: Reader { floor: Floor::default(), ..self.reader.clone() },
-            floor_file: None,
-            reservation_directory: None,
-            ..self.clone()
-        }
+        Self { state: Arc::new(ProcessLocal::new(ClientState::new(&self.get_shared(), 0, None))), ..self.clone() }
     }
 
     /// Returns [`ClientOptions::accepts_late_results`].
@@ -121,13 +123,13 @@ impl Client {
 
     /// Returns the version below which this client returns no result.
     pub fn get_floor(&self) -> u64 {
-        self.reader.floor.get()
+        self.get_state().reader.floor.get()
     }
 
     /// Returns whether the operators have changed in a way that this client cannot follow. Lookups may still
     /// succeed, with fewer operators to spare. See [`crate::OUTDATED_CONFIG_MESSAGE`].
     pub fn is_config_outdated(&self) -> bool {
-        self.shared.session.is_config_outdated()
+        self.get_shared().session.is_config_outdated()
     }
 
     /// Privately fetches the record with `key`. Requests already sent complete even if the future is dropped.
@@ -153,7 +155,7 @@ impl Client {
         convert: fn(Outcome, u32) -> T,
     ) -> Result<T, Refusal> {
         let _sampling = (!self.accepts_late_results).then(|| self.start_stall_sampling());
-        let mut planner = self.reader.start_lookup(key.as_ref(), min_version, None, self.get_time());
+        let mut planner = self.get_state().reader.start_lookup(key.as_ref(), min_version, None, self.get_time());
         self.import_root_records().await?;
         let mut result = None;
         while let PlannerStep::FindRecord(row) = self.run_planner(&mut planner).await? {
@@ -175,11 +177,12 @@ impl Client {
 
     /// Performs the network phase of [`Self::get_with_min_version`], and leaves the parsing of the row to the caller.
     pub async fn fetch_row(&self, key: impl AsRef<[u8]>, min_version: u64) -> Result<FetchedRow, Refusal> {
-        self.run_lookup(&mut self.reader.start_lookup(key.as_ref(), min_version, None, self.get_time())).await
+        self.run_lookup(&mut self.get_state().reader.start_lookup(key.as_ref(), min_version, None, self.get_time()))
+            .await
     }
 
     pub(super) fn get_time(&self) -> Duration {
-        self.shared.clock_origin.elapsed()
+        self.clock_origin.elapsed()
     }
 
     async fn run_lookup(&self, planner: &mut Planner) -> Result<FetchedRow, Refusal> {
@@ -193,16 +196,17 @@ impl Client {
 
     /// Precedes each operation, since another process may have stored a retirement or the removal of an operator.
     pub(super) async fn import_root_records(&self) -> Result<(), Refusal> {
-        let Some(directory) = &self.shared.root_directory else { return Ok(()) };
-        let duration = self.reader.timeout.max(MIN_STORAGE_TIMEOUT);
-        let result = timeout(duration, directory.import_new_records(&self.shared.session)).await;
-        self.shared.update_transport();
+        let shared = self.get_shared();
+        let Some(directory) = &shared.root_directory else { return Ok(()) };
+        let duration = shared.options.lookup_timeout.max(MIN_STORAGE_TIMEOUT);
+        let result = timeout(duration, directory.import_new_records(&shared.session)).await;
+        shared.update_transport();
         let result = result.unwrap_or_else(|_| Err(format!("reading the root records timed out after {duration:.1?}")));
         result.map_err(|message| Refusal::new(RefusalReason::FloorStorage(message), 0))
     }
 
     pub(super) fn start_stall_sampling(&self) -> Arc<()> {
-        self.shared.stall_monitor.start_sampling()
+        self.get_shared().stall_monitor.start_sampling()
     }
 
     /// Calls [`run_before_deadline`] with a `timeout` that allows for this process's recent suspensions.
@@ -212,20 +216,19 @@ impl Client {
         prepare: impl FnOnce() -> P + Send + 'static,
         work: impl FnOnce(P) -> T + Send + 'static,
     ) -> Option<T> {
-        let is_contended = self.reader.floor.is_contended(self.get_time());
+        let is_contended = self.get_state().reader.floor.is_contended(self.get_time());
         let stall_duration =
-            if is_contended { Duration::ZERO } else { self.shared.stall_monitor.estimate_stall_duration() };
+            if is_contended { Duration::ZERO } else { self.get_shared().stall_monitor.estimate_stall_duration() };
         let timeout = extend_timeout(timeout, stall_duration);
         run_before_deadline(timeout, prepare, work).await
     }
 
     /// Performs the steps of `planner` up to the next one that depends on a key or returns the result, and returns that one.
     pub(super) async fn run_planner(&self, planner: &mut Planner) -> Result<PlannerStep, Refusal> {
-        let Shared { clock_origin, lookup_permits, request_tasks, .. } = &*self.shared;
-        let _exchange = self
-            .reservation_directory
-            .as_ref()
-            .map(|directory| directory.start_exchange(&self.reader.floor, *clock_origin));
+        let (shared, state) = (self.get_shared(), self.get_state());
+        let Shared { clock_origin, lookup_permits, request_tasks, .. } = &*shared;
+        let ClientState { reader: Reader { floor, .. }, floor_snapshot, reservation_directory, .. } = &*state;
+        let _exchange = reservation_directory.as_ref().map(|directory| directory.start_exchange(floor, *clock_origin));
         // Without a permit the deadline has passed, so the first poll refuses the lookup.
         // A verified result needs none, and may be waiting for an operation that does.
         let _permit = match planner.get_verified_version() {
@@ -236,7 +239,7 @@ impl Client {
         loop {
             match planner.poll(self.get_time()) {
                 PlannerStep::Send(exchange) => {
-                    request_tasks.spawn(self.shared.clone().run_exchange(exchange, event_sender.clone()));
+                    request_tasks.spawn(shared.clone().run_exchange(exchange, event_sender.clone()));
                 }
                 PlannerStep::WaitUntil(time) => {
                     let mut next_event = timeout_at(*clock_origin + time, events.recv()).await.ok().flatten();
@@ -253,26 +256,77 @@ impl Client {
                     result.map_err(|message| Refusal::new(RefusalReason::FloorStorage(message), attempt_count))?;
                 }
                 PlannerStep::Refuse(refusal) => return Err(refusal),
-                step => return Ok(step),
+                step => {
+                    floor_snapshot.fetch_max(floor.get(), Ordering::SeqCst);
+                    return Ok(step);
+                }
             }
         }
     }
 
     async fn persist_floor(&self, version: u64) -> Result<(), String> {
-        self.shared.save_root_record().await?;
-        if let Some(floor_file) = &self.floor_file {
-            self.reader.floor.raise(floor_file.raise_version(version).await?);
+        self.get_shared().save_root_record().await?;
+        let state = self.get_state();
+        if let Some(floor_file) = &state.floor_file {
+            state.reader.floor.raise(floor_file.raise_version(version).await?);
         }
         Ok(())
     }
 
     /// Waits until no request is outstanding. A lookup returns on five answers and leaves any other request running.
     pub async fn wait_until_idle(&self) {
-        self.shared.request_tasks.wait().await;
+        self.get_shared().request_tasks.wait().await;
+    }
+}
+
+impl ClientState {
+    fn new(shared: &Shared, floor: u64, floor_file: Option<FloorFile>) -> Self {
+        let (session, timeout) = (shared.session.clone(), shared.options.lookup_timeout);
+        Self {
+            reader: Reader { session, floor: Floor::new(floor), timeout, generate_seed },
+            floor_snapshot: floor.into(),
+            reservation_directory: floor_file.as_ref().map(|file| ReservationDirectory::new(file.get_path())),
+            floor_file,
+        }
     }
 }
 
 impl Shared {
+    fn new(
+        config: Arc<ClientConfig>,
+        options: ClientOptions,
+        session: Session,
+        transport: Arc<dyn Transport>,
+        root_directory: Option<RootDirectory>,
+        clock_origin: Instant,
+    ) -> Self {
+        // A closed tracker still accepts tasks; closing only lets `wait` return when there are none.
+        let request_tasks = TaskTracker::new();
+        request_tasks.close();
+        Self {
+            lookup_permits: LookupQueue::new(options.max_concurrent_lookups.get()),
+            root_snapshot: ArcSwap::from_pointee(session.export_root_record()),
+            config,
+            options,
+            session,
+            transport,
+            transport_revision: watch::Sender::new(0),
+            root_directory,
+            clock_origin,
+            request_tasks,
+            stall_monitor: StallMonitor::default(),
+        }
+    }
+
+    fn recreate_in_child(&self) -> Self {
+        let Self { config, options, root_snapshot, transport, root_directory, clock_origin, .. } = self;
+        let session = Session::new(config, options.endpoint_policy).expect("the parent has validated `config`");
+        let record = root_snapshot.load_full();
+        session.import_root_records(std::slice::from_ref(&*record)).expect("the parent has exported this record");
+        let root_directory = root_directory.as_ref().map(RootDirectory::recreate_in_child);
+        Self::new(config.clone(), options.clone(), session, transport.clone(), root_directory, *clock_origin)
+    }
+
     async fn run_exchange(self: Arc<Self>, mut exchange: Exchange, event_sender: mpsc::UnboundedSender<ExchangeEvent>) {
         self.update_transport();
         let result = self.await_reply(&mut exchange).await;
@@ -281,9 +335,10 @@ impl Shared {
         }
         let Request { operator, endpoint, path, .. } = exchange.get_request();
         let result = result.inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
-        // The receiver is gone once the lookup has ended; the session still uses the reply's status.
-        _ = event_sender.send(exchange.finish(result.ok(), self.clock_origin.elapsed()));
+        let event = exchange.finish(result.ok(), self.clock_origin.elapsed());
         self.update_transport();
+        // The receiver is gone once the lookup has ended; the session still uses the reply's status.
+        _ = event_sender.send(event);
         // A lookup that is refused stores no floor. One that succeeds retries this and reports the error.
         _ = self.save_root_record().await;
     }
@@ -293,6 +348,7 @@ impl Shared {
             let revision = self.session.get_trust_revision();
             let has_changed = mem::replace(transport_revision, revision) != revision;
             if has_changed {
+                self.root_snapshot.store(Arc::new(self.session.export_root_record()));
                 self.transport.update_trust(&self.session.get_trust());
             }
             has_changed

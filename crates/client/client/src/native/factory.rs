@@ -97,6 +97,6 @@ impl ClientFactory {
         };
         let storage = options.floor_file.as_ref().map(open_storage).transpose().map_err(ClientError::FloorStorage)?;
         let (floor, floor_file, root_directory) = storage.unwrap_or_default();
-        Ok(Client::from_parts(session, transport, floor, floor_file, root_directory, &options))
+        Ok(Client::from_parts(self.config.clone(), session, transport, floor, floor_file, root_directory, options))
     }
 }

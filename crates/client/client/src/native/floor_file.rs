@@ -72,6 +72,11 @@ impl FloorFile {
         })
     }
 
+    /// Returns the same file with a new queue, for the child of a `fork`.
+    pub(super) fn recreate_in_child(&self) -> Self {
+        Self { updates: CoalescingQueue::new(), ..self.clone() }
+    }
+
     pub(super) fn get_path(&self) -> &Path {
         &self.path
     }

@@ -5,6 +5,7 @@ mod factory;
 mod floor_file;
 mod lookup_queue;
 mod pinned_reader;
+mod process_local;
 mod reservation_directory;
 mod root_directory;
 mod search;

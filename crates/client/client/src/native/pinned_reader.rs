@@ -31,7 +31,7 @@ impl PinnedReader {
     async fn fetch_row(&self, key: &[u8]) -> Result<FetchedRow, Refusal> {
         let (client, group) =
             (&self.client, self.group.upgrade().ok_or(Refusal::new(RefusalReason::VersionExpired, 0))?);
-        let planner = client.reader.start_lookup(key, 0, Some(group.pin.clone()), client.get_time());
+        let planner = client.get_state().reader.start_lookup(key, 0, Some(group.pin.clone()), client.get_time());
         let mut planner = planner.with_group(group.pin.clone(), group.reservation.clone());
         let PlannerStep::FindRecord(row) = client.run_planner(&mut planner).await? else {
             unreachable!("a lookup returns only after a row has verified");
@@ -58,7 +58,8 @@ impl Client {
     ) -> Result<T, Refusal> {
         self.import_root_records().await?;
         let now = self.get_time();
-        let (mut pin, reservation) = (VersionPin::default(), Arc::new(self.reader.floor.create_reservation(now, now)));
+        let (mut pin, reservation) =
+            (VersionPin::default(), Arc::new(self.get_state().reader.floor.create_reservation(now, now)));
         loop {
             let group = Arc::new(Group {
                 pin: pin.clone(),

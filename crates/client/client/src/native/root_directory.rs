@@ -50,6 +50,11 @@ impl RootDirectory {
         }
     }
 
+    /// Returns the same directory with new queues, for a new session in the child of a `fork`.
+    pub(super) fn recreate_in_child(&self) -> Self {
+        Self::new(self.path.clone(), 0)
+    }
+
     /// Returns once `session` has every record that any process stored before this call.
     pub(super) async fn import_new_records(&self, session: &Session) -> Result<(), String> {
         let (path, session, imported_names) = (self.path.clone(), session.clone(), self.imported_names.clone());

@@ -79,7 +79,7 @@ impl Client {
             measure_round_delay(|| started_at.elapsed())
         };
         let round_delay = join_task(spawn_blocking(measure_delay)).shared();
-        let mut planner = self.reader.start_search(self.get_time());
+        let mut planner = self.get_state().reader.start_search(self.get_time());
         self.import_root_records().await?;
         let mut output = None;
         loop {

@@ -1,9 +1,11 @@
 //! Delivery of requests to operators.
 
+use std::collections::HashSet;
 use std::process;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -11,9 +13,12 @@ use tokio::runtime::{self, Handle};
 use tokio::time::sleep;
 use tpir_pir::OperatorId;
 use tpir_protocol::advice::ADVICE_HEADER;
+use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::MAX_ENDPOINT_COUNT;
+use tpir_table::Hash;
 use tpir_transport::{HttpClient, NetError, Revocations, TlsClientConfig, Traffic, read_body};
 
+use super::process_local::ProcessLocal;
 use crate::Trust;
 use crate::sans_io::Request;
 
@@ -78,12 +83,37 @@ pub trait Transport: Send + Sync {
 
 /// HTTP/2 over TLS, with one lazily opened connection per endpoint in use, for each process and runtime.
 pub struct HttpTransport {
-    /// Locked before `connections`. The TLS settings are those of its operators.
-    trust: RwLock<(Trust, Arc<[TlsClientConfig]>)>,
+    pool: ProcessLocal<ConnectionPool>,
+    /// Replaced only under the pool's `trust_lock`. A child process reads it without a lock.
+    trust: ArcSwap<TransportTrust>,
+    traffic: Arc<Traffic>,
+}
+
+#[derive(Clone)]
+struct TransportTrust {
+    operators: Arc<[OperatorDescriptor]>,
+    operators_serial: u64,
+    /// Those of `operators`.
+    tls_configs: Arc<[TlsClientConfig]>,
+    revoked_keys: HashSet<Hash>,
+}
+
+struct ConnectionPool {
+    /// Locked before `connections`.
+    trust_lock: RwLock<()>,
     revocations: Revocations,
     /// Indexed by [`OperatorId::index`].
     connections: Vec<Mutex<Vec<Connection>>>,
-    traffic: Arc<Traffic>,
+}
+
+impl ConnectionPool {
+    fn new(trust: &TransportTrust) -> Self {
+        Self {
+            trust_lock: RwLock::default(),
+            revocations: Revocations::new(trust.revoked_keys.iter().copied()),
+            connections: trust.tls_configs.iter().map(|_| Mutex::default()).collect(),
+        }
+    }
 }
 
 struct Connection {
@@ -127,25 +157,28 @@ async fn wait_for_silence(client: &HttpClient, timeout: Duration) -> NetError {
 
 impl HttpTransport {
     pub(super) fn new(trust: Trust, tls_configs: Arc<[TlsClientConfig]>, traffic: Arc<Traffic>) -> Self {
-        Self {
-            connections: tls_configs.iter().map(|_| Mutex::default()).collect(),
-            revocations: Revocations::new(trust.root.revoked_node_keys.iter().copied()),
-            trust: RwLock::new((trust, tls_configs)),
-            traffic,
-        }
+        let Trust { root, operators, operators_serial } = trust;
+        let revoked_keys = root.revoked_node_keys.iter().copied().collect();
+        let trust = TransportTrust { operators, operators_serial, tls_configs, revoked_keys };
+        Self { pool: ProcessLocal::new(ConnectionPool::new(&trust)), trust: ArcSwap::from_pointee(trust), traffic }
+    }
+
+    fn get_pool(&self) -> Arc<ConnectionPool> {
+        self.pool.get_or_recreate(|_| ConnectionPool::new(&self.trust.load()))
     }
 
     fn get_http_client(&self, operator: OperatorId, endpoint: &str) -> HttpClient {
         let now = Instant::now();
-        let (_, tls_configs) = &*self.trust.read();
+        let pool = self.get_pool();
+        let _trust_guard = pool.trust_lock.read();
         // Least recently used first. The bound matters when a liar keeps advertising new addresses.
-        let mut connections = self.connections[operator.index()].lock();
+        let mut connections = pool.connections[operator.index()].lock();
         let owner = get_current_owner();
         let index = connections.iter().position(|connection| connection.is_usable_for(endpoint, owner));
         let connection =
             index.map(|index| connections.remove(index)).filter(|connection| !connection.needs_successor());
         let connection = connection.unwrap_or_else(|| {
-            let tls = tls_configs[operator.index()].clone().with_revocations(&self.revocations);
+            let tls = self.trust.load().tls_configs[operator.index()].clone().with_revocations(&pool.revocations);
             let client = HttpClient::for_slow_link(endpoint, &tls, self.traffic.clone());
             Connection { client, owner, created_at: now, used_at: now }
         });
@@ -185,7 +218,8 @@ impl Transport for HttpTransport {
     }
 
     fn count_received_bytes(&self, operator: OperatorId, endpoint: &str) -> u64 {
-        let connections = self.connections[operator.index()].lock();
+        let pool = self.get_pool();
+        let connections = pool.connections[operator.index()].lock();
         let owner = get_current_owner();
         let connection = connections.iter().find(|connection| connection.is_usable_for(endpoint, owner));
         connection.map_or(0, |connection| connection.client.count_received_bytes())
@@ -193,22 +227,25 @@ impl Transport for HttpTransport {
 
     /// Several clients may share this transport, so it ignores whatever is older than what it has.
     fn update_trust(&self, trust: &Trust) {
-        let (current, tls_configs) = &mut *self.trust.write();
+        let pool = self.get_pool();
+        let _trust_guard = pool.trust_lock.write();
+        let mut current = TransportTrust::clone(&self.trust.load());
         // The serial falls if the session abandons a rival chain.
-        self.revocations.add_keys(trust.root.revoked_node_keys.iter().copied());
-        if trust.operators_serial <= current.operators_serial {
-            return;
-        }
-        for (index, (old, new)) in current.operators.iter().zip(&*trust.operators).enumerate() {
-            if old.ca_certificate_pem == new.ca_certificate_pem {
-                continue;
+        current.revoked_keys.extend(&trust.root.revoked_node_keys);
+        pool.revocations.add_keys(trust.root.revoked_node_keys.iter().copied());
+        if trust.operators_serial > current.operators_serial {
+            for (index, (old, new)) in current.operators.iter().zip(&*trust.operators).enumerate() {
+                if old.ca_certificate_pem == new.ca_certificate_pem {
+                    continue;
+                }
+                match TlsClientConfig::new(&new.ca_certificate_pem, None) {
+                    Ok(tls) => Arc::make_mut(&mut current.tls_configs)[index] = tls,
+                    Err(error) => tracing::warn!(operator = %new.id, %error, "the new ca_certificate_pem is unusable"),
+                }
+                pool.connections[index].lock().clear();
             }
-            match TlsClientConfig::new(&new.ca_certificate_pem, None) {
-                Ok(tls) => Arc::make_mut(tls_configs)[index] = tls,
-                Err(error) => tracing::warn!(operator = %new.id, %error, "the new ca_certificate_pem is unusable"),
-            }
-            self.connections[index].lock().clear();
+            (current.operators, current.operators_serial) = (trust.operators.clone(), trust.operators_serial);
         }
-        (current.operators, current.operators_serial) = (trust.operators.clone(), trust.operators_serial);
+        self.trust.store(Arc::new(current));
     }
 }
