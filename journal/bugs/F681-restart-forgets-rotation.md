@@ -5,5 +5,5 @@
 - **Cause:** Records were applied in order of serial, which the thief chooses, and one that conflicted was ignored.
 - **Fix:** A chain is ignored if another record shows that its root key has been rotated. Two rival rotations are an error.
 - **Cost:** A client with two rival rotations in its store needs the current configuration before it starts.
-- **What remains:** A running client does not read the records that another process stores later.
+- **The same mistake elsewhere:** [F811](F811-running-client-ignores-stored-records.md).
 - **Test:** `root::stored_rival_records_hide_no_stored_rotation`.
