@@ -378,4 +378,4 @@ under different faults, which suggests a lack of CPU time. Each passed one run w
 
 With the campaign's settings on eight cores of a saturated host, seeds 14, 48 and 120 passed once each. Seed 101 **failed** once: 219 lookups that started just after seven
 operators had stopped lying took 5 to 7 s, while the generator ran up to 272 ms late. Two diagnostic runs of the same binary took under 3 s there, and one of the client before the fix 3.6 s.
-The host's varying speed is the likely cause, but that is not shown.
+A traced run failed there too: see [F812](bugs/F812-slow-answers-after-an-outage.md).

@@ -1,6 +1,7 @@
-"""B5, C19 (F501, F502): one episode of the fault campaign misses its limits.
+"""B5, C19 (F501, F502, F812): one episode of the fault campaign misses its limits.
 
-Usage: harness_schedule_fails.py overload | false-advice. Needs release builds and eight idle cores (`--cores-per-job 8`).
+Usage: harness_schedule_fails.py overload | false-advice | many-liars.
+Needs release builds and eight idle cores (`--cores-per-job 8`).
 With `--control`, only the publishers of the same cluster have faults.
 """
 
@@ -13,6 +14,7 @@ from tpir_cluster import TPIR, TPIR_HARNESS, require_condition, run_scenario
 EPISODES = {
     "overload": (["--seeds", "5", "--scenarios", "overload"], "the goodput collapsed"),
     "false-advice": (["--seeds", "48", "--duration", "1"], "answers exceeded the latency limit"),
+    "many-liars": (["--seeds", "101"], "answers exceeded the latency limit"),
 }
 
 
