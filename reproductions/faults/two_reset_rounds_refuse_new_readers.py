@@ -1,0 +1,60 @@
+"""F765: a new reader refuses as `overloaded` after two rounds of reset handshakes, with idle replicas untried.
+
+Promises: B5, C13, O7. As in F722, each operator has two replicas, and a TCP proxy without its backend resets the handshakes of
+replica 1. Operators 6 and 7 have also lost replica 0 in that way. Replica 0 of the other five is ready and idle.
+With --three-replicas, all seven operators have one idle replica and two stopped ones.
+
+Cause: `RetryPolicy::record_failed_round` allows two rounds once three operators have reset a handshake at any endpoint.
+With --control, there is no proxy, so the stopped replicas refuse connections. READER names another build for `tpir get`.
+"""
+
+import os
+import resource
+import socket
+import subprocess
+import sys
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from tpir_cluster import TPIR, Cluster, create_records, require_condition, run_scenario
+
+LOOKUP_COUNT = 200
+REPLICA_COUNT, LIVE_OPERATOR_COUNT = (3, 7) if "--three-replicas" in sys.argv else (2, 5)
+MEMORY_LIMIT_BYTES = 2 << 30
+
+
+def reset_connections(listener: socket.socket) -> None:
+    """Closing a socket with an unread hello sends a reset."""
+    while True:
+        with listener.accept()[0] as connection, suppress(OSError):
+            connection.recv(1, socket.MSG_PEEK)
+
+
+def check_lookups(is_control: bool) -> tuple[bool, str]:
+    with Cluster(create_records(), replica_count=REPLICA_COUNT) as cluster:
+        live_servers = [node for node in cluster.scan_servers if node.replica_index == 0][:LIVE_OPERATOR_COUNT]
+        stopped_nodes = [node for node in cluster.scan_servers if node not in live_servers]
+        running_nodes = [node for node in cluster.nodes if node not in stopped_nodes]
+        cluster.start_nodes(running_nodes)
+        for node in running_nodes:
+            resource.prlimit(node.process.pid, resource.RLIMIT_DATA, (MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES))
+        for node in [] if is_control else stopped_nodes:
+            listener = socket.create_server(("127.0.0.1", node.port))
+            threading.Thread(target=reset_connections, args=(listener,), daemon=True).start()
+        command = [os.environ.get("READER", TPIR), "get", "key-1", "--config", cluster.directory / "client.toml"]
+        with ThreadPoolExecutor(4) as executor:
+            results = executor.map(
+                lambda _: subprocess.run(command, capture_output=True, text=True), range(LOOKUP_COUNT)
+            )
+            errors = Counter(result.stderr.strip().split(";")[0] for result in results if result.returncode != 0)
+        require_condition(all(node.is_ready() for node in running_nodes), "a running node is not ready")
+        refusal_count = sum(count for error, count in errors.items() if "overloaded" in error)
+        return (
+            refusal_count > 0,
+            f"{refusal_count} of {LOOKUP_COUNT} lookups refused as overloaded: {errors.most_common(2)}",
+        )
+
+
+run_scenario(check_lookups)
