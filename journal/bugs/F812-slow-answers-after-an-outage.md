@@ -1,6 +1,6 @@
 # F812: lookups take over 5 s just after an outage (open)
 
-- **Found by:** The fault campaign, seed 101, at 1,200 lookups a second on a saturated host. Two of four runs failed, with 219 and 32 slow answers. None was wrong.
+- **Found by:** The fault campaign, seed 101, at 1,200 lookups a second on a saturated host. Two of five runs failed, with 219 and 32 slow answers. None was wrong.
 - **Trace:** The second failure, in the dev profile, logged each slow lookup's phases. 3,613 lookups from the outage were still unfinished 1.6 s after the first slow one had started. Those that started in its
   second waited up to 2.1 s for a permit, up to 2.1 s for answers, and up to 3.8 s in the order of results.
 - **Not the cause:** The rule of F472. It applies after 5.35 s in the queue, half of this schedule's timeout. The longest wait was 4.5 s, and no lookup yielded.
