@@ -10,16 +10,20 @@ A revert was undone, run again and killed. The revert of the next import then pu
 
 ## Cause
 
-Both runs share an id, so `list_partial_reverts` counts the edits of the undone one, and `was_marked` accepts its markers.
+Both runs share an id, so `list_partial_reverts` counted the edits of the undone one, and `was_marked` accepted its markers.
+The check also ignored partial undos, and took a revert as undone although that undo was undone.
 
 ## Fix
 
-Open, and not tried. Only the edits and markers since the newest undo should count. The [report](../finds/tenth-editing.md#leads) has related leads.
+A key's history is evaluated twice: as recorded, and as if every standing revert were complete. If the two disagree on an edit that
+the rollback reaches, a restore is refused, and a revert keeps and lists the record. Edit counts are no longer compared, since one id
+can write a key several times. A marker does not count for a run if it was undone before that run.
 
 ## Cost
 
-None.
+Complete reverts of imports are checked too: while the history has one, each page of a restore or revert searches the key index
+once more, and reads the history of that import's keys again. Not measured.
 
 ## Test
 
-`interrupted_revert_is_not_detected.py`, as an expected failure.
+`after_interrupted_reverts_a_record_is_as_if_they_were_complete_or_is_kept_and_listed` in `cluster/edit_model.rs`.

@@ -9,6 +9,8 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
+use tpir_editor::ApiClient;
+use tpir_protocol::history::RevertRequest;
 
 use crate::fixture::Fixture;
 
@@ -168,7 +170,23 @@ impl KeyModel {
     }
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    fn new(fixture: &'a Fixture, seed: u64) -> Self {
+        let prefix = format!("seed{seed}/");
+        Self {
+            fixture,
+            rng: StdRng::seed_from_u64(seed),
+            keys: (0..KEY_COUNT).map(|index| (format!("{prefix}{index}"), KeyModel::default())).collect(),
+            prefix,
+            targets: Vec::new(),
+            export_versions: Vec::new(),
+            step_versions: Vec::new(),
+            version: 0,
+            text_count: 0,
+            outcomes: BTreeSet::new(),
+        }
+    }
+
     /// Returns the report, or the error output of a refusal.
     fn run_command(&mut self, editor: &str, arguments: &str) -> Result<Value, String> {
         let output =
@@ -448,6 +466,50 @@ impl Run<'_> {
         }
     }
 
+    /// Changes every record.
+    fn import_release(&mut self, editor: &'static str, import_id: &str) {
+        let keys = Vec::from_iter(self.keys.keys().cloned());
+        let rows = Vec::from_iter(keys.iter().map(|key| (key, self.change_record(key))));
+        let lines = rows.iter().map(|(key, [value, title])| json!({"key": key, "value": value, "title": title}));
+        self.fixture.write_file("feed.jsonl", String::from_iter(lines.map(|line| format!("{line}\n"))));
+        self.run_command(editor, &format!("import feed.jsonl --overwrite-corrections --import-id {import_id}"))
+            .unwrap();
+        let origin = self.create_origin(editor, Some(import_id));
+        for (key, fields) in rows {
+            self.keys.get_mut(key).unwrap().add_edit(&origin, Some(fields));
+        }
+    }
+
+    /// Sends the first page of a revert, or all. The model takes it as complete either way. Returns what undoes it.
+    fn send_revert(
+        &mut self,
+        editor: &'static str,
+        (target, name): (Target, String),
+        is_interrupted: bool,
+    ) -> (Target, String) {
+        eprintln!("{} {editor}: revert {target:?}, is_interrupted: {is_interrupted}", self.prefix);
+        let Target::Import(target_editor, _) = target else { panic!("{target:?} is no import") };
+        let config = tpir_files::load_config(&self.fixture.get_path(&format!("{editor}.toml"))).unwrap();
+        let (client, runtime) = (ApiClient::new(&config).unwrap(), tokio::runtime::Runtime::new().unwrap());
+        let request = RevertRequest { import_id: name, editor: Some(target_editor.into()), ..Default::default() };
+        let send_page =
+            |cursor| runtime.block_on(client.revert_page(&RevertRequest { cursor, ..request.clone() })).unwrap();
+        let mut page = send_page(None);
+        // The first pages of a repeated undo write nothing.
+        while page.revert_id.is_empty() {
+            page = send_page(Some(page.next_cursor.unwrap()));
+        }
+        let revert_id = page.revert_id.clone();
+        while !is_interrupted && page.next_cursor.is_some() {
+            page = send_page(page.next_cursor);
+        }
+        self.version = page.version;
+        let name = format_name(&revert_id, &target);
+        let revert = Edit { target: Some(target), ..self.create_origin(editor, Some(&revert_id)) };
+        self.keys.values_mut().for_each(|model| model.log.push(revert.clone()));
+        (Target::Import(editor, revert_id), name)
+    }
+
     fn run_step(&mut self) {
         self.step_versions.push(self.version);
         let editor = *EDITORS.choose(&mut self.rng).unwrap();
@@ -484,8 +546,7 @@ fn create_constant_row(prefix: &str) -> Value {
     json!({"key": format!("{prefix}constant"), "value": "text", "title": "Constant"})
 }
 
-#[test]
-fn no_standing_edit_disappears_unlisted_and_no_reverted_edit_returns_unasked() {
+fn start_fixture() -> Fixture {
     let fixture = Fixture::new();
     let prefixes = Vec::from_iter((0..SEED_COUNT).map(|seed| format!("seed{seed}/")));
     let rows = prefixes.iter().map(|prefix| format!("{}\n", create_constant_row(prefix)));
@@ -494,20 +555,14 @@ fn no_standing_edit_disappears_unlisted_and_no_reverted_edit_returns_unasked() {
     for editor in EDITORS {
         fixture.run_command(&format!("editor add {editor} --output {editor}.toml --config publisher-0/config.toml"));
     }
+    fixture
+}
+
+#[test]
+fn no_standing_edit_disappears_unlisted_and_no_reverted_edit_returns_unasked() {
+    let fixture = start_fixture();
     let run_seed = |seed: u64| {
-        let prefix = format!("seed{seed}/");
-        let mut run = Run {
-            fixture: &fixture,
-            rng: StdRng::seed_from_u64(seed),
-            keys: (0..KEY_COUNT).map(|index| (format!("{prefix}{index}"), KeyModel::default())).collect(),
-            prefix,
-            targets: Vec::new(),
-            export_versions: Vec::new(),
-            step_versions: Vec::new(),
-            version: 0,
-            text_count: 0,
-            outcomes: BTreeSet::new(),
-        };
+        let mut run = Run::new(&fixture, seed);
         run.export_records();
         (0..STEP_COUNT).for_each(|_| run.run_step());
         run.catch_up_with_releases(EDITORS[seed as usize % EDITORS.len()]);
@@ -529,4 +584,59 @@ fn no_standing_edit_disappears_unlisted_and_no_reverted_edit_returns_unasked() {
         "undo",
     ];
     assert_eq!(outcomes, BTreeSet::from(expected));
+}
+
+#[test]
+fn after_interrupted_reverts_a_record_is_as_if_they_were_complete_or_is_kept_and_listed() {
+    // `r` reverts the first import, `u` undoes the previous revert, and `i` is the second import. A capital is
+    // interrupted. The flag is whether completing the reverts would change the result.
+    let cases: [_; SEED_COUNT as usize] = [
+        ("iruR", true),
+        ("riU", true),
+        ("irU", true),
+        ("iRuu", true),
+        ("ruiU", true),
+        ("riUr", false),
+        ("iruRu", false),
+        ("irUu", false),
+    ];
+    let fixture = start_fixture();
+    for (seed, (steps, is_undecided)) in (0..).zip(cases) {
+        let mut run = Run::new(&fixture, seed);
+        let [importer, editor] = [(); 2].map(|()| *EDITORS.choose(&mut run.rng).unwrap());
+        let [base_id, first_id, second_id] = ["base", "first", "second"].map(|name| format!("{name}-{seed}"));
+        run.import_release(importer, &base_id);
+        // These rows fill the first page of each revert.
+        let rows = String::from_iter((0..3000).map(|index| format!("filler/{index},{seed}\n")));
+        fixture.write_file("filler.csv", format!("key,value\n{rows}"));
+        run.run_command(importer, &format!("import filler.csv --overwrite-corrections --import-id {first_id}"))
+            .unwrap();
+        run.import_release(importer, &first_id);
+        let first_target = (Target::Import(importer, first_id.clone()), first_id);
+        let mut previous_target = first_target.clone();
+        for step in steps.chars() {
+            if step == 'i' {
+                run.export_records();
+                run.import_release(importer, &second_id);
+            } else {
+                let target = if step.eq_ignore_ascii_case(&'r') { first_target.clone() } else { previous_target };
+                previous_target = run.send_revert(editor, target.clone(), step.is_uppercase());
+                run.targets.extend(step.is_uppercase().then_some(target));
+            }
+        }
+
+        let (old_records, version) = (run.read_records(), run.export_versions[0]);
+        let restore = format!("import {version}.jsonl --keep-edits-after {version} --dry-run --config editor.toml");
+        fixture.assert_exit_code(&restore, if is_undecided { 2 } else { 0 });
+        let report = run.run_command(editor, &format!("revert {second_id}")).unwrap();
+        let revert = Edit { target: Some(Target::Import(importer, second_id)), ..run.create_origin(editor, None) };
+        run.keys.values_mut().for_each(|model| model.log.push(revert.clone()));
+        if is_undecided {
+            assert_eq!(run.read_records(), old_records, "{steps}");
+            assert!(run.keys.keys().all(|key| is_listed(&report, "later_edits", key)), "{steps}");
+            let target = run.targets.pop().unwrap();
+            run.send_revert(editor, target, false);
+        }
+        run.assert_records();
+    }
 }

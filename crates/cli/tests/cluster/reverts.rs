@@ -451,6 +451,29 @@ fn a_restore_of_a_deleted_record_brings_back_no_field_that_is_reverted_and_expir
 }
 
 #[test]
+fn a_put_that_changed_nothing_restores_no_value_that_is_reverted_and_expired() {
+    let fixture = start_fixture();
+    for key in ["dose", "a"] {
+        run_leaked(&fixture, &format!("put {key} --value 5000mg"));
+    }
+    expire_history(&fixture);
+    wait_until("the edits expire", || run_editor(&fixture, "history a")["edits"] == serde_json::json!([]));
+    set_history_limit(&fixture, 1_000_000);
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    for key in ["dose", "a"] {
+        run_leaked(&fixture, &format!("put {key} --value spam"));
+        run_pharmacy(&fixture, &format!("put {key} --value spam"));
+    }
+    run_editor(&fixture, "revert --editor leaked --after-version 1 --allow-incomplete");
+    fixture.write_file("bad.csv", "id,text\na,uno\nb,two\n");
+    run_editor(&fixture, "import bad.csv --overwrite-corrections --delete-missing --max-delete-percent 100");
+    let report = run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version}"));
+    let records = export_records(&fixture);
+    assert_eq!((records.get("dose"), &records["a"]["value"]), (None, &"uno".into()));
+    assert_eq!(list_keys(&report["later_edits"]), ["a", "dose"]);
+}
+
+#[test]
 fn a_revert_keeps_its_target_when_another_editor_begins_to_use_the_id() {
     let fixture = start_fixture();
     let rows = String::from_iter((0..4000).map(|index| format!("key-{index},text\n")));

@@ -56,9 +56,9 @@ impl ImportPlan {
         if let Some(LaterEdit { key, origin: Some(revert) }) = &reply.partial_revert {
             bail!(
                 "the revert of version {} skipped {key:?}, so the restore would bring back an edit that it selects. \
-                 Nothing was written. Complete it with `tpir revert {}`, or undo it",
+                 Nothing was written. Complete it with {}, or undo it",
                 revert.version,
-                format_revert_arguments(revert)
+                describe_revert_command(revert)
             );
         }
         reply.later_edits.retain(|edit| scope.contains_key(edit.key.as_bytes()));
@@ -116,14 +116,19 @@ impl ImportPlan {
     }
 }
 
-/// Returns the arguments that repeat the revert whose newest edit is `revert`, without an editor's edits since then.
-fn format_revert_arguments(revert: &EditOrigin) -> String {
+/// Describes the command that repeats the revert whose newest edit is `revert`, without an editor's edits since then.
+fn describe_revert_command(revert: &EditOrigin) -> String {
     let revert_id = revert.import_id.as_deref().unwrap_or_default();
     let Some((editor, versions)) = parse_editor_revert_id(revert_id) else {
-        return get_revert_target(revert_id).unwrap_or_default().replace('@', " --editor ");
+        let target = get_revert_target(revert_id).unwrap_or_default();
+        // In the id of an undo, `@` may belong to the undone revert's id or precede its editor.
+        if get_revert_target(target).is_some() && target.contains('@') {
+            return format!("the command that began {revert_id}");
+        }
+        return format!("`tpir revert {}`", target.replace('@', " --editor "));
     };
     let (after_version, before_version) = (versions.start - 1, versions.end.min(revert.version));
-    format!("--editor {editor} --after-version {after_version} --before-version {before_version}")
+    format!("`tpir revert --editor {editor} --after-version {after_version} --before-version {before_version}`")
 }
 
 /// The record that an edit wrote, and which fields it changed.
@@ -186,10 +191,11 @@ async fn plan_repetition(
 ) -> Result<Option<PendingEdit>> {
     // An edit after this read fails the import's precondition.
     let current = client.read_record(key).await?;
-    let (base, single_edits) = read_standing_edits(client, key, &current, after_version).await?;
+    let (base, mut single_edits) = read_standing_edits(client, key, &current, after_version).await?;
     // Without `origin`, the exported record is reverted and the one before it has expired. The single edits may have
-    // carried over its fields, so an absent record gets only those that they wrote.
-    let writes_value = |(_, changes): &SingleEdit| changes[0] || !changes.contains(&true);
+    // carried over its fields, so the record gets only those that they changed.
+    single_edits.retain(|(result, changes)| origin.is_some() || result.is_none() || changes.contains(&true));
+    let writes_value = |(_, changes): &SingleEdit| changes[0];
     let base = match (origin, &current.record) {
         (Some(_), _) => base,
         (None, Some(record)) => Some(record.clone()),

@@ -1,35 +1,80 @@
 //! Edits that a revert selects although their key's history does not show it. Release 0.3.0 skipped each key that was
 //! edited later, and an interrupted revert leaves the same. Blocks.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use tpir_protocol::history::{EditOrigin, get_revert_target, is_reverted_by, parse_editor_revert_id};
-use tpir_protocol::standing::{EditStatus, RevertTracker, is_marker};
+use tpir_protocol::standing::{RevertTracker, is_marker};
 use tpir_table::Record;
 
 use super::digest::Digest;
 use super::reader::{HistoryReader, LocatedPart};
 use crate::credentials::{create_credential_key, parse_grant};
 
-/// A revert that may lack a key of its target.
+/// A revert that no later one has undone. It may lack any key of its target.
 struct PartialRevert {
-    /// Of its newest edit.
+    /// Of its newest edit that stands.
     origin: EditOrigin,
     /// Of the first edit of the import that it reverts. `None` if it reverts an editor.
     target: Option<EditOrigin>,
 }
 
+/// Compares a key's history with what it would be if every revert were complete. Takes its edits, newest first.
+#[derive(Default)]
+struct KeyComparison<'a> {
+    recorded: RevertTracker<()>,
+    completed: RevertTracker<()>,
+    /// The key's edits so far that belong to a revert, whether or not they stand.
+    revert_edits: Vec<EditOrigin>,
+    /// The newest revert that has skipped an edit so far.
+    skipping_revert: Option<&'a EditOrigin>,
+    /// Whether an edit so far changed the record at or before the version that the caller returns to.
+    has_older_change: bool,
+}
+
 impl PartialRevert {
     fn selects_edit(&self, origin: &EditOrigin) -> bool {
         origin.version < self.origin.version
-            && self.target.as_ref().is_none_or(|target| target.editor == origin.editor)
-            && self.origin.import_id.iter().any(|id| is_reverted_by(origin, id))
+            && self.target.iter().all(|target| target.editor == origin.editor && target.import_id == origin.import_id)
+            && is_reverted_by(origin, get_import_id(&self.origin))
+    }
+
+    /// `revert_edits` are those of the key of `origin` since that edit, newest first.
+    fn has_skipped_edit(&self, origin: &EditOrigin, revert_edits: &[EditOrigin]) -> bool {
+        let mut tracker = RevertTracker::default();
+        // A run adds no marker while that of an earlier run stands, so an undo counts only if it precedes this run.
+        let mut markers = revert_edits
+            .iter()
+            .filter(|edit| edit.version > self.origin.version || track_edit(&mut tracker, edit))
+            .map(get_import_id);
+        let is_same_revert = |id| parse_editor_revert_id(id) == parse_editor_revert_id(get_import_id(&self.origin));
+        self.selects_edit(origin) && !markers.any(|id| is_reverted_by(origin, id) && is_same_revert(id))
+    }
+}
+
+impl<'a> KeyComparison<'a> {
+    /// Returns whether the edit stands in the recorded history, and in the completed one. `reverts` are newest first.
+    fn add_edit(&mut self, origin: &EditOrigin, reverts: &'a [PartialRevert]) -> [bool; 2] {
+        let is_standing = track_edit(&mut self.recorded, origin);
+        if self.completed.list_reverts(origin).next().is_none() {
+            // Repeating a revert supersedes the older undos that have skipped its edits.
+            let target = get_revert_target(get_import_id(origin));
+            let mut reverts =
+                reverts.iter().take_while(|revert| get_revert_target(get_import_id(&revert.origin)) != target);
+            if let Some(revert) = reverts.find(|revert| revert.has_skipped_edit(origin, &self.revert_edits)) {
+                self.skipping_revert =
+                    self.skipping_revert.into_iter().chain([&revert.origin]).max_by_key(|edit| edit.version);
+                return [is_standing, false];
+            }
+        }
+        [is_standing, track_edit(&mut self.completed, origin)]
     }
 }
 
 impl HistoryReader {
-    /// Returns those of `keys` whose record could come from an unmarked edit if it is rolled back as far as
+    /// Returns those of `keys` whose record could depend on an unmarked edit if it is rolled back as far as
     /// `after_version`, each with the newest edit of that revert. The caller undoes the edits that pass `is_undone`.
     ///
     /// `read_record` reads this reader's version.
@@ -48,68 +93,70 @@ impl HistoryReader {
         let is_selected =
             |origin: &EditOrigin| !is_undone(origin) && reverts.iter().any(|revert| revert.selects_edit(origin));
         let keys = self.select_edited_keys(keys, 0, is_selected)?;
-        let mut trackers = HashMap::<_, (RevertTracker<_>, Vec<String>, bool)>::from_iter(
-            keys.into_iter().map(|key| (key, Default::default())),
-        );
+        let mut comparisons = HashMap::<_, _>::from_iter(keys.into_iter().map(|key| (key, KeyComparison::default())));
         let mut unmarked_keys = BTreeMap::new();
-        self.visit_older_entries(&Vec::from_iter(trackers.keys().copied()), u64::MAX, |chunk_id, origin, entry| {
-            let hashes = Digest::new(origin.clone(), chunk_id.1, &entry).content_hashes;
-            let (tracker, revert_ids, has_older_change) =
-                trackers.get_mut(&*entry.key).expect("only `keys` are visited");
-            let status = tracker.add_edit(origin, hashes);
-            revert_ids.extend(origin.import_id.clone().filter(|_| origin.is_revert()));
-            let was_covered = *has_older_change;
-            *has_older_change |= origin.version <= after_version && !is_marker(origin, hashes);
-            if status != EditStatus::Standing || is_marker(origin, hashes) || is_undone(origin) {
+        self.visit_older_entries(&Vec::from_iter(comparisons.keys().copied()), u64::MAX, |chunk_id, origin, entry| {
+            let is_change = !is_marker(origin, Digest::new(origin.clone(), chunk_id.1, &entry).content_hashes);
+            let comparison = comparisons.get_mut(&*entry.key).expect("only `keys` are visited");
+            let [is_standing, would_stand] = if is_undone(origin) && origin.is_revert() {
+                [false; 2]
+            } else {
+                comparison.add_edit(origin, &reverts)
+            };
+            comparison.revert_edits.extend(origin.is_revert().then(|| origin.clone()));
+            let was_covered = comparison.has_older_change;
+            comparison.has_older_change |= origin.version <= after_version && is_change;
+            if !is_change || is_undone(origin) {
                 return true;
             }
-            // A later run of a revert skips what an earlier one has marked, even if that is undone afterwards.
-            let was_marked = revert_ids.iter().any(|id| is_reverted_by(origin, id));
             // The record of `after_version` has outlasted the older reverts.
-            let is_relevant = |revert: &&PartialRevert| was_covered || revert.origin.version > after_version;
-            let revert = reverts.iter().filter(is_relevant).find(|revert| !was_marked && revert.selects_edit(origin));
-            unmarked_keys.extend(revert.map(|revert| (entry.key, revert.origin.clone())));
-            revert.is_none() && origin.version > after_version
+            let revert = comparison.skipping_revert.filter(|revert| was_covered || revert.version > after_version);
+            if let Some(revert) = revert.filter(|_| is_standing != would_stand) {
+                unmarked_keys.insert(entry.key, revert.clone());
+                return false;
+            }
+            !is_standing || origin.is_revert() || origin.version > after_version
         })?;
         Ok(unmarked_keys)
     }
 
-    /// Omits the reverts that the caller or a later revert undoes.
+    /// Returns the newest first. Omits the reverts that the caller or a later standing revert undoes.
     fn list_partial_reverts(
         &self,
         is_undone: impl Fn(&EditOrigin) -> bool,
         read_record: impl Fn(&[u8]) -> Result<Option<Record>>,
     ) -> Result<Vec<PartialRevert>> {
-        let (mut origins, mut reverts) = (Vec::new(), Vec::new());
+        let mut candidates = Vec::new();
         for revert_id in self.tables.list_revert_ids()? {
             self.progress.record_step()?;
-            let runs = self.read_imports(&revert_id)?;
-            let edit_count = count_edits(runs.values().flatten());
-            for parts in runs.values() {
-                let Some(origin) = get_newest_origin(parts).filter(|origin| !is_undone(origin)) else { continue };
-                origins.push((origin.version, revert_id.clone()));
-                let (target_editor, target) = match parse_editor_revert_id(&revert_id) {
-                    Some((editor, _)) => (Some(editor.to_owned()), None),
-                    None => match self.find_target_import(&revert_id, origin.version)? {
-                        Some((target, target_count)) if target_count > edit_count => {
-                            (target.editor.clone(), Some(target))
-                        }
-                        _ => continue,
-                    },
-                };
-                let other_editor = origin.editor.as_deref().filter(|_| origin.editor != target_editor);
+            let (target_editor, target) = match parse_editor_revert_id(&revert_id) {
+                Some((editor, _)) => (Some(editor.to_owned()), None),
+                None => match self.find_target_import(&revert_id)? {
+                    Some(target) => (target.editor.clone(), Some(target)),
+                    None => continue,
+                },
+            };
+            for (editor, parts) in self.read_imports(&revert_id)? {
+                let other_editor = editor.as_deref().filter(|_| editor != target_editor);
                 let credential = other_editor.map_or(Ok(None), |name| read_record(&create_credential_key(name)))?;
                 // A credential with prefixes skips the other keys on purpose.
                 if credential.as_ref().and_then(parse_grant).is_none_or(|grant| grant.scope.is_unrestricted())
                     && (other_editor.is_none() || !self.is_scoped_revert(&parts[0])?)
                 {
-                    reverts.push(PartialRevert { origin, target });
+                    let origins = parts.iter().map(create_origin).filter(|origin| !is_undone(origin));
+                    candidates.extend(origins.map(|origin| PartialRevert { origin, target: target.clone() }));
                 }
             }
         }
-        reverts.retain(|PartialRevert { origin, .. }| {
-            !origins.iter().any(|(version, id)| *version > origin.version && is_reverted_by(origin, id))
-        });
+        candidates.sort_by_key(|candidate| Reverse(candidate.origin.version));
+        let mut reverts = Vec::<PartialRevert>::new();
+        for candidate in candidates {
+            let origin = &candidate.origin;
+            let is_same_run = |newer: &EditOrigin| newer.editor == origin.editor && newer.import_id == origin.import_id;
+            if !reverts.iter().any(|newer| is_same_run(&newer.origin) || newer.selects_edit(origin)) {
+                reverts.push(candidate);
+            }
+        }
         Ok(reverts)
     }
 
@@ -119,24 +166,30 @@ impl HistoryReader {
         Ok(chunk.decode_entries()?.iter().any(|entry| entry.is_scoped_revert))
     }
 
-    /// Returns the first edit of the oldest import that `revert_id` names, and its number of edits before `end_version`.
-    fn find_target_import(&self, revert_id: &str, end_version: u64) -> Result<Option<(EditOrigin, u64)>> {
+    /// Returns the first edit of the oldest import that `revert_id` names. The id of a revert may itself contain `@`.
+    fn find_target_import(&self, revert_id: &str) -> Result<Option<EditOrigin>> {
         let name = get_revert_target(revert_id).unwrap_or_default();
-        let imports = self.read_imports(name.rsplit_once('@').map_or(name, |(import_id, _)| import_id))?;
-        let targets = imports.values().filter_map(|parts| {
-            let origin = get_newest_origin(&parts[..1]).filter(|origin| is_reverted_by(origin, revert_id))?;
-            Some((origin, count_edits(parts.iter().filter(|located| located.version < end_version))))
-        });
-        Ok(targets.min_by_key(|(origin, _)| origin.version))
+        let mut imports = self.read_imports(name)?;
+        if let Some((import_id, _)) = name.rsplit_once('@').filter(|_| imports.is_empty()) {
+            imports = self.read_imports(import_id)?;
+        }
+        let origins = imports.values().map(|parts| create_origin(&parts[0]));
+        Ok(origins.filter(|origin| is_reverted_by(origin, revert_id)).min_by_key(|origin| origin.version))
     }
 }
 
-fn get_newest_origin(parts: &[LocatedPart]) -> Option<EditOrigin> {
-    let LocatedPart { part, version, unix_time_ms, .. } = parts.last()?;
-    let (editor, import_id) = (part.editor.clone(), Some(part.import_id.clone()));
-    Some(EditOrigin { version: *version, unix_time_ms: *unix_time_ms, editor, import_id, note: Default::default() })
+/// Adds the next older edit to `tracker`, and returns whether no standing revert selects it.
+fn track_edit(tracker: &mut RevertTracker<()>, origin: &EditOrigin) -> bool {
+    let is_standing = tracker.list_reverts(origin).next().is_none();
+    tracker.add_edit(origin, [(); 2]);
+    is_standing
 }
 
-fn count_edits<'a>(parts: impl Iterator<Item = &'a LocatedPart>) -> u64 {
-    parts.map(|located| located.part.count_edits()).sum()
+fn get_import_id(origin: &EditOrigin) -> &str {
+    origin.import_id.as_deref().unwrap_or_default()
+}
+
+fn create_origin(LocatedPart { part, version, unix_time_ms, .. }: &LocatedPart) -> EditOrigin {
+    let (editor, import_id) = (part.editor.clone(), Some(part.import_id.clone()));
+    EditOrigin { version: *version, unix_time_ms: *unix_time_ms, editor, import_id, note: Default::default() }
 }
