@@ -5,7 +5,7 @@ These stood in the performance page until the runs of release 0.3.0 replaced the
 ## Separate hosts
 
 The table has 2M records of 4 KB, and every lookup is by a new browser (`tpir bench --browser`). Each operator has a mirror
-host and 8-core scan hosts with one unsharded server each, set up as in [deployment.md](deployment.md), with
+host and 8-core scan hosts with one unsharded server each, set up as in [deployment.md](../docs/deployment.md), with
 `max_connections = 9000`. The network is a user-space tunnel that uses the hosts' own cores. Stages last 5 to 10 s unless
 stated. The figures are from commit b32683a.
 

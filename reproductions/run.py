@@ -50,6 +50,8 @@ TIMING_PATTERNS = (
     "F563",
 )
 TIMING_CORES_PER_JOB = 8
+# These run last, alone on every core.
+WHOLE_HOST_PATTERNS = ("K25",)
 
 
 @dataclass
@@ -200,9 +202,11 @@ def main() -> int:
     log_directory.mkdir(parents=True, exist_ok=True)
 
     timing_cases = [case for case in cases if matches_any_pattern(case, TIMING_PATTERNS)]
-    other_cases = [case for case in cases if case not in timing_cases]
+    whole_host_cases = [case for case in cases if matches_any_pattern(case, WHOLE_HOST_PATTERNS)]
+    other_cases = [case for case in cases if case not in timing_cases + whole_host_cases]
     failure_count = count_failures(other_cases, options.cores_per_job, log_directory)
     failure_count += count_failures(timing_cases, max(options.cores_per_job, TIMING_CORES_PER_JOB), log_directory)
+    failure_count += count_failures(whole_host_cases, len(os.sched_getaffinity(0)), log_directory)
     print(f"{len(cases) - failure_count} of {len(cases)} scripts had their expected outcome.")
     if failure_count:
         print(f"Logs: {log_directory}. If an open bug is fixed, run `reproductions/bug_table.py mark fixed ID`.")

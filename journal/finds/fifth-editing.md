@@ -52,7 +52,7 @@ Each control exits with 0. Each script showed its bug in 2 of 2 runs.
 - Script: undo_of_revert_miscounts_quota.py, also with `--deletion`. Control: neither revert nor undo.
 
 ## F287. Real, valid CSV files that 0.3.0 imports are refused
-- Kind: refusal; `--quoting standard` gets past it. Promises: E15, E16; issue 27, rule 3 ("MedQuAD as CSV must still import"). Regression of the fixes of K1 and F171.
+- Kind: refusal; `--quoting standard` gets past it. Promises: E15, E16: MedQuAD as CSV must still import. Regression of the fixes of K1 and F171.
 - Steps: write `health_text.jsonl.gz` with Python's `csv.writer` as `id,title,text`. `import` and `cluster up --import` refuse three rows, such as "48,XXYY syndrome".
   `text;id` is newly refused too. So is a cell of four lines of which two have "4,000 mg" and "2,000 mg". The script's two files have no second reading: `--quoting none` refuses them.
 - Cause: merged_rows.rs refuses if most lines have at least the header's number of cells, even if they have too many, or the delimiter is inside a number.

@@ -19,7 +19,7 @@ By an independent model tester, on the unchanged programs with default options. 
 
 ## F641. After a mass deletion, the runbook's restore fails if many deleted records have a put since the export
 - Kind: refusal. Promises: O11, B8. F92 is incomplete. No fault is needed.
-- Steps: export; 720,000 puts of distinct keys, which is one day at the brief's rate; an import deletes them; restore.
+- Steps: export; 720,000 puts of distinct keys, which is one day at the production rate; an import deletes them; restore.
   With an author and a reason near their limits, 100,000 puts suffice.
 - Got: exit 3, "message exceeds the limit of 67108864 bytes", and the records stay deleted. `tpir revert` was not tried.
 - Repeats: 2 of 2, one of each size. Control (100,000 puts, a tenth deleted): restored. Not run on 0.3.0.

@@ -2,7 +2,7 @@
 
 The first /v1/later-edits reply lists every deleted key with a put since the export. It is not paged, and the editor reads at
 most 64 MiB. By default 100,000 puts have an author and a reason near their limits. --no-notes makes 720,000 puts without
-either, which is one day at the brief's edit rate.
+either, which is one day at the production edit rate.
 
 --control makes the same puts, but the bad import deletes only a tenth of the records.
 """

@@ -1,4 +1,4 @@
-// Promise S6, and issue 28: a different number is never an exact match.
+// Promise S6: a different number is never an exact match.
 //
 // The Spanish decimal "2'5" is the number 25, in a term and in a title. The control has a decimal comma.
 

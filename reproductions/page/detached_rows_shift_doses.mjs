@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every column stays with its own value.
+// Promise L7: every column stays with its own value.
 //
 // Rows after a blank line become a table with columns of its own, and a last row that starts with a dash becomes a list
 // item. Either way, a dose of the last column is drawn under the previous heading. The control has no blank line, and a

@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every column stays with its own value.
+// Promise L7: every column stays with its own value.
 //
 // On a phone, the adults' maximum is labelled "Children" if it is in a list item directly after a table, or in a second
 // table whose headings have a digit. The control has a space after the item's marker, and headings without a digit.

@@ -1,4 +1,4 @@
-// Promise S7, and issue 28: a crisis phrase finds its pin, whatever punctuation surrounds it.
+// Promise S7: a crisis phrase finds its pin, whatever punctuation surrounds it.
 //
 // "kms" counts as the unit of a number in the previous sentence, and two numbers with a slash or a comma between them
 // are one. Release 0.3.0 lists each pin. The control has a word in place of the other number.

@@ -1,4 +1,4 @@
-// Promise L8, and issue 28: a phone link dials exactly the number, or there is no link.
+// Promise L8: a phone link dials exactly the number, or there is no link.
 //
 // The closing asterisk of an italic label that ends with a space is dialled, and two short numbers are dialled as one.
 // The control has the space outside the emphasis, and "or" between the numbers.

@@ -1,4 +1,4 @@
-// Promise L8, and issue 28: a phone link dials exactly the number, or there is no link.
+// Promise L8: a phone link dials exactly the number, or there is no link.
 //
 // The last asterisk of a bold label is taken for the star of a short code: "**Phone:**1-800-222-1222" dials
 // *18002221222. Chinese has no space after its colon. The control has the colon outside the emphasis.

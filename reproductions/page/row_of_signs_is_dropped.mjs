@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: the page never drops what is stored.
+// Promise L7: the page never drops what is stored.
 //
 // A row of graded results such as "+++ | --- | +" is taken for a border and is not drawn. The control has "-" for "---".
 

@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every digit and separator stays with its own value.
+// Promise L7: every digit and separator stays with its own value.
 //
 // In a right-to-left line, "Warfarin: 5 mg, Aspirin: 100 mg" is split into "Warfarin", "5 mg, Aspirin" and "100 mg".
 // The second drug is drawn between the first one and its dose. The control has an Arabic comma between the drugs.

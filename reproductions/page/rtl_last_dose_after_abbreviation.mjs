@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every digit and separator stays with its own value.
+// Promise L7: every digit and separator stays with its own value.
 //
 // In a right-to-left line, the last dose of a Latin list is drawn beside the first drug if a full stop or a comma precedes
 // it, or if no earlier entry has a number. The control has an Arabic comma between the drugs.

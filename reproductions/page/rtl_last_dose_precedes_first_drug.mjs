@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every digit and separator stays with its own value.
+// Promise L7: every digit and separator stays with its own value.
 //
 // In a right-to-left line, the last dose of a Latin list is drawn before the first drug if its own name ends with a digit
 // or a bracket, or if it is the upper limit of a range. The control has an Arabic comma between the drugs.

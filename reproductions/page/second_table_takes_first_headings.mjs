@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every column stays with its own value.
+// Promise L7: every column stays with its own value.
 //
 // Two tab-separated tables with a caption between them become one table. On a phone, each row of the second one is
 // labelled with the headings of the first: the adults' 4000 mg is labelled "Children". The control has a blank line

@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every column stays with its own value.
+// Promise L7: every column stays with its own value.
 //
 // A second table of two columns after its own heading, or a note with one tab, becomes a part of the table before it. The
 // adults' maximum then stands below "Children", or has that label. The control has a space in place of that tab.

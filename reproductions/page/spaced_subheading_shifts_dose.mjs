@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every column stays with its own value.
+// Promise L7: every column stays with its own value.
 //
 // After a blank line and a subheading, a table's last row is a paragraph with tab stops, so the adults' dose stands below
 // "Children". The control has no blank lines.

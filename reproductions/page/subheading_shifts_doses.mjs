@@ -1,4 +1,4 @@
-// Promise L7, and issue 28: every column stays with its own value.
+// Promise L7: every column stays with its own value.
 //
 // A heading inside a table ends it. The rows after the heading lose their empty cells, and the adults' aspirin is drawn
 // below "Children". The control has no "## " before the heading's text.

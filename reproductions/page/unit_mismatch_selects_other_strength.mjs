@@ -1,4 +1,4 @@
-// Promises S3 and S6, and issue 28: search lists the dose that was typed.
+// Promises S3 and S6: search lists the dose that was typed.
 //
 // "10 mg/ml" lists "10 mg/5 ml" first, and "2 мг" lists "1 мг 2 раза", both as exact matches. "50mcg" lists "50 mg"
 // before "50 µg". The control has the notations that the unit rules know.

@@ -6,7 +6,7 @@ starts replica 0 with the new `publishers` and without `raft.redb`. It adopts th
 while the old group acknowledges a later version. The mirrors then replace that version with the epoch. The mirrors
 restart with the new `publishers` after 15 s.
 
-It is a race. $EDITS_PER_SECOND is 30 by default; the brief's rate is 8.3.
+It is a race. $EDITS_PER_SECOND is 30 by default; the production rate is 8.3.
 --control leaves the four replicas stopped.
 """
 

@@ -1,0 +1,65 @@
+"""A lookup rate that holds for 4 s causes refusals, or a p99 above 250 ms, over 60 s (K25, C24).
+
+The first measurement had 20,000 lookups a second on 32 Zen 5 cores, whose peak over 4 s was 23,000. This script offers
+the same share of the host's own peak, which `scripts/find-peak` measures (it needs jq), or else `--rate`. It needs an
+otherwise idle host. `--control` runs a second stage of 4 s instead of the long one.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+from pathlib import Path
+
+from scale_cluster import TPIR, Cluster, SetupError, generate_text_records, run_scenario, run_tpir
+
+FIND_PEAK_SCRIPT = Path(__file__).resolve().parents[2] / "scripts/find-peak"
+LOAD_ARGUMENTS = ["--stall-share", "0.02", "--max-keys", "50000"]
+SHORT_STAGE_SECONDS, LONG_STAGE_SECONDS = 4, 60
+FIRST_RATE = 2000
+PEAK_SHARE = 20_000 / 23_000
+MAX_P99_MS = 250
+
+
+def measure_peak_rate(cluster: Cluster) -> int:
+    command = [str(FIND_PEAK_SCRIPT), str(cluster.directory), str(FIRST_RATE), *LOAD_ARGUMENTS]
+    environment = {**os.environ, "TPIR": TPIR, "STAGE_SECONDS": str(SHORT_STAGE_SECONDS)}
+    output = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True, check=True).stdout
+    print(output.strip(), flush=True)
+    peak_rate = int(output.split()[-1])
+    if peak_rate == 0:
+        raise SetupError(f"no rate has a p99 of at most {MAX_P99_MS} ms")
+    return peak_rate
+
+
+def run_stage(cluster: Cluster, rate: int, duration_seconds: int) -> tuple[bool, str]:
+    """Returns whether the stage has a refusal or a p99 above `MAX_P99_MS`, and its figures."""
+    configs = ["--config", cluster.client_config, "--editor-config", cluster.editor_config]
+    result = run_tpir("bench", *configs, "--json", "--rate", rate, "--duration", duration_seconds, *LOAD_ARGUMENTS)
+    report = json.loads(result.stdout)
+    refused_count, p99_ms = report["refused"], report["p99_ms"]
+    figures = f"{duration_seconds} s: p99 {p99_ms:.0f} ms, {refused_count} of {report['lookups']} refused"
+    return refused_count > 0 or p99_ms > MAX_P99_MS, figures
+
+
+def compare_stages() -> tuple[bool, str]:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=int, help="lookups per second [default: 87%% of the peak over 4 s]")
+    parser.add_argument("--record-count", type=int, default=1_000_000)
+    parser.add_argument("--control", action="store_true")
+    options = parser.parse_args()
+    with Cluster() as cluster:
+        table_path = cluster.write_records("table.jsonl", generate_text_records(options.record_count, 1024))
+        cluster.create_nodes("--import", table_path)
+        table_path.unlink()
+        cluster.start_nodes()
+        rate = options.rate or round(PEAK_SHARE * measure_peak_rate(cluster))
+        misses_target, first_figures = run_stage(cluster, rate, SHORT_STAGE_SECONDS)
+        if misses_target:
+            raise SetupError(f"{rate} lookups a second do not hold for {first_figures}")
+        duration_seconds = SHORT_STAGE_SECONDS if options.control else LONG_STAGE_SECONDS
+        misses_target, second_figures = run_stage(cluster, rate, duration_seconds)
+        return misses_target, f"{rate} lookups a second; {first_figures}; {second_figures}"
+
+
+run_scenario(compare_stages)
