@@ -113,3 +113,22 @@ The second reviewer read every removed or changed line of an existing test from 
 
 All 290 scripts of fixed bugs ran on release builds of 685eecdc, four at a time on an overloaded host, and 281 passed. Those of K18, K20, K23, K24, F225, F227 and F330
 then passed on reserved cores. F226's failed again on four of them with a busy disk, and passed on eight with tmpfs. F149's had met a race, which is [F801](bugs/F801-export-after-early-failover.md).
+
+## Four tests without their fixes
+
+At afa598e, each of these passed, and then failed with only its fix removed.
+
+| Test of | Removed | Failure |
+|---|---|---|
+| F603 | The lock's guard in the blocking task | The lock is free while the cancelled build runs |
+| F714 | The pins' old reading; separately, the list of "ve" | No hit, each time |
+| K33 | The wait for free addresses | The start does not wait |
+| F811, in `web/test/root.test.ts` | The call of `refreshState`, in the built worker | The lookup ignores the new record |
+
+## The sixteen weak tests
+
+A model developer read T1 to T16 at afa598e, and ran none of them. Each has its strict form, within the [limits above](#limits-of-the-strict-forms),
+except for a part of T3. The fault harness and `cluster/load.rs` have default readers, but `tpir bench` still accepts late results in
+`cluster/admission.rs`, `cluster/bench.rs`, `cluster/device.rs` and `scripts/check-upgrade`. The three tests would otherwise depend on an idle host,
+and the generator of release 0.3.0 lacks `--decoding-deadline`. T13's strict form is `served_readers_address_reaches_no_trace_log_or_metric`, in
+which only the scan servers log at `trace` level.

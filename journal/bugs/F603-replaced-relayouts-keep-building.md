@@ -23,3 +23,4 @@ A relayout that replaces another can wait for the rest of that one's current ste
 ## Test
 
 `a_cancelled_build_holds_the_lock_until_it_returns`, and the script.
+The unit test [fails without the fix](../test-review.md#four-tests-without-their-fixes).

@@ -5,3 +5,4 @@
 - **Cause:** Since F625, a client reads one word where older indexes and rules have two.
 - **Fix:** Pins are also matched with the old words, and "A-VE" also fetches the list of "ve" from an older index.
 - **Test:** `crates/core/search/tests/upgrade.rs`.
+  That test [fails without the fix](../test-review.md#four-tests-without-their-fixes).

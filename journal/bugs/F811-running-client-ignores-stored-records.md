@@ -11,3 +11,4 @@
   lookups as `floor_storage`.
 - **Test:** `root_storage::running_client_applies_a_retirement_or_removal_that_another_has_stored`, `root::running_session_imports_a_stored_rotation_and_never_undoes_its_own`,
   "reads the records that were stored after its start" in `web/test/root.test.ts`, and `reproductions/clients/running_reader_ignores_stored_removal.py`.
+  The web test [fails without the fix](../test-review.md#four-tests-without-their-fixes).

@@ -38,3 +38,4 @@ A port that another program holds is reported 5 s later.
 ## Test
 
 `lifecycle::start_waits_until_a_predecessor_has_closed_its_listeners` in `server-runtime`, and `recovery/k33_start_collides_with_killed_process.py`.
+The first [fails without the fix](../test-review.md#four-tests-without-their-fixes).
