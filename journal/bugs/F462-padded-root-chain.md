@@ -19,4 +19,4 @@ One more verification of a chain that does not start at `publisher_key`.
 
 ## Test
 
-`root::tests::padding_does_not_make_a_shortened_chain_count_as_trimmed`.
+`root_state::tests::node_serves_the_owners_chain_even_if_the_sender_drops_its_oldest_documents`.

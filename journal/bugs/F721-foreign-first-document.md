@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`root_state::tests::long_chain_that_starts_with_a_foreign_document_is_rejected`.
+`root_state::tests::foreign_first_document_of_a_long_chain_is_not_served`.

@@ -7,9 +7,9 @@ use tpir_deploy::Role;
 use tpir_fixtures::files::copy_directory;
 use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_protocol::deployment::Deployment;
-use tpir_protocol::encode;
 use tpir_protocol::replication::{HEAD_PATH, HeadRequest};
-use tpir_protocol::root::{ROOT_PATH, RootRequest, RootUpdate};
+use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootReply, RootRequest, RootUpdate};
+use tpir_protocol::{decode, encode};
 use tpir_table::{ManifestSigner, RootChain, RootDocument, TableError};
 use tpir_transport::{HttpClient, Identity, TlsClientConfig};
 
@@ -76,7 +76,7 @@ fn signing_and_root_keys_rotate_under_load_without_a_refusal() {
 }
 
 #[test]
-fn a_node_refuses_a_chain_without_its_earlier_change_of_root_key() {
+fn a_node_keeps_its_earlier_change_of_root_key_if_a_chain_omits_it() {
     let fixture = Fixture::with_synthetic_cluster("");
     fixture.run_command("owner rotate-root-key --keys keys/owner --new-root-key new.key");
     fixture.run_command("owner publish --keys keys/owner");
@@ -84,17 +84,14 @@ fn a_node_refuses_a_chain_without_its_earlier_change_of_root_key() {
     let root_key = tpir_publisher::load_signing_key(&root_key).unwrap();
     let document = RootDocument { serial: 3, ..deployment.verify_root().unwrap() };
     let operator = &deployment.operators[0];
-    let send_chain = |earlier: &RootChain| {
-        let chain = earlier.append(&document, &root_key, &root_key);
-        let update = Some(RootUpdate { chain, operators: deployment.operators.clone() });
-        let tls = TlsClientConfig::new(&operator.ca_certificate_pem, None).unwrap();
-        let body = encode(&RootRequest { serial: 3, update }).into();
-        let request = async { HttpClient::new(&operator.mirror_address, &tls).post(ROOT_PATH, body, 4096).await };
-        tokio::runtime::Runtime::new().unwrap().block_on(request)
-    };
-    let error = send_chain(&RootChain::default()).unwrap_err().to_string();
-    assert!(error.contains("does not start at publisher_key"), "{error}");
-    send_chain(&deployment.root_chain).unwrap();
+    let chain = RootChain::default().append(&document, &root_key, &root_key);
+    let update = Some(RootUpdate { chain, operators: deployment.operators.clone() });
+    let tls = TlsClientConfig::new(&operator.ca_certificate_pem, None).unwrap();
+    let body = encode(&RootRequest { serial: 0, update }).into();
+    let request =
+        async { HttpClient::new(&operator.mirror_address, &tls).post(ROOT_PATH, body, MAX_ROOT_MESSAGE_BYTES).await };
+    let reply: RootReply = decode(&tokio::runtime::Runtime::new().unwrap().block_on(request).unwrap()).unwrap();
+    assert_eq!(reply.update.unwrap().chain, deployment.root_chain.append(&document, &root_key, &root_key));
 }
 
 #[test]

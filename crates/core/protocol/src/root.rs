@@ -1,7 +1,7 @@
 //! How root documents spread. Every node serves this route to anybody, since a chain authenticates itself.
 
 use serde::{Deserialize, Serialize};
-use tpir_table::{Hash, RootChain, RootDocument, TableError};
+use tpir_table::{Hash, RootChain, RootDocument, TableError, VerifiedChain};
 
 use crate::deployment::OperatorDescriptor;
 
@@ -37,17 +37,22 @@ pub struct RootReply {
 impl RootUpdate {
     /// Like [`RootDocument::verify_successor`], and checks that the result lists exactly `self.operators`.
     pub fn verify(&self, current: &RootDocument) -> Result<Option<RootDocument>, TableError> {
-        let document = current.verify_successor(&self.chain)?;
+        Ok(self.verify_chain(current)?.map(|verified| verified.get_document().clone()))
+    }
+
+    /// Like [`Self::verify`], with the steps from `current` to the result.
+    pub fn verify_chain(&self, current: &RootDocument) -> Result<Option<VerifiedChain>, TableError> {
+        let Some(verified) = current.verify_chain(&self.chain)? else { return Ok(None) };
         let hashes = Vec::from_iter(self.operators.iter().map(OperatorDescriptor::compute_hash));
-        if document.as_ref().is_some_and(|document| document.operator_hashes != hashes) {
+        if verified.get_document().operator_hashes != hashes {
             return Err(TableError::InvalidRootChain("its newest document lists other operators"));
         }
-        if document.as_ref().is_some_and(|document| !document.keeps_restrictions_of(current)) {
+        if !verified.get_document().keeps_restrictions_of(current) {
             return Err(TableError::InvalidRootChain(
                 "it undoes a revocation or a retirement, so it was signed from an outdated deployment file",
             ));
         }
-        Ok(document)
+        Ok(Some(verified))
     }
 }
 

@@ -212,17 +212,13 @@ impl RootState {
 
     /// The update is durable before it is applied, since the store may then keep versions that only it verifies.
     fn adopt_update(&self, mut update: RootUpdate) -> Result<()> {
-        update.chain.remove_padding();
         let file = self.file.lock();
-        let Some(document) = update.verify(&self.verifier.get_root())? else { return Ok(()) };
-        // Anybody can remove the earlier changes of root key from a chain. Readers and a restart need them.
-        let first = RootDocument::from_single_key(document.table_id, self.verifier.get_first_root_key());
-        let starts_at =
-            |start: &RootDocument| start.verify_successor(&update.chain).ok().flatten().as_ref() == Some(&document);
-        // No trusted key verifies the older documents of a trimmed chain, so they must be those of the deployment file.
-        let has_known_start = update.chain.matches_through(&self.deployment.root_chain, self.configured.serial);
+        let Some(successors) = update.verify_chain(&self.verifier.get_root())? else { return Ok(()) };
+        // Anybody can change the older documents of a chain. Readers and a restart need them, so the node keeps its own.
+        update.chain = self.update.lock().0.chain.append_chain(&successors);
+        let document = successors.get_document();
         ensure!(
-            starts_at(&first) || has_known_start && update.chain.may_be_trimmed() && starts_at(&self.configured),
+            self.configured.verify_successor(&update.chain).ok().flatten().as_ref() == Some(document),
             "the root chain does not start at publisher_key; install the owner's newest deployment file"
         );
         // A revocation applies even if the write fails or hangs. No stored version depends on it.
@@ -306,7 +302,7 @@ mod tests {
     }
 
     #[test]
-    fn long_chain_that_starts_with_a_foreign_document_is_rejected() {
+    fn foreign_first_document_of_a_long_chain_is_not_served() {
         let (mut deployment, key) = (TestDeployment::generate().deployment.clone(), get_signing_key());
         let operator_hashes = deployment.operators.iter().map(OperatorDescriptor::compute_hash).collect();
         let second = RootDocument { serial: 2, operator_hashes, ..deployment.verify_root().unwrap() };
@@ -317,10 +313,37 @@ mod tests {
         let foreign_chain = RootChain::default().append(&first, &SigningKey::from_bytes(&[98; 32]), &foreign_key);
         let foreign_chain = foreign_chain.append(&second, &foreign_key, &key);
         let state = RootState::new(&deployment).unwrap();
-        for (prefix, expected) in [(&foreign_chain, false), (&deployment.root_chain, true)] {
-            let chain = prefix.append(&RootDocument { serial: 3, ..second.clone() }, &key, &key);
-            let update = RootUpdate { chain, operators: deployment.operators.clone() };
-            assert_eq!(state.adopt_update(update).is_ok(), expected);
+        let third = RootDocument { serial: 3, ..second };
+        let chain = foreign_chain.append(&third, &key, &key);
+        state.adopt_update(RootUpdate { chain, operators: deployment.operators.clone() }).unwrap();
+        assert!(state.get_chain_after(0) == deployment.root_chain.append(&third, &key, &key));
+    }
+
+    #[test]
+    fn node_serves_the_owners_chain_even_if_the_sender_drops_its_oldest_documents() {
+        let mut deployment = TestDeployment::generate().deployment.clone();
+        let operator_hashes = deployment.operators.iter().map(OperatorDescriptor::compute_hash).collect();
+        // Eight of these documents fit in a chain.
+        let revoked_node_keys = vec![[0; 32]; 220];
+        let template = RootDocument { operator_hashes, revoked_node_keys, ..deployment.verify_root().unwrap() };
+        let create_key =
+            |serial| if serial == 0 { get_signing_key() } else { SigningKey::from_bytes(&[100 + serial; 32]) };
+        let rotate_key = |chain: &RootChain, serial: u8| {
+            let document =
+                RootDocument { serial: serial.into(), root_key: (&create_key(serial)).into(), ..template.clone() };
+            let mut chain = chain.append(&document, &create_key(serial - 1), &create_key(serial));
+            chain.trim_to_limit();
+            chain
+        };
+        deployment.root_chain = (1..=6).fold(RootChain::default(), |chain, serial| rotate_key(&chain, serial));
+        let (state, mut expected) = (RootState::new(&deployment).unwrap(), deployment.root_chain.clone());
+        for serial in 7..=15 {
+            expected = rotate_key(&expected, serial);
+            let chain = expected.skip_through(u64::from(serial) - 6);
+            let result = state.adopt_update(RootUpdate { chain, operators: deployment.operators.clone() });
+            // The chain of serial 15 no longer reaches back to the deployment file, so a restart could not load it.
+            assert_eq!(result.is_ok(), serial < 15, "serial {serial}");
+            assert_eq!(state.get_chain_after(0) == expected, serial < 15, "serial {serial}");
         }
     }
 

@@ -47,7 +47,7 @@ pub use record::{
     CREDENTIAL_KEY_PREFIX, DEFAULT_MAX_VALUE_BYTES, INDEX_KEY_PREFIX, MAX_INDEX_VALUE_BYTES, MAX_KEY_BYTES,
     MAX_KEYWORD_BYTES, MAX_TITLE_BYTES, MAX_VALUE_BYTES, Record, SearchHints, is_user_key, validate_key,
 };
-pub use root::{Delegation, RootChain, RootDocument};
+pub use root::{Delegation, RootChain, RootDocument, VerifiedChain};
 pub use row::{decode_row, encode_row, find_record, hash_row};
 pub use signature::{ManifestSigner, ManifestVerifier, PublisherKey, SignedManifest, VerifiedManifest};
 pub use state::{TableState, Transition};

@@ -44,6 +44,19 @@ pub struct Delegation {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RootChain(Vec<ByteBuf>);
 
+/// The result of [`RootDocument::verify_chain`]. It holds nothing that verification skipped.
+///
+/// Chains are compared by root keys, not by bytes: the holder of a former root key can put its own signature on any later
+/// document, and can add documents before it. Only the holder of a key can make a chain show that key as rotated.
+#[derive(Clone, Debug)]
+pub struct VerifiedChain {
+    document: RootDocument,
+    /// The documents that changed the root key, then the newest one.
+    signed: RootChain,
+    /// Each former root key, with the serial of the document that replaced it.
+    rotations: Vec<(PublisherKey, u64)>,
+}
+
 impl RootDocument {
     /// Returns what a configuration without a chain trusts: `key` as the root, and for every version.
     pub fn from_single_key(table_id: TableId, key: PublisherKey) -> Self {
@@ -73,12 +86,18 @@ impl RootDocument {
 
     /// Returns the newest document of `chain` if it is newer than this one, after checking every step towards it.
     pub fn verify_successor(&self, chain: &RootChain) -> Result<Option<Self>, TableError> {
+        Ok(self.verify_chain(chain)?.map(|verified| verified.document))
+    }
+
+    /// Returns the steps of `chain` from this document on, or `None` if it has no newer document.
+    pub fn verify_chain(&self, chain: &RootChain) -> Result<Option<VerifiedChain>, TableError> {
         if chain.count_bytes() > RootChain::MAX_BYTES {
             return Err(TableError::InvalidRootChain("it exceeds the size limit"));
         }
-        let mut newest = None;
-        for signed in &chain.0 {
-            let (current, signed) = (newest.as_ref().unwrap_or(self), split_document(signed)?);
+        let mut verified =
+            VerifiedChain { document: self.clone(), signed: RootChain::default(), rotations: Vec::new() };
+        for bytes in &chain.0 {
+            let (current, signed) = (&verified.document, split_document(bytes)?);
             if signed.serial <= current.serial {
                 continue;
             }
@@ -92,9 +111,31 @@ impl RootDocument {
             verify_signature(current.root_key, &signed.signatures[0])?;
             let document = signed.decode_document()?;
             verify_signature(document.root_key, &signed.signatures[1])?;
-            newest = Some(document);
+            verified.signed.0.truncate(verified.rotations.len());
+            verified.signed.0.push(bytes.clone());
+            if document.root_key != current.root_key {
+                verified.rotations.push((current.root_key, document.serial));
+            }
+            verified.document = document;
         }
-        Ok(newest)
+        Ok((!verified.signed.is_empty()).then_some(verified))
+    }
+}
+
+impl VerifiedChain {
+    /// Returns the newest document.
+    pub fn get_document(&self) -> &RootDocument {
+        &self.document
+    }
+
+    /// Returns whether the holder of `key` has signed a change of root key, and the chain ends with another key.
+    pub fn is_key_rotated(&self, key: PublisherKey) -> bool {
+        key != self.document.root_key && self.rotations.iter().any(|&(former_key, _)| former_key == key)
+    }
+
+    /// Returns whether a document that is newer than `earlier` replaces its root key.
+    pub fn has_rotation_after(&self, earlier: &RootDocument) -> bool {
+        self.rotations.iter().any(|&(former_key, serial)| former_key == earlier.root_key && serial > earlier.serial)
     }
 }
 
@@ -109,10 +150,12 @@ impl RootChain {
         Self(self.iterate_rotations().cloned().chain([signed.into()]).collect())
     }
 
-    /// Returns whether this chain begins with every change of root key in `other`. A later position would not do, since
-    /// [`RootDocument::verify_successor`] skips a document that follows a higher serial.
-    pub fn keeps_rotations_of(&self, other: &Self) -> bool {
-        other.iterate_rotations().enumerate().all(|(index, signed)| self.0.get(index) == Some(signed))
+    /// Returns the chain that ends in `successors`, within [`Self::MAX_BYTES`]. This chain must be trusted, and must end
+    /// in the document from which `successors` was verified.
+    pub fn append_chain(&self, successors: &VerifiedChain) -> Self {
+        let mut chain = Self(self.iterate_rotations().chain(&successors.signed.0).cloned().collect());
+        chain.trim_to_limit();
+        chain
     }
 
     /// A document that its own root key signed twice changed no root key.
@@ -132,45 +175,10 @@ impl RootChain {
         first_key
     }
 
-    /// Returns whether the chain has so many consecutive changes of root key that [`Self::trim_to_limit`] may have
-    /// dropped earlier ones. It verifies them, since [`RootDocument::verify_successor`] skips any older padding.
-    pub fn may_be_trimmed(&self) -> bool {
-        let verify_documents = || {
-            let first = split_document(self.0.first()?).ok()?;
-            let first_document = first.decode_document().ok()?;
-            first_document.root_key.verify_signature(first.message, &first.signatures[1]).ok()?;
-            first_document.verify_successor(self).ok()?
-        };
-        let is_rotation_before = |[signed, next]: &[ByteBuf; 2]| match (split_document(signed), split_document(next)) {
-            (Ok(SignedDocument { serial, signatures: [old, new], .. }), Ok(next)) => old != new && serial < next.serial,
-            _ => false,
-        };
-        self.count_bytes() > Self::MAX_BYTES / 2
-            && self.0.array_windows().all(is_rotation_before)
-            && verify_documents().is_some()
-    }
-
-    /// Returns whether `known` has every document of this chain up to `serial`, with the same signatures.
-    pub fn matches_through(&self, known: &Self, serial: u64) -> bool {
-        let is_newer = |signed: &ByteBuf| split_document(signed).is_ok_and(|signed| signed.serial > serial);
-        self.0.iter().all(|signed| is_newer(signed) || known.0.contains(signed))
-    }
-
     /// Returns the documents that are newer than `serial`. They start from the root key of that document.
     pub fn skip_through(&self, serial: u64) -> Self {
         let is_newer = |signed: &&ByteBuf| split_document(signed).is_ok_and(|signed| signed.serial > serial);
         Self(self.0.iter().filter(is_newer).cloned().collect())
-    }
-
-    /// Removes the documents that [`RootDocument::verify_successor`] skips from every start. Anybody can add those.
-    pub fn remove_padding(&mut self) {
-        let mut max_serial = 0;
-        self.0.retain(|signed| {
-            let serial = split_document(signed).map_or(0, |signed| signed.serial);
-            let is_newer = serial > max_serial;
-            max_serial = max_serial.max(serial);
-            is_newer
-        });
     }
 
     /// Returns the unverified serial of the last document, or zero.
@@ -257,34 +265,24 @@ mod tests {
     }
 
     #[test]
-    fn rotation_that_verification_skips_does_not_count_as_kept() {
+    fn only_a_verified_change_of_root_key_counts_as_a_rotation() {
         let [former_key, key] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
         let first = RootDocument::from_single_key(TableId([7; 16]), (&former_key).into());
-        let rotation = RootDocument { serial: 1, root_key: (&key).into(), ..first.clone() };
-        let chain = RootChain::default().append(&rotation, &former_key, &key);
-        assert!(chain.append(&RootDocument { serial: 2, ..rotation }, &key, &key).keeps_rotations_of(&chain));
-        let rival = RootChain::default().append(&RootDocument { serial: 5, ..first.clone() }, &former_key, &former_key);
-        let padded = RootChain([rival.0, chain.0.clone()].concat());
-        assert!(first.verify_successor(&padded).is_ok() && !padded.keeps_rotations_of(&chain));
-    }
-
-    #[test]
-    fn padding_does_not_make_a_shortened_chain_count_as_trimmed() {
-        let create_chain = |seed: u8| {
-            let create_key =
-                |serial: u8| SigningKey::from_bytes(&std::array::from_fn(|index| [seed, serial][index % 2]));
-            (1..=250).fold(RootChain::default(), |chain, serial| {
-                let first = RootDocument::from_single_key(TableId([7; 16]), (&create_key(serial)).into());
-                let document = RootDocument { serial: serial.into(), operator_hashes: vec![[0; 32]; 7], ..first };
-                chain.append(&document, &create_key(serial - 1), &create_key(serial))
-            })
+        let sign_document = |serial, key: &SigningKey| {
+            let document = RootDocument { serial, root_key: key.into(), ..first.clone() };
+            RootChain::default().append(&document, &former_key, key).0
         };
-        let [mut chain, mut foreign] = [1, 2].map(create_chain);
-        assert!(chain.trim_to_limit().is_some() && foreign.trim_to_limit().is_some());
-        assert!(chain.may_be_trimmed());
-        let newest = chain.0.split_off(chain.0.len() - 2);
-        for padding in [foreign.0[..100].to_vec(), vec![newest[0].clone(); 100]] {
-            assert!(!RootChain([padding, newest.clone()].concat()).may_be_trimmed());
-        }
+        let verify_chain =
+            |documents: &[Vec<ByteBuf>]| first.verify_chain(&RootChain(documents.concat())).unwrap().unwrap();
+        assert!(verify_chain(&[sign_document(1, &key)]).is_key_rotated(first.root_key));
+        let rival = sign_document(5, &former_key);
+        let padded = verify_chain(&[
+            sign_document(0, &key),
+            sign_document(2, &former_key),
+            rival.clone(),
+            sign_document(3, &key),
+        ]);
+        assert!(!padded.is_key_rotated(first.root_key) && !padded.has_rotation_after(&first));
+        assert_eq!(RootChain::default().append_chain(&padded).0, rival);
     }
 }

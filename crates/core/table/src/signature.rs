@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ed25519_dalek::{PUBLIC_KEY_LENGTH, SIGNATURE_LENGTH, Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Hash, Manifest, RootChain, RootDocument, TableError, TableId, fixed_bytes};
+use crate::{Hash, Manifest, RootChain, RootDocument, TableError, TableId, VerifiedChain, fixed_bytes};
 
 /// A public key of the owner: a root key or a signing key. Hexadecimal in text formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +118,11 @@ impl ManifestVerifier {
         let mut root = RootDocument::clone(&self.get_root());
         root.delegations.iter_mut().for_each(|entry| (entry.last_version, entry.is_retired) = (u64::MAX, false));
         Self { root: Arc::new(RwLock::new(root.into())), ..self }
+    }
+
+    /// Returns a separate verifier that trusts the newest document of `chain`, even if that has a lower serial.
+    pub fn with_root(&self, chain: &VerifiedChain) -> Self {
+        Self { root: Arc::new(RwLock::new(chain.get_document().clone().into())), ..*self }
     }
 
     /// The configured key, which also signed every version of format 1.

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tpir_protocol::deployment::ClientConfig;
-use tpir_table::{ManifestVerifier, RootChain, RootDocument, SignedManifest, TableError, VerifiedManifest};
+use tpir_table::{
+    ManifestVerifier, RootChain, RootDocument, SignedManifest, TableError, VerifiedChain, VerifiedManifest,
+};
 
 use super::config::InvalidConfig;
 
@@ -14,8 +16,8 @@ pub(super) struct ManifestCache {
     verifier: ManifestVerifier,
     configured_root: Arc<RootDocument>,
     configured_chain: RootChain,
-    /// Leads from `configured_root` to the verifier's document. Empty while they are the same.
-    chain: RootChain,
+    /// Leads from `configured_root` to the verifier's document. `None` while they are the same.
+    chain: Option<VerifiedChain>,
     /// Most recently verified first.
     manifests: VecDeque<VerifiedManifest>,
 }
@@ -28,7 +30,7 @@ impl ManifestCache {
             configured_root: verifier.get_root(),
             configured_chain: config.root_chain.clone(),
             verifier,
-            chain: RootChain::default(),
+            chain: None,
             manifests: VecDeque::new(),
         })
     }
@@ -37,61 +39,44 @@ impl ManifestCache {
         self.verifier.get_root()
     }
 
-    pub(super) fn get_chain(&self) -> &RootChain {
-        &self.chain
+    pub(super) fn get_chain(&self) -> Option<&VerifiedChain> {
+        self.chain.as_ref()
     }
 
-    /// Returns the newest document of `chain`, if the chain leads there from the configuration's document.
-    pub(super) fn verify_chain(&self, chain: &RootChain) -> Option<RootDocument> {
-        if !chain.is_empty() && *chain == self.chain {
-            return Some((*self.get_root()).clone());
+    /// Includes the configuration's changes of root key, for a process that shares the store with an older configuration.
+    pub(super) fn export_chain(&self) -> RootChain {
+        self.get_chain().map(|chain| self.configured_chain.append_chain(chain)).unwrap_or_default()
+    }
+
+    /// Returns the steps from the configuration's document to the newest one of `chain`. Every received or stored chain
+    /// passes through here.
+    pub(super) fn verify_chain(&self, chain: &RootChain) -> Option<VerifiedChain> {
+        if chain.is_empty() {
+            return None;
         }
-        self.configured_root
-            .verify_successor(chain)
-            .ok()?
-            .filter(|root| root.keeps_restrictions_of(&self.configured_root))
+        if *chain == self.export_chain() {
+            return self.chain.clone();
+        }
+        let verified = self.configured_root.verify_chain(chain).ok()?;
+        verified.filter(|verified| verified.get_document().keeps_restrictions_of(&self.configured_root))
     }
 
     pub(super) fn get_configured_serial(&self) -> u64 {
         self.configured_root.serial
     }
 
-    /// Abandons the current chain if `chain` shows that its root key has been rotated, and returns whether it did. It undoes
-    /// no rotation, retirement or revocation, so a key that this session knows as former can cause no replacement.
-    pub(super) fn replace_chain(&mut self, chain: &RootChain) -> bool {
-        let (current, serial) = (self.get_root(), self.configured_root.serial);
-        let is_rotated = |root: RootDocument| root.root_key != current.root_key && root.keeps_restrictions_of(&current);
-        if !self.verify_chain(chain).is_some_and(is_rotated)
-            || !chain.skip_through(serial).keeps_rotations_of(&self.chain.skip_through(serial))
-        {
-            return false;
-        }
-        self.reset_chain();
-        self.update_root(chain)
+    /// Returns whether the current root key has authorized `chain`, and `chain` undoes no retirement or revocation.
+    /// A key that this session knows as former can therefore replace nothing.
+    pub(super) fn may_replace_chain(&self, chain: &VerifiedChain) -> bool {
+        let (current, document) = (self.get_root(), chain.get_document());
+        (document.root_key == current.root_key || chain.is_key_rotated(current.root_key))
+            && document.keeps_restrictions_of(&current)
     }
 
-    /// Returns to the configuration's document.
-    pub(super) fn reset_chain(&mut self) {
-        self.verifier = ManifestVerifier::new(self.configured_root.table_id, self.verifier.get_first_root_key());
-        self.verifier.update_root(&self.configured_chain).expect("`new` has verified this chain");
-        self.chain = RootChain::default();
+    pub(super) fn replace_chain(&mut self, chain: &VerifiedChain) {
+        self.verifier = self.verifier.with_root(chain);
+        self.chain = Some(chain.clone());
         self.manifests.clear();
-    }
-
-    /// Moves to the newest document of `chain` if that is a valid successor, and returns whether it did.
-    pub(super) fn update_root(&mut self, chain: &RootChain) -> bool {
-        let current = self.get_root();
-        let successor = current.verify_successor(chain).ok().flatten();
-        let Some(document) = successor.filter(|document| document.keeps_restrictions_of(&current)) else {
-            return false;
-        };
-        // A liar could omit the changes of root key that this session knows. After a restart it would need them.
-        if self.verify_chain(chain) != Some(document) || self.verifier.update_root(chain).is_err() {
-            return false;
-        }
-        self.chain = chain.clone();
-        self.manifests.clear();
-        true
     }
 
     pub(super) fn verify(&mut self, signed: &SignedManifest) -> Option<VerifiedManifest> {

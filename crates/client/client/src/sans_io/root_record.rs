@@ -6,7 +6,7 @@
 use tpir_pir::OperatorId;
 use tpir_protocol::StorageFormat;
 use tpir_protocol::deployment::OperatorDescriptor;
-use tpir_table::{Hash, RootChain, RootDocument};
+use tpir_table::{Hash, PublisherKey, RootChain, VerifiedChain};
 
 use super::operator_list::Adoption;
 use super::session::{Session, SessionState};
@@ -30,22 +30,37 @@ pub struct RootRecord {
 )]
 pub struct DamagedRootRecord(String);
 
-/// A stored chain that continues the configuration's, and its newest document.
-struct StoredChain {
-    document: RootDocument,
-    chain: RootChain,
+/// A record whose chain has been verified from the configuration's document.
+struct VerifiedRecord<'a> {
+    name: &'a str,
+    config_hash: Hash,
+    /// `None` if the stored chain does not continue the configuration's.
+    chain: Option<VerifiedChain>,
+    adoption: Option<Adoption>,
 }
 
-impl StoredChain {
-    fn is_key_rotated_in(&self, other: &Self) -> bool {
-        self.document.root_key != other.document.root_key && other.chain.keeps_rotations_of(&self.chain)
+impl VerifiedRecord<'_> {
+    fn get_serial(&self) -> u64 {
+        self.chain.as_ref().map_or(0, |chain| chain.get_document().serial)
     }
+}
 
-    /// Returns whether the root key of `other` is this chain's or a successor of it.
-    fn leads_to(&self, other: &Self) -> bool {
-        self.document.root_key == other.document.root_key
-            || self.is_key_rotated_in(other)
-            || matches!(self.document.verify_successor(&other.chain), Ok(Some(_)))
+/// Returns the root key that ends a chain of `records` or `session_chain`, and that none of them shows as rotated.
+/// Returns `None` if there is no chain. It is an error unless there is exactly one such key.
+fn find_current_key(
+    records: &[VerifiedRecord],
+    session_chain: Option<&VerifiedChain>,
+) -> Result<Option<PublisherKey>, DamagedRootRecord> {
+    let list_chains = || session_chain.into_iter().chain(records.iter().filter_map(|record| record.chain.as_ref()));
+    let is_current = |key| !list_chains().any(|chain| chain.is_key_rotated(key));
+    let current_key = list_chains().map(|chain| chain.get_document().root_key).find(|&key| is_current(key));
+    let is_conflicting = |chain: &VerifiedChain| {
+        let key = chain.get_document().root_key;
+        current_key.is_none_or(|current_key| key != current_key && is_current(key))
+    };
+    match records.iter().find(|record| record.chain.as_ref().is_some_and(is_conflicting)) {
+        Some(record) => Err(DamagedRootRecord(record.name.into())),
+        None => Ok(current_key),
     }
 }
 
@@ -67,7 +82,7 @@ impl Session {
         let adoption = operator_list.get_adoption().cloned();
         let adoption =
             adoption.map(|Adoption { serial, replaced, signed_operators }| (serial, replaced, signed_operators));
-        let content: Content = (operator_list.compute_config_hash(), verifier.get_chain().clone(), adoption);
+        let content: Content = (operator_list.compute_config_hash(), verifier.export_chain(), adoption);
         let message = [MAGIC, &CONTENT_FORMAT.encode(&content)].concat();
         let checksum = blake3::hash(&message);
         RootRecord {
@@ -84,41 +99,34 @@ impl Session {
     /// root key are an error, since either may be the owner's.
     pub fn import_root_records(&self, records: &[RootRecord]) -> Result<(), DamagedRootRecord> {
         let state = &mut *self.lock();
-        let mut contents: Vec<(u64, Content)> = Vec::new();
-        let (mut chains, configured_serial) = (Vec::<StoredChain>::new(), state.verifier.get_configured_serial());
-        let chain = state.verifier.get_chain().skip_through(configured_serial);
-        let has_chain = !chain.is_empty();
-        if has_chain {
-            chains.push(StoredChain { document: (*state.verifier.get_root()).clone(), chain });
-        }
+        let mut verified_records = Vec::<VerifiedRecord>::new();
         for record in records {
-            let content = record.parse_content()?;
-            let document = state.verifier.verify_chain(&content.1);
-            let serial = document.as_ref().map_or(0, |document| document.serial);
-            if let Some(document) = document {
-                let stored = StoredChain { document, chain: content.1.skip_through(configured_serial) };
-                if chains.iter().any(|other| !stored.leads_to(other) && !other.leads_to(&stored)) {
-                    return Err(DamagedRootRecord(record.name.clone()));
-                }
-                chains.push(stored);
-            }
+            let (config_hash, chain, adoption) = record.parse_content()?;
+            let adoption =
+                adoption.map(|(serial, replaced, signed_operators)| Adoption { serial, replaced, signed_operators });
+            let record = VerifiedRecord {
+                name: &record.name,
+                config_hash,
+                chain: state.verifier.verify_chain(&chain),
+                adoption,
+            };
             // Oldest first, as the session has learned them.
-            contents.insert(contents.partition_point(|&(other, _)| other <= serial), (serial, content));
+            let index = verified_records.partition_point(|other| other.get_serial() <= record.get_serial());
+            verified_records.insert(index, record);
         }
-        if has_chain && chains.iter().any(|other| chains[0].is_key_rotated_in(other)) {
-            state.verifier.reset_chain();
-        }
-        for (_, (config_hash, chain, adoption)) in contents {
+        let current_key = find_current_key(&verified_records, state.verifier.get_chain())?;
+        for VerifiedRecord { config_hash, chain, adoption, .. } in verified_records {
             // The holder of a former root key chooses its documents' serials and restrictions, so neither may count.
-            let newer_chain = chain.skip_through(configured_serial);
-            let stored = chains.iter().find(|stored| stored.chain == newer_chain);
-            if stored.is_some_and(|stored| !chains.iter().any(|other| stored.is_key_rotated_in(other))) {
-                state.adopt_chain(&chain);
+            if let Some(chain) = chain.filter(|chain| Some(chain.get_document().root_key) == current_key) {
+                if Some(state.verifier.get_root().root_key) == current_key {
+                    state.adopt_chain(&chain);
+                } else {
+                    state.replace_chain(&chain);
+                }
             }
             if config_hash == state.operator_list.compute_config_hash()
-                && let Some((serial, replaced, signed_operators)) = adoption
-                && let Some(changes) =
-                    state.operator_list.apply_adoption(Adoption { serial, replaced, signed_operators })
+                && let Some(adoption) = adoption
+                && let Some(changes) = state.operator_list.apply_adoption(adoption)
             {
                 state.apply_operator_changes(changes);
                 state.reset_proposal();

@@ -8,7 +8,7 @@ use tpir_pir::{MAX_FAULT_COUNT, OperatorId};
 use tpir_protocol::deployment::{ClientConfig, OperatorDescriptor};
 use tpir_protocol::encode;
 use tpir_protocol::root::{RootRequest, RootUpdate, hash_node_key};
-use tpir_table::{MatrixId, RootChain, RootDocument};
+use tpir_table::{MatrixId, RootChain, RootDocument, VerifiedChain};
 
 use super::config::InvalidConfig;
 use super::manifests::ManifestCache;
@@ -72,23 +72,25 @@ impl Session {
 
 impl SessionState {
     /// Moves to the newest document of `chain` if that is a valid successor, and forgets what it rejects.
-    pub(super) fn adopt_chain(&mut self, chain: &RootChain) {
-        if !chain.is_empty() && self.verifier.update_root(chain) {
-            self.apply_root_change();
+    pub(super) fn adopt_chain(&mut self, chain: &VerifiedChain) {
+        if chain.get_document().serial > self.verifier.get_root().serial && self.verifier.may_replace_chain(chain) {
+            self.replace_chain(chain);
         }
     }
 
     /// Adopts the `chain` that `operator` holds if it continues the session's, or if it may replace that and most operators
     /// hold its root key.
     pub(super) fn process_chain(&mut self, operator: OperatorId, chain: &RootChain) {
-        self.adopt_chain(chain);
+        let Some(chain) = self.verifier.verify_chain(chain) else { return };
+        self.adopt_chain(&chain);
         if !self.operator_chains.record_chain(operator, chain, &self.verifier) {
             return;
         }
         let previous_conflicts = self.operator_chains.conflicting;
         self.operator_chains.update_conflicts(&self.verifier);
-        if self.operator_chains.find_majority_chain().is_some_and(|chain| self.verifier.replace_chain(chain)) {
-            self.apply_root_change();
+        let majority_chain = self.operator_chains.find_majority_chain();
+        if let Some(chain) = majority_chain.filter(|chain| self.verifier.may_replace_chain(chain)).cloned() {
+            self.replace_chain(&chain);
         } else if self.operator_chains.conflicting != previous_conflicts {
             self.trust_revision += 1;
             self.update_exclusions();
@@ -99,7 +101,8 @@ impl SessionState {
         self.operators.excluded = self.operator_list.list_excluded() | self.operator_chains.conflicting;
     }
 
-    fn apply_root_change(&mut self) {
+    pub(super) fn replace_chain(&mut self, chain: &VerifiedChain) {
+        self.verifier.replace_chain(chain);
         self.trust_revision += 1;
         self.operator_chains.update_conflicts(&self.verifier);
         self.reset_proposal();
@@ -135,7 +138,7 @@ impl SessionState {
         self.process_chain(operator, &update.chain);
         let root = self.verifier.get_root();
         if self.operator_list.has_proposal()
-            && self.verifier.verify_chain(&update.chain).as_ref() == Some(&root)
+            && self.verifier.verify_chain(&update.chain).is_some_and(|chain| *chain.get_document() == *root)
             && let Some(changes) = self.operator_list.record_confirmation(operator, &root, update.operators)
         {
             self.apply_operator_changes(changes);

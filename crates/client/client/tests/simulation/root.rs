@@ -9,7 +9,7 @@ use tpir_pir::OperatorId;
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::lookup::{HEAD_PATH, HeadReply, HeadRequest, METADATA_PATH, MetadataReply, QueryReply};
 use tpir_protocol::root::{ROOT_PATH, RootReply, RootUpdate, hash_node_key};
-use tpir_protocol::{decode, encode};
+use tpir_protocol::{StorageFormat, decode, encode};
 use tpir_table::{Delegation, ManifestSigner, RootChain, RootDocument, SignedManifest, SigningKey};
 
 use crate::driver::{Response, START_TIME, SentRequest, Simulation};
@@ -483,6 +483,67 @@ fn stored_rival_records_hide_no_stored_rotation() {
     let records = [&owner, &rotating].map(create_root_record);
     assert!(Session::new(&create_config(), EndpointPolicy::Sticky).unwrap().import_root_records(&records).is_err());
     assert_eq!(*restart_session(&owner.create_config(), &records).get_trust().root, owner.document);
+}
+
+/// Each continues `base` with the first root key, and has documents that look like changes of root key.
+fn list_disguised_rivals(base: Owner) -> [Owner; 2] {
+    let mut padded = base.clone().sign_document(FIRST_KEY);
+    let mut documents: Vec<Vec<u8>> = decode(&encode(&padded.update.chain)).unwrap();
+    documents.push(documents[0].clone());
+    *documents[1].last_mut().unwrap() ^= 1;
+    padded.update.chain = decode(&encode(&documents)).unwrap();
+    [padded, base.sign_document(SECOND_KEY).sign_document(FIRST_KEY)]
+}
+
+/// Returns a record that holds the chain of `owner` unchanged, as release 0.3.0 stores it.
+fn create_unverified_record(owner: &Owner) -> RootRecord {
+    let content = StorageFormat(2).encode(&([0u8; 32], &owner.update.chain, None::<()>));
+    let message = [b"tpir root record 1", &content[..]].concat();
+    RootRecord { name: "unverified".into(), bytes: [&message[..], blake3::hash(&message).as_bytes()].concat() }
+}
+
+#[test]
+fn disguised_rival_record_hides_no_stored_rotation() {
+    let owner = Owner::new().sign_document(FIRST_KEY).sign_document(FIRST_KEY).sign_document(OFFLINE_KEY);
+    let mut base = Owner::new();
+    base.document.revoked_node_keys.push([9; 32]);
+    for rival in list_disguised_rivals(base) {
+        for record in [create_root_record(&rival), create_unverified_record(&rival)] {
+            let session = restart_session(&create_config(), &[record]);
+            assert_eq!(*session.get_trust().root, rival.document);
+            let session =
+                restart_session(&create_config(), &[session.export_root_record(), create_root_record(&owner)]);
+            assert_eq!(*session.get_trust().root, owner.document);
+        }
+    }
+}
+
+#[test]
+fn running_client_returns_from_a_disguised_rival_chain() {
+    let (owner, mut base) = (Owner::new().retire_first_key(), Owner::new());
+    base.document.serial = 100;
+    for rival in list_disguised_rivals(base) {
+        let mut simulation = Simulation::new(0, |request| owner.handle_request(request));
+        simulation.session = restart_session(&create_config(), &[create_unverified_record(&rival)]);
+        assert_eq!(*simulation.session.get_trust().root, rival.document);
+        assert_lookups_succeed(&mut simulation, 2);
+        assert_eq!(*simulation.session.get_trust().root, owner.document);
+    }
+}
+
+#[test]
+fn detour_by_a_former_root_key_hides_no_stored_document() {
+    let owner = Owner::new().sign_document(OFFLINE_KEY);
+    let mut newer = owner.clone();
+    newer.document.serial = 8;
+    newer.document.revoked_node_keys.push([8; 32]);
+    // The second signature of the owner's document does not cover the first, which a thief can replace.
+    let mut detour = Owner::new();
+    detour.document.serial = 4;
+    (newer.update.chain, newer.root_key) = (detour.sign_document(SECOND_KEY).update.chain, SECOND_KEY);
+    let newer = newer.sign_document(OFFLINE_KEY);
+    let session = restart_session(&create_config(), &[&owner, &newer].map(create_root_record));
+    assert_eq!(*session.get_trust().root, newer.document);
 }
 
 #[test]
