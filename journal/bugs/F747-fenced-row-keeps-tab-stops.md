@@ -1,25 +1,8 @@
-# F747: fenced row keeps tab stops
+# F747: a detached row in a code fence stood below another heading
 
-## Found by
-
-An independent model tester.
-
-## Symptom
-
-Inside a code fence, the page can draw a row that is detached from its table below another heading.
-
-## Cause
-
-The fix of F709 caused it. See the [tester's report](../finds/eleventh-page-and-search.md).
-
-## Fix
-
-Open. No fix was tried.
-
-## Cost
-
-None.
-
-## Test
-
-`page/fenced_row_keeps_tab_stops.mjs`, as an expected failure.
+- **Found by:** An independent model tester. See the [report](../finds/eleventh-page-and-search.md).
+- **Symptom:** The fence's table was drawn as a grid, and a later row kept its tab stops, with the adults' dose below "Children".
+- **Cause:** The fix of F568 replaced wide gaps with symbols everywhere but in code.
+- **Fix:** After a table, code has the same symbols. Indentation that grows by at most one tab a line is nesting, and stays.
+- **Cost:** After a table, a centred line of a code block starts with `␣` in place of its indentation.
+- **Test:** `web/test/page-neighbours.test.ts`.

@@ -35,6 +35,9 @@ const EXAMPLE_LINES = [
   "תרופות {Warfarin - stop; Aspirin - 100 mg}",
   "תרופות {Warfarin tab. 5 mg; Aspirin tab. 100 mg}",
   "תרופות {Warfarin, 5 mg; Aspirin, 100 mg}",
+  "תרופות {Warfarin, 5 mg; Aspirin, 100 mg} ביום",
+  "ערכים {TSH = 2.5, T4 = 12} בבדיקה",
+  "תרופות {6MP - 50 mg, MTX - 20 mg}",
   "תרופות {Digoxin:  0.25 mg, Atenolol:  50 mg}",
   "الأدوية {Amlodipine - 5 mg/Valsartan - 160 mg}",
   "תרופות {5-FU - 500 mg; MTX - 10 mg}",
@@ -81,6 +84,7 @@ const AMBIGUOUS_TABLES = [
   "Drug\tChildren\nASA\t250 mg\n•\tMax 4000 mg",
   "Drug\tChildren\tAdults\nASA\t250 mg\t500 mg\n## Daily limit\nASA\t4000 mg",
   "Medication\tAM\tPM\nASA\t\t5\t6\nDaily limit\t40",
+  "Adults\tChildren\n1000 mg\t250 mg\nAdults, daily limit:\t4000 mg",
 ];
 
 const RECORDS = [

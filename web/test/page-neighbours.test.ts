@@ -18,6 +18,41 @@ const SEQUENCE_GUIDES = Array.from({ length: Number(process.env.SEQUENCE_SEED_CO
 });
 const DETACHED_ROW_GUIDES = listDetachedRowGuides().map((value, index) => ({ key: `detached/${index}`, value }));
 
+const NOTE = "\n\nTake with food.\nNever crush.\n\n";
+const WIDE_TABLE = "Drug         Child    Adult    Max\nParacetamol  250 mg   1 g      4 g";
+const AGE_TABLE = "Age          18 years or more  1-3 years\nDose         400 mg            100 mg";
+const DAILY_ROW = "Daily        1200 mg           300 mg";
+const TABBED_TABLE = "Drug\t\tChildren\tAdults\nParacetamol\t250 mg\t\t1000 mg";
+/** By key: a source, and the label of its "1200 mg", or the symbols in that line if it must have no label. */
+const LATER_ROWS = {
+  "after-narrower-table": [WIDE_TABLE + NOTE + AGE_TABLE + NOTE + DAILY_ROW, "␣␣"],
+  "after-equally-wide-table": [
+    `Drug     Child               Adult\nASA      250 mg              1 g${NOTE}` +
+      `Age of the patient           2 years    18 years\nDose                         100 mg     400 mg${NOTE}` +
+      "Daily                                   1200 mg",
+    "C",
+  ],
+  "after-adjacent-tables": [`${WIDE_TABLE}\n\n${AGE_TABLE}\nAlso   see below   the   note${NOTE}${DAILY_ROW}`, "␣␣"],
+  "after-two-columns": [`Adults\tChildren\n1000 mg\t250 mg${NOTE}Daily limit for adults\t1200 mg`, "⇥"],
+  "labelled-values": [`Adults\tChildren\n1000 mg\t250 mg${NOTE}Adults:\t1200 mg\nChildren:\t500 mg`, "D"],
+  "labelled-value": [`Drug\tAdults\tChildren\nASA\t1 g\t250 mg${NOTE}Adults, daily limit:\t\t1200 mg`, "⇥⇥"],
+  "inside-fence": [`\`\`\`\n${TABBED_TABLE}${NOTE}Aspirin\t\t\t\t1200 mg\n\`\`\``, "⇥⇥⇥⇥"],
+  "indented-inside-fence": [`${WIDE_TABLE}${NOTE}\`\`\`\nAdults\n\t\t\t\t1200 mg\n\`\`\``, "⇥⇥⇥⇥"],
+  "nested-inside-fence": [`${WIDE_TABLE}${NOTE}\`\`\`\nFever\n\tAdult\n\t\tDaily\n\t\t\t1200 mg\n\`\`\``, ""],
+};
+
+/** Right-to-left lines. Each has parts that must be drawn on one line from the right, in the order of the braces. */
+const ORDERED_LINES = [
+  "לא ליטול {Aspirin}. {2} {כדורים} מספיקים",
+  "לא ליטול {Aspirin}. {250 mg} {אקמול} מספיקים",
+  "לא ליטול Aspirin Cardio. {2} - {3} {כדורים}",
+  'לא ליטול "{Aspirin}." {250 mg} {אקמול}',
+  "خذ {Panadol}: {500} {ملغ}",
+  "خذ Vitamin B12 - {1000} {ميكروغرام}",
+  "{אקמול} {250 mg}. {Aspirin} {אסור}",
+  "{אספירין}  {max}.  {500 mg}",
+];
+
 function joinItems(items: Item[]): string {
   return items.map(({ text, separator }) => text + separator).join("");
 }
@@ -45,6 +80,8 @@ describe("the neighbours of a number", () => {
   const served = useServedPage([
     ...SEQUENCE_GUIDES.map(({ key, lines }) => ({ key, value: JSON.stringify(lines.map(joinItems)) })),
     ...DETACHED_ROW_GUIDES,
+    ...Object.entries(LATER_ROWS).map(([key, [value]]) => ({ key, value })),
+    ...ORDERED_LINES.map((line, index) => ({ key: `ordered/${index}`, value: line.replaceAll(/[{}]/g, "") })),
     { key: "empty-cell", value: "א\tב\tג\tד\nה\t1\t2\t3\n\nאחת\nשתיים\n\nאספירין\t\t500 mg" },
     { key: "two-sentences", value: "לילדים: Acamol 250 mg. Aspirin אסור" },
     { key: "spaced-cells", value: "אספירין  stop  500 mg" },
@@ -96,6 +133,40 @@ describe("the neighbours of a number", () => {
           [isOnSameLine(label, name), secondCell.x > thirdCell.x, Math.abs(heading.x - dose.x) < 5],
           [false, true, true],
         );
+      });
+
+      test("include its right-to-left unit or label, in reading order", async () => {
+        await getReader().setWidth(800);
+        const failures: string[] = [];
+        for (const [index, line] of ORDERED_LINES.entries()) {
+          await getReader().openKey(`ordered/${index}`);
+          const glyphs = await listGlyphs(getReader());
+          const partGlyphs = [...line.matchAll(/\{(.*?)\}/g)].map(
+            ([, text = ""]) => findOccurrences(glyphs, text)[0]?.[0] ?? assert.fail(text),
+          );
+          const isOrdered = partGlyphs.every((glyph, partIndex) =>
+            partGlyphs.slice(0, partIndex).every((earlier) => isOnSameLine(earlier, glyph) && earlier.x > glyph.x),
+          );
+          if (!isOrdered) failures.push(line);
+        }
+        assert.deepEqual(failures, []);
+      });
+
+      test("include a column letter only from the latest table, and otherwise gap symbols", async () => {
+        const actual: Record<string, string | null | undefined> = {};
+        for (const key of Object.keys(LATER_ROWS)) {
+          await getReader().openKey(key);
+          actual[key] = await getReader().page.$$eval("#guide-text p", (paragraphs) => {
+            const paragraph = paragraphs.find(({ textContent }) => textContent.includes("1200 mg"));
+            const gaps = [...(paragraph?.querySelectorAll(".gap") ?? [])];
+            const symbols = gaps.map((gap) => gap.getAttribute("data-symbol"));
+            return (
+              paragraph?.closest("dd")?.previousElementSibling?.textContent ?? symbols.join("").replaceAll(" ", "")
+            );
+          });
+        }
+        const expected = Object.entries(LATER_ROWS).map(([key, [, labelOrSymbols]]) => [key, labelOrSymbols]);
+        assert.deepEqual(actual, Object.fromEntries(expected));
       });
 
       test("include the symbols of an empty cell on their stored side", async () => {

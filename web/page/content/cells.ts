@@ -17,6 +17,8 @@ const RULE_PATTERN = /^(?=.*(?:[-=_]{4}|-\s?\||\|\s?:?--))(?=.*[-=_]{3})[-=_+|:\
 const SIGNS_PATTERN = /^(?!.*---)[-+]+$/;
 /** A list item, or a row of two cells that starts with a sign or a number. */
 const TABBED_ITEM_PATTERN = /^(?:[^\p{L}\p{N}\s#]|\d{1,9}[.)])\t[^\t]*$/u;
+/** A label with a colon, and one value. */
+const LABELLED_VALUE_PATTERN = /^[^\t]*[:：] *\t+[^\t]+$/;
 /** Words with single spaces between them, or one white space character. */
 const TOKEN_PATTERN = /\S+(?:[^\S\t]\S+)*|\s/g;
 const VISIBLE_CHARACTER_PATTERN = /[^\p{Mn}\p{Cf}]/gu;
@@ -33,6 +35,11 @@ export function splitCells(allLines: string[]): string[][] | undefined {
 
 export function hasInnerTab(lines: string[]): boolean {
   return lines.some((line) => line.trim().includes("\t"));
+}
+
+/** The tabs of such a line may only separate the value from its label, and give it no column. */
+export function isLabelledValue(line: string): boolean {
+  return LABELLED_VALUE_PATTERN.test(line);
 }
 
 export function listPositionedCells(line: string): PositionedCell[] {
@@ -63,6 +70,8 @@ function splitAtTabs(lines: string[]): string[][] | undefined {
   const [header = [], ...bodyRows] = rows;
   const itemCount = lines.filter((line) => TABBED_ITEM_PATTERN.test(line)).length;
   if (itemCount > 0 && itemCount < bodyRows.length) return undefined;
+  const lacksColon = (row: string[]): boolean => row.length > 1 && !/[:：]$/.test(row[0] ?? "");
+  if (lines.slice(1).some(isLabelledValue) && bodyRows.some(lacksColon)) return undefined;
   const completeRows = isRectangular(rows.filter((row) => row.length > 1)) ? rows : undefined;
   const isComplete = (row: string[]): boolean =>
     row.length === 1 || (row.length === alignedRows?.[0]?.length && row.slice(1).every(Boolean));

@@ -2,11 +2,18 @@
 // therefore shown as fields if its columns are certain, and otherwise with symbols for its gaps.
 
 import { createElement, listTextNodes } from "../dom.js";
-import { splitCells, splitLines } from "./cells.js";
+import { isLabelledValue, splitCells, splitLines } from "./cells.js";
 
 export interface DetachedRows {
   rows: string[][];
-  firstColumnIndex?: number;
+  firstColumnIndex: number;
+}
+
+/** The latest lines that have columns of their own. Only they can give a later row its columns. */
+export interface ReferenceTable {
+  /** The first two lines, or none if the columns are in doubt. */
+  startLines: string[];
+  columnCount: number;
 }
 
 /** The first rows of a table are split again for each later row, so this limit keeps the time linear. */
@@ -17,54 +24,79 @@ const MIN_GAP_WIDTH = 4;
 const MIN_INDENTATION_WIDTH = 9;
 const EXPANDED_TAB = " ".repeat(8);
 
-/** Returns the cells of `lines`, if they are rows in the columns of `tableStart`, the first lines of a table. */
-export function splitDetachedRows(tableStart: string[], lines: string[]): string[][] | undefined {
-  if (tableStart.length === 0 || tableStart.join().length > MAX_TABLE_START_LENGTH) return undefined;
-  const hasOtherDelimiter = ["\t", "|"].some(
-    (text) => lines.join().includes(text) && !tableStart.join().includes(text),
-  );
-  const tableRows = hasOtherDelimiter ? undefined : splitCells([...tableStart, ...lines]);
-  const rows = tableRows?.slice(tableStart.length) ?? splitCompleteRows(tableStart, lines);
-  return rows?.[0]?.slice(1).some(Boolean) ? rows : undefined;
+export function createReferenceTable(lines: string[]): ReferenceTable {
+  const startLines = lines.filter((line) => /[\p{L}\p{N}]/u.test(line)).slice(0, 2);
+  if (startLines.join().length > MAX_TABLE_START_LENGTH) return { startLines: [], columnCount: 0 };
+  const columnCount = splitCells(startLines)?.[0]?.length ?? 0;
+  return { startLines: splitCells(lines) ? startLines : [], columnCount };
 }
 
-/** Splits `lines` by themselves. Returns `undefined` unless each has as many cells as the table. */
-function splitCompleteRows(tableStart: string[], lines: string[]): string[][] | undefined {
-  const columnCount = splitCells(tableStart)?.[0]?.length;
-  // A table with bars has no tab stops to align with.
-  const hasDelimitingTabs = tableStart[0]?.includes("|") && lines.every((line) => line.includes("\t"));
-  const rows = hasDelimitingTabs ? splitLines(lines, "\t") : splitCells(lines);
-  return rows?.every((row) => row.length === columnCount) ? rows : undefined;
+/** Returns the cells of `lines`, if their offsets or delimiters put them in the columns of `table`. */
+export function splitDetachedRows(table: ReferenceTable, lines: string[]): DetachedRows | undefined {
+  const { startLines } = table;
+  if (startLines.length === 0 || mayBeLabelledValues(table, lines)) return undefined;
+  const hasOtherDelimiter = ["\t", "|"].some(
+    (text) => lines.join().includes(text) && !startLines.join().includes(text),
+  );
+  const tableRows = hasOtherDelimiter ? undefined : splitCells([...startLines, ...lines]);
+  const rows = tableRows?.slice(startLines.length) ?? splitAtDelimitingTabs(table, lines);
+  return rows?.[0]?.slice(1).some(Boolean) ? { rows, firstColumnIndex: 0 } : undefined;
+}
+
+/** Every label with a value has as many cells as a table of two columns, so that number proves nothing. */
+function mayBeLabelledValues({ columnCount }: ReferenceTable, lines: string[]): boolean {
+  return lines.some((line) => isLabelledValue(line) || (columnCount === 2 && /[\t|]/.test(line)));
+}
+
+/** A table with bars has no tab stops to align with, so each tab of a later row is a delimiter. */
+function splitAtDelimitingTabs({ startLines, columnCount }: ReferenceTable, lines: string[]): string[][] | undefined {
+  const rows = splitLines(lines, "\t");
+  return startLines[0]?.includes("|") && rows.every((row) => row.length === columnCount) ? rows : undefined;
+}
+
+/** Splits `lines` by themselves. Returns `undefined` unless each has as many cells as `table`. Labels get new letters. */
+export function splitCompleteRows(table: ReferenceTable, lines: string[]): DetachedRows | undefined {
+  const rows = splitCells(lines);
+  const isComplete = rows?.[0]?.slice(1).some(Boolean) && rows.every((row) => row.length === table.columnCount);
+  const firstColumnIndex = mayBeLabelledValues(table, lines) ? table.columnCount : 0;
+  return rows && isComplete ? { rows, firstColumnIndex } : undefined;
 }
 
 /**
  * Full rows of data with fewer cells than the table, and only spaces between them, are either another table or rows with
  * an empty column. Returns their cells, and an index past the table's columns so that no label names one of those.
  */
-export function splitNarrowerRows(tableStart: string[], lines: string[]): DetachedRows | undefined {
-  if (tableStart.join().length > MAX_TABLE_START_LENGTH || /[\t|]/.test(lines.join())) return undefined;
-  const [columnCount, rows] = [splitCells(tableStart)?.[0]?.length ?? 0, splitCells(lines) ?? []];
+export function splitNarrowerRows(table: ReferenceTable, lines: string[]): DetachedRows | undefined {
+  if (/[\t|]/.test(lines.join())) return undefined;
+  const rows = splitCells(lines) ?? [];
   const [firstRow = []] = rows;
   const isFull = (row: string[]): boolean => row.length === firstRow.length && row.slice(1).every(Boolean);
-  const isNarrower = firstRow.length < columnCount && /\p{N}/u.test(firstRow.join()) && rows.every(isFull);
-  return isNarrower ? { rows, firstColumnIndex: columnCount } : undefined;
+  const isNarrower = firstRow.length < table.columnCount && /\p{N}/u.test(firstRow.join()) && rows.every(isFull);
+  return isNarrower ? { rows, firstColumnIndex: table.columnCount } : undefined;
 }
 
-/** Draws a symbol in place of each wide gap that follows a table, or a line with such a gap, in `container`. */
+/**
+ * Draws a symbol in place of each wide gap that follows a table, or a line with such a gap, in `container`. The lines of
+ * fenced code align with each other, so there only a table counts, and indentation that grows in small steps is nesting.
+ */
 export function collapseGaps(container: HTMLElement): void {
-  let followsRow = false;
+  let [followsTable, followsRow] = [false, false];
   for (const block of container.querySelectorAll("p, h3, h4, h5, h6, th, td, dt")) {
-    followsRow ||= block.closest(".table, .aligned, .tabbed") !== null;
-    if (block.matches(".code")) continue;
-    let [isLineStart, hasGap] = [true, false];
+    followsTable ||= block.closest(".table, .aligned, .tabbed") !== null;
+    followsRow ||= followsTable;
+    const isCode = block.matches(".code");
+    if (isCode && !followsTable) continue;
+    let [isLineStart, hasGap, nestingWidth] = [true, false, 0];
     for (const node of listTextNodes(block)) {
       const fragment = document.createDocumentFragment();
       for (const [index, text] of node.data.split(GAP_PATTERN).entries()) {
         const width = index % 2 === 1 ? text.replaceAll("\t", EXPANDED_TAB).length : 0;
-        const isGap = width >= (isLineStart ? MIN_INDENTATION_WIDTH : MIN_GAP_WIDTH);
+        const isGap = width >= (isLineStart ? nestingWidth + MIN_INDENTATION_WIDTH : MIN_GAP_WIDTH);
         fragment.append(isGap && followsRow ? createGapSymbol(text) : text);
         hasGap ||= isGap && !isLineStart;
         followsRow ||= hasGap && text.includes("\n");
+        if (/\n./.test(text)) nestingWidth = 0;
+        else if (isCode && isLineStart && width > 0 && !isGap) nestingWidth = width;
         if (text) isLineStart = text.endsWith("\n");
       }
       if (fragment.childElementCount > 0) node.replaceWith(fragment);

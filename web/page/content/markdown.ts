@@ -69,7 +69,7 @@ export function renderMarkdown(text: string): HTMLElement {
   const outline = { headingDepths: [...new Set(depths)].sort(), tableCount: 0 };
   const children = blocks.flatMap((block, index) => {
     if (block.kind === "columns") return renderColumns(block.lines, block.hasGroups, ++outline.tableCount);
-    if (block.kind === "detached") return renderDetachedRows(block.rows, block.firstColumnIndex ?? 0);
+    if (block.kind === "detached") return renderDetachedRows(block.rows, block.firstColumnIndex);
     const root = roots[index];
     if (!root) return createElement("p", { className: "code" }, [block.text]);
     return new Renderer(block.text, outline).renderChildren(root, 0);

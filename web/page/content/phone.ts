@@ -39,6 +39,16 @@ const MIN_SPACED_NUMBER_LENGTH = 10;
 /** This many digits can be a whole number with its trunk prefix, as in `0800 1111`. A country code adds one. */
 const MIN_PREFIXED_NUMBER_LENGTH = 8;
 const MIN_SHORT_NUMBER_LENGTH = 3;
+/** No country code starts another one, so its first digits give its length. */
+const COUNTRY_CODE_PATTERN = /^(?:[17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|\d{3})/;
+/** The national numbers of these countries have ten digits, so an eleventh is a prefix. */
+const TEN_DIGIT_COUNTRY_PATTERN = /^(?:1|7|52)$/;
+/** The countries of the former Soviet Union, whose trunk prefix is or was 8. */
+const TRUNK_PREFIX_8_COUNTRY_PATTERN = /^(?:37[0-5]|380|99\d)$/;
+/** Italy has no trunk prefix, and its area codes start with a zero. */
+const ITALY_COUNTRY_CODE = "39";
+/** A first group with the shape of an emergency number. Before two long groups, it is an area code. */
+const EMERGENCY_NUMBER_START_PATTERN = /^(?:1\d{1,2}|911|99\d)[-.](?!\d{4,5}[-.]\d{4}$)/;
 
 /** Accepts names such as `Telephone_Number` and `emergencyPhones`. */
 export function isPhoneFieldName(name: string): boolean {
@@ -98,8 +108,7 @@ function parseNumber(number: string): string | undefined {
     digits.length <= maxLength &&
     groups.slice(isInternational ? 2 : 1).every((group) => group.length > 1) &&
     !HOURS_PATTERN.test(text) &&
-    // Some countries dial the zero of an area code after their country code, and others do not.
-    !(isInternational && mayHaveTrunkPrefix(text, groups)) &&
+    !(isInternational && mayHaveTrunkPrefix(digits.replace(/^00/, ""))) &&
     !mayBeSeveralNumbers(text, isInternational) &&
     // A space after a group of four or more digits that follows a hyphen starts other text: "555-1234 24".
     !/-\d{4,} \d{1,3}$|-\d+-\d+ /.test(text) &&
@@ -107,15 +116,23 @@ function parseNumber(number: string): string | undefined {
   return isOneNumber && /^\d+$/.test(digits) ? (/[+*]/.exec(text)?.[0] ?? "") + digits : undefined;
 }
 
-/** Returns whether one digit is in brackets, or a zero starts the group after the country code. */
-function mayHaveTrunkPrefix(text: string, groups: string[]): boolean {
-  return /\([1-9]\)/.test(text) || (groups[groups[0] === "00" ? 2 : 1] ?? "").startsWith("0");
+/** `digits` start with a country code. Brackets and separators do not show whether a trunk prefix follows it. */
+function mayHaveTrunkPrefix(digits: string): boolean {
+  const countryCode = COUNTRY_CODE_PATTERN.exec(digits)?.[0] ?? "";
+  const nationalNumber = digits.slice(countryCode.length);
+  if (nationalNumber.startsWith("0")) return countryCode !== ITALY_COUNTRY_CODE;
+  if (TEN_DIGIT_COUNTRY_PATTERN.test(countryCode)) return nationalNumber.length !== 10;
+  return TRUNK_PREFIX_8_COUNTRY_PATTERN.test(countryCode) && nationalNumber.startsWith("8");
 }
 
 /** Returns whether a separator in `text` can have a whole number on each side: `112 113` has the shape of `116 117`. */
 function mayBeSeveralNumbers(text: string, isInternational: boolean): boolean {
   const countDigits = (part: string): number => part.replace(/\D/g, "").length;
-  if (!text.includes(" ")) return /^\d{2,3}(?:[-.]\d{2,3}){1,2}$/.test(text);
+  if (!text.includes(" ")) {
+    // Two or three short groups, or two service numbers, which start with 1 in most countries.
+    const hasShortGroups = /^(?:\d{2,3}(?:[-.]\d{2,3}){1,2}|1\d{3,5}[-.](?:1\d{1,5}|911|99\d))$/.test(text);
+    return hasShortGroups || EMERGENCY_NUMBER_START_PATTERN.test(text);
+  }
   const number = isInternational ? text.replace(/^\(?00|\(0\)/g, "") : text;
   if (!DIALING_PREFIX_PATTERN.test(text) || countDigits(number) < MIN_SPACED_NUMBER_LENGTH) return true;
   return [...number.matchAll(/ /g)].some(

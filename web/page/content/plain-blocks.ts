@@ -2,7 +2,13 @@
 // and columns that tabs, bars or runs of spaces separate.
 
 import { splitCells } from "./cells.js";
-import { type DetachedRows, splitDetachedRows, splitNarrowerRows } from "./detached-rows.js";
+import {
+  createReferenceTable,
+  type DetachedRows,
+  splitCompleteRows,
+  splitDetachedRows,
+  splitNarrowerRows,
+} from "./detached-rows.js";
 
 export type Block =
   | { kind: "markdown" | "code"; text: string }
@@ -42,19 +48,19 @@ export function splitBlocks(text: string): Block[] {
 
 /** Separates the rows that have no header of their own, and fit the columns of the latest table. */
 function findDetachedRows(blocks: Block[]): Block[] {
-  let tableStart: string[] = [];
-  const selectTableStart = (lines: string[]): string[] =>
-    lines.filter((line) => /[\p{L}\p{N}]/u.test(line)).slice(0, 2);
+  let table = createReferenceTable([]);
+  const selectData = (detached?: DetachedRows): DetachedRows | undefined =>
+    detached?.rows[0]?.slice(1).some((cell) => !cell || /\p{N}/u.test(cell)) ? detached : undefined;
   return blocks.flatMap((block): Block[] => {
     if (block.kind === "detached") return [block];
     if (block.kind === "columns") {
-      const rows = splitDetachedRows(tableStart, block.lines);
-      const isData = (cell: string): boolean => !cell || /\p{N}/u.test(cell);
-      if (rows?.[0]?.slice(1).some(isData)) return [{ kind: "detached", rows }];
-      const narrowerRows = splitNarrowerRows(tableStart, block.lines);
-      if (narrowerRows) return [{ kind: "detached", ...narrowerRows }];
-      tableStart = selectTableStart(block.lines);
-      return [block];
+      const continuation = selectData(splitDetachedRows(table, block.lines));
+      if (continuation) return [{ kind: "detached", ...continuation }];
+      const narrowerRows = splitNarrowerRows(table, block.lines);
+      const detached = narrowerRows ?? selectData(splitCompleteRows(table, block.lines));
+      // After narrower rows, a later row may belong either to them or to the table.
+      table = narrowerRows ? { ...table, startLines: [] } : createReferenceTable(block.lines);
+      return [detached ? { kind: "detached", ...detached } : block];
     }
     const parts: Block[] = [];
     let textLines: string[] = [];
@@ -67,13 +73,13 @@ function findDetachedRows(blocks: Block[]): Block[] {
     for (const [index, line] of lines.entries()) {
       isInsideMarkdownTable &&= line.trim() !== "";
       if (line.includes("|") && DELIMITER_ROW_PATTERN.test(lines[index + 1] ?? "")) {
-        [isInsideMarkdownTable, tableStart] = [true, selectTableStart(lines.slice(index, index + 3))];
+        [isInsideMarkdownTable, table] = [true, createReferenceTable(lines.slice(index, index + 3))];
       }
       const hasCells = (isRow(line) && !isProse([line])) || EMPTY_CELLS_PATTERN.test(line);
-      const rows = hasCells && !isInsideMarkdownTable ? splitDetachedRows(tableStart, [line]) : undefined;
-      if (rows) {
+      const detached = hasCells && !isInsideMarkdownTable ? splitDetachedRows(table, [line]) : undefined;
+      if (detached) {
         addText();
-        parts.push({ kind: "detached", rows });
+        parts.push({ kind: "detached", ...detached });
       } else textLines.push(line);
     }
     addText();

@@ -1,6 +1,6 @@
 // Finds the values of a line with right-to-left text. A value is one quantity with its sign and Latin unit, or one run
 // of Latin words. It is drawn from left to right, and the values of a line follow each other in the line's direction.
-// Only the characters of a value decide where it ends. The one exception is a colon between spaces: see `isRatio`.
+// Only the characters of a value decide where it ends, except in `isRatio` and `countJoinedValues`.
 
 /** The blocks of the right-to-left scripts, without the digits and separators of Arabic numbers. */
 export const RTL_RANGES =
@@ -52,10 +52,19 @@ const NUMERIC_COMMA_PATTERN = /(\p{Nd})،(?=\p{Nd})/gu;
 const MIN_CODE_LENGTH = 6;
 /** Brackets, column separators, and the operators and dashes that can stand between two values. */
 const DELIMITER_PATTERN = /[()[\]{}\t|¦│⇥،←⇐⟵•]|\s{2,}|=>?|(?:\p{Pd}+>?|−)(?=\s|$)/gu;
+/** Two spaces may separate cells, except after the colon of a label. */
 const LATIN_TEXT_END_PATTERN = new RegExp(
-  `[${RTL_RANGES}${EMBEDDING_CONTROLS}()[\\]{}\\t|¦│⇥،←⇐⟵]|^\\s{2}|\\s{3}`,
+  `[${RTL_RANGES}${EMBEDDING_CONTROLS}()[\\]{}\\t|¦│⇥،←⇐⟵]|(?:^|[^:])\\s{2}`,
   "u",
 );
+const STARTS_WITH_NAME_PATTERN = /^(?:\d-)?\p{L}/u;
+/** As in `5% Dextrose` and `6MP`. */
+const NAME_AFTER_NUMBER_PATTERN = /\s\p{Lu}\p{Ll}|^\d\p{Lu}{2}/u;
+const CLAUSE_END_PATTERN = /[.,;!?]["'”’»]?\s/;
+/** Right-to-left text with no end of a sentence before it. */
+const RTL_CONTINUATION_PATTERN = new RegExp(`^[^\\p{L}\\p{N}.;!?]*[${RTL_RANGES}]`, "u");
+/** The lower limit of a range, with its dash. */
+const ENDS_WITH_RANGE_START_PATTERN = /\s[\p{N}.,٫]*\p{N}\s?\p{Pd}\s$/u;
 /** Captures the symbols before the first word or bracket, the words, and the symbols after them. */
 const VALUE_PARTS_PATTERN = /^([^\p{L}\p{N}([{]*)(.*[\p{L}\p{M}\p{N})\]}])(.*)$/u;
 
@@ -79,30 +88,59 @@ export function isLatinPhrase(text: string): boolean {
   return (text.match(/°?\p{L}+/gu) ?? []).some(isName) || SECOND_QUANTITY_PATTERN.test(text);
 }
 
-/** Latin text with a name is one value, from its first letter or unit through all the numbers that follow it. */
+/** Latin text with a name is one value, without the numbers at its ends that may belong to right-to-left words. */
 function joinLatinText(line: string, values: ValueRange[]): ValueRange[] {
-  const startsWithName = ({ start, end }: ValueRange): boolean => /^(?:\d-)?\p{L}/u.test(line.slice(start, end));
+  return listLatinRuns(line, values).flatMap((run) => {
+    const lastNameIndex = run.map((value) => startsWithName(line, value)).lastIndexOf(true);
+    if (lastNameIndex < 0) return run;
+    const joinedCount = countJoinedValues(line, run, lastNameIndex);
+    return [{ start: run[0]?.start ?? 0, end: run[joinedCount - 1]?.end ?? 0 }, ...run.slice(joinedCount)];
+  });
+}
+
+/** Groups each value that has a letter with the values that follow it. A clause without a name ends its group. */
+function listLatinRuns(line: string, values: ValueRange[]): ValueRange[][] {
   const runs: ValueRange[][] = [];
   let latinRun: ValueRange[] | undefined;
+  let hasName = false;
   for (const value of values) {
-    const previous = latinRun?.at(-1) ?? value;
-    const gap = line.slice(previous.end, value.start);
-    // In `Panadol 250 mg, 3` the last number belongs to a right-to-left word that follows it.
-    const startsPhrase =
-      !startsWithName(value) &&
-      /^[.,;]?\s+$/.test(gap) &&
-      /(?:^|\s)\p{N}/u.test(line.slice(previous.start, previous.end)) &&
-      STARTS_WITH_RTL_PATTERN.test(line.slice(value.end, value.end + 3).trimStart());
-    if (latinRun && !LATIN_TEXT_END_PATTERN.test(gap) && !startsPhrase) {
+    const [gap, text] = [line.slice((latinRun?.at(-1) ?? value).end, value.start), line.slice(value.start, value.end)];
+    if (latinRun && !LATIN_TEXT_END_PATTERN.test(gap) && (hasName || !CLAUSE_END_PATTERN.test(gap))) {
       latinRun.push(value);
     } else {
       runs.push([value]);
-      latinRun = /\p{L}/u.test(line.slice(value.start, value.end)) ? runs.at(-1) : undefined;
+      [latinRun, hasName] = [/\p{L}/u.test(text) ? runs.at(-1) : undefined, false];
     }
+    hasName ||= startsWithName(line, value) || NAME_AFTER_NUMBER_PATTERN.test(text);
   }
-  return runs.flatMap((run) =>
-    run.some(startsWithName) ? [{ start: run[0]?.start ?? 0, end: run.at(-1)?.end ?? 0 }] : run,
-  );
+  return runs;
+}
+
+/**
+ * Returns how many values at the start of `run` are joined. If the sentence continues in right-to-left text, that text
+ * may own the numbers after the last name: those of another clause (`Aspirin. 500 mg`), and after a single name, those
+ * without a Latin unit.
+ */
+function countJoinedValues(line: string, run: ValueRange[], lastNameIndex: number): number {
+  const runEnd = run.at(-1)?.end ?? 0;
+  const after = line.slice(runEnd, runEnd + CONTEXT_LENGTH);
+  if (!RTL_CONTINUATION_PATTERN.test(after)) return run.length;
+  const mayHaveRtlUnit = lastNameIndex === 0 && STARTS_WITH_RTL_PATTERN.test(after.trimStart());
+  const lastLetterIndex = run.map(({ start, end }) => /\p{L}/u.test(line.slice(start, end))).lastIndexOf(true);
+  const gaps = run.map(({ start }, index) => line.slice(run[index - 1]?.end ?? start, start));
+  // The last number of `Warfarin, 5 mg; Aspirin, 100 mg` has the separator of the first.
+  const isList = lastNameIndex > 1 && !!run[1] && !startsWithName(line, run[1]) && gaps[1] === gaps[lastNameIndex + 1];
+  const firstSeparateIndex = run.findIndex(({ start }, index) => {
+    if (index <= lastNameIndex + Number(isList)) return false;
+    const gap = gaps[index] ?? "";
+    const lacksUnit = index > lastLetterIndex && !ENDS_WITH_RANGE_START_PATTERN.test(getTextBefore(line, start));
+    return (mayHaveRtlUnit && lacksUnit) || gap.trim() === "" || CLAUSE_END_PATTERN.test(gap);
+  });
+  return firstSeparateIndex < 0 ? run.length : firstSeparateIndex;
+}
+
+function startsWithName(line: string, { start, end }: ValueRange): boolean {
+  return STARTS_WITH_NAME_PATTERN.test(line.slice(start, end));
 }
 
 /** Text in a pair of brackets is not split, except into columns. `offset` is that of `segment` in `line`. */
@@ -147,7 +185,7 @@ function splitAtSpaces(line: string, clause: ValueRange): ValueRange[] {
 /** Decides for the space between `before` and `after`. `hasLetters` describes the value that precedes it. */
 function isValueBoundary(before: string, after: string, hasLetters: boolean): boolean {
   if (/\p{N}\s:$/u.test(before) && /^\p{N}/u.test(after)) return !isRatio(before, after);
-  if (/[.,;:!?]$/.test(before)) return true;
+  if (/[.,;:!?]["'”’»]?$/.test(before)) return true;
   if (!hasLetters && /\p{N}$/u.test(before) && /^(?:[([{]|\p{Lu}\p{Ll}{2})/u.test(after))
     return !UNIT_PATTERN.test(after);
   if (!STARTS_WITH_NUMBER_PATTERN.test(after)) return false;
