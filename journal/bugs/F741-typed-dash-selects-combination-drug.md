@@ -1,26 +1,10 @@
-# F741: typed dash selects combination drug
+# F741: a typed dash listed a combination drug first
 
-## Found by
-
-An independent model tester.
-
-## Symptom
-
-A typed dash can put a combination drug before the exact title: `paracetamol - 500 mg` lists `Paracetamol and codeine - 500 mg`
-first.
-
-## Cause
-
-The fix of F702 caused it. See the [tester's report](../finds/eleventh-page-and-search.md).
-
-## Fix
-
-Open. No fix was tried.
-
-## Cost
-
-None.
-
-## Test
-
-`page/typed_dash_selects_combination_drug.mjs`, as an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** `paracetamol - 500 mg` listed `Paracetamol and codeine - 500 mg` before `Paracetamol 500 mg`.
+- **Cause:** The fix of F567 let a dash on both sides override the score.
+- **Fix:** Such a dash only breaks a tie, unless the title has that number as a negative temperature or score. A dash
+  before a dose in mg, µg or IU is never a sign, so `paracetamol -500 mg` is right too. The rule that an exact title
+  always comes first was rejected: `freezer - 70 C` would list +70 before -70.
+- **Cost:** `base excess - 5` prefers the title with -5 only among equal titles.
+- **Test:** `crates/core/search/tests/notation.rs`.

@@ -1,25 +1,8 @@
-# F743: article before rh is blood group
+# F743: the article before Rh was blood group A
 
-## Found by
-
-An independent model tester.
-
-## Symptom
-
-A word before `Rh` can count as a blood group: `a rhesus negative mother` lists group A- first.
-
-## Cause
-
-The fix of F707 caused it. See the [tester's report](../finds/eleventh-page-and-search.md).
-
-## Fix
-
-Open. No fix was tried.
-
-## Cost
-
-None.
-
-## Test
-
-`page/article_before_rh_is_blood_group.mjs`, as an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** `I am a rhesus negative mother` listed the guide for group A first, and `Rh+ o Rh-` was exact for `O-`.
+- **Cause:** The fix of F707 took every `a` or `o` before Rh for a group.
+- **Fix:** The reader decides from the case and the neighbouring words. The index keeps its postings, so its revision stays.
+- **Cost:** An all-lowercase `a rh negative plasma` is searched without the group. `group a` and `A` keep it.
+- **Test:** `crates/core/search/tests/notation.rs`.

@@ -1,25 +1,9 @@
-# F744: schedule after zero selects other guide
+# F744: a schedule that starts with zero lost to another
 
-## Found by
-
-An independent model tester.
-
-## Symptom
-
-A search for a schedule that begins with zero, such as `0, 1, 6 months`, can list another schedule first.
-
-## Cause
-
-The fix of F626 caused it. See the [tester's report](../finds/eleventh-page-and-search.md).
-
-## Fix
-
-Open. No fix was tried.
-
-## Cost
-
-None.
-
-## Test
-
-`page/schedule_after_zero_selects_other_guide.mjs`, as an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** `rabies vaccine day 3` did not match `days 0, 3, 7, 14`.
+- **Cause:** Since F626, every number after `0, ` counted as possible decimals.
+- **Fix:** It does so only before the unit of a dose. A comparison with 0.3.0 showed the same loss for `0,3,7` and `2/4/6`,
+  which were one number. The reader now splits three or more ascending integers below 100.
+- **Cost:** The section number `1.2.3` is three numbers too, as in 0.3.0. The title `0, 5 tablets` is exact for `5 tablets`.
+- **Test:** `crates/core/search/tests/notation.rs`.

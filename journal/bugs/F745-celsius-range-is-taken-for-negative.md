@@ -1,25 +1,9 @@
-# F745: celsius range is taken for negative
+# F745: the end of a Chinese range was negative
 
-## Found by
-
-An independent model tester.
-
-## Symptom
-
-A search reads the Chinese range `2摄氏度-8摄氏度` as minus 8, and can list another temperature first.
-
-## Cause
-
-The fix of F567 caused it. See the [tester's report](../finds/eleventh-page-and-search.md).
-
-## Fix
-
-Open. No fix was tried.
-
-## Cost
-
-None.
-
-## Test
-
-`page/celsius_range_is_taken_for_negative.mjs`, as an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** `2摄氏度-8摄氏度` was read as 2 and -8.
+- **Cause:** A range needed a unit of one token.
+- **Fix:** The text after the two numbers is compared, whatever its length. A dash directly after a
+  temperature is also that of a range.
+- **Cost:** None in the labelled searches.
+- **Test:** `crates/core/search/tests/notation.rs`.

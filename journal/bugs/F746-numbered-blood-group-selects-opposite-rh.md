@@ -1,25 +1,8 @@
-# F746: numbered blood group selects opposite rh
+# F746: `A-` listed `A(II) Rh+` first
 
-## Found by
-
-An independent model tester.
-
-## Symptom
-
-`A-` lists a title with `A(II) Rh+` first, flagged as approximate.
-
-## Cause
-
-See the [tester's report](../finds/eleventh-page-and-search.md).
-
-## Fix
-
-Open. No fix was tried.
-
-## Cost
-
-None.
-
-## Test
-
-`page/numbered_blood_group_selects_opposite_rh.mjs`, as an expected failure.
+- **Found by:** An independent model tester.
+- **Symptom:** The opposite Rh factor came first for the Russian notation.
+- **Cause:** A group took the sign of Rh only directly before it.
+- **Fix:** The reader skips a numeral from I to IV, also after a Cyrillic letter.
+- **Cost:** The index has no posting for the `A` of such a title, so the term needs another of its words, such as `Rh`.
+- **Test:** `crates/core/search/tests/notation.rs`.

@@ -15,8 +15,8 @@ pub(crate) struct Coverage {
     pub literal_words: u16,
     /// The record has only a correction, a guessed stem, another sign or another number.
     pub substituted_words: u16,
-    /// The stop words of the term that are designations in the title, as "im" is in "Adrenaline IM", and its numbers that
-    /// follow a dash in both.
+    /// The stop words of the term that are designations in the title, as "im" is in "Adrenaline IM", and its numbers
+    /// after a dash that are negative temperatures or scores there.
     pub designation_count: u8,
     /// Whether the title has some word only joined, split or in one of two readings.
     pub has_joined_word: bool,

@@ -127,14 +127,6 @@ pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
         _ if other.is_digit_group && token.preceding_number != other.preceding_number => Grade::Approximate,
         _ if token.may_be_decimals != other.may_be_decimals => Grade::Approximate,
         _ if token.is_negative() != other.is_negative() && token.adjacent_sign != Some('-') => Grade::Ambiguous,
-        _ if token
-            .get_sign()
-            .or(token.adjacent_sign)
-            .zip(other.get_sign())
-            .is_some_and(|(left, right)| left != right) =>
-        {
-            Grade::Ambiguous
-        }
         true if token.requires_sign() => Grade::Approximate,
         true => Grade::Partial,
         false => Grade::Whole,

@@ -69,6 +69,30 @@ pub(crate) fn mark_number_separators(text: &str) -> String {
     marked
 }
 
+/// Puts semicolons between three or more ascending integers below 100 that one separator joins, as in "days 0,3,7"
+/// and "2/4/6 months". Stored keywords have dots there. Returns `None` if `text` has no such list.
+pub(crate) fn separate_number_lists(text: &str) -> Option<String> {
+    const SEPARATORS: [char; 3] = [',', '.', '/'];
+    let mut separated: Option<String> = None;
+    for run in text.split(|character: char| !character.is_ascii_digit() && !SEPARATORS.contains(&character)) {
+        let start = run.as_ptr().addr() - text.as_ptr().addr();
+        let run = run.trim_end_matches(SEPARATORS);
+        let is_list = |separator: &char| {
+            let numbers =
+                || run.split(*separator).map(|item| parse_digits(item).filter(|_| matches!(item.len(), 1 | 2)));
+            numbers().count() >= 3 && numbers().is_sorted_by(|left, right| left.is_some() && left < right)
+        };
+        if run.len() >= "0,1,2".len()
+            && !text[..start].ends_with(|last: char| last.is_ascii_alphabetic())
+            && SEPARATORS.iter().any(is_list)
+        {
+            let separated = separated.get_or_insert_with(|| text.to_owned());
+            separated.replace_range(start..start + run.len(), &run.replace(SEPARATORS, ";"));
+        }
+    }
+    separated
+}
+
 /// Returns whether `word` can be the next group of thousands of `text`.
 pub(crate) fn is_digit_group(text: &str, word: &str) -> bool {
     word.chars().take_while(|&character| is_digit(character)).count() == 3

@@ -268,8 +268,8 @@ impl PhraseRules {
         };
         let read_text = |text: &str| list_readings(&split_tokens(text), has_whole_terms);
         let mut is_meaning_read = vec![false; self.synonyms.len()];
-        // Rules that were set before revision 5 have "RH-VE" as two words.
-        if ["VE", "Ve"].iter().any(|suffix| term.contains(suffix)) {
+        // Rules that were set before revision 5 have "RH-VE" as two words, and other signs in "身長+2SD" and " -5 mg".
+        if ["VE", "Ve", "+", " -"].iter().any(|notation| term.contains(notation)) {
             mark_pins(&list_readings(&split_revision_tokens(term, WHOLE_TERM_REVISION), has_whole_terms));
         }
         // An apostrophe can also end a word, as in "l'overdose".

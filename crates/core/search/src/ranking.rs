@@ -166,6 +166,10 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     let is_title_pair = |pair: &&[Token]| all_title_tokens.windows(2).any(|other| are_equivalent(pair, other));
     let typed_pairs = query.all_tokens.windows(2).take(2 * MAX_WORD_COUNT);
     score *= 1.0 + 0.05 * typed_pairs.filter(is_title_pair).count().min(3) as f32;
+    // So does a dash that may be a sign: "HIV - partner".
+    if query.words.iter().any(|word| title_tokens.iter().any(|other| word.token.has_adjacent_sign_of(other))) {
+        score *= 1.01;
+    }
     if query.words.len() > 1 && matcher.query_matches.iter().all(|word| word.title_quality >= STEM_QUALITY) {
         score = score.max(FULL_MATCH_SCORE + 0.1 * score);
     }
@@ -358,6 +362,7 @@ impl Matcher<'_> {
                 if !word.token.is_designation || other.text.len() > 1 || other.capital_count > 0 || has_same_sign {
                     let (quality, grade) = compare_tokens(word, other, &other.text);
                     word_match.grade = word_match.grade.max(grade.min(Grade::Partial));
+                    word_match.is_contradicted |= grade == Grade::Contradicted && other.named_sign.is_some();
                     if grade == Grade::Ambiguous {
                         word_match.title_quality = word_match.title_quality.max(quality);
                     }
@@ -441,10 +446,9 @@ impl Matcher<'_> {
         let whole_words = self.collect_words(|_, word_match| word_match.get_best_grade() == Grade::Whole);
         let literal_words = self.collect_words(|_, word_match| word_match.get_best_grade() > Grade::Approximate);
         let is_designated = |typed: &&Token| {
-            let sign = typed.adjacent_sign.filter(|_| typed.is_numeric());
-            self.title_tokens.iter().filter(|token| token.text == typed.text).any(|token| {
-                (token.is_designation && typed.text.len() > 1)
-                    || (sign.is_some() && sign == token.written_sign.or(token.adjacent_sign))
+            self.title_tokens.iter().any(|token| {
+                (token.is_designation && token.text == typed.text && typed.text.len() > 1)
+                    || (token.is_signed_quantity && token.is_negative() && typed.has_adjacent_sign_of(token))
             })
         };
         Coverage {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crate::number::{
     ARABIC_COMMA, find_infix, format_roman_numeral, is_digit, is_digit_group, mark_number_separators, normalize_number,
-    parse_digits, parse_roman_numeral, split_quantity,
+    parse_digits, parse_roman_numeral, separate_number_lists, split_quantity,
 };
 use crate::text::{decompose_text, is_stop_word, split_words, visit_word_spans};
 use crate::vocabulary::SIGN_NOTATION_REVISION;
@@ -29,7 +29,28 @@ const UNITS: [&str; 20] = [
 const BLOOD_GROUPS: [&str; 6] = ["a", "ab", "b", "o", "rh", "rhd"];
 const RECEPTORS: [&str; 4] = ["er", "her2", "hr", "pr"];
 
-const DEGREE_UNITS: [&str; 5] = ["°", "度", "摄氏", "攝氏", "องศา"];
+const DEGREE_UNITS: [&str; 7] = ["°", "度", "摄氏", "摄氏度", "攝氏", "攝氏度", "องศา"];
+
+/// A number before one of these words or [`DEGREE_UNITS`], or after one of [`SIGNED_SCALES`], can be negative.
+const SIGNED_UNITS: [&str; 6] = ["c", "celsius", "degree", "degrees", "f", "sd"];
+const SIGNED_SCALES: [&str; 9] = ["score", "t值", "t値", "t评分", "tスコア", "z值", "z値", "z评分", "zスコア"];
+
+/// A dash before a dose in these units is no sign.
+const DOSE_UNITS: [&str; 7] = ["iu", "mcg", "mg", "ug", "μg", "мг", "мкг"];
+
+/// A letter after these is no blood group.
+const LETTERED_NAMES: [&str; 6] = ["flu", "hep", "hepatitis", "influenza", "strep", "vitamin"];
+
+/// Before these, "A rhesus negative" starts with an article.
+const PERSON_WORDS: [&str; 9] = ["baby", "child", "father", "mom", "mother", "mum", "patient", "person", "woman"];
+
+/// The revision of the tokens that a reader compares. It exceeds that of every index.
+const READER_REVISION: u8 = u8::MAX;
+
+const RH_WORDS: [&str; 3] = ["rh", "rhd", "rhesus"];
+
+/// The blood groups that precede a numeral, in Latin and in Cyrillic letters: "A(II)".
+const NUMBERED_BLOOD_GROUPS: [&str; 9] = ["0", "a", "ab", "b", "o", "а", "ав", "в", "о"];
 
 const MICROGRAM_SYMBOLS: [&str; 3] = ["mcg", "ug", "μg"];
 
@@ -64,6 +85,8 @@ pub(crate) struct Token {
     pub is_sign_doubtful: bool,
     /// A `+` or `-` before a number or after a word that is probably punctuation: "freezer - 20", "HIV - partner".
     pub adjacent_sign: Option<char>,
+    /// Whether it is a temperature or a score. Unlike a dose or an age, these can be negative.
+    pub is_signed_quantity: bool,
     /// Whether it may follow a decimal separator: "0. 5", "2 .5", "2。5", "،5".
     pub may_be_decimals: bool,
     /// The sign that the next word names: "HER2-negative".
@@ -99,6 +122,11 @@ impl Token {
 
     pub fn is_negative(&self) -> bool {
         self.is_sign_leading && self.written_sign == Some('-')
+    }
+
+    /// Returns whether `other` is this word with its `adjacent_sign` as a sign.
+    pub fn has_adjacent_sign_of(&self, other: &Self) -> bool {
+        self.adjacent_sign.is_some() && self.adjacent_sign == other.get_sign() && self.text == other.text
     }
 
     /// Returns whether it may be the decimals of a number without its leading zero.
@@ -193,8 +221,82 @@ pub(crate) fn is_same_word(word: &str, other: &str) -> bool {
     letters.eq(other_letters) || (number.is_some() && number == other_number)
 }
 
+/// Returns the tokens that a reader compares. An index has the same words, but can have other signs and designations.
 pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
-    split_revision_tokens(text, u8::MAX)
+    let mut tokens = split_revision_tokens(text, READER_REVISION);
+    resolve_blood_groups(&mut tokens);
+    for token in &mut tokens {
+        if token.is_negative() && token.unit.is_some_and(|unit| DOSE_UNITS.contains(&unit)) {
+            (token.written_sign, token.is_sign_leading, token.is_sign_doubtful) = (None, false, false);
+        }
+    }
+    tokens
+}
+
+/// Returns the sign of the Rh factor that starts `tokens`, and the tokens after that sign.
+fn find_rh_sign(tokens: &[Token]) -> Option<(char, &[Token])> {
+    tokens.first().filter(|first| RH_WORDS.contains(&&*first.text))?;
+    tokens.iter().take(3).enumerate().find_map(|(index, token)| {
+        let sign = token.written_sign.filter(|_| !token.is_sign_leading).or(parse_sign_word(&token.text))?;
+        Some((sign, &tokens[index + 1..]))
+    })
+}
+
+/// Corrects the letters that were or were not read as a blood group with a sign, from their context.
+fn resolve_blood_groups(tokens: &mut [Token]) {
+    let has_positive_word = tokens.iter().any(|token| parse_sign_word(&token.text) == Some('+'));
+    for index in 0..tokens.len() {
+        let (preceding, [token, following @ ..]) = tokens.split_at_mut(index) else { break };
+        let previous = preceding.last().filter(|_| !token.starts_clause);
+        // The dash is punctuation in "Hepatitis B - tests" and in "Rh - what to do if positive".
+        if has_positive_word || previous.is_some_and(|previous| LETTERED_NAMES.contains(&&*previous.text)) {
+            token.detached_sign = token.detached_sign.filter(|&sign| sign == '+');
+        }
+        if let [numeral, remainder @ ..] = following
+            && let Some((sign, _)) = find_rh_sign(remainder)
+            && ["i", "ii", "iii", "iv"].contains(&&*numeral.text)
+            && NUMBERED_BLOOD_GROUPS.contains(&&*token.text)
+        {
+            (token.named_sign, token.is_designation) = (Some(sign), token.text == "a");
+        }
+        // No article precedes the plural in "A positive patients".
+        let is_plural = |noun: &Token| noun.text.strip_suffix('s').is_some_and(|noun| PERSON_WORDS.contains(&noun));
+        if token.text == "a" && token.capital_count > 0 && token.named_sign.is_some() {
+            token.is_designation |= following.get(1).is_some_and(is_plural);
+        }
+        let Some((_, remainder)) = find_rh_sign(following) else { continue };
+        if token.written_sign.is_some() || previous.is_some_and(|previous| is_one_of(&previous.text, &LABEL_WORDS)) {
+            continue;
+        }
+        let (is_capital, next) = (token.capital_count > 0, remainder.first().filter(|next| !next.starts_clause));
+        let is_ordinary_word = match (&*token.text, previous) {
+            // "For a Rh negative patient", also in title case.
+            ("a", Some(previous)) if is_stop_word(&previous.text) => !is_capital || previous.capital_count > 0,
+            ("a", Some(_)) if is_capital => false,
+            ("a", None) if is_capital => next.is_some_and(|next| PERSON_WORDS.contains(&&*next.text)),
+            ("a", _) => !can_follow_blood_group(next),
+            // The Spanish "Rh+ o Rh-" and the Portuguese "o Rh-".
+            ("o", _) if !is_capital => {
+                previous.is_some_and(|previous| previous.written_sign.is_some())
+                    || (following[0].capital_count > 0 && following[0].written_sign.is_some())
+            }
+            _ => false,
+        };
+        if is_ordinary_word {
+            // A capital can still be the group, so it matches a typed "A-" as a stop word.
+            (token.named_sign, token.is_designation) = (token.named_sign.filter(|_| is_capital), false);
+        }
+    }
+}
+
+/// Returns whether "a negative" is a blood group before `next`, which is `None` at the end.
+fn can_follow_blood_group(next: Option<&Token>) -> bool {
+    next.is_none_or(|next| is_stop_word(&next.text) || is_one_of(&next.text, &BLOOD_GROUP_WORDS))
+}
+
+/// Returns whether `words` has `word` or its singular.
+fn is_one_of(word: &str, words: &[&str]) -> bool {
+    words.contains(&word.strip_suffix('s').unwrap_or(word)) || words.contains(&word)
 }
 
 /// Returns the tokens that an index of `revision` has for `text`.
@@ -205,6 +307,8 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
     } else {
         &decompose_text(&mark_number_separators(text))
     };
+    let separated = (revision == READER_REVISION).then(|| separate_number_lists(decomposed)).flatten();
+    let decomposed = separated.as_deref().unwrap_or(decomposed);
     let (mut tokens, spans) = split_unsigned_tokens(decomposed);
     if tokens.is_empty() {
         return split_words(text).into_iter().map(|text| Token { text, ..Token::default() }).collect();
@@ -219,9 +323,17 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
         let (separator, text) = leading_separator.zip(text.strip_prefix("0.")).unwrap_or((separator, text));
         let is_other_dot = OTHER_DOTS.contains(&separator);
         let infix = find_infix(previous, if is_other_dot { "." } else { separator }, text, "");
+        // A comma starts decimals only in a dose below 1: "0, 5 mg", but not "days 0, 3, 7".
+        let is_dose = || {
+            let unit = text.trim_start_matches(is_digit);
+            let unit = tokens.get(index + 1).filter(|_| unit.is_empty()).map_or(unit, |next| &next.text);
+            UNITS.contains(&unit) || decomposed[spans[index].end..].trim_start().starts_with('%')
+        };
         let may_be_decimals = infix == Some(".")
             && parse_digits(previous).is_some()
-            && (previous == "0" || leading_separator.is_some() || ![",", ARABIC_COMMA, "・"].contains(&separator));
+            && (leading_separator.is_some()
+                || ![",", ARABIC_COMMA, "・"].contains(&separator)
+                || (previous == "0" && is_dose()));
         let is_dilution = previous == "in" && index > 1 && tokens[index - 2].text == "1" && text.starts_with(is_digit);
         let number =
             if is_dilution { Some(["1:", text].concat()) } else { infix.map(|infix| [previous, infix, text].concat()) };
@@ -253,21 +365,14 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
     let has_lowercase = decomposed.contains(|character: char| character.is_ascii_lowercase());
     for index in 0..tokens.len() {
         let get_text = |index: usize| tokens.get(index).map(|token| &*token.text);
-        let is_one_of = |word: &str, words: &[&str]| {
-            words.contains(&word.strip_suffix('s').unwrap_or(word)) || words.contains(&word)
-        };
         let (word, next) = (&*tokens[index].text, get_text(index + 1).unwrap_or_default());
         let follows_label = get_text(index.wrapping_sub(1)).is_some_and(|previous| is_one_of(previous, &LABEL_WORDS));
         // "O Rh negative" is "O-".
-        let precedes_rh = has_all_notations && BLOOD_GROUPS.contains(&word) && ["rh", "rhd", "rhesus"].contains(&next);
-        let rh_sign = tokens[index + 1..]
-            .iter()
-            .take(if precedes_rh { 3 } else { 0 })
-            .find_map(|token| token.written_sign.filter(|_| !token.is_sign_leading).or(parse_sign_word(&token.text)));
+        let rh_sign = find_rh_sign(&tokens[index + 1..])
+            .filter(|_| has_all_notations && BLOOD_GROUPS.contains(&word))
+            .map(|(sign, _)| sign);
         let named_sign = parse_sign_word(next).or(rh_sign);
-        let is_blood_group = word == "a"
-            && named_sign.is_some()
-            && get_text(index + 2).is_none_or(|later| is_stop_word(later) || is_one_of(later, &BLOOD_GROUP_WORDS));
+        let is_blood_group = word == "a" && named_sign.is_some() && can_follow_blood_group(tokens.get(index + 2));
         let is_acronym =
             has_lowercase && word.len() > 1 && tokens[index].capital_count == word.len() && is_stop_word(word);
         let is_designation = is_acronym
@@ -304,33 +409,50 @@ pub(crate) fn split_revision_tokens(text: &str, revision: u8) -> Vec<Token> {
 fn mark_possible_signs(tokens: &mut [Token], spans: &[Range<usize>], decomposed: &str) {
     for (index, span) in spans.iter().enumerate() {
         let (preceding, following) = (&decomposed[..span.start], &decomposed[span.end..]);
-        if tokens[index].written_sign.is_some() {
-            continue;
-        } else if !tokens[index].is_numeric() {
-            tokens[index].adjacent_sign = find_spaced_sign(following);
+        let token = &mut tokens[index];
+        if !token.is_numeric() {
+            token.adjacent_sign = find_spaced_sign(following).filter(|_| token.written_sign.is_none());
             continue;
         }
+        let unit = decomposed[span.start..].trim_start_matches(|next| is_digit(next) || matches!(next, '.' | ','));
+        let unit = unit.trim_start();
+        let name = preceding.trim_end_matches(|last| last == ' ' || parse_sign(last).is_some());
+        token.is_signed_quantity = is_signed_quantity(name, unit);
         let mut characters = preceding.trim_end().chars();
-        let Some(sign) = characters.next_back().and_then(parse_sign) else { continue };
+        let sign = characters.next_back().and_then(parse_sign).filter(|_| token.written_sign.is_none());
+        let Some(sign) = sign else { continue };
         let previous = characters.next_back().unwrap_or(' ');
-        // "5 - 12" and "2度-8度".
-        let ends_range = match &tokens[..index] {
-            _ if previous != ' ' && !previous.is_alphanumeric() => false,
-            [.., first] if first.text.ends_with(is_digit) && first.is_numeric() => true,
-            [.., first, unit] => first.is_numeric() && tokens.get(index + 1).is_some_and(|next| next.text == unit.text),
-            _ => false,
-        };
+        // "5 - 12", "2度-8度" and "2摄氏度-8度".
+        let ends_range = (previous == ' ' || previous.is_alphanumeric())
+            && name.rsplit_once(is_digit).is_some_and(|(_, first_unit)| {
+                let first_unit = first_unit.trim_start();
+                unit.starts_with(first_unit) || DEGREE_UNITS.contains(&first_unit)
+            });
         if ends_range || (previous.is_alphanumeric() && !is_unspaced_script(previous)) {
             continue;
         }
-        let token = &mut tokens[index];
-        let has_degrees = DEGREE_UNITS.iter().any(|unit| following.trim_start().starts_with(unit));
-        if sign == '-' && has_degrees && is_unspaced_script(previous) {
+        let is_doubtful_sign = token.is_signed_quantity && is_unspaced_script(previous);
+        if sign == '-' && is_doubtful_sign {
             (token.written_sign, token.is_sign_leading, token.is_sign_doubtful) = (Some(sign), true, true);
         } else {
             token.adjacent_sign = Some(sign);
+            // The plus of "身長+2SD" does not belong to the word.
+            if let Some(word) = tokens[..index].last_mut().filter(|_| is_doubtful_sign && previous.is_alphanumeric()) {
+                word.written_sign = None;
+            }
         }
     }
+}
+
+/// `name` is the text before a number and its sign, and `unit` the text after the number.
+fn is_signed_quantity(name: &str, unit: &str) -> bool {
+    let unit_word = unit.split(|next: char| !next.is_ascii_alphanumeric()).next().unwrap_or_default();
+    let is_scale = |scale: &&str| {
+        name.get(name.len().saturating_sub(scale.len())..).is_some_and(|suffix| suffix.eq_ignore_ascii_case(scale))
+    };
+    DEGREE_UNITS.iter().any(|degrees| unit.starts_with(degrees))
+        || SIGNED_UNITS.iter().any(|other| other.eq_ignore_ascii_case(unit_word))
+        || SIGNED_SCALES.iter().any(is_scale)
 }
 
 /// Thai, Lao, Tibetan, Burmese, Khmer, Chinese and Japanese, with their punctuation.

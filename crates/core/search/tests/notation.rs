@@ -224,8 +224,88 @@ fn keyword_and_synonym_keep_a_minus_sign_after_a_script_without_spaces() {
 
 #[test]
 fn only_a_spaced_dash_after_a_word_selects_the_negative_title() {
+    let titles = ["HIV+ partner advice", "HIV- partner advice"];
+    assert_first_hits(&titles, &[("HIV - partner", titles[1], false), ("HIV + partner", titles[0], false)]);
     let titles = ["HIV- partner of a patient", "HIV+ partner"];
-    assert_first_hits(&titles, &[("HIV - partner", titles[0], false), ("HIV-infected partner", titles[1], true)]);
+    assert_first_hits(&titles, &[("HIV-infected partner", titles[1], true)]);
+}
+
+#[test]
+fn typed_dash_does_not_prefer_a_title_with_other_words() {
+    for (term, titles) in [
+        ("paracetamol - 500 mg", ["Paracetamol 500 mg", "Paracetamol and codeine - 500 mg"]),
+        ("paracetamol - 500 mg", ["Paracetamol 500 mg tablets", "Paracetamol and codeine tablets -500 mg"]),
+        ("ibuprofen dose - 6 years", ["Ibuprofen dose from 6 years", "Ibuprofen dose 3 months - 6 years"]),
+        ("paracetamol -500 mg", ["Paracetamol 500 mg", "Paracetamol and codeine - 500 mg"]),
+        ("aspirin - 12 years", ["Aspirin 12+ years", "Aspirin poisoning in children of 12 years"]),
+        ("布洛芬-200mg", ["布洛芬200mg", "布洛芬伪麻黄碱-200mg"]),
+    ] {
+        assert_first_hits(&titles, &[(term, titles[0], false)]);
+    }
+}
+
+#[test]
+fn spaced_dash_does_not_contradict_a_positive_result() {
+    for name in ["HIV", "Rh", "HER2", "Hepatitis B"] {
+        let positive = format!("{name} positive: what to do");
+        let negative = format!("{name} negative: what to do with a positive partner");
+        assert_first_hits(&[&positive, &negative], &[(&format!("{name} - what to do if positive"), &positive, false)]);
+    }
+    let titles = ["Hepatitis B positive in pregnancy", "Hepatitis B negative: vaccination in pregnancy"];
+    assert_first_hits(&titles, &[("hepatitis B - pregnancy", titles[0], false)]);
+}
+
+#[test]
+fn article_or_conjunction_before_rh_is_no_blood_group() {
+    let titles = ["Rhesus negative mother: anti-D injections", "Mother with blood group A rhesus negative"];
+    for term in ["I am a rhesus negative mother", "i am a rh negative mother", "A rhesus negative mother"] {
+        let results = MemoryIndex::build(&create_titled_records(&titles)).run_search(term);
+        assert_eq!(results.hits[0].title, titles[0], "{term}");
+    }
+    assert_first_hits(&titles, &[("mother A rhesus negative", titles[1], false)]);
+    for (term, titles) in [
+        ("transfusion A-", ["Transfusion for the patient with group A-", "Transfusion for a Rh negative patient"]),
+        ("transfusion A-", ["Transfusion for the patient with group A-", "Transfusion For A Rh Negative Patient"]),
+        ("A- patient", ["A Rh negative patient in hospital", "A Rh positive patient"]),
+        ("A positive patients", ["A Rh positive patients in hospital", "AB Rh positive patients"]),
+        ("A- plasma", ["A Rh negative plasma in hospital", "A Rh positive plasma"]),
+        ("embarazo O-", ["Embarazo con grupo sanguíneo O- y anticuerpos", "Embarazo con Rh+ o Rh-"]),
+    ] {
+        assert_first_hits(&titles, &[(term, titles[0], false)]);
+    }
+}
+
+#[test]
+fn blood_group_with_a_numeral_has_the_sign_of_its_rh_factor() {
+    for (group, numeral) in [("O", "I"), ("A", "II"), ("B", "III"), ("AB", "IV"), ("А", "II")] {
+        let titles = ["Rh- у беременных", "Rh+"].map(|suffix| format!("Группа крови {group}({numeral}) {suffix}"));
+        let term = format!("группа крови {group}-");
+        assert_first_hits(&[&titles[0], &titles[1]], &[(&term, &titles[0], false)]);
+    }
+}
+
+#[test]
+fn number_after_zero_in_a_list_is_no_decimal() {
+    for separator in [", ", ",", "，", "/"] {
+        let bite = format!("Rabies vaccine after a bite: days {}", ["0", "3", "7"].join(separator));
+        let terms = ["rabies vaccine day 3", "rabies 0-3-7", "rabies 0,3,7", "rabies 0, 3, 7"];
+        let titles = [&bite, "Rabies vaccine before travel: 3 doses, days 0, 7, 21"];
+        assert_first_hits(&titles, &terms.map(|term| (term, &*bite, false)));
+    }
+    let mut records = create_titled_records(&["Rabies vaccine"]);
+    records[0].hints.keywords = vec!["days 0,3,7".to_owned()];
+    assert!(!MemoryIndex::build(&records).run_search("rabies 0,3,7").is_approximate);
+    let titles = ["Warfarin 5 mg tablets for adults", "Warfarin 0, 5 mg", "Warfarin 0, 5mg"];
+    assert_first_hits(&titles, &[("warfarin 5 mg", titles[0], false)]);
+}
+
+#[test]
+fn minus_sign_of_a_score_is_no_exact_match_for_its_absence() {
+    let titles = ["骨密度T值-2.5", "骨密度T值2.5以上", "身長−2SD", "身長+2SD以上"];
+    for (term, index) in [("骨密度T值2.5", 1), ("骨密度T值+2.5", 1), ("T值-2.5", 0), ("身長 +2SD", 3), ("身長-2SD", 2)]
+    {
+        assert_first_hits(&titles, &[(term, titles[index], false)]);
+    }
 }
 
 #[test]
@@ -235,6 +315,8 @@ fn hyphen_of_a_name_or_a_range_is_no_sign() {
         ("アムロジピン 10", ["アムロジピン錠5・10mg", "アムロジピン2.5mg"]),
         ("白介素6检测", ["白介素-6检测", "白介素-2检测 6岁儿童"]),
         ("布洛芬 6个月~2岁", ["布洛芬 6个月-2岁", "布洛芬 2岁6个月以上 注意事项"]),
+        ("胰岛素保存2-8摄氏度", ["胰岛素保存2摄氏度-8摄氏度", "胰岛素开封后保存25摄氏度 2至8周"]),
+        ("胰岛素保存2~8度", ["胰岛素保存2摄氏度-8度", "胰岛素开封后保存25度 2至8周"]),
         ("血清保存20℃", ["血清保存20℃ 使用说明和注意事项", "血清保存4℃、-20℃"]),
     ] {
         assert_first_hits(&titles, &[(term, titles[0], false)]);
