@@ -22,4 +22,4 @@ A shed reader makes 12 connections again instead of 5, which lowers the goodput 
 
 ## Test
 
-`failover::shed_reader_opens_few_connections_however_many_endpoints_there_are` requires the second round.
+`faults/reset_replicas_refuse_new_readers.py`, and the test of [F765](F765-two-reset-rounds-refuse-new-readers.md).

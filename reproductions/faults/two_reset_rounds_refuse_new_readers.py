@@ -4,7 +4,7 @@ Promises: B5, C13, O7. As in F722, each operator has two replicas, and a TCP pro
 replica 1. Operators 6 and 7 have also lost replica 0 in that way. Replica 0 of the other five is ready and idle.
 With --three-replicas, all seven operators have one idle replica and two stopped ones.
 
-Cause: `RetryPolicy::record_failed_round` allows two rounds once three operators have reset a handshake at any endpoint.
+Cause: `RetryPolicy::record_failed_round` allowed two rounds once three operators had reset a handshake at any endpoint.
 With --control, there is no proxy, so the stopped replicas refuse connections. READER names another build for `tpir get`.
 """
 

@@ -19,10 +19,11 @@ const DEFAULT_HEAD_LATENCY: Duration = Duration::from_millis(800);
 const EARLY_HEAD_LATENCY_FACTOR: u32 = 5;
 
 impl SessionState {
-    /// Starts a round for a lookup of age `lookup_age`, and returns it with its requests.
+    /// Starts a round for a lookup of age `lookup_age`, and returns it with its requests. If `members` is `None`, the
+    /// session chooses them.
     pub(super) fn start_head_round(
         &mut self,
-        asks_all: bool,
+        members: Option<OperatorSet>,
         lookup_age: Duration,
         rng: &mut StdRng,
         now: Duration,
@@ -31,7 +32,7 @@ impl SessionState {
         // Later rounds wait as long as the lookup has run, so that a slow link does not restart them forever.
         round.idle_timeout = lookup_age.clamp(3 * DEFAULT_HEAD_LATENCY, MIN_IDLE_TIMEOUT);
         let quorum = self.operators.choose_quorum(self.operators.list_usable(now), |_| (), rng, now);
-        let members = quorum.filter(|_| !asks_all && !self.is_busy()).map_or(OperatorSet::ALL, OperatorSet::from);
+        let members = members.or(quorum.filter(|_| !self.is_busy()).map(OperatorSet::from)).unwrap_or(OperatorSet::ALL);
         let requests = self.extend_head_round(&mut round, members, rng, now);
         (round, requests)
     }
@@ -56,6 +57,12 @@ impl SessionState {
     /// `undesirable` are the operators that the lookup would rather not query.
     pub(super) fn choose_head_action(&self, round: &Round, undesirable: OperatorSet, now: Duration) -> Action {
         let (successes, spares) = (round.list_successes(), OperatorSet::ALL - round.list_members());
+        // A round of fewer than five asks the others only once one of its members has replied, or is silent.
+        let probe_deadline = round.started_at() + DEFAULT_HEAD_LATENCY;
+        let is_probing = round.list_members().len() < QUORUM_SIZE && successes.is_empty();
+        if is_probing && !round.list_pending().is_empty() && now < probe_deadline {
+            return Action::WaitUntil(probe_deadline);
+        }
         let default_latency = round.get_latest_success_latency().map_or(DEFAULT_HEAD_LATENCY, |latency| {
             (latency * EARLY_HEAD_LATENCY_FACTOR)
                 .clamp(DEFAULT_HEAD_LATENCY / EARLY_HEAD_LATENCY_FACTOR, DEFAULT_HEAD_LATENCY)

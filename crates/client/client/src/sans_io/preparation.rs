@@ -26,7 +26,7 @@ impl Session {
         let mut session = self.lock();
         let mut requests = Vec::new();
         if OperatorSet::ALL.filter(|id| session.statuses.get_range(id, now).is_some()).len() < QUORUM_SIZE {
-            (_, requests) = session.start_head_round(false, Duration::ZERO, rng, now);
+            (_, requests) = session.start_head_round(None, Duration::ZERO, rng, now);
         }
         for &matrix in matrices {
             if session.matrices[matrix].cache.get_latest().is_none() {

@@ -10,7 +10,7 @@ use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorSet, QUORUM_SIZE};
 
 use super::attempt::{Attempt, Plan};
 use super::backlog::MIN_BACKOFF;
-use super::endpoints::Health;
+use super::endpoints::{EndpointPool, Health};
 use super::operators::Operators;
 use super::round::{MIN_LATE_MARGIN, Round};
 use super::session::SessionState;
@@ -27,6 +27,9 @@ const MAX_SHEDDING_ADVICE_AGE: Duration = Duration::from_secs(1);
 /// A browser cannot tell a server that sheds its connection from a dead one. While no operator replies, it tries at most
 /// this many further URLs of each.
 const MAX_BLIND_FAILOVER_COUNT: usize = 4;
+/// A proxy without a backend resets handshakes like an overloaded server. After resets, a lookup tries further endpoints in
+/// this many rounds, and in as many more for each operator that replies and is not overloaded.
+const RESET_FAILOVER_COUNT: usize = 3;
 /// A lookup waits for operators to repeat their advice for this multiple of the head latency, and for two backoffs.
 const ADVICE_LATENCY_FACTOR: u32 = 3;
 /// A failure that precedes a lookup by longer does not refuse it, since the operator may have returned.
@@ -57,6 +60,10 @@ pub(super) struct RetryPolicy {
     /// The failed rounds after which the lookup had further endpoints to try, and the others.
     failover_count: usize,
     unavailable_round_count: u32,
+    /// Like `failover_count`, for the rounds whose resets may mean overload.
+    reset_failover_count: usize,
+    /// The only operators that the next head round asks at first.
+    probed_operators: Option<OperatorSet>,
     quorum_failure_count: usize,
     /// Operators that have failed, been late or contradicted their claims in this lookup.
     pub(super) excluded: OperatorSet,
@@ -140,8 +147,10 @@ impl RetryPolicy {
         Decision::Query(quorum.map_or(Plan::Full { is_fallback: false }, Plan::Quorum))
     }
 
-    pub(super) fn record_head_round(&mut self) {
+    /// Returns the operators with which the round must start, if the previous failure has limited them.
+    pub(super) fn record_head_round(&mut self) -> Option<OperatorSet> {
         self.has_probed |= self.quorum_failure_count > 0;
+        self.probed_operators.take()
     }
 
     fn list_suspects(&self, session: &SessionState, now: Duration) -> OperatorSet {
@@ -227,7 +236,12 @@ impl RetryPolicy {
         // Beside a healthy operator, three may be two liars and one lost handshake.
         let shedding_count = (advising | operators.list_rejecting(since)).len();
         let is_shed = shedding_count > MAX_FAULT_COUNT + usize::from(!healthy.is_empty());
-        if !is_shed && self.try_failover(failed, !healthy.is_empty(), operators) {
+        let has_failover = if is_shed {
+            advising.len() <= MAX_FAULT_COUNT && self.try_reset_failover(failed, healthy.len(), operators)
+        } else {
+            self.try_failover(failed, !healthy.is_empty(), operators)
+        };
+        if has_failover {
             return Ok(true);
         }
         self.unavailable_round_count += 1;
@@ -239,6 +253,7 @@ impl RetryPolicy {
         let lacks_endpoints = (operators.list_down(since, now) & disconnected).len() > MAX_FAULT_COUNT;
         let max_round_count = match (is_shut_out, lacks_endpoints) {
             (true, true) => 1,
+            (true, false) if self.reset_failover_count > 0 && healthy.is_empty() => 1,
             (true, false) => 2,
             (false, true) => MAX_DISCONNECTED_ROUND_COUNT,
             (false, false) => MAX_UNAVAILABLE_ROUND_COUNT,
@@ -257,16 +272,41 @@ impl RetryPolicy {
 
     /// Returns whether other endpoints of the `failed` operators can still complete a quorum, and counts the round if so.
     fn try_failover(&mut self, failed: OperatorSet, has_healthy_operator: bool, operators: &Operators) -> bool {
-        let can_fail_over = |operator| {
-            let pool = operators.get_endpoint_pool(operator);
+        let can_continue = self.can_fail_over(failed, operators, |pool| {
             let is_blind = pool.is_for_browser() && !has_healthy_operator;
             // An endpoint that fails only some kinds of request would otherwise count as untried for ever.
             let max_count = pool.count_endpoints().min(if is_blind { MAX_BLIND_FAILOVER_COUNT } else { usize::MAX });
-            self.failover_count < max_count && pool.has_untried_endpoint(self.min_failure_time)
-        };
-        let can_continue = (failed - (failed - operators.excluded).filter(can_fail_over)).len() <= MAX_FAULT_COUNT;
+            self.failover_count < max_count
+        });
         self.failover_count += usize::from(can_continue);
         can_continue
+    }
+
+    /// Like [`Self::try_failover`], after resets that may mean overload. Until an operator is healthy, the next round asks
+    /// only three of the `failed` ones: every quorum includes one of them, and each connection adds to an overload.
+    fn try_reset_failover(&mut self, failed: OperatorSet, healthy_count: usize, operators: &Operators) -> bool {
+        let is_within_limit = self.reset_failover_count < RESET_FAILOVER_COUNT * (1 + healthy_count);
+        if !self.can_fail_over(failed, operators, |_| is_within_limit) {
+            return false;
+        }
+        self.reset_failover_count += 1;
+        let rotated = failed.iter().chain(failed.iter()).skip(usize::from(self.sample_number) % failed.len());
+        self.probed_operators = (healthy_count == 0).then(|| rotated.take(MAX_FAULT_COUNT + 1).collect());
+        true
+    }
+
+    /// Returns whether all but two of the `failed` operators have an untried endpoint in a pool that `is_within_limit`.
+    fn can_fail_over(
+        &self,
+        failed: OperatorSet,
+        operators: &Operators,
+        is_within_limit: impl Fn(&EndpointPool) -> bool,
+    ) -> bool {
+        let remaining = (failed - operators.excluded).filter(|operator| {
+            let pool = operators.get_endpoint_pool(operator);
+            is_within_limit(pool) && pool.has_untried_endpoint(self.min_failure_time)
+        });
+        (failed - remaining).len() <= MAX_FAULT_COUNT
     }
 
     /// Returns a random delay of up to a third of `lookup_age`, so that a lookup that waits for a version ends soon after

@@ -32,6 +32,10 @@ fn is_first_replica(request: &SentRequest) -> bool {
     request.endpoint.ends_with(&format_address(request.operator, 0))
 }
 
+fn count_endpoints(simulation: &Simulation) -> usize {
+    HashSet::<_>::from_iter(simulation.requests.iter().map(|request| &request.endpoint)).len()
+}
+
 /// Only the first replica of each honest operator runs. `liar_count` operators advise overload at every endpoint.
 fn respond_from_one_replica(liar_count: usize, request: &SentRequest) -> Response {
     if request.operator.index() < liar_count {
@@ -57,12 +61,58 @@ fn new_reader_tries_every_endpoint_whatever_two_liars_advise() {
     assert_key_independence(|| create_simulation(1, 4, EndpointPolicy::Sticky, respond), Reader::Cold, 20);
 }
 
+/// Like [`respond_from_one_replica`], but the stopped replicas reset handshakes, as do all of `dead_count` operators.
+fn create_resetting_simulation(
+    seed: u64,
+    replica_count: usize,
+    liar_count: usize,
+    dead_count: usize,
+) -> Simulation<'static> {
+    create_simulation(seed, replica_count, EndpointPolicy::Sticky, move |request| {
+        let response = respond_from_one_replica(liar_count, request);
+        if response.body.is_none() || request.operator.index() >= 7 - dead_count {
+            Response::REJECTED
+        } else {
+            response
+        }
+    })
+}
+
+#[test]
+fn new_reader_finds_the_only_replicas_that_do_not_reset_handshakes() {
+    for replica_count in 2..=4 {
+        for (liar_count, dead_count) in [(0, 0), (0, 1), (0, 2), (1, 1), (2, 0)] {
+            for seed in 0..200 {
+                let completion =
+                    create_resetting_simulation(seed, replica_count, liar_count, dead_count).run_lookup("key-1");
+                let case = (replica_count, liar_count, dead_count, seed);
+                assert!(completion.result.is_ok(), "{case:?}: {completion:?}");
+            }
+        }
+    }
+    for seed in 0..4 {
+        assert_key_independence(|| create_resetting_simulation(seed, 4, 0, 2), Reader::Cold, 20);
+    }
+}
+
+#[test]
+fn two_liars_that_claim_health_cannot_make_a_shed_reader_try_every_endpoint() {
+    for seed in 0..20 {
+        let respond = |request: &SentRequest| {
+            if request.operator.index() < 2 { respond_honestly(request) } else { Response::REJECTED }
+        };
+        let mut simulation = create_simulation(seed, 50, EndpointPolicy::Sticky, respond);
+        assert_eq!(simulation.run_lookup("key-1").result.unwrap_err().reason, RefusalReason::Overloaded);
+        assert!(count_endpoints(&simulation) <= 60, "{}", count_endpoints(&simulation));
+    }
+}
+
 #[test]
 fn reader_whose_every_endpoint_is_dead_is_refused_as_unavailable_after_trying_them() {
     let mut simulation = create_simulation(1, 8, EndpointPolicy::Sticky, |_| Response::CONNECTION_REFUSED);
     let completion = simulation.run_lookup("key-1");
     assert!(matches!(completion.result.unwrap_err().reason, RefusalReason::Unavailable(_)));
-    assert!(HashSet::<_>::from_iter(simulation.requests.iter().map(|request| &request.endpoint)).len() >= 5 * 8);
+    assert!(count_endpoints(&simulation) >= 5 * 8);
     assert!(completion.latency < Duration::from_secs(1), "{:?}", completion.latency);
 }
 
@@ -72,7 +122,14 @@ fn shed_reader_opens_few_connections_however_many_endpoints_there_are() {
         let mut simulation = create_simulation(seed, 50, EndpointPolicy::Sticky, |_| Response::REJECTED);
         let refusal = simulation.run_lookup("key-1").result.unwrap_err();
         assert!(refusal.reason == RefusalReason::Overloaded && refusal.retry_after.is_some(), "{refusal:?}");
-        assert_eq!(simulation.count_requests(HEAD_PATH), 5 + 7);
+        assert_eq!(count_endpoints(&simulation), 5 + 3 * 3);
+        assert_eq!(simulation.count_requests(HEAD_PATH), 5 + 3 * 3);
+
+        for replica_count in [1, 2, 3] {
+            let mut simulation = create_simulation(seed, replica_count, EndpointPolicy::Sticky, |_| Response::REJECTED);
+            assert_eq!(simulation.run_lookup("key-1").result.unwrap_err().reason, RefusalReason::Overloaded);
+            assert_eq!(simulation.count_requests(HEAD_PATH), 5 + 3 * (replica_count - 1));
+        }
 
         let mut simulation = create_simulation(seed, 50, EndpointPolicy::Browser, |_| Response::CONNECTION_REFUSED);
         let completion = simulation.run_lookup("key-1");
@@ -143,7 +200,7 @@ fn reader_keeps_its_replicas_while_every_feed_is_stalled() {
         Server { is_feed_stalled: true, ..Server::with_lag(request.time - START_TIME) }.handle_request(request)
     });
     simulation.run_lookups(40, Duration::from_millis(100));
-    assert_eq!(HashSet::<_>::from_iter(simulation.requests.iter().map(|request| &request.endpoint)).len(), 7);
+    assert_eq!(count_endpoints(&simulation), 7);
 }
 
 /// One of three replicas of each operator is silent, and the others' first replies take different times.

@@ -88,13 +88,14 @@ impl Lookup {
     pub(super) fn start_head_round(&mut self, now: Duration) -> Phase {
         let (timeout, age, asks_all) =
             (self.get_timeout(), self.get_age(now), mem::replace(&mut self.needs_all_heads, true));
-        self.retry_policy.record_head_round();
+        let probed_operators = self.retry_policy.record_head_round();
         let (session, rng) = (&mut *self.session.lock(), &mut self.rng);
         let was_idle = !asks_all && !session.is_busy() && !session.operators.list_known().is_empty();
-        let (round, requests) = session.start_head_round(asks_all, age, rng, now);
+        let (round, requests) =
+            session.start_head_round(probed_operators.or(asks_all.then_some(OperatorSet::ALL)), age, rng, now);
         self.outbox.extend(requests);
         // Saves a new or idle client one round trip: this metadata is the chosen version's, or a small diff from it.
-        if session.matrices[self.matrix].cache.get_latest().is_none() || was_idle {
+        if probed_operators.is_none() && (session.matrices[self.matrix].cache.get_latest().is_none() || was_idle) {
             self.metadata_round = None;
             let request =
                 session.create_metadata_request(&mut self.metadata_round, self.matrix, None, timeout, rng, now);
