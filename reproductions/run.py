@@ -48,6 +48,8 @@ TIMING_PATTERNS = (
     "F495",
     "F562",
     "F563",
+    "F841",
+    "F845",
 )
 TIMING_CORES_PER_JOB = 8
 # These run last, alone on every core.
