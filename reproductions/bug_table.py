@@ -17,6 +17,7 @@ STATES = ("open", "unfixable", "fixed")
 TOOLS = {
     "clients/long_lived_clients.py",
     "faults/random_faults.py",
+    "faults/random_geometries.py",
     "page/browser_reader.mjs",
     "recovery/random_owner_procedures.py",
     "recovery/random_procedures.py",

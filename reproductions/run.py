@@ -29,7 +29,22 @@ FIRST_PORT, PORTS_PER_JOB, MAX_JOB_COUNT = 10000, 500, 16
 NAMESPACE_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
 NAMESPACE_COMMAND += ["bash", "-c", 'ip link set lo up || exit 2; "$@"; exit $?', "bash"]
 # These take minutes, and start first so that none runs alone at the end.
-SLOW_PATTERNS = ("scale/", "F7", "F14", "F20", "F22", "F55", "F85", "F148", "F247", "F289", "F801", "K41")
+SLOW_PATTERNS = (
+    "scale/",
+    "F7",
+    "F14",
+    "F20",
+    "F22",
+    "F55",
+    "F85",
+    "F148",
+    "F247",
+    "F289",
+    "F801",
+    "F821",
+    "F822",
+    "K41",
+)
 # These check a rate or a latency, and run after the others with more cores each.
 TIMING_PATTERNS = (
     "K18",
