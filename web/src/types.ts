@@ -32,6 +32,8 @@ export interface RootRecord {
 export interface FloorStore {
   /** Atomically and durably stores the maximum of `version` and the stored version, and returns that maximum. */
   raiseVersion(version: bigint): Promise<bigint>;
+  /** @internal Returns the stored version, which may not be durable yet. The default is `raiseVersion(0n)`. */
+  readVersion?(): Promise<bigint>;
   /** Durably adds `record` to the stored ones. */
   addRootRecord?(record: RootRecord): Promise<void>;
   /** Returns all stored records, in any order. */

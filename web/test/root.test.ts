@@ -63,7 +63,7 @@ describe("the Node.js client with an old configuration", () => {
     await assert.rejects(getWithNewClient(), { code: "floor_storage", message: /is damaged/ });
   });
 
-  test("reads the records that were stored after its start before each lookup", async (context) => {
+  test("reads the records that were stored after its start before each result", async (context) => {
     const records: RootRecord[] = [];
     const floorStore = { raiseVersion: async (version: bigint) => version, readRootRecords: async () => records };
     const client = await createClient(config, { floorStore });
@@ -74,6 +74,17 @@ describe("the Node.js client with an old configuration", () => {
     await assert.rejects(getRecord(), { code: "floor_storage", message: /other.record is damaged/ });
     records.pop();
     assert.equal((await getRecord()).status, "found");
+  });
+
+  test("reads the default store's new records before any request", async (context) => {
+    const floorFile = cluster.getPath("running.floor");
+    const client = await createClient({ ...config, floor_file: floorFile });
+    context.after(() => client.close());
+    await client.get("binary", { acceptsLateResult: true });
+    await writeFile(`${floorFile}.d/other.record`, new Uint8Array(40));
+    const onProgress = context.mock.fn();
+    await assert.rejects(client.get("binary", { onProgress }), { code: "floor_storage", message: /is damaged/ });
+    assert.equal(onProgress.mock.callCount(), 0);
   });
 
   test("refuses revoked servers, also on open connections", async (context) => {
@@ -121,7 +132,8 @@ describe("the Node.js client after two operators have been replaced", () => {
       raiseVersion: async (version: bigint) => version,
       addRootRecord: async () => void events.push("added"),
       readRootRecords: async () => {
-        await sleep(1000);
+        // Longer than `createClient` waits for the store.
+        await sleep(3000);
         events.push("loaded");
         return [];
       },

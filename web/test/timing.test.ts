@@ -1,8 +1,8 @@
 // What operators can learn from the timing and the randomness of the client's traffic.
 
 import assert from "node:assert/strict";
-import { existsSync, readdirSync } from "node:fs";
-import { readFile } from "node:fs/promises";
+import { closeSync, existsSync, openSync, readdirSync } from "node:fs";
+import { open, readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { type ClientConfig, createClient, loadConfig } from "tpir-client/node";
@@ -20,6 +20,7 @@ import { waitUntil } from "./support/server.js";
 /** The close interval, less a margin for the delivery of the result. */
 const MIN_CLOSE_DELAY_MS = 245;
 const ACCEPTS_LATE_RESULT = { acceptsLateResult: true };
+const LONG_DEADLINES = { ...ACCEPTS_LATE_RESULT, decodingAllowanceMs: 1000 };
 
 let cluster: TestCluster;
 let config: ClientConfig;
@@ -47,7 +48,7 @@ function startServices(context: TestContext, decoder = new DecoderService()) {
   };
   new RpcChannel(decoderChannel.port2, createDecoderHandlers(decoder, resultChannel.port2));
   const service = new NetworkService(platform, applicationChannel.port1, decoderChannel.port1);
-  service.addClient(1, { config, timeoutMs: undefined, floorLocation: "memory" });
+  void service.addClient(1, { config, timeoutMs: undefined, floorLocation: "memory" });
   context.after(() => {
     transport.close();
     for (const channel of channels) channel.port1.close();
@@ -90,6 +91,46 @@ describe("the client's traffic", () => {
     assert.ok(hasVerified());
     assert.equal((await lookup).status, "found");
   });
+
+  for (const operation of ["get", "search"] as const) {
+    test(`of ${operation} starts while a custom store is blocked, and its result waits for the records`, async (context) => {
+      let [blocker, unblockStore, isBlocked] = [Promise.resolve(), (): void => {}, false];
+      const floorStore = {
+        raiseVersion: (version: bigint) => blocker.then(() => version),
+        readRootRecords: () => blocker.then(() => (isBlocked ? [{ name: "a.record", bytes: new Uint8Array(40) }] : [])),
+      };
+      const client = await createClient(config, { floorStore, timeoutMs: 120_000 });
+      context.after(() => {
+        unblockStore();
+        return client.close();
+      });
+      [blocker, isBlocked] = [new Promise((resolve) => (unblockStore = resolve)), true];
+      const onProgress = context.mock.fn();
+      const result = client[operation]("binary", { onProgress, ...LONG_DEADLINES });
+      await waitUntil(() => onProgress.mock.callCount() > 0);
+      unblockStore();
+      await assert.rejects(result, { code: "floor_storage", message: /a.record is damaged/ });
+    });
+
+    test(`of ${operation} starts while the application occupies libuv's thread pool`, async (context) => {
+      const client = await createClient(config, { timeoutMs: 120_000 });
+      context.after(() => client.close());
+      const fifoPath = join(cluster.temporaryDirectory, `${operation}.fifo`);
+      await runProgram("mkfifo", [fifoPath]);
+      // Each call occupies a thread until the FIFO has a writer.
+      const readers = Array.from({ length: Number(process.env.UV_THREADPOOL_SIZE ?? 4) }, () => open(fifoPath, "r"));
+      const onProgress = context.mock.fn();
+      const result = client[operation]("binary", { onProgress, ...LONG_DEADLINES });
+      try {
+        await waitUntil(() => onProgress.mock.callCount() > 0);
+      } finally {
+        const writer = openSync(fifoPath, "r+");
+        await Promise.all(readers.map(async (reader) => (await reader).close()));
+        closeSync(writer);
+        await result;
+      }
+    });
+  }
 
   test("continues while the decoder is blocked", async (context) => {
     const decoder = new DecoderService();

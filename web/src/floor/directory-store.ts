@@ -1,7 +1,7 @@
 // The Node.js floor.
 
 import { createHash, randomUUID } from "node:crypto";
-import { existsSync, lstatSync, readlinkSync, realpathSync } from "node:fs";
+import { existsSync, lstatSync, readdirSync, readFileSync, readlinkSync, realpathSync } from "node:fs";
 import { mkdir, open, readdir, readFile, rename, rm, stat, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 import type { FloorStore, RootRecord } from "../types.js";
@@ -98,29 +98,64 @@ export class DirectoryFloorStore implements FloorStore {
 
   /** Returns this table's versions by file name. */
   async #readVersions(): Promise<Map<string, bigint>> {
-    const versions = new Map<string, bigint>();
-    for (const name of await readdir(this.#directory)) {
-      if (!FLOOR_NAME_PATTERN.test(name)) continue;
-      const floor = parseName(name);
-      if (!floor) throw new Error(`${join(this.#directory, name)} has a damaged name or an unsupported format`);
-      if (floor.tableId.toLowerCase() === this.#tableId) versions.set(name, floor.version);
-    }
-    return versions;
+    return parseVersions(this.#directory, this.#tableId, await readdir(this.#directory));
   }
 }
 
+function parseVersions(directory: string, tableId: string, names: string[]): Map<string, bigint> {
+  const versions = new Map<string, bigint>();
+  for (const name of names) {
+    if (!FLOOR_NAME_PATTERN.test(name)) continue;
+    const floor = parseName(name);
+    if (!floor) throw new Error(`${join(directory, name)} has a damaged name or an unsupported format`);
+    if (floor.tableId.toLowerCase() === tableId.toLowerCase()) versions.set(name, floor.version);
+  }
+  return versions;
+}
+
+function listNamesSync(directory: string): string[] {
+  try {
+    return readdirSync(directory);
+  } catch (error) {
+    if ((error as NodeJS.ErrnoException).code === "ENOENT") return [];
+    throw error;
+  }
+}
+
+/** The reads that precede an operation's requests. They do not use libuv's thread pool. */
+export const SYNCHRONOUS_READS = {
+  readVersion: (directories: string[], tableId: string): bigint =>
+    findMaximum(
+      0n,
+      directories.flatMap((directory) => [...parseVersions(directory, tableId, listNamesSync(directory)).values()]),
+    ),
+  readRootRecords: (directories: string[]): RootRecord[] =>
+    directories.flatMap((directory) =>
+      listNamesSync(directory)
+        .filter((name) => ROOT_RECORD_NAME_PATTERN.test(name))
+        .map((name) => ({ name, bytes: readFileSync(join(directory, name)) })),
+    ),
+};
+
+export interface AsynchronousReads {
+  readVersion(directories: string[], tableId: string): Promise<bigint>;
+  readRootRecords(directories: string[]): Promise<RootRecord[]>;
+}
+
 /** Returns the store in `<floorFile>.d`. If `floorFile` is a symbolic link, the directory is beside its target. */
-export function openFloorStore(floorFile: string, tableId: string): FloorStore {
+export function openFloorStore(floorFile: string, tableId: string, reads: AsynchronousReads): FloorStore {
   const target = resolveLinks(floorFile);
   const store = new DirectoryFloorStore(`${target}.d`, tableId);
-  if (target === floorFile || !existsSync(`${floorFile}.d`)) return store;
   // Release 0.3.0 has stored a floor beside the link.
-  const linkStore = new DirectoryFloorStore(`${floorFile}.d`, tableId);
+  const hasLinkStore = target !== floorFile && existsSync(`${floorFile}.d`);
+  const linkStore = hasLinkStore ? new DirectoryFloorStore(`${floorFile}.d`, tableId) : undefined;
+  const directories = (hasLinkStore ? [floorFile, target] : [target]).map((path) => resolve(`${path}.d`));
   return {
-    raiseVersion: async (version) => store.raiseVersion(await linkStore.raiseVersion(version)),
+    raiseVersion: async (version) => store.raiseVersion(linkStore ? await linkStore.raiseVersion(version) : version),
     exchangeReservations: (name, bytes) => store.exchangeReservations(name, bytes),
     addRootRecord: (record) => store.addRootRecord(record),
-    readRootRecords: async () => [...(await linkStore.readRootRecords()), ...(await store.readRootRecords())],
+    readRootRecords: () => reads.readRootRecords(directories),
+    readVersion: () => reads.readVersion(directories, tableId),
   };
 }
 

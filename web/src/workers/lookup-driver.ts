@@ -56,6 +56,14 @@ export class LookupDriver {
     this.#activity = new ActivityTracker(this.#session.getTimeoutMs(), transport.close !== undefined);
   }
 
+  /**
+   * Precedes the first operation, whose requests would otherwise wait for the application's thread or libuv's thread
+   * pool. That operation reports any error.
+   */
+  async waitForStoredState(): Promise<void> {
+    await limitStorageTime(this.#storedState.loadState(), 0).catch(() => {});
+  }
+
   async prepare(operation?: Operation): Promise<void> {
     const endTask = this.#activity.beginTask();
     let events: Promise<ExchangeEvent>[] = [];
@@ -78,9 +86,15 @@ export class LookupDriver {
     let endTask = this.#activity.beginTask();
     const endExchange = this.#storedState.startExchange();
     try {
-      await limitStorageTime(this.#storedState.refreshState(), performance.now() + this.#session.getTimeoutMs());
+      const refresh = limitStorageTime(
+        this.#storedState.refreshState(),
+        performance.now() + this.#session.getTimeoutMs(),
+      );
+      // An operation that is refused earlier does not await it.
+      refresh.catch(() => {});
+      await (this.#storedState.isOnApplicationThread ? this.#loadState() : refresh);
       if (this.#session.getTrustRevision() > 0) this.#applyTrust();
-      return await this.#runPlanner(operation, async (output) => {
+      return await this.#runPlanner(operation, refresh, async (output) => {
         // No close waits for late work.
         endTask();
         await Promise.allSettled([output]);
@@ -112,8 +126,10 @@ export class LookupDriver {
     return limitStorageTime(this.#storedState.loadState(), performance.now() + this.#session.getTimeoutMs());
   }
 
+  /** No result is returned before `refresh` has imported the root records that other clients have stored. */
   async #runPlanner<T>(
     { acceptsLateResult, startPlanner, runDecoderStep, reportBytes }: OperationHandle<T>,
+    refresh: Promise<void>,
     waitForLateOutput: (output: Promise<T>) => Promise<void>,
   ): Promise<JobOutcome<T>> {
     const planner = startPlanner(this.#session);
@@ -149,6 +165,11 @@ export class LookupDriver {
             });
             break;
           case "persistFloor":
+            if (!outcome && step.version === 0n) {
+              await limitStorageTime(this.#storedState.refreshFloor(), planner.getDeadlineMs());
+              break;
+            }
+            await refresh;
             await limitStorageTime(this.#storedState.persistFloor(step.version), planner.getDeadlineMs());
             break;
           case "refuse":

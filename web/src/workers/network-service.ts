@@ -68,10 +68,10 @@ export class NetworkService {
     this.#decoder = new RpcChannel(decoderPort);
   }
 
-  addClient(
+  async addClient(
     clientId: number,
     { config, timeoutMs, floorLocation, exchangesReservations, previousState }: ClientSettings,
-  ): void {
+  ): Promise<void> {
     const createFloorStore = (): FloorStore | null => {
       if (floorLocation === "memory") return null;
       if (floorLocation === "platform") return this.#platform.createFloorStore(config);
@@ -96,10 +96,12 @@ export class NetworkService {
       config,
       timeoutMs,
       this.#platform.createTransport(),
-      (session) => new StoredState(session, createFloorStore(), previousState, reportState),
+      (session) =>
+        new StoredState(session, createFloorStore(), floorLocation === "application", previousState, reportState),
       reportOutdatedConfig,
     );
     this.#drivers.set(clientId, driver);
+    await driver.waitForStoredState();
   }
 
   removeClient(clientId: number): void {

@@ -1,15 +1,18 @@
-// The main module of both workers in Node.js.
+// The main module of all workers in Node.js.
 
 import { parentPort } from "node:worker_threads";
 import { openFloorStore } from "../floor/directory-store.js";
 import { Http2Transport } from "./http2-transport.js";
 import { StallMonitor } from "./stall-monitor.js";
 import { startWorker, type WorkerSetup } from "./start.js";
+import { connectToStorageWorker, type StorageWorkerSetup, startStorageWorker } from "./storage-worker.js";
 
-parentPort?.once("message", (setup: WorkerSetup) =>
+parentPort?.once("message", (setup: WorkerSetup | StorageWorkerSetup) => {
+  if (setup.role === "storage") return startStorageWorker(setup);
   startWorker(setup, {
     createTransport: () => new Http2Transport(),
-    createFloorStore: (config) => (config.floor_file ? openFloorStore(config.floor_file, config.table_id) : null),
+    createFloorStore: (config) =>
+      config.floor_file ? openFloorStore(config.floor_file, config.table_id, connectToStorageWorker()) : null,
     stallMonitor: new StallMonitor(),
-  }),
-);
+  });
+});

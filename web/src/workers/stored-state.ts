@@ -15,6 +15,8 @@ export interface SessionState {
 }
 
 export class StoredState {
+  /** Whether the store runs on the application's thread, whose work on a previous result must delay no request. */
+  readonly isOnApplicationThread: boolean;
   readonly #session: Session;
   readonly #store: FloorStore | null;
   /** Absent after a failure, so that the next lookup tries again. */
@@ -36,11 +38,13 @@ export class StoredState {
   constructor(
     session: Session,
     store: FloorStore | null,
+    isOnApplicationThread: boolean,
     previousState: SessionState | undefined,
     reportState: (addition: SessionState) => void,
   ) {
     this.#session = session;
     this.#store = store;
+    this.isOnApplicationThread = isOnApplicationThread;
     this.#reportState = reportState;
     session.raiseFloor(previousState?.floor ?? 0n);
     session.importRootRecords(previousState?.rootRecords ?? []);
@@ -72,6 +76,17 @@ export class StoredState {
     await this.#queuedImport.catch((error: unknown) => {
       throw createRefusal(error);
     });
+  }
+
+  /** Precedes a search, which is otherwise repeated if another client of the store has a higher floor. */
+  async refreshFloor(): Promise<void> {
+    if (this.isOnApplicationThread) return;
+    try {
+      if (this.#store?.readVersion) this.#session.raiseFloor(await this.#store.readVersion());
+      else await this.#raiseFloor(0n);
+    } catch (error) {
+      throw createRefusal(error);
+    }
   }
 
   async persistFloor(version: bigint): Promise<void> {
