@@ -24,7 +24,7 @@ pip install --quiet --disable-pip-version-check --no-index --target "$TEST_DIREC
 export PYTHONPATH="$TEST_DIRECTORY/packages"
 ruff format --no-cache --check python tests
 ruff check --no-cache python tests
-mypy --strict --cache-dir /dev/null --follow-imports silent tests "$PYTHONPATH/tpir/__init__.py"
+mypy --strict --cache-dir /dev/null --follow-imports silent tests "$PYTHONPATH"/tpir/{__init__,_copying}.py
 ktlint 'tests/*.kt'
 kotlinc -J-XX:TieredStopAtLevel=1 -classpath "$KOTLIN_CLASSPATH" -d "$TEST_DIRECTORY/classes" dist/kotlin tests/*.kt
 

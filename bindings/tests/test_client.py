@@ -1,13 +1,15 @@
 """The Python wheel against the cluster that bindings/test.sh starts."""
 
+import copy
 import os
+import pickle
 import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import patch
 
-from tpir import Client, ClientOptions, InvalidUsageError, RefusalError
+from tpir import Client, ClientOptions, InvalidUsageError, RefusalError, UnreadableIndexError
 from tpir._generated import PaddedLookupResult
 
 CONFIG_FILE = Path(os.environ["CONFIG_FILE"])
@@ -85,6 +87,22 @@ class ClientTest(unittest.TestCase):
                 os._exit(exit_code)
         self.assertEqual(os.waitpid(child_id, 0)[1], 0)
         self.assertEqual(client.get("asthma").value, b"Use the inhaler.")
+
+    def test_errors_survive_pickling_and_copying(self) -> None:
+        with self.assertRaises(RefusalError) as raised:
+            self.create_client().get("")
+        for error in [raised.exception, InvalidUsageError("reason"), UnreadableIndexError("reason")]:
+            for duplicate in [pickle.loads(pickle.dumps(error)), copy.copy(error), copy.deepcopy(error)]:
+                self.assertIs(type(duplicate), type(error))
+                self.assertEqual((str(duplicate), vars(duplicate)), (str(error), vars(error)))
+
+    def test_client_is_shared_by_its_copies_and_cannot_be_pickled(self) -> None:
+        client = self.create_client()
+        for protocol in range(pickle.HIGHEST_PROTOCOL + 1):
+            with self.assertRaisesRegex(TypeError, "cannot pickle a tpir.Client"):
+                pickle.dumps(client, protocol)
+        self.assertIs(copy.copy(client), client)
+        self.assertIs(copy.deepcopy([client])[0], client)
 
     def test_every_result_crosses_the_interface_with_the_same_number_of_bytes(self) -> None:
         client = self.create_client(ClientOptions(accepts_late_results=True))

@@ -2,6 +2,7 @@
 
 from typing import TYPE_CHECKING
 
+from . import _copying  # noqa: F401
 from ._generated import Client, ClientOptions, LookupResult, SearchHit, SearchResults, TpirError
 
 # UniFFI creates the subclasses of TpirError at run time, where a type checker cannot see them.
