@@ -21,7 +21,7 @@ a mirror sends no receipts to a group of under half of the publishers that it li
 polls the others. Three honest mirrors thus leave the former group before the new one signs. In any other change, the former group's
 majority needs a member of the new one, all of whose replicas must reply before it forms.
 
-The first fix was a lease, and left F683.
+The first fix was a lease, and left F683. The comparison of sizes left F761 and F763, and [another rule](../publisher-groups.md) has replaced it.
 
 ## Cost
 

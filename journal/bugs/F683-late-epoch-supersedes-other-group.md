@@ -16,7 +16,7 @@ lease.
 
 ## Fix
 
-The lease is replaced by the rule in F645, which has no state and no timeout.
+The lease is replaced by the rule in F645, and since F761 by a [durable record of the group](../publisher-groups.md).
 
 ## Cost
 

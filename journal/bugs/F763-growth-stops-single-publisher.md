@@ -1,26 +1,26 @@
-# F763: growth stops single publisher
+# F763: mirrors that list over twice a healthy group's size stop its edits
 
 ## Found by
 
-An independent model tester.
+An independent model tester ([report](../finds/eleventh-core.md)).
 
 ## Symptom
 
-Edits stop while three mirrors list over twice as many publishers as the group has. Restart the mirrors with the current
-`publishers`.
+No edit was acknowledged after the mirrors listed three publishers for a group of one, or five for a group that had shrunk in two steps.
 
 ## Cause
 
-The fix of F683 caused it. See the [tester's report](../finds/eleventh-core.md).
+The fix of F683 compared the group's size with the mirror's list. Without state, a pending growth looks like a reduction.
 
 ## Fix
 
-Open. No fix was tried.
+The rule of F761 compares a publisher with the group that the mirror has seen. The runbook restarts the mirrors after every change.
 
 ## Cost
 
-None.
+That of F761.
 
 ## Test
 
-`storage/growth_stops_single_publisher.py`, as an expected failure.
+`impaired_links::a_single_replica_acknowledges_edits_while_the_mirrors_list_two_more`, the tests of `publisher_group.rs`, and the script,
+also with `--shrink`.

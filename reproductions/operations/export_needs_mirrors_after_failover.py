@@ -14,8 +14,6 @@ def export_without_mirrors(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_deployment()
     if deployment.put_record("dose", "5 mg") is None:
         raise SetupError(deployment.last_error)
-    # The followers complete their high-water marks meanwhile. F801 is the failover before that.
-    time.sleep(3)
     deployment.stop_nodes(*deployment.mirrors[4:], signal_number=signal.SIGKILL)
     if not IS_CONTROL:
         deployment.restart_node(deployment.find_leader())

@@ -33,8 +33,8 @@ pub const ACKNOWLEDGED_VERSION_HEADER: &str = "tpir-acknowledged-version";
 pub const ACKNOWLEDGMENT_HEADER: &str = "tpir-acknowledgment";
 /// Is present if [`HeadReply::detects_copies`].
 pub const DETECTS_COPIES_HEADER: &str = "tpir-detects-copies";
-/// Carries [`HeadReply::replica_count`] in decimal.
-pub const REPLICA_COUNT_HEADER: &str = "tpir-replica-count";
+/// Carries [`HeadReply::group`], encoded like a message, in hexadecimal.
+pub const GROUP_HEADER: &str = "tpir-publisher-group";
 
 /// The limit on a [`VersionsReply`], and therefore on one encoded version.
 pub const MAX_VERSIONS_REPLY_BYTES: usize = 128 << 20;
@@ -97,9 +97,22 @@ pub struct HeadReply {
     /// its `acknowledgment` shows.
     #[serde(skip)]
     pub detects_copies: bool,
-    /// The size of a publisher's Raft group. Mirrors and release 0.3.0 send none.
+    /// A publisher's Raft group. Mirrors and release 0.3.0 send none.
     #[serde(skip)]
-    pub replica_count: Option<usize>,
+    pub group: Option<GroupDescription>,
+}
+
+/// Summarises the `publishers` in a replica's deployment file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupDescription {
+    pub replica_count: usize,
+    addresses_hash: Hash,
+}
+
+impl GroupDescription {
+    pub fn new(addresses: &[String]) -> Self {
+        Self { replica_count: addresses.len(), addresses_hash: blake3::hash(&crate::encode(&addresses)).into() }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,8 +11,8 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 use tpir_protocol::replication::{
     ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DETECTS_COPIES_HEADER, DRAFT_PATH, DraftRequest, EVIDENCE_PATH,
-    EncodedVersion, EvidenceReply, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES,
-    REPLICA_COUNT_HEADER, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    EncodedVersion, EvidenceReply, GROUP_HEADER, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES,
+    MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{DecodeError, decode, encode};
 use tpir_store::{SnapshotImport, StagedTable, Store, StoreError};
@@ -224,8 +224,8 @@ impl SourceClient {
         let acknowledgment =
             headers.get(ACKNOWLEDGMENT_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
         let detects_copies = acknowledgment.is_some() || headers.contains_key(DETECTS_COPIES_HEADER);
-        let replica_count = headers.get(REPLICA_COUNT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        let reply = HeadReply { acknowledgment, detects_copies, replica_count, ..decode(&body)? };
+        let group = headers.get(GROUP_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
+        let reply = HeadReply { acknowledgment, detects_copies, group, ..decode(&body)? };
         *self.token.lock() = Some(reply.token);
         Ok(reply)
     }

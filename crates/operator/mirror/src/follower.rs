@@ -10,6 +10,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tpir_pir::{OPERATOR_COUNT, OperatorId, QUORUM_SIZE};
+use tpir_protocol::replication::GroupDescription;
 use tpir_replication::{
     DraftFollower, HeadReply, PullError, PullOutcome, SourceClient, Tolerance, run_blocking, store_acknowledgment,
 };
@@ -18,6 +19,7 @@ use tpir_transport::HttpClient;
 
 use crate::download_slots::{DownloadLimits, DownloadSlots};
 use crate::metrics::Metrics;
+use crate::publisher_group::PublisherGroup;
 use crate::replica::{ClaimContext, Replica, SourceId};
 
 /// Another mirror is asked only for versions that no publisher has delivered within this time.
@@ -53,6 +55,7 @@ pub(crate) fn list_sources(node: &Node, operator: OperatorId) -> Vec<(PeerIdenti
 pub(crate) fn spawn_followers(
     sources: Vec<(PeerIdentity, HttpClient)>,
     replica: Arc<Replica>,
+    group: PublisherGroup,
     metrics: Metrics,
 ) -> JoinSet<()> {
     let drafts = DraftFollower::new(replica.store.clone());
@@ -64,7 +67,7 @@ pub(crate) fn spawn_followers(
         peer_slots: DownloadSlots::new(PEER_LIMITS),
         locks: PullLocks::default(),
         snapshot_demands: Default::default(),
-        publisher_count: sources.iter().filter(|(identity, _)| *identity == PeerIdentity::Owner).count(),
+        group,
     });
     let followers = sources.into_iter().enumerate().map(|(index, (identity, http))| {
         let source = SourceId { index, identity };
@@ -77,7 +80,8 @@ pub(crate) fn spawn_followers(
             versions_tolerance: get_initial_versions_tolerance(source),
             snapshot_demand: None,
             detects_copies: false,
-            is_minority_group: false,
+            group_description: None,
+            was_refused: false,
         }
     });
     let mut tasks: JoinSet<()> = followers.map(Follower::run).collect();
@@ -93,7 +97,7 @@ struct Shared {
     peer_slots: DownloadSlots,
     locks: PullLocks,
     snapshot_demands: parking_lot::Mutex<HashSet<PeerIdentity>>,
-    publisher_count: usize,
+    group: PublisherGroup,
 }
 
 /// First-in, first-out locks that keep tasks from downloading the same data.
@@ -114,8 +118,10 @@ struct Follower {
     snapshot_demand: Option<SnapshotDemand>,
     /// From the source's previous reply.
     detects_copies: bool,
-    /// Likewise. See [`Self::record_group_size`].
-    is_minority_group: bool,
+    /// Likewise, if the source is a publisher.
+    group_description: Option<GroupDescription>,
+    /// Whether that reply came from outside the mirror's group.
+    was_refused: bool,
 }
 
 /// The source has said that only a snapshot leads to `version`. Smaller progress does not withdraw the demand, since
@@ -151,17 +157,19 @@ impl Follower {
         let context = replica.create_claim_context(self.source);
         let needs_status = context.is_some();
         let store = &replica.store;
+        // Read before the group is checked, so that every receipt for a later group covers it.
+        let position = store.get_position();
         // A leader that was restored unawares would take the receipts of restored mirrors for proof that nothing was lost.
         // The receipt's token is void in any other process than the one that sent the previous reply.
         let may_send_receipt =
-            !self.is_minority_group && (self.detects_copies || !self.source.is_publisher() || replica.is_disk_intact());
-        let position = store.get_position().filter(|_| may_send_receipt);
-        let reply = self.client.poll_head(position, store.get_acknowledged_version(), needs_status).await;
+            !self.source.is_publisher() || self.is_in_group() && (self.detects_copies || replica.is_disk_intact());
+        let position = position.filter(|_| may_send_receipt);
+        let mut reply = self.client.poll_head(position, store.get_acknowledged_version(), needs_status).await;
         self.detects_copies = reply.as_ref().map_or(self.detects_copies, |reply| reply.detects_copies);
-        if let Ok(reply) = &reply
+        if let Ok(reply) = &mut reply
             && self.source.is_publisher()
         {
-            self.record_group_size(reply.replica_count);
+            self.record_group(reply).await?;
         }
         record_reply(&replica, context, reply.as_ref().ok()).await?;
         let reply = reply?;
@@ -185,20 +193,30 @@ impl Follower {
         }
     }
 
-    /// If the source's group has under half of the listed publishers, the others can still form the former group. Neither
-    /// sees the other, and the epoch of one would supersede what the other has acknowledged, so only one may get receipts.
-    fn record_group_size(&mut self, replica_count: Option<usize>) {
-        let (source, publisher_count) = (self.client.address(), self.shared.publisher_count);
-        let is_minority_group = replica_count.is_some_and(|count| count < publisher_count.div_ceil(2));
-        if is_minority_group && !self.is_minority_group {
+    /// Records the group of the publisher that sent `reply`. If that is not the mirror's group, removes the reply's claim
+    /// to leadership, since its head may lack acknowledged versions.
+    async fn record_group(&mut self, reply: &mut HeadReply) -> Result<(), PullError> {
+        let (source, group) = (self.client.address(), &self.shared.group);
+        self.group_description = None;
+        self.group_description = Some(group.record_reply(source, reply).await?);
+        let is_refused = !self.is_in_group();
+        if is_refused {
+            (reply.status.is_confirmed_leader, reply.draft_order) = (false, None);
+        }
+        if is_refused && !self.was_refused {
             tracing::warn!(
                 source,
-                replica_count,
-                publisher_count,
-                "this publisher gets no receipts until the mirror restarts with its group's `publishers`"
+                "this publisher gets no receipts while the replicas of another group may acknowledge edits; if most have \
+                 been removed, restart the mirror with the new `publishers`"
             );
         }
-        self.is_minority_group = is_minority_group;
+        self.was_refused = is_refused;
+        Ok(())
+    }
+
+    fn is_in_group(&self) -> bool {
+        let (address, group) = (self.client.address(), &self.shared.group);
+        self.group_description.is_some_and(|description| group.accepts_publisher(address, description))
     }
 
     async fn advance_towards(&mut self, claimed_version: u64) -> Result<(), PullError> {

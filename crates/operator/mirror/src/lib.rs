@@ -7,6 +7,7 @@ mod feed;
 pub mod feed_encoding;
 mod follower;
 mod metrics;
+mod publisher_group;
 mod replica;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tpir_store::{StoreOptions, locate_high_water_mark};
 
 pub use crate::config::Config;
 use crate::metrics::Metrics;
+use crate::publisher_group::PublisherGroup;
 use crate::replica::Replica;
 
 /// Creates the data directory unless it exists. [`run`] never does, since a missing one is usually a missing mount.
@@ -53,6 +55,7 @@ pub async fn run(config: Config) -> Result<()> {
     let [version, high_water_mark] = [head, high_water_mark].map(|position| Some(position?.version));
     tracing::info!(version, high_water_mark, "opened the store");
 
+    let group = PublisherGroup::open(&mark_path, node.deployment().table_id, node.deployment().publishers.clone())?;
     let sources = follower::list_sources(&node, operator);
     let replica = Arc::new(Replica::new(store.clone(), sources.len()));
     let metrics = Metrics::register(&node, replica.clone());
@@ -68,7 +71,7 @@ pub async fn run(config: Config) -> Result<()> {
             })
         }
     });
-    let _followers = follower::spawn_followers(sources, replica.clone(), metrics);
+    let _followers = follower::spawn_followers(sources, replica.clone(), group, metrics);
     tokio::select! {
         result = node.serve(source.build_router().merge(feed::build_router(operator, replica, scan_servers))) => result,
         error = store.wait_for_failure() => Err(error.into()),

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tpir_protocol::replication::{StalledRecovery, UNEXPLAINED_VERSION_ADVICE};
-use tpir_replication::{Evidence, MirrorTally, Position, PublisherLog, run_blocking};
+use tpir_replication::{Evidence, MirrorTally, Position, PublisherLog, SourceClient, run_blocking};
 use tpir_store::Store;
 
 use crate::catch_up::{HEAD_TIMEOUT, MirrorRotation, RETRY_DELAY, WARNING_INTERVAL};
@@ -22,6 +22,8 @@ use crate::replica::Replica;
 const GRACE_PERIOD: Duration = Duration::from_millis(200);
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A replica that takes longer is down, or still copies the table.
+const MARK_COMPLETION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How the session continues the table.
 pub enum Continuation {
@@ -97,6 +99,17 @@ pub async fn wait_until_superseded(replica: &Replica, head: Position) {
             return;
         }
     }
+}
+
+/// Gives the other replicas of a new group time to complete their high-water marks before its first edit. Without them, the
+/// next leader could not tell the group from one that has lost most of its disks.
+pub async fn wait_for_complete_marks(replica: &Replica) {
+    let wait_for_mark = async |source: &SourceClient| {
+        while !source.get_head().await.is_ok_and(|reply| reply.status.is_disk_intact) {
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    let _ = timeout(MARK_COMPLETION_TIMEOUT, join_all(replica.sources.publishers.iter().map(wait_for_mark))).await;
 }
 
 /// After a cold start, every node gets the whole timeout, because any one of them may hold the only proof of a loss.

@@ -17,7 +17,7 @@ use tpir_table::EPOCH_GAP;
 
 use super::batch::{Batch, BatchParameters, build_batch};
 use super::connectivity::{transfer_leadership_if_impaired, wait_until_isolated};
-use super::mirror_comparison::{Continuation, compare_with_mirrors, wait_until_superseded};
+use super::mirror_comparison::{Continuation, compare_with_mirrors, wait_for_complete_marks, wait_until_superseded};
 use super::pacer::Pacer;
 use crate::catch_up::RETRY_DELAY;
 use crate::raft::{LeaderId, Proposal, Raft};
@@ -104,6 +104,7 @@ impl Sequencer<'_> {
         continuation: Continuation,
         mut pauses: mpsc::Receiver<PauseRequest>,
     ) -> Result<Infallible> {
+        let is_new_group = self.replica.member.get_committed_position().is_none();
         match continuation {
             Continuation::FirstLeader => {}
             Continuation::Epoch => self.begin_epoch(self.head.version + EPOCH_GAP).await?,
@@ -116,6 +117,9 @@ impl Sequencer<'_> {
         }
         let store = self.replica.table.store.clone();
         spawn_blocking(move || store.complete_high_water_mark()).await??;
+        if is_new_group {
+            wait_for_complete_marks(self.replica).await;
+        }
         let mut unacknowledged_versions = VecDeque::new();
         loop {
             if unacknowledged_versions.len() == MAX_UNACKNOWLEDGED_VERSION_COUNT

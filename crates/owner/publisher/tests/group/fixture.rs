@@ -110,6 +110,12 @@ impl Fixture {
         tpir_publisher::create_table(&self.publisher_configs[index], &options, RECORD_COUNT, generate_record).unwrap();
     }
 
+    /// Does not start the replica, whose index in this fixture is the next one.
+    pub fn add_publisher(&mut self, config: Config) {
+        self.publisher_configs.push(config);
+        self.publishers.push(None);
+    }
+
     pub fn start_publisher(&mut self, index: usize) {
         self.publishers[index] = Some(spawn_node(tpir_publisher::run(self.publisher_configs[index].clone())));
     }

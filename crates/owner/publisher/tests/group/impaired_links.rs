@@ -19,6 +19,7 @@ use tpir_protocol::replication::{HEAD_PATH, HeadReply, Position};
 use tpir_replication::SourceClient;
 use tpir_server_runtime::{Node, NodeConfig};
 use tpir_table::synthetic::generate_value;
+use tpir_transport::{HttpClient, TlsClientConfig};
 
 use crate::fixture::{Fixture, create_client, spawn_node};
 
@@ -297,6 +298,72 @@ fn a_reduced_group_signs_nothing_while_the_mirrors_list_a_majority_outside_it() 
     fixture.restart_mirrors(&new_deployment);
     fixture.put_value("after", "1");
     assert!(["before", "during", "after"].iter().all(|key| fixture.read_value(key).is_some()));
+}
+
+#[test]
+fn a_single_replica_acknowledges_edits_while_the_mirrors_list_two_more() {
+    let mut fixture = Fixture::create_with_replica_count(1).start_nodes();
+    fixture.put_value("before", "1");
+    let (mut deployment, ports) = (fixture.deployment.clone(), PortRange::reserve());
+    deployment.publishers.extend([0, 1].map(|index| ports.get_address(index).to_string()));
+    fixture.restart_mirrors(&deployment);
+    fixture.put_value("after", "1");
+}
+
+#[test]
+fn a_group_that_replaces_most_replicas_acknowledges_nothing_beside_the_former_one() {
+    let mut fixture = Fixture::start();
+    fixture.wait_until_all_joined();
+    fixture.put_value("before", "1");
+    let (ports, first_index) = (PortRange::reserve(), fixture.publisher_configs.len());
+    let mut new_deployment = fixture.deployment.clone();
+    new_deployment.publishers.truncate(1);
+    new_deployment.publishers.extend([1, 2].map(|index| ports.get_address(index).to_string()));
+    fixture.kill_publisher(0);
+    fixture.put_value("before", "2");
+    fs::remove_file(fixture.get_data_directory(0).join("raft.redb")).unwrap();
+    for replica_index in [1, 2] {
+        let mut config = fixture.publisher_configs[replica_index].clone();
+        (config.node.listen, config.node.metrics_listen) = (ports.get_address(replica_index as u16), None);
+        config.data_directory.set_file_name(format!("new-publisher-{replica_index}"));
+        fs::create_dir(&config.data_directory).unwrap();
+        fixture.add_publisher(config);
+    }
+    for index in [0, first_index, first_index + 1] {
+        set_deployment(&mut fixture, index, &new_deployment);
+        fixture.start_publisher(index);
+    }
+    wait_until("the new group has formed", || fixture.get_status(0).is_some_and(|status| status.is_ready));
+    fixture.client = create_client(&new_deployment, &fixture.token);
+    fixture.assert_unacknowledged("early", 10);
+    assert_eq!(fixture.get_status(0).unwrap().connected_mirror_count, 0);
+
+    (1..3).for_each(|index| fixture.kill_publisher(index));
+    fixture.restart_mirrors(&new_deployment);
+    fixture.put_value("after", "1");
+    assert_eq!(fixture.read_value("before").unwrap(), "2");
+}
+
+#[test]
+fn a_new_group_acknowledges_its_first_edit_after_the_marks_are_complete() {
+    let (mut leaderless_at, fixture) = (Instant::now(), Fixture::start());
+    wait_until("there is a leader", || {
+        let polled_at = Instant::now();
+        let statuses = Option::<Vec<_>>::from_iter((0..3).map(|index| fixture.get_status(index)));
+        let Some(statuses) = statuses else { return false };
+        let has_leader = statuses.iter().any(|status| status.is_leader || status.version > Some(1));
+        leaderless_at = if has_leader { leaderless_at } else { polled_at };
+        has_leader
+    });
+    fixture.put_value("first", "1");
+    // On a busy host, the leader may stop waiting.
+    let has_timed_out = leaderless_at.elapsed() >= Duration::from_secs(3);
+    let tls = TlsClientConfig::new(&fixture.deployment.owner_ca_certificate_pem, Some(&fixture.load_owner_identity()))
+        .unwrap();
+    for address in &fixture.deployment.publishers {
+        let reply = fixture.runtime.block_on(SourceClient::new(HttpClient::new(address, &tls)).get_head()).unwrap();
+        assert!(reply.status.is_disk_intact || has_timed_out, "{address}");
+    }
 }
 
 #[test]
