@@ -5,7 +5,7 @@ As in F645, the four that leave start again, and the mirrors have not restarted 
 listed publishers, so the mirrors send receipts to both groups. Its epoch supersedes what the former group has acknowledged.
 
 It is a race. $EDITS_PER_SECOND is 4 by default, and the new group's fsyncs take $FSYNC_DELAY_MS, 50 by default.
---control leaves the removed replicas stopped.
+With --same-size, four new replicas join. --control leaves the removed replicas stopped.
 """
 
 import json
@@ -14,6 +14,7 @@ import random
 import re
 import shutil
 import signal
+import sys
 import threading
 import time
 import uuid
@@ -30,7 +31,7 @@ from storage_cluster import (
 )
 
 EDITS_PER_SECOND = float(os.environ.get("EDITS_PER_SECOND", "4"))
-FORMER_COUNT, NEW_COUNT = 5, 3
+FORMER_COUNT, NEW_COUNT = 5, 5 if "--same-size" in sys.argv else 3
 
 
 def generate_edits(cluster: Cluster, versions: dict[str, int], stop_event: threading.Event) -> None:
