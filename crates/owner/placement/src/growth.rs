@@ -1,6 +1,6 @@
 //! When the table grows, and in which dimension. journal/placement.md has the measurements behind the constants.
 
-use tpir_table::{Geometry, MAX_ROW_COUNT, MatrixSize};
+use tpir_table::{Geometry, MAX_ROW_COUNT, MatrixSize, PLANE_BYTES};
 
 use crate::PlacementError;
 use crate::layout::Layout;
@@ -46,10 +46,17 @@ impl Dimensions {
         }
     }
 
+    /// Widens the rows for the largest record of `size`. A fixed width stays if a row can hold that record.
+    pub fn fit_largest_record(self, size: MatrixSize) -> Self {
+        if self.is_width_fixed && size.largest_record_bytes as usize <= self.row_block_count as usize * PLANE_BYTES {
+            return self;
+        }
+        Self { row_block_count: self.row_block_count.max(size.compute_min_block_count()), ..self }
+    }
+
     /// Returns the dimensions that `layout` needs before a request adds `added_bytes` and brings it to `size`.
     pub fn choose_for_request(layout: &Layout, size: MatrixSize, added_bytes: u64) -> Result<Self, PlacementError> {
-        let mut current = Self::from_layout(layout);
-        current.row_block_count = current.row_block_count.max(size.compute_min_block_count());
+        let current = Self::from_layout(layout).fit_largest_record(size);
         if added_bytes == 0 {
             return Ok(current);
         }
@@ -69,7 +76,7 @@ impl Dimensions {
 
     /// Returns the dimensions at which a later addition of `added_bytes`, which brings the table to `size`, is cheap.
     pub fn choose_for_reservation(self, size: MatrixSize, added_bytes: u64) -> Result<Self, PlacementError> {
-        let row_block_count = self.row_block_count.max(size.compute_min_block_count());
+        let row_block_count = self.fit_largest_record(size).row_block_count;
         if !is_bulk_addition(size, added_bytes) {
             return Ok(self);
         }

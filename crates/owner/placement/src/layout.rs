@@ -103,7 +103,7 @@ impl Layout {
     }
 
     /// Estimates how many items every probe would reject if each had a new probe sequence. An item counts with at most
-    /// two thirds of a row, since the put of a larger one widens the rows.
+    /// two thirds of a row, since no moderate number of rows makes a larger one safe from rejection.
     pub fn estimate_unplaced_count(&self) -> f64 {
         let (sample_count, row_bytes) = (self.row_count.min(SATURATION_SAMPLE_ROW_COUNT), self.row_bytes());
         let get_size_class = |byte_count: usize| SIZE_CLASS_COUNT * byte_count / row_bytes;

@@ -220,10 +220,9 @@ impl<'a> Plan<'a> {
         let mean_record_bytes = (record_bytes / record_count.max(1)).min(MAX_VALUE_BYTES.into()) as u32;
         let largest_record_bytes = self.size.largest_record_bytes.max(mean_record_bytes).max(largest_record_bytes);
         let size = MatrixSize { record_count, record_bytes, largest_record_bytes, ..self.size };
-        let mut target = Dimensions::from_layout(&self.layout).choose_for_reservation(size, added_bytes)?;
+        let target = Dimensions::from_layout(&self.layout).choose_for_reservation(size, added_bytes)?;
         let largest = MatrixSize { largest_record_bytes: reservation.largest_record_bytes, ..size };
-        target.row_block_count = target.row_block_count.max(largest.compute_min_block_count());
-        Ok((size, target))
+        Ok((size, target.fit_largest_record(largest)))
     }
 
     /// Takes one bounded step towards the capacity for `reservation`. Returns whether that is reached; if not, call it

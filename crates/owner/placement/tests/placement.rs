@@ -208,6 +208,24 @@ fn growth_keeps_a_fixed_width_of_which_records_fill_two_thirds() {
 }
 
 #[test]
+fn a_fixed_width_changes_only_for_a_record_that_exceeds_it() {
+    let mut records = Sizes::Uniform(3900).generate_records(0..2000, &mut StdRng::seed_from_u64(12));
+    let mut table = MemoryTable::create(&records, Some(4096));
+    for (index, (value_bytes, is_widened)) in (2000..).zip([(3000, false), (4000, false), (4096, true)]) {
+        let record = create_record(index, vec![1; value_bytes]);
+        let reservation = tpir_placement::Reservation { largest_record_bytes: 4000, ..create_reservation(1, 4000) };
+        table.commit_plan(|plan| {
+            plan.fix_row_width();
+            assert!(plan.reserve(reservation).unwrap());
+            plan.add_request([Edit::Put(record.clone())]).unwrap();
+        });
+        records.push(record);
+        assert_eq!(table.state.manifest().geometry.row_bytes() > 4096, is_widened, "{value_bytes}");
+    }
+    assert_content(&table, records.iter());
+}
+
+#[test]
 fn a_fixed_width_holds_in_a_table_that_is_too_large_for_one_step_of_growth() {
     let (sizes, mut rng) = (Sizes::Uniform(4000), StdRng::seed_from_u64(11));
     let mut table = MemoryTable::create(&sizes.generate_records(0..90_000, &mut rng), Some(6144));

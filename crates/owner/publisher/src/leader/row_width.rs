@@ -42,7 +42,8 @@ impl Growth {
     /// Fails if widening the rows for the largest record would multiply the memory of every scan server. No option
     /// confirms that, since only a relayout lets the operators load a matrix before it is used.
     pub fn check_matrix(&self) -> Result<(), ErrorReply> {
-        let required = Geometry { row_block_count: self.new_size.compute_min_block_count(), ..self.new_geometry };
+        let row_block_count = self.count_required_blocks(self.new_size.largest_record_bytes);
+        let required = Geometry { row_block_count, ..self.new_geometry };
         if required.row_block_count <= self.old_geometry.row_block_count {
             return Ok(());
         }
@@ -72,10 +73,18 @@ impl Growth {
             return Ok(());
         }
         settings.check_table_bytes(self.new_geometry.matrix_bytes()).map_err(|error| {
-            let is_widened = self.new_size.compute_min_block_count() > self.old_geometry.row_block_count;
+            let is_widened =
+                self.count_required_blocks(self.new_size.largest_record_bytes) > self.old_geometry.row_block_count;
             let advice = if is_widened { format!("; {}", self.suggest_relayout()) } else { String::new() };
             ErrorReply::new(ErrorCode::TableFull, format!("{error}{advice}"))
         })
+    }
+
+    /// Returns the width that a record of `largest_record_bytes` causes. Rows of a fixed width may hold it in less than
+    /// the automatic minimum.
+    fn count_required_blocks(&self, largest_record_bytes: u32) -> u32 {
+        let size = MatrixSize { largest_record_bytes, ..self.new_size };
+        size.compute_min_block_count().min(self.new_geometry.row_block_count)
     }
 
     fn suggest_relayout(&self) -> String {
@@ -113,14 +122,12 @@ impl Growth {
 
     /// Returns the size of a lookup with a record of `stored_bytes`, or `None` if that needs no wider rows.
     fn compute_lookup_bytes(&self, stored_bytes: usize) -> Option<usize> {
-        let count_blocks =
-            |largest_record_bytes| MatrixSize { largest_record_bytes, ..self.new_size }.compute_min_block_count();
-        let required_block_count = count_blocks(stored_bytes as u32);
+        let required_block_count = self.count_required_blocks(stored_bytes as u32);
         if required_block_count <= self.old_geometry.row_block_count {
             return None;
         }
         // Placement may widen rows beyond the minimum. That is attributed to the request's largest record.
-        let is_largest = required_block_count >= count_blocks(self.new_size.largest_record_bytes);
+        let is_largest = required_block_count >= self.count_required_blocks(self.new_size.largest_record_bytes);
         let row_block_count = if is_largest { self.new_geometry.row_block_count } else { required_block_count };
         Some(Geometry { row_block_count, ..self.new_geometry }.lookup_bytes())
     }
@@ -176,6 +183,16 @@ mod tests {
                 (old_geometry, largest_record_bytes) = (new_geometry, largest_record_bytes + 5000);
             }
         }
+    }
+
+    #[test]
+    fn a_record_that_leaves_the_width_unchanged_is_accepted() {
+        let size = MatrixSize::from_uniform_records(1_000_000, 10, 2000);
+        let geometry = Geometry::choose(size, Some(1 << 17)).unwrap();
+        let new_size = MatrixSize { largest_record_bytes: 130_000, ..size };
+        let growth = Growth { old_geometry: geometry, new_geometry: geometry, new_size };
+        assert!(growth.check_matrix().is_ok());
+        assert!(growth.check_scoped_record(130_000).is_ok());
     }
 
     #[test]
