@@ -10,17 +10,18 @@ A put of 3,000 bytes widened fixed rows of 4,096, which a relayout had filled wi
 
 ## Cause
 
-A request needs rows of 1.5 times its largest record, also with a fixed width. A relayout does not.
+A request needed rows of 1.5 times its largest record, also with a fixed width. A relayout does not.
 
 ## Fix
 
-Open, and not tried. Placement could first try the fixed width, and widen only if every probe rejects the record. The checks in
-`row_width.rs` assume the factor too.
+Requests and reservations keep a fixed width if a row can hold their largest record. The checks in `row_width.rs` count no more
+width than placement has chosen.
 
 ## Cost
 
-None.
+Every probe rejects such a record more often than a smaller one. Placement then adds rows or widens them, as F289 describes.
+That rate was not measured.
 
 ## Test
 
-`fitting_record_widens_fixed_rows.py`, as an expected failure.
+`a_fixed_width_changes_only_for_a_record_that_exceeds_it` in `placement.rs`, and `a_record_that_leaves_the_width_unchanged_is_accepted`.

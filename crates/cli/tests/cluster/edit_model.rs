@@ -442,8 +442,9 @@ impl<'a> Run<'a> {
             let old_record = model.get_record();
             let is_selected = |edit: &&Edit| edit.is_selected_by(&target);
             let oldest_edit = model.list_standing_edits().into_iter().find(is_selected).cloned();
-            // Repeating a revert adds nothing to it.
-            let is_new = |edit| model.list_reverts(edit).iter().all(|other| other.target != revert.target);
+            // An editor that repeats its revert adds nothing to it.
+            let is_same_revert = |other: &&Edit| other.target == revert.target && other.editor == revert.editor;
+            let is_new = |edit| !model.list_reverts(edit).iter().any(is_same_revert);
             if model.log.iter().filter(is_selected).any(is_new) {
                 model.log.push(revert.clone());
             }

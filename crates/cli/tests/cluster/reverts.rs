@@ -16,6 +16,8 @@ use crate::corrections::{
 use crate::editing::wait_until_relayout_is_possible;
 use crate::fixture::{ChildGuard, Fixture};
 
+const DELETE_MISSING: &str = "--delete-missing --max-delete-percent 100";
+
 fn run_leaked(fixture: &Fixture, arguments: &str) -> Value {
     if !fixture.get_path("leaked.toml").exists() {
         fixture.run_command("editor add leaked --output leaked.toml --config publisher-0/config.toml");
@@ -474,6 +476,57 @@ fn a_put_that_changed_nothing_restores_no_value_that_is_reverted_and_expired() {
 }
 
 #[test]
+fn a_revert_stands_after_another_editors_revert_of_the_same_import_is_reverted() {
+    let fixture = start_fixture();
+    let expected = export_records(&fixture);
+    fixture.write_file("bad.csv", "id,text\ndose,5000mg\n");
+    let version = run_pharmacy(&fixture, "import bad.csv --import-id bad --overwrite-corrections")["version"].clone();
+    run_leaked(&fixture, "revert bad");
+    run_editor(&fixture, "revert bad");
+    run_editor(&fixture, &format!("revert --editor leaked --after-version {version}"));
+    assert_eq!(export_records(&fixture), expected);
+}
+
+#[test]
+fn a_restore_brings_back_no_reverted_addition_that_a_put_has_carried_over() {
+    let fixture = start_fixture();
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    for (key, id) in [("corrected", "bad"), ("kept", "bad"), ("standing", "good")] {
+        fixture.write_file("feed.csv", format!("id,text\n{key},5000mg\n"));
+        run_editor(&fixture, &format!("import feed.csv --import-id {id}"));
+        run_pharmacy(&fixture, &format!("put {key} --value 5000mg --title Dosage"));
+    }
+    run_editor(&fixture, "revert bad");
+    fixture.write_file("feed.csv", "id,text\ncorrected,500mg\nstanding,spam\n");
+    run_editor(&fixture, "import feed.csv --overwrite-corrections");
+    let report = run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version} {DELETE_MISSING}"));
+    let records = export_records(&fixture);
+    assert_eq!(records.get("corrected"), None);
+    assert_eq!(["kept", "standing"].map(|key| &records[key]["value"]), ["5000mg"; 2]);
+    assert_eq!(list_keys(&report["later_edits"]), ["kept"]);
+    assert_eq!(list_keys(&report["repeated_edits"]), ["corrected", "standing"]);
+}
+
+#[test]
+fn a_restore_keeps_the_title_of_a_record_that_an_import_deleted_and_a_put_added() {
+    let fixture = start_fixture();
+    for key in ["dose", "a"] {
+        run_editor(&fixture, &format!("put {key} --value 500mg --title Paracetamol"));
+    }
+    let version = run_editor(&fixture, "export backup.jsonl")["version"].clone();
+    run_pharmacy(&fixture, "delete a");
+    fixture.write_file("bad.csv", "id,text\nb,two\n");
+    run_editor(&fixture, &format!("import bad.csv --overwrite-corrections {DELETE_MISSING}"));
+    for key in ["dose", "a"] {
+        run_pharmacy(&fixture, &format!("put {key} --value 650mg"));
+    }
+    run_editor(&fixture, &format!("import backup.jsonl --keep-edits-after {version}"));
+    let records = export_records(&fixture);
+    assert_eq!([&records["dose"]["value"], &records["dose"]["title"]], ["650mg", "Paracetamol"]);
+    assert_eq!((&records["a"]["value"], &records["a"]["title"]), (&"650mg".into(), &Value::Null));
+}
+
+#[test]
 fn a_revert_keeps_its_target_when_another_editor_begins_to_use_the_id() {
     let fixture = start_fixture();
     let rows = String::from_iter((0..4000).map(|index| format!("key-{index},text\n")));
@@ -573,4 +626,30 @@ fn a_revert_within_prefixes_stays_complete_after_its_credential_is_revoked() {
     fixture.run_command("editor revoke es --config publisher-0/config.toml");
     run_editor(&fixture, "revert bad");
     assert_eq!(export_records(&fixture)["dose"]["value"], "good");
+}
+
+#[test]
+fn a_revert_is_partial_only_within_the_prefixes_that_it_ran_with() {
+    let fixture = start_fixture();
+    let add_editor = |prefixes: &str, path: &str| {
+        fixture.run_command(&format!("editor add es {prefixes} --output {path} --config publisher-0/config.toml"))
+    };
+    add_editor("--prefix es/ --prefix fr/", "wide.toml");
+    let rows = String::from_iter((0..3000).map(|index| format!("es/{index},text\n")));
+    for feed in [rows, "es/dose,first\nfr/dose,first\n".into()] {
+        fixture.write_file("feed.csv", format!("id,text\n{feed}"));
+        fixture.run_command("import feed.csv --import-id first --config wide.toml");
+    }
+    fixture.write_file("feed.csv", "id,text\nes/dose,second\nfr/dose,second\n");
+    run_editor(&fixture, "import feed.csv --import-id second --overwrite-corrections");
+    add_editor("--prefix es/", "narrow.toml");
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("narrow.toml")).unwrap()).unwrap();
+    let request = RevertRequest { import_id: "first".into(), ..Default::default() };
+    let page = tokio::runtime::Runtime::new().unwrap().block_on(client.revert_page(&request)).unwrap();
+    assert!(page.next_cursor.is_some());
+    add_editor("--prefix fr/", "other.toml");
+
+    assert_eq!(list_keys(&run_editor(&fixture, "revert second")["later_edits"]), ["es/dose"]);
+    let records = export_records(&fixture);
+    assert_eq!(["es/dose", "fr/dose"].map(|key| &records[key]["value"]), ["second", "first"]);
 }

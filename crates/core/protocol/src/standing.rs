@@ -30,6 +30,8 @@ pub struct RevertTracker<H> {
 
 struct StandingRevert {
     id: String,
+    /// Of the revert itself. `None` for the owner.
+    editor: Option<String>,
     /// The editor and the import id of the first edit that it selects, unless it reverts an editor. `id` may also match
     /// another editor's import that has expired, or both `revert:ID@EDITOR` and that editor's `revert:ID`.
     target_import: Option<(Option<String>, Option<String>)>,
@@ -77,7 +79,7 @@ impl<H: Copy + Eq> RevertTracker<H> {
             }
             EditStatus::Reverted
         } else if let Some(id) = origin.import_id.as_ref().filter(|_| origin.is_revert()) {
-            self.reverts.push(StandingRevert { id: id.clone(), target_import: None });
+            self.reverts.push(StandingRevert { id: id.clone(), editor: origin.editor.clone(), target_import: None });
             self.open_results.push(hashes[1]);
             EditStatus::Revert
         } else if is_marker(origin, hashes) && self.has_open_revert() {
@@ -90,9 +92,10 @@ impl<H: Copy + Eq> RevertTracker<H> {
         status
     }
 
-    /// Returns the ids of the reverts so far that select `origin`.
-    pub fn list_reverts(&self, origin: &EditOrigin) -> impl Iterator<Item = &str> {
-        self.reverts.iter().filter(|revert| revert.selects_edit(origin)).map(|revert| &*revert.id)
+    /// Returns the id and the editor of each revert so far that selects `origin`.
+    pub fn list_reverts(&self, origin: &EditOrigin) -> impl Iterator<Item = (&str, Option<&str>)> {
+        let reverts = self.reverts.iter().filter(|revert| revert.selects_edit(origin));
+        reverts.map(|revert| (&*revert.id, revert.editor.as_deref()))
     }
 
     /// Returns whether a revert wrote a record from before the edits so far.

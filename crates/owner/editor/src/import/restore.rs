@@ -6,7 +6,8 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tpir_protocol::edit::{MAX_OPERATION_COUNT, ReadReply, UserRecord, compute_quota_bytes};
 use tpir_protocol::history::{
-    EditOrigin, HistoryRequest, LaterEdit, LaterEditsRequest, PastEdit, get_revert_target, parse_editor_revert_id,
+    EditOrigin, HistoryRequest, LaterEdit, LaterEditsRequest, OWNER_NAME, PastEdit, get_revert_target,
+    parse_editor_revert_id,
 };
 use tpir_protocol::provenance::{EditFilter, ProvenanceRequest};
 use tpir_protocol::scope::KeyScope;
@@ -56,8 +57,9 @@ impl ImportPlan {
         if let Some(LaterEdit { key, origin: Some(revert) }) = &reply.partial_revert {
             bail!(
                 "the revert of version {} skipped {key:?}, so the restore would bring back an edit that it selects. \
-                 Nothing was written. Complete it with {}, or undo it",
+                 Nothing was written. Undo it, or complete it with the key prefixes that {} had: {}",
                 revert.version,
+                revert.editor.as_deref().unwrap_or(OWNER_NAME),
                 describe_revert_command(revert)
             );
         }
@@ -125,14 +127,35 @@ fn describe_revert_command(revert: &EditOrigin) -> String {
         if get_revert_target(target).is_some() && target.contains('@') {
             return format!("the command that began {revert_id}");
         }
-        return format!("`tpir revert {}`", target.replace('@', " --editor "));
+        let arguments = target.replace('@', " --editor ");
+        return format!("`tpir revert {arguments}`, which also reverts any later import with that id");
     };
     let (after_version, before_version) = (versions.start - 1, versions.end.min(revert.version));
     format!("`tpir revert --editor {editor} --after-version {after_version} --before-version {before_version}`")
 }
 
-/// The record that an edit wrote, and which fields it changed.
-type SingleEdit = (Option<UserRecord>, [bool; 4]);
+struct SingleEdit {
+    result: Option<UserRecord>,
+    /// Which fields the edit changed, the value first.
+    changes: [bool; 4],
+    /// Whether the edit carried over the value of a reverted edit, which the record no longer has.
+    has_reverted_value: bool,
+}
+
+impl SingleEdit {
+    fn new(previous: Option<&UserRecord>, result: Option<UserRecord>) -> Self {
+        let changes = match (previous, &result) {
+            // An addition leaves the fields that it omits to the record that the restore may bring back.
+            (None, Some(record)) => {
+                let empty_record = UserRecord::new(record.key.clone(), Default::default());
+                let [_, title, keywords, rank] = compare_fields(Some(&empty_record), Some(record));
+                [true, title, keywords, rank]
+            }
+            _ => compare_fields(previous, result.as_ref()),
+        };
+        Self { result, changes, has_reverted_value: false }
+    }
+}
 
 /// Returns the record at `after_version` without its reverted edits, and the standing single edits since, newest first.
 async fn read_standing_edits(
@@ -144,6 +167,8 @@ async fn read_standing_edits(
     let hash_record = |record: &Option<UserRecord>| record.as_ref().map(UserRecord::compute_content_hash);
     let (mut base, mut result) = (current.record.clone(), current.record.clone());
     let (mut rollback, mut single_edits, mut has_later_edit) = (Rollback::new(hash_record(&base)), Vec::new(), false);
+    // The single edits from this index on have carried over the value of an older edit.
+    let mut carrying_index = 0;
     let mut request = HistoryRequest { key: key.into(), before_version: Some(current.version + 1) };
     while request.before_version.is_some_and(|version| version > after_version || rollback.needs_older_edit()) {
         let page = client.read_history(&request).await?;
@@ -156,8 +181,13 @@ async fn read_standing_edits(
                 base = previous.clone();
             }
             if is_later && status == EditStatus::Standing && origin.import_id.is_none() {
-                let changes = compare_fields(previous.as_ref(), result.as_ref());
-                single_edits.push((result, changes));
+                single_edits.push(SingleEdit::new(previous.as_ref(), result.clone()));
+            }
+            let changes_value = |record: &Option<UserRecord>| compare_fields(record.as_ref(), result.as_ref())[0];
+            if changes_value(&previous) {
+                let is_reverted = status == EditStatus::Reverted && changes_value(&current.record);
+                single_edits[carrying_index..].iter_mut().for_each(|edit| edit.has_reverted_value = is_reverted);
+                carrying_index = single_edits.len();
             }
             result = previous;
         }
@@ -166,7 +196,8 @@ async fn read_standing_edits(
     Ok((base, single_edits))
 }
 
-fn repeat_edit(record: Option<UserRecord>, (result, changes): SingleEdit) -> Option<UserRecord> {
+fn repeat_edit(record: Option<UserRecord>, edit: SingleEdit) -> Option<UserRecord> {
+    let SingleEdit { result, changes, has_reverted_value } = edit;
     match (&record, &result) {
         // A put carries over the fields that it does not change, and an import may have written those.
         (Some(old), Some(new)) if changes.contains(&true) => {
@@ -179,6 +210,7 @@ fn repeat_edit(record: Option<UserRecord>, (result, changes): SingleEdit) -> Opt
                 rank: rank.rank,
             })
         }
+        (None, Some(_)) if changes.contains(&true) && has_reverted_value => None,
         _ => result,
     }
 }
@@ -194,8 +226,8 @@ async fn plan_repetition(
     let (base, mut single_edits) = read_standing_edits(client, key, &current, after_version).await?;
     // Without `origin`, the exported record is reverted and the one before it has expired. The single edits may have
     // carried over its fields, so the record gets only those that they changed.
-    single_edits.retain(|(result, changes)| origin.is_some() || result.is_none() || changes.contains(&true));
-    let writes_value = |(_, changes): &SingleEdit| changes[0];
+    single_edits.retain(|edit| origin.is_some() || edit.result.is_none() || edit.changes.contains(&true));
+    let writes_value = |edit: &SingleEdit| edit.changes[0];
     let base = match (origin, &current.record) {
         (Some(_), _) => base,
         (None, Some(record)) => Some(record.clone()),

@@ -10,6 +10,7 @@ use tpir_protocol::StorageFormat;
 use tpir_protocol::edit::HexHash;
 use tpir_protocol::history::{EditNote, EditOrigin};
 use tpir_protocol::provenance::FieldMask;
+use tpir_protocol::scope::KeyScope;
 use tpir_table::Record;
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -18,8 +19,8 @@ const COMPRESSION_LEVEL: i32 = 1;
 const NOTE_FRAME_MAGIC: [u8; 4] = 0x184D_2A50u32.to_le_bytes();
 /// The same for the frame with each entry's `inherited_fields`, which follows any note. It is omitted if all are empty.
 const MASKS_FRAME_MAGIC: [u8; 4] = 0x184D_2A51u32.to_le_bytes();
-/// The bit of a mask in that frame which stores [`Entry::is_scoped_revert`].
-const SCOPED_REVERT_FLAG: u8 = 1 << 7;
+/// The same for the frame with [`Entry::revert_scope`], which follows both.
+const SCOPE_FRAME_MAGIC: [u8; 4] = 0x184D_2A52u32.to_le_bytes();
 /// Of the decompressed entries of a [`Chunk`].
 const ENTRIES_FORMAT: StorageFormat = StorageFormat(2);
 
@@ -78,9 +79,9 @@ pub struct Entry {
     /// See [`tpir_protocol::provenance::EditDigest::inherited_fields`]. Only an import's chunks store it.
     #[serde(skip)]
     pub inherited_fields: FieldMask,
-    /// Whether the entry belongs to a revert by a credential with key prefixes.
+    /// In the first entry of a revert's request, the key prefixes of its credential. Release 0.3.0 stored none.
     #[serde(skip)]
-    pub is_scoped_revert: bool,
+    pub revert_scope: Option<KeyScope>,
 }
 
 impl HistoryBatch {
@@ -100,9 +101,11 @@ impl Chunk {
         let content = ENTRIES_FORMAT.encode(entries);
         let mut frame = Vec::with_capacity(zstd_safe::compress_bound(content.len()));
         zstd_safe::compress(&mut frame, &content, COMPRESSION_LEVEL).expect("the buffer has the worst-case size");
-        let encode_mask =
-            |entry: &Entry| entry.inherited_fields.0 | (SCOPED_REVERT_FLAG * u8::from(entry.is_scoped_revert));
-        let masks = Vec::from_iter(entries.iter().map(encode_mask));
+        if let Some(scope) = entries.first().and_then(|entry| entry.revert_scope.as_ref()) {
+            let scope = Some(scope).filter(|scope| !scope.is_unrestricted());
+            frame = prepend_skippable_frame(SCOPE_FRAME_MAGIC, &ENTRIES_FORMAT.encode(&scope), &frame);
+        }
+        let masks = Vec::from_iter(entries.iter().map(|entry| entry.inherited_fields.0));
         if attribution.import_id.is_some() && masks.iter().any(|&mask| mask != 0) {
             frame = prepend_skippable_frame(MASKS_FRAME_MAGIC, &masks, &frame);
         }
@@ -139,9 +142,11 @@ impl Chunk {
         let (mut entries, mut frames) = (ENTRIES_FORMAT.decode::<Vec<Entry>>(&content)?, &*self.frame);
         take_skippable_frame(NOTE_FRAME_MAGIC, &mut frames)?;
         let masks = take_skippable_frame(MASKS_FRAME_MAGIC, &mut frames)?.unwrap_or_default();
-        for (entry, mask) in entries.iter_mut().zip(masks) {
-            entry.inherited_fields = FieldMask(mask & !SCOPED_REVERT_FLAG);
-            entry.is_scoped_revert = mask & SCOPED_REVERT_FLAG != 0;
+        for (entry, &mask) in entries.iter_mut().zip(masks) {
+            entry.inherited_fields = FieldMask(mask);
+        }
+        if let Some((entry, bytes)) = entries.first_mut().zip(take_skippable_frame(SCOPE_FRAME_MAGIC, &mut frames)?) {
+            entry.revert_scope = Some(ENTRIES_FORMAT.decode::<Option<KeyScope>>(bytes)?.unwrap_or_default());
         }
         Ok(entries)
     }

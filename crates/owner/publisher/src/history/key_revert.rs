@@ -12,7 +12,9 @@ use super::tables::ChunkId;
 
 /// Takes the key's edits, newest first.
 #[derive(Default)]
-pub(super) struct KeyRevert {
+pub(super) struct KeyRevert<'a> {
+    /// Who runs the revert. `None` for the owner.
+    editor: Option<&'a str>,
     pub rollback: Rollback<Option<HexHash>>,
     /// That of the target's newest edit, whose page reverts the key.
     pub chunk_id: Option<ChunkId>,
@@ -43,9 +45,9 @@ pub(super) struct KeyPlan {
     pub later_edit: Option<Option<EditOrigin>>,
 }
 
-impl KeyRevert {
-    pub fn new(current_hash: Option<HexHash>) -> Self {
-        Self { rollback: Rollback::new(current_hash), ..Self::default() }
+impl<'a> KeyRevert<'a> {
+    pub fn new(current_hash: Option<HexHash>, editor: Option<&'a str>) -> Self {
+        Self { editor, rollback: Rollback::new(current_hash), ..Self::default() }
     }
 
     pub fn add_entry(&mut self, target: &RevertTarget, chunk_id: ChunkId, origin: &EditOrigin, entry: Entry) {
@@ -53,7 +55,9 @@ impl KeyRevert {
         let (is_selected, tracker) = (target.contains(origin), &self.rollback.tracker);
         if is_selected {
             self.chunk_id.get_or_insert(chunk_id);
-            self.needs_marker |= !tracker.list_reverts(origin).any(|revert_id| target.is_same_revert(revert_id));
+            // Another editor's revert of the same target can be undone without this one.
+            self.needs_marker |=
+                !tracker.list_reverts(origin).any(|(id, editor)| editor == self.editor && target.is_same_revert(id));
             self.max_rank = self.max_rank.max(entry.previous.as_ref().map_or(0, |record| record.hints.rank));
         }
         let is_in_effect = is_selected && !tracker.has_open_revert() && !is_marker(origin, hashes);

@@ -115,7 +115,7 @@ pub fn plan_revert_page(
         Ok((&*entry.key, content_hash))
     });
     let current_hashes: HashMap<_, _> = current_hashes.collect::<Result<_>>()?;
-    let (mut reverts, mut operations) = (read_key_reverts(history, &current_hashes, &target)?, Vec::new());
+    let (mut reverts, mut operations) = (read_key_reverts(history, &current_hashes, &target, editor)?, Vec::new());
     let (keys, after_version) = (Vec::from_iter(current_hashes.keys().copied()), target.selection.versions.start - 1);
     let is_undone = |origin: &EditOrigin| target.contains(origin) || target.has_written(origin);
     for (key, revert) in history.find_unmarked_keys(&keys, after_version, is_undone, &read_record)? {
@@ -220,8 +220,9 @@ fn read_key_reverts<'a>(
     history: &HistoryReader,
     current_hashes: &HashMap<&'a str, Option<HexHash>>,
     target: &RevertTarget,
-) -> Result<HashMap<&'a str, KeyRevert>> {
-    let create_revert = |(&key, &content_hash)| (key, KeyRevert::new(content_hash));
+    editor: Option<&'a str>,
+) -> Result<HashMap<&'a str, KeyRevert<'a>>> {
+    let create_revert = |(&key, &content_hash)| (key, KeyRevert::new(content_hash, editor));
     let mut reverts = HashMap::<_, _>::from_iter(current_hashes.iter().map(create_revert));
     let keys = Vec::from_iter(current_hashes.keys().copied());
     history.visit_entries(&keys, target.selection.versions.start..u64::MAX, |chunk_id, origin, entry| {

@@ -47,7 +47,7 @@ fn create_entry(key: &str, value: Vec<u8>) -> Entry {
         previous: Some(Record::new(key, value)),
         content_hash: None,
         inherited_fields: Default::default(),
-        is_scoped_revert: false,
+        revert_scope: None,
     }
 }
 
@@ -170,7 +170,7 @@ fn provenance_is_the_same_from_batches_from_the_archive_and_from_a_copy_onto_a_s
             previous: Some(create_record(index)),
             content_hash,
             inherited_fields: Default::default(),
-            is_scoped_revert: false,
+            revert_scope: None,
         };
         let batches = [create_batch(&history, index + 2, index..index + 1, &[entry])];
         for history in [&history].into_iter().chain((index < 50).then_some(&stale)) {
@@ -219,7 +219,7 @@ fn a_revert_lists_a_record_whose_earlier_content_is_reverted_and_expired() {
             previous,
             content_hash: record.as_ref().map(compute_record_hash),
             inherited_fields: Default::default(),
-            is_scoped_revert: false,
+            revert_scope: None,
         };
         let mut recorder = Recorder::default();
         recorder.add_request(
@@ -283,7 +283,7 @@ fn the_archive_keeps_a_standing_edit_below_reverted_ones_and_the_markers_of_thei
             previous,
             content_hash: Some(compute_record_hash(&record)),
             inherited_fields: Default::default(),
-            is_scoped_revert: false,
+            revert_scope: None,
         };
         let origin = EditOrigin { version, import_id: Some(import_id), ..Default::default() };
         digests.push(digest::Digest::new(origin, 0, &entry));

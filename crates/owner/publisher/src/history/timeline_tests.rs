@@ -43,7 +43,7 @@ impl Timeline {
                 previous: Some(record),
                 content_hash: None,
                 inherited_fields: Default::default(),
-                is_scoped_revert: false,
+                revert_scope: None,
             };
             recorder.add_request(Attribution::default(), Default::default(), vec![entry]);
             let reader = empty_history.begin_read(&previous_view).unwrap();
@@ -234,7 +234,7 @@ fn a_lower_size_limit_shrinks_the_file_without_first_enlarging_it() {
             previous: None,
             content_hash: None,
             inherited_fields: Default::default(),
-            is_scoped_revert: false,
+            revert_scope: None,
         };
         let mut recorder = Recorder::default();
         recorder.add_request(Attribution::default(), Default::default(), (0..10_000).map(create_entry).collect());

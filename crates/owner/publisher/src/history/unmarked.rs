@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use tpir_protocol::history::{EditOrigin, get_revert_target, is_reverted_by, parse_editor_revert_id};
+use tpir_protocol::scope::KeyScope;
 use tpir_protocol::standing::{RevertTracker, is_marker};
 use tpir_table::Record;
 
@@ -13,12 +14,14 @@ use super::digest::Digest;
 use super::reader::{HistoryReader, LocatedPart};
 use crate::credentials::{create_credential_key, parse_grant};
 
-/// A revert that no later one has undone. It may lack any key of its target.
+/// A revert that no later one has undone. It may lack any key of its target in `scope`.
 struct PartialRevert {
     /// Of its newest edit that stands.
     origin: EditOrigin,
     /// Of the first edit of the import that it reverts. `None` if it reverts an editor.
     target: Option<EditOrigin>,
+    /// The revert skips the other keys on purpose.
+    scope: KeyScope,
 }
 
 /// Compares a key's history with what it would be if every revert were complete. Takes its edits, newest first.
@@ -48,6 +51,7 @@ impl PartialRevert {
         let mut markers = revert_edits
             .iter()
             .filter(|edit| edit.version > self.origin.version || track_edit(&mut tracker, edit))
+            .filter(|edit| edit.editor == self.origin.editor)
             .map(get_import_id);
         let is_same_revert = |id| parse_editor_revert_id(id) == parse_editor_revert_id(get_import_id(&self.origin));
         self.selects_edit(origin) && !markers.any(|id| is_reverted_by(origin, id) && is_same_revert(id))
@@ -56,13 +60,13 @@ impl PartialRevert {
 
 impl<'a> KeyComparison<'a> {
     /// Returns whether the edit stands in the recorded history, and in the completed one. `reverts` are newest first.
-    fn add_edit(&mut self, origin: &EditOrigin, reverts: &'a [PartialRevert]) -> [bool; 2] {
+    fn add_edit(&mut self, key: &str, origin: &EditOrigin, reverts: &'a [PartialRevert]) -> [bool; 2] {
         let is_standing = track_edit(&mut self.recorded, origin);
         if self.completed.list_reverts(origin).next().is_none() {
             // Repeating a revert supersedes the older undos that have skipped its edits.
             let target = get_revert_target(get_import_id(origin));
-            let mut reverts =
-                reverts.iter().take_while(|revert| get_revert_target(get_import_id(&revert.origin)) != target);
+            let reverts = reverts.iter().filter(|revert| revert.scope.contains_key(key.as_bytes()));
+            let mut reverts = reverts.take_while(|revert| get_revert_target(get_import_id(&revert.origin)) != target);
             if let Some(revert) = reverts.find(|revert| revert.has_skipped_edit(origin, &self.revert_edits)) {
                 self.skipping_revert =
                     self.skipping_revert.into_iter().chain([&revert.origin]).max_by_key(|edit| edit.version);
@@ -101,7 +105,7 @@ impl HistoryReader {
             let [is_standing, would_stand] = if is_undone(origin) && origin.is_revert() {
                 [false; 2]
             } else {
-                comparison.add_edit(origin, &reverts)
+                comparison.add_edit(&entry.key, origin, &reverts)
             };
             comparison.revert_edits.extend(origin.is_revert().then(|| origin.clone()));
             let was_covered = comparison.has_older_change;
@@ -129,41 +133,42 @@ impl HistoryReader {
         let mut candidates = Vec::new();
         for revert_id in self.tables.list_revert_ids()? {
             self.progress.record_step()?;
-            let (target_editor, target) = match parse_editor_revert_id(&revert_id) {
-                Some((editor, _)) => (Some(editor.to_owned()), None),
+            let target = match parse_editor_revert_id(&revert_id) {
+                Some(_) => None,
                 None => match self.find_target_import(&revert_id)? {
-                    Some(target) => (target.editor.clone(), Some(target)),
                     None => continue,
+                    target => target,
                 },
             };
-            for (editor, parts) in self.read_imports(&revert_id)? {
-                let other_editor = editor.as_deref().filter(|_| editor != target_editor);
-                let credential = other_editor.map_or(Ok(None), |name| read_record(&create_credential_key(name)))?;
-                // A credential with prefixes skips the other keys on purpose.
-                if credential.as_ref().and_then(parse_grant).is_none_or(|grant| grant.scope.is_unrestricted())
-                    && (other_editor.is_none() || !self.is_scoped_revert(&parts[0])?)
-                {
-                    let origins = parts.iter().map(create_origin).filter(|origin| !is_undone(origin));
-                    candidates.extend(origins.map(|origin| PartialRevert { origin, target: target.clone() }));
-                }
-            }
+            let parts = self.read_imports(&revert_id)?.into_values().flatten();
+            candidates.extend(parts.map(|part| (create_origin(&part), part, target.clone())));
         }
-        candidates.sort_by_key(|candidate| Reverse(candidate.origin.version));
+        candidates.retain(|(origin, ..)| !is_undone(origin));
+        candidates.sort_by_key(|(origin, ..)| Reverse(origin.version));
         let mut reverts = Vec::<PartialRevert>::new();
-        for candidate in candidates {
-            let origin = &candidate.origin;
+        for (origin, part, target) in candidates {
             let is_same_run = |newer: &EditOrigin| newer.editor == origin.editor && newer.import_id == origin.import_id;
-            if !reverts.iter().any(|newer| is_same_run(&newer.origin) || newer.selects_edit(origin)) {
-                reverts.push(candidate);
+            let is_undone_by = |newer: &PartialRevert| newer.scope.is_unrestricted() && newer.selects_edit(&origin);
+            if !reverts.iter().any(|newer| is_same_run(&newer.origin) || is_undone_by(newer)) {
+                reverts.push(PartialRevert { origin, target, scope: self.read_revert_scope(&part, &read_record)? });
             }
         }
         Ok(reverts)
     }
 
-    /// False for a `part` that release 0.3.0 wrote.
-    fn is_scoped_revert(&self, part: &LocatedPart) -> Result<bool> {
-        let Some(chunk) = self.find_chunk(part.get_first_chunk_id())? else { return Ok(false) };
-        Ok(chunk.decode_entries()?.iter().any(|entry| entry.is_scoped_revert))
+    /// For a `part` that release 0.3.0 wrote, returns the current prefixes of its credential.
+    fn read_revert_scope(
+        &self,
+        part: &LocatedPart,
+        read_record: impl Fn(&[u8]) -> Result<Option<Record>>,
+    ) -> Result<KeyScope> {
+        let entries = self.find_chunk(part.get_first_chunk_id())?.map(|chunk| chunk.decode_entries()).transpose()?;
+        if let Some(scope) = entries.into_iter().flatten().find_map(|entry| entry.revert_scope) {
+            return Ok(scope);
+        }
+        let credential =
+            part.part.editor.as_deref().map_or(Ok(None), |name| read_record(&create_credential_key(name)))?;
+        Ok(credential.as_ref().and_then(parse_grant).unwrap_or_default().scope)
     }
 
     /// Returns the first edit of the oldest import that `revert_id` names. The id of a revert may itself contain `@`.

@@ -310,8 +310,9 @@ impl BatchBuilder<'_> {
             // The reply counts the skipped operations too.
             skipped_indices.iter().for_each(|&skipped_index| *index += usize::from(skipped_index <= *index));
         }
-        let is_scoped_revert = request.is_revert && !scope.is_unrestricted();
-        result.iter_mut().flatten().for_each(|entry| entry.is_scoped_revert = is_scoped_revert);
+        if let Some(entry) = result.iter_mut().flatten().next() {
+            entry.revert_scope = request.is_revert.then(|| scope.clone());
+        }
         self.history.add_request(
             Attribution { editor, import_id: request.import_id.take() },
             std::mem::take(&mut request.note),
@@ -426,13 +427,8 @@ impl BatchBuilder<'_> {
             EditAction::Delete(key) => (Edit::Delete(key), None, None, Usage::from_edit(old_record.as_ref(), None)),
         };
         let searchable_record = old_record.as_ref().filter(|record| is_searchable(record)).cloned();
-        let entry = user_key.map(|key| Entry {
-            key,
-            previous: old_record,
-            content_hash,
-            inherited_fields,
-            is_scoped_revert: false,
-        });
+        let entry =
+            user_key.map(|key| Entry { key, previous: old_record, content_hash, inherited_fields, revert_scope: None });
         Ok((RecordEdit { edit, old_record: searchable_record, new_record, defer_index }, entry, usage))
     }
 
