@@ -1,0 +1,22 @@
+// F891, promises S4 and S6.
+//
+// An ascending list of ASCII numbers is split. It then matches its numbers in any order, and no longer matches itself in
+// Arabic or Persian digits. The control's lists do not ascend.
+
+import { checkFirstHits, startSearchCluster } from "./search_cases.mjs";
+import { IS_CONTROL, runCheck } from "./support.mjs";
+
+const [DOSES, MONTHS, PERSIAN_MONTHS] = IS_CONTROL ? ["6/4/8", "4/2/6", "۴/۲/۶"] : ["4/6/8", "2/4/6", "۲/۴/۶"];
+
+await runCheck(async () => {
+  const cluster = startSearchCluster({
+    insulin: `Insulin ${DOSES} units with meals`,
+    reversed: "Insulin 8-6-4 units",
+    infants: `واکسن ${MONTHS} ماهگی`,
+    school: "واکسن 6 سالگی",
+  });
+  return checkFirstHits(cluster, [
+    [`insulin ${DOSES} units`, "insulin"],
+    [`واکسن ${PERSIAN_MONTHS}`, "infants"],
+  ]);
+});
