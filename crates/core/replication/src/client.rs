@@ -247,8 +247,8 @@ pub struct FetchedVersions {
 }
 
 impl FetchedVersions {
-    /// Verifies and appends the versions, calling `on_append` on a blocking thread after each. Skips those that
-    /// another task has appended in the meantime.
+    /// Verifies and appends the versions, calling `on_append` on a blocking thread for each that is durable. Skips
+    /// those that another task has appended in the meantime.
     pub async fn append(self, on_append: impl Fn(&Transition) + Send + 'static) -> Result<PullOutcome, PullError> {
         let Self { store, reply: Some((after, body)) } = self else {
             return Ok(PullOutcome::SnapshotRequired { min_version: GENESIS_VERSION });
@@ -271,24 +271,34 @@ fn append_versions(
     on_append: impl Fn(&Transition),
 ) -> Result<PullOutcome, PullError> {
     let outcome = if versions.is_empty() { PullOutcome::NothingNewer } else { PullOutcome::Advanced };
-    let mut min_version = after.version + 1;
-    for EncodedVersion { manifest, changes } in versions {
+    let (mut records, mut min_version) = (Vec::new(), after.version + 1);
+    // The versions before a malformed one are appended all the same.
+    let decode_result = versions.into_iter().try_for_each(|EncodedVersion { manifest, changes }| {
         let manifest = store.get_verifier().verify(&manifest)?;
         let version = manifest.version;
         if version < min_version {
             return Err(PullError::TooOld { version, min_version });
         }
-        match store.append(&VersionRecord::decode(manifest, &changes)?) {
-            Ok(transition) => on_append(&transition),
-            Err(StoreError::Invalid(_)) if store.get_position().is_some_and(|head| head.version >= version) => {}
+        records.push(VersionRecord::decode(manifest, &changes)?);
+        min_version = version + 1;
+        Ok(())
+    });
+    let mut index = 0;
+    while let Some(record) = records.get(index) {
+        let version = record.manifest.version;
+        index += match store.append_batch(record, &records[index + 1..], None) {
+            Ok(transitions) => {
+                transitions.iter().for_each(&on_append);
+                transitions.len()
+            }
+            Err(StoreError::Invalid(_)) if store.get_position().is_some_and(|head| head.version >= version) => 1,
             Err(StoreError::Invalid(TableError::LayoutRequired { .. })) => {
                 return Ok(PullOutcome::SnapshotRequired { min_version: version });
             }
             Err(error) => return Err(error.into()),
-        }
-        min_version = version + 1;
+        };
     }
-    Ok(outcome)
+    decode_result.map(|()| outcome)
 }
 
 /// Enforces a least throughput. Only time spent waiting for the source counts, not time spent on the local disk.

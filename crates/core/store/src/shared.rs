@@ -107,7 +107,7 @@ impl Shared {
         self.record_failure(|| {
             let log = base.files().log.begin_write()?;
             draft.complete_requests(&current, &log)?;
-            write_version(&log, base, current.get_manifest(), record, &transition)?;
+            write_version(&log, &mut base.segments().clone(), current.get_manifest(), record, &transition)?;
             log.set_intact_flag(current.is_intact())?;
             log.commit()?;
             state.commit(&transition);
@@ -194,16 +194,15 @@ impl Shared {
     }
 }
 
-/// Adds `record`, which changes the rows of `base`, to `log`. Returns its entry and the segments that it needs.
+/// Adds `record`, which changes the rows of `segments`, to `log`, and the segments that it needs to `segments`.
 pub(crate) fn write_version(
     log: &LogWriter,
-    base: &View,
+    segments: &mut Segments,
     predecessor: &VerifiedManifest,
     record: &VersionRecord,
     transition: &Transition,
-) -> Result<(Entry, Segments)> {
-    let mut segments = base.segments().clone();
-    extend_segments(&mut segments, |matrix| record.manifest.matrices[matrix].geometry, |_| Ok(None))?;
+) -> Result<Entry> {
+    extend_segments(segments, |matrix| record.manifest.matrices[matrix].geometry, |_| Ok(None))?;
     let needs_image = |matrix, row_index| segments[&SegmentId::from_row(matrix, row_index)].needs_image(row_index);
     let (entry, payload) = Entry::encode(record, transition, needs_image);
     log.insert_entry(&entry, &payload)?;
@@ -214,5 +213,5 @@ pub(crate) fn write_version(
         log.insert_request_batch(record.manifest.request_count, &batch)?;
         log.remove_expired_requests(record.manifest.request_count)?;
     }
-    Ok((entry, segments))
+    Ok(entry)
 }

@@ -19,6 +19,10 @@ use crate::recovery::{index_entry, verify_table};
 use crate::shared::{Shared, StoreOptions, write_version};
 use crate::{Draft, Position, Result, SnapshotExport, SnapshotImport, StagedTable, StoreError, TableBuilder, View};
 
+const MAX_COMMIT_VERSION_COUNT: usize = 64;
+/// A commit takes no more versions once its changed rows have this size. Bounds its memory, and the wait of other writers.
+const FULL_COMMIT_BYTES: usize = 32 << 20;
+
 /// One data directory, which holds a table or is empty. Clones refer to the same store.
 #[derive(Clone)]
 pub struct Store {
@@ -194,40 +198,82 @@ impl Store {
     /// If `record` starts the layout of the store's draft, the draft replaces the table, and the result is relative to
     /// the draft. If it starts another layout, the error is [`TableError::LayoutRequired`].
     pub fn append(&self, record: &VersionRecord) -> Result<Transition> {
-        self.append_prepared(record, None)
+        Ok(self.append_batch(record, &[], None)?.swap_remove(0))
     }
 
-    /// Like [`Self::append`], but does not validate the change again if `prepared` was computed from it on the current
-    /// version.
-    pub fn append_prepared(&self, record: &VersionRecord, prepared: Option<Transition>) -> Result<Transition> {
+    /// Like [`Self::append`], but adds a prefix of `successors` to the same commit, so that a backlog needs few fsyncs.
+    /// Returns the transition of each appended version. The prefix ends before an invalid version, at a change of
+    /// layout, or at the size limit of a commit.
+    ///
+    /// Does not validate the change of `record` again if `prepared` was computed from it on the current version.
+    pub fn append_batch(
+        &self,
+        record: &VersionRecord,
+        successors: &[VersionRecord],
+        prepared: Option<Transition>,
+    ) -> Result<Vec<Transition>> {
         self.shared.verifier.verify(record.manifest.signed())?;
         if self.get_draft().is_some_and(|draft| draft.get_state().manifest().layout_id == record.manifest.layout_id) {
-            return self.shared.switch_layout(record);
+            return Ok(vec![self.shared.switch_layout(record)?]);
         }
         self.shared.with_writer(|view, writer| {
             let read_row = |matrix, row_index| view.read_row(matrix, row_index);
-            let (manifest, current) = (&*record.manifest, view.get_manifest());
-            let is_successor = manifest.previous_hash == current.hash() && manifest.layout_id == current.layout_id;
+            let (manifest, mut head) = (&*record.manifest, view.get_manifest());
+            let is_successor = manifest.previous_hash == head.hash() && manifest.layout_id == head.layout_id;
             let transition = match prepared {
                 Some(transition) if is_successor && transition.manifest == *manifest => transition,
-                _ => writer.state.verify_version(current, record, read_row)?,
+                _ => writer.state.verify_version(head, record, read_row)?,
             };
+            // From here on, `writer` is ahead of the disk. Every error stops the store or invalidates the table, and
+            // `writer` is not used again in either case.
             let log = view.files().log.begin_write()?;
-            let (entry, segments) = write_version(&log, view, view.get_manifest(), record, &transition)?;
+            let (mut segments, mut transitions) = (view.segments().clone(), Vec::new());
+            let mut next_version = Some((record, transition));
+            while let Some((record, transition)) = next_version {
+                let entry = write_version(&log, &mut segments, head, record, &transition)?;
+                index_entry(&entry, &segments, &mut writer.entry_sizes);
+                writer.state.commit(&transition);
+                head = &record.manifest;
+                transitions.push(transition);
+                next_version = match successors.get(transitions.len() - 1).filter(|_| !is_commit_full(&transitions)) {
+                    Some(successor) => self
+                        .verify_successor(view, &writer.state, &transitions, successor)?
+                        .map(|transition| (successor, transition)),
+                    None => None,
+                };
+            }
             log.commit()?;
-            self.shared.raise_high_water_mark(&record.manifest)?;
+            self.shared.raise_high_water_mark(head)?;
 
-            writer.state.commit(&transition);
-            index_entry(&entry, &segments, &mut writer.entry_sizes);
+            let transition = transitions.last().expect("the commit has `record`");
             let metadata = Arc::new(transition.matrices.each_ref().map(|matrix| matrix.metadata.clone()));
-            self.shared.head.expose_view(View::new(
-                view.files().clone(),
-                record.manifest.clone(),
-                metadata,
-                segments,
-            )?)?;
-            Ok(transition)
+            self.shared.head.expose_view(View::new(view.files().clone(), head.clone(), metadata, segments)?)?;
+            Ok(transitions)
         })
+    }
+
+    /// Returns `None` if `record` is invalid as the successor of `state`, which is `view` after the uncommitted `transitions`.
+    fn verify_successor(
+        &self,
+        view: &View,
+        state: &TableState,
+        transitions: &[Transition],
+        record: &VersionRecord,
+    ) -> Result<Option<Transition>> {
+        if self.shared.verifier.verify(record.manifest.signed()).is_err() {
+            return Ok(None);
+        }
+        let read_row = |matrix, row_index| {
+            let new_row = transitions.iter().rev().find_map(|transition| {
+                let rows = &transition.matrices[matrix].rows;
+                Some(rows[rows.binary_search_by_key(&row_index, |row| row.row_index).ok()?].new_row.clone())
+            });
+            new_row.map_or_else(|| view.read_row(matrix, row_index), Ok)
+        };
+        match state.verify_version(state.manifest(), record, read_row) {
+            Err(error @ (StoreError::Io(_) | StoreError::Damaged(_))) => Err(error),
+            result => Ok(result.ok()),
+        }
     }
 
     /// Keeps the draft `table` beside the current table, in place of any other draft.
@@ -352,4 +398,10 @@ impl Store {
     pub fn compact(&self) -> Result<()> {
         maintenance::compact_all(&self.shared)
     }
+}
+
+fn is_commit_full(transitions: &[Transition]) -> bool {
+    let rows = transitions.iter().flat_map(|transition| transition.matrices.values()).flat_map(|matrix| &matrix.rows);
+    transitions.len() >= MAX_COMMIT_VERSION_COUNT
+        || rows.map(|row| row.old_row.len().max(row.new_row.len())).sum::<usize>() >= FULL_COMMIT_BYTES
 }

@@ -38,16 +38,23 @@ impl LocalTable {
         Ok(())
     }
 
-    /// Appends `record` to the store and advances the planners. `write_guard` is dropped once the store has it. Blocks.
-    pub fn append_version<G>(&self, record: &VersionRecord, write_guard: G) -> Result<(), StoreError> {
+    /// Appends `record` and a prefix of `successors` as in [`Store::append_batch`], and advances the planners.
+    /// `write_guard` is dropped once the store has them. Blocks.
+    pub fn append_version<G>(
+        &self,
+        record: &VersionRecord,
+        successors: &[VersionRecord],
+        write_guard: G,
+    ) -> Result<(), StoreError> {
         let proposed = self.proposed.lock().take().filter(|(transition, _)| transition.manifest == *record.manifest);
         let (transition, planners) = proposed.unzip();
-        let transition = self.store.append_prepared(record, transition)?;
+        let transitions = self.store.append_batch(record, successors, transition)?;
         drop(write_guard);
         match planners {
             Some(planners) => *self.planners.lock() = Some((Position::from(&record.manifest), planners)),
-            None => self.advance_planners(&transition),
+            None => self.advance_planners(&transitions[0]),
         }
+        transitions[1..].iter().for_each(|transition| self.advance_planners(transition));
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! The store's public API, on real files.
 
+mod batches;
 mod damage;
 mod drafts;
 mod format;

@@ -1,7 +1,7 @@
 //! What transfers cost a mirror in traffic and in disk space.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tpir_fixtures::deployment::OWNER;
 use tpir_fixtures::table::create_put;
 use tpir_protocol::replication::{MAX_SNAPSHOT_FRAME_BYTES, SNAPSHOT_PATH, VERSIONS_PATH};
+use tpir_replication::SourceClient;
 use tpir_table::synthetic::generate_record;
 
 use crate::cluster::{Cluster, create_source};
@@ -74,4 +75,20 @@ fn a_snapshot_ends_once_its_view_keeps_too_much_space_and_not_before() {
         let result = cluster.runtime.block_on(frames.try_for_each(async |_| Ok(())));
         assert_eq!(result.is_ok(), is_expected_to_complete, "{result:?}");
     }
+}
+
+#[test]
+fn a_backlog_is_stored_in_one_commit() {
+    let mut cluster = Cluster::start([]);
+    let store = cluster.table.create_store(&cluster.get_data_directory(1));
+    let head_version = cluster.publish_versions(3);
+    let client = SourceClient::new(cluster.deployment.connect_to_node(OWNER, Some(1)));
+    let (sender, receiver) = mpsc::channel();
+    let record_head = {
+        let store = store.clone();
+        move |_: &_| sender.send(store.get_position().unwrap().version).unwrap()
+    };
+    cluster.runtime.block_on(client.pull(&store, |_| false, record_head)).unwrap();
+    assert_eq!(Vec::from_iter(receiver.try_iter()), [head_version; 3]);
+    cluster.table.assert_equals_view(&store.get_view().unwrap());
 }

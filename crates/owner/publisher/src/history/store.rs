@@ -115,10 +115,11 @@ impl History {
         Ok(self)
     }
 
-    /// Durably stores the batch of the committed version `manifest`. `view` is the table's current version, if it has one.
-    pub fn insert_committed_batch(&self, batch: &HistoryBatch, manifest: &Manifest, view: Option<&View>) -> Result<()> {
+    /// Durably stores the batches of committed versions, in order. `view` is the table's current version, if it has one.
+    pub fn insert_committed_batches(&self, batches: &[(&HistoryBatch, &Manifest)], view: Option<&View>) -> Result<()> {
         self.write_with_any_table(view, |writer, view| {
-            writer.insert_committed_batch(batch, manifest.requests_hash, view)
+            let mut batches = batches.iter();
+            batches.try_for_each(|(batch, manifest)| writer.insert_committed_batch(batch, manifest.requests_hash, view))
         })
     }
 

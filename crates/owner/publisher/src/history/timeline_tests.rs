@@ -61,7 +61,7 @@ impl Timeline {
 
     fn commit_batches(&self, history: &History, indices: std::ops::Range<usize>, view: &View) {
         for (batch, manifest) in &self.versions[indices] {
-            history.insert_committed_batch(batch, manifest, Some(view)).unwrap();
+            history.insert_committed_batches(&[(batch, manifest)], Some(view)).unwrap();
         }
     }
 
@@ -196,7 +196,7 @@ fn a_file_of_release_0_3_0_keeps_the_batches_of_its_timeline_and_is_refused_by_a
     assert!(history.begin_synchronized_read(&new.get_view()).unwrap().is_none());
     assert_other_table(history.update_for_table(&new.get_view(), true));
     let (batch, manifest) = &new.versions[0];
-    assert_other_table(history.insert_committed_batch(batch, manifest, Some(&Timeline::create("").get_view())));
+    assert_other_table(history.insert_committed_batches(&[(batch, manifest)], Some(&Timeline::create("").get_view())));
 }
 
 #[test]
@@ -240,7 +240,7 @@ fn a_lower_size_limit_shrinks_the_file_without_first_enlarging_it() {
         recorder.add_request(Attribution::default(), Default::default(), (0..10_000).map(create_entry).collect());
         let reader = history.begin_read_at(manifest.version - 1, request_index).unwrap();
         let batch = recorder.finish(&reader, manifest.version, 1).unwrap().unwrap();
-        history.insert_committed_batch(&batch, manifest, Some(&view)).unwrap();
+        history.insert_committed_batches(&[(&batch, manifest)], Some(&view)).unwrap();
     }
     drop(history);
     let path = directory.path().join("history.redb");

@@ -3,8 +3,9 @@
 //! The checkpoint is stored only when the log is compacted. After a restart, entries are replayed from there, and
 //! those whose version the store already has are skipped.
 
-use std::io;
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::{io, iter};
 
 use anyhow::{Context, Result};
 use futures::{Stream, TryStreamExt};
@@ -21,6 +22,11 @@ use super::log_store::LogStore;
 use super::timeline::Timeline;
 use super::types::{Checkpoint, LogId, Proposal, Snapshot, SnapshotMeta, TypeConfig};
 use crate::catch_up::Sources;
+
+/// The limits on the proposals that share the fsyncs of an earlier one. The history's transaction stays smaller than
+/// what one transaction may expire.
+const MAX_SUCCESSOR_COUNT: usize = 63;
+const MAX_SUCCESSOR_BYTES: usize = 1 << 20;
 
 pub type Raft = openraft::Raft<TypeConfig, StateMachine>;
 
@@ -56,31 +62,43 @@ impl StateMachine {
     }
 
     /// Stores the history first, so that no version is signed while only Raft logs hold its history.
-    async fn apply_proposal(&self, proposal: &mut Proposal) -> Result<()> {
-        if let Some(batch) = proposal.history.take() {
-            let (table, manifest) = (self.sources.table.clone(), proposal.manifest.clone());
+    ///
+    /// `successors` are the next committed proposals. They share the fsyncs of `proposal` where possible, and their own
+    /// turn then writes nothing. The history of a proposal is `None` once it is durable.
+    async fn apply_proposal(&self, proposal: &mut Proposal, mut successors: Vec<&mut Proposal>) -> Result<()> {
+        if proposal.history.is_some() {
+            let proposals = iter::once(&mut *proposal).chain(successors.iter_mut().map(|successor| &mut **successor));
+            let batches = proposals.filter_map(|proposal| Some((proposal.history.take()?, proposal.manifest.clone())));
+            let (table, batches) = (self.sources.table.clone(), Vec::from_iter(batches));
             let write_guard = self.log.disk_monitor.track_write();
             let insert = move || {
                 let _write_guard = write_guard;
-                table.history.insert_committed_batch(&batch, &manifest, table.store.get_view().ok().as_ref())
+                let batches = Vec::from_iter(batches.iter().map(|(batch, manifest)| (&**batch, &**manifest)));
+                table.history.insert_committed_batches(&batches, table.store.get_view().ok().as_ref())
             };
             tokio::task::spawn_blocking(insert).await??;
         }
-        self.append_version(proposal).await
+        let successors = successors.iter().map(|successor| &**successor);
+        self.append_version(proposal, &Vec::from_iter(successors.take_while(|successor| successor.history.is_none())))
+            .await
     }
 
     /// Returns once the store has the version of `proposal` or a later one, or is found to lack its draft.
-    async fn append_version(&self, proposal: &Proposal) -> Result<()> {
+    async fn append_version(&self, proposal: &Proposal, successors: &[&Proposal]) -> Result<()> {
         let is_applied = |head: Position| head.version >= proposal.manifest.version;
         let is_sufficient = |head: Position| is_applied(head) || head.manifest_hash == proposal.manifest.previous_hash;
         while !is_applied(self.sources.catch_up_until(&self.log, is_sufficient).await) {
-            let manifest = self.signer.sign(Manifest::clone(&proposal.manifest))?;
-            let (table, changes) = (self.sources.table.clone(), proposal.changes.clone());
-            let disk_monitor = self.log.disk_monitor.clone();
+            let sign_proposal = |proposal: &Proposal| {
+                anyhow::Ok((self.signer.sign(Manifest::clone(&proposal.manifest))?, proposal.changes.clone()))
+            };
+            let versions = iter::once(proposal).chain(successors.iter().copied()).map(sign_proposal);
+            let versions = versions.collect::<Result<Vec<_>>>()?;
+            let (table, disk_monitor) = (self.sources.table.clone(), self.log.disk_monitor.clone());
             let append = move || {
-                let record = VersionRecord::decode(manifest, &changes)?;
-                let layout_id = table.store.get_view()?.get_manifest().layout_id;
-                table.append_version(&record, disk_monitor.track_write())?;
+                let records = versions.into_iter().map(|(manifest, changes)| VersionRecord::decode(manifest, &changes));
+                let records = records.collect::<Result<Vec<_>, _>>()?;
+                let (record, layout_id) = (&records[0], table.store.get_view()?.get_manifest().layout_id);
+                table.append_version(record, &records[1..], disk_monitor.track_write())?;
                 if record.manifest.layout_id != layout_id {
                     table.preload_planners();
                 }
@@ -117,6 +135,17 @@ impl StateMachine {
     }
 }
 
+/// Returns the leading proposals of `entries`, within [`MAX_SUCCESSOR_COUNT`] and [`MAX_SUCCESSOR_BYTES`].
+fn select_successors(entries: &mut VecDeque<EntryResponder<TypeConfig>>) -> Vec<&mut Proposal> {
+    let mut byte_count = 0;
+    let proposals = entries.iter_mut().take(MAX_SUCCESSOR_COUNT).map_while(|(entry, _)| {
+        let EntryPayload::Normal(proposal) = &mut entry.payload else { return None };
+        byte_count += proposal.count_bytes();
+        (byte_count <= MAX_SUCCESSOR_BYTES).then_some(proposal)
+    });
+    proposals.collect()
+}
+
 fn create_stopped_error() -> io::Error {
     io::Error::other("Raft has stopped")
 }
@@ -130,11 +159,13 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
         Ok((checkpoint.last_applied, checkpoint.membership.clone()))
     }
 
-    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
     {
-        while let Some((entry, responder)) = entries.try_next().await? {
+        // openraft has read all of them into memory already.
+        let mut entries: VecDeque<_> = entries.try_collect().await?;
+        while let Some((entry, responder)) = entries.pop_front() {
             let mut checkpoint = self.checkpoint.borrow().clone();
             checkpoint.last_applied = Some(entry.log_id);
             match entry.payload {
@@ -143,7 +174,8 @@ impl RaftStateMachine<TypeConfig> for StateMachine {
                     checkpoint.membership = StoredMembership::new(Some(entry.log_id), membership);
                 }
                 EntryPayload::Normal(mut proposal) => {
-                    let result = self.end_token.run_until_cancelled(self.apply_proposal(&mut proposal)).await;
+                    let apply_proposal = self.apply_proposal(&mut proposal, select_successors(&mut entries));
+                    let result = self.end_token.run_until_cancelled(apply_proposal).await;
                     result.ok_or_else(create_stopped_error)?.map_err(|error| io::Error::other(format!("{error:#}")))?;
                     checkpoint.committed_position = Some(Position::from(&*proposal.manifest));
                 }

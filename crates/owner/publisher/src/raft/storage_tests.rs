@@ -2,20 +2,20 @@
 
 use std::sync::Arc;
 
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, RaftLogReader, StorageError};
 use tempfile::TempDir;
-use tpir_fixtures::table::{TABLE_ID, get_signing_key, get_verifier};
+use tpir_fixtures::table::{TABLE_ID, TestTable, get_signing_key, get_verifier};
 use tpir_store::Store;
 use tpir_table::{ManifestSigner, TableId};
 
 use super::log_store::LogStore;
 use super::state_machine::StateMachine;
 use super::timeline::Timeline;
-use super::types::{Entry, LeaderId, LogId, TypeConfig, Vote};
+use super::types::{Entry, LeaderId, LogId, Proposal, TypeConfig, Vote};
 use crate::catch_up::Sources;
-use crate::history::History;
+use crate::history::{History, Recorder};
 use crate::local_table::LocalTable;
 
 struct Builder;
@@ -97,4 +97,34 @@ async fn a_damaged_file_opens_as_an_empty_or_earlier_log() {
         discarded_count += usize::from(content != expected);
     }
     assert!(discarded_count > 3, "{discarded_count}");
+}
+
+#[tokio::test]
+async fn a_backlog_is_applied_in_one_commit_with_all_its_history() {
+    let [directory, leader_directory, mark_directory] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (mut table, mark_path) = (TestTable::new(50), mark_directory.path().join("mark"));
+    let store = table.create_store(directory.path()).with_high_water_mark(&mark_path).unwrap();
+    let history = History::open(directory.path(), Default::default()).unwrap().with_table(TABLE_ID, None).unwrap();
+    let leader_store = table.create_store(leader_directory.path());
+    let entries = Vec::from_iter((0..5).map(|index| {
+        let record = table.apply_random_edits(3);
+        let reader = history.begin_read(&leader_store.get_view().unwrap()).unwrap();
+        leader_store.append(&record).unwrap();
+        let history = Some(Recorder::default().finish(&reader, record.manifest.version, 1).unwrap().unwrap().into());
+        let proposal = Proposal { history, ..Proposal::new((*record.manifest).clone(), &record.change).unwrap() };
+        Ok((Entry { payload: EntryPayload::Normal(proposal), ..create_entry(1, index) }, None))
+    }));
+    let sources = Sources::with_clients(LocalTable::new(store.clone(), history.clone()), Vec::new(), Vec::new());
+    let timeline = Timeline::new(LogStore::open(directory.path(), TABLE_ID).unwrap());
+    let signer = ManifestSigner::new(get_signing_key());
+    let mut state_machine = StateMachine::new(&timeline, Arc::new(sources), signer, Default::default());
+    state_machine.apply(futures::stream::iter(entries)).await.unwrap();
+
+    let view = store.get_view().unwrap();
+    table.assert_equals_view(&view);
+    assert_eq!(timeline.applied.borrow().committed_position, Some(table.get_position()));
+    assert!(history.begin_synchronized_read(&view).unwrap().is_some(), "the history has a gap");
+    assert_eq!(store.get_high_water_mark().unwrap().version, table.get_position().version);
+    // A second update of the mark would write its second slot.
+    assert_eq!(std::fs::metadata(mark_path).unwrap().len(), 4096);
 }
