@@ -314,34 +314,35 @@ fn a_single_replica_acknowledges_edits_while_the_mirrors_list_two_more() {
 fn a_group_that_replaces_most_replicas_acknowledges_nothing_beside_the_former_one() {
     let mut fixture = Fixture::start();
     fixture.wait_until_all_joined();
-    fixture.put_value("before", "1");
-    let (ports, first_index) = (PortRange::reserve(), fixture.publisher_configs.len());
-    let mut new_deployment = fixture.deployment.clone();
-    new_deployment.publishers.truncate(1);
-    new_deployment.publishers.extend([1, 2].map(|index| ports.get_address(index).to_string()));
-    fixture.kill_publisher(0);
-    fixture.put_value("before", "2");
-    fs::remove_file(fixture.get_data_directory(0).join("raft.redb")).unwrap();
-    for replica_index in [1, 2] {
-        let mut config = fixture.publisher_configs[replica_index].clone();
-        (config.node.listen, config.node.metrics_listen) = (ports.get_address(replica_index as u16), None);
-        config.data_directory.set_file_name(format!("new-publisher-{replica_index}"));
+    let version = fixture.put_value("before", "1");
+    // A follower leaves without causing an epoch, so it has the mirrors' version and could count their receipts.
+    let follower = (fixture.wait_for_leader() + 1) % 3;
+    fixture.wait_for_version(follower, version);
+    fixture.kill_publisher(follower);
+    fs::remove_file(fixture.get_data_directory(follower).join("raft.redb")).unwrap();
+    let (mut new_deployment, ports) = (fixture.deployment.clone(), PortRange::reserve());
+    let removed_indices = [1, 2].map(|offset| (follower + offset) % 3);
+    for index in removed_indices {
+        let mut config = fixture.publisher_configs[index].clone();
+        (config.node.listen, config.node.metrics_listen) = (ports.get_address(index as u16), None);
+        new_deployment.publishers[index] = config.node.listen.to_string();
+        config.data_directory.set_file_name(format!("new-publisher-{index}"));
         fs::create_dir(&config.data_directory).unwrap();
         fixture.add_publisher(config);
     }
-    for index in [0, first_index, first_index + 1] {
+    for index in [follower, 3, 4] {
         set_deployment(&mut fixture, index, &new_deployment);
         fixture.start_publisher(index);
     }
-    wait_until("the new group has formed", || fixture.get_status(0).is_some_and(|status| status.is_ready));
+    wait_until("the new group has formed", || fixture.get_status(follower).is_some_and(|status| status.is_ready));
     fixture.client = create_client(&new_deployment, &fixture.token);
-    fixture.assert_unacknowledged("early", 10);
-    assert_eq!(fixture.get_status(0).unwrap().connected_mirror_count, 0);
+    fixture.assert_unacknowledged("early", 5);
+    assert!(!fixture.get_status(follower).unwrap().has_receipt_quorum());
 
-    (1..3).for_each(|index| fixture.kill_publisher(index));
+    removed_indices.into_iter().for_each(|index| fixture.kill_publisher(index));
     fixture.restart_mirrors(&new_deployment);
     fixture.put_value("after", "1");
-    assert_eq!(fixture.read_value("before").unwrap(), "2");
+    assert_eq!(fixture.read_value("before").unwrap(), "1");
 }
 
 #[test]
