@@ -13,6 +13,8 @@ export interface DetachedRows {
 export interface ReferenceTable {
   /** The first two lines, or none if the columns are in doubt. */
   startLines: string[];
+  /** The first two lines, even if the columns are in doubt. */
+  candidateLines: string[];
   columnCount: number;
 }
 
@@ -22,13 +24,15 @@ const GAP_PATTERN = /([^\S\n]{2,}|\t)/;
 /** In spaces. Narrower gaps and indentation cannot move a cell into another column. */
 const MIN_GAP_WIDTH = 4;
 const MIN_INDENTATION_WIDTH = 9;
+const INDENTATION_PATTERN = /^[^\S\n]+(?=\S)/gm;
+const OPENING_FENCE_PATTERN = /^\s*(?:```|~~~)/;
 const EXPANDED_TAB = " ".repeat(8);
 
 export function createReferenceTable(lines: string[]): ReferenceTable {
   const startLines = lines.filter((line) => /[\p{L}\p{N}]/u.test(line)).slice(0, 2);
-  if (startLines.join().length > MAX_TABLE_START_LENGTH) return { startLines: [], columnCount: 0 };
+  if (startLines.join().length > MAX_TABLE_START_LENGTH) return { startLines: [], candidateLines: [], columnCount: 0 };
   const columnCount = splitCells(startLines)?.[0]?.length ?? 0;
-  return { startLines: splitCells(lines) ? startLines : [], columnCount };
+  return { startLines: splitCells(lines) ? startLines : [], candidateLines: startLines, columnCount };
 }
 
 /** Returns the cells of `lines`, if their offsets or delimiters put them in the columns of `table`. */
@@ -75,9 +79,15 @@ export function splitNarrowerRows(table: ReferenceTable, lines: string[]): Detac
   return isNarrower ? { rows, firstColumnIndex: table.columnCount } : undefined;
 }
 
+/** Splits rows that fit a table whose columns are in doubt. No label names a column of that table or of narrower rows. */
+export function splitAmbiguousRows(table: ReferenceTable, lines: string[]): DetachedRows | undefined {
+  const detached = splitDetachedRows({ ...table, startLines: table.candidateLines }, lines);
+  return detached && { ...detached, firstColumnIndex: 2 * table.columnCount };
+}
+
 /**
  * Draws a symbol in place of each wide gap that follows a table, or a line with such a gap, in `container`. The lines of
- * fenced code align with each other, so there only a table counts, and indentation that grows in small steps is nesting.
+ * fenced code align with each other, so there only a table counts, and several levels of indentation are nesting.
  */
 export function collapseGaps(container: HTMLElement): void {
   let [followsTable, followsRow] = [false, false];
@@ -85,18 +95,20 @@ export function collapseGaps(container: HTMLElement): void {
     followsTable ||= block.closest(".table, .aligned, .tabbed") !== null;
     followsRow ||= followsTable;
     const isCode = block.matches(".code");
-    if (isCode && !followsTable) continue;
-    let [isLineStart, hasGap, nestingWidth] = [true, false, 0];
+    const code = isCode ? block.textContent : "";
+    const isNested = new Set(code.match(INDENTATION_PATTERN)).size > 1;
+    // An indented fence without a table of its own is a diagram, such as a decision tree or a fraction.
+    const isDiagram = OPENING_FENCE_PATTERN.test(code) && (isNested || /^ {4}/m.test(code));
+    if (isCode && (!followsTable || isDiagram)) continue;
+    let [isLineStart, hasGap] = [true, false];
     for (const node of listTextNodes(block)) {
       const fragment = document.createDocumentFragment();
       for (const [index, text] of node.data.split(GAP_PATTERN).entries()) {
         const width = index % 2 === 1 ? text.replaceAll("\t", EXPANDED_TAB).length : 0;
-        const isGap = width >= (isLineStart ? nestingWidth + MIN_INDENTATION_WIDTH : MIN_GAP_WIDTH);
+        const isGap = isLineStart ? !isNested && width >= MIN_INDENTATION_WIDTH : width >= MIN_GAP_WIDTH;
         fragment.append(isGap && followsRow ? createGapSymbol(text) : text);
         hasGap ||= isGap && !isLineStart;
         followsRow ||= hasGap && text.includes("\n");
-        if (/\n./.test(text)) nestingWidth = 0;
-        else if (isCode && isLineStart && width > 0 && !isGap) nestingWidth = width;
         if (text) isLineStart = text.endsWith("\n");
       }
       if (fragment.childElementCount > 0) node.replaceWith(fragment);

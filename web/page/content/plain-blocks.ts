@@ -5,6 +5,7 @@ import { splitCells } from "./cells.js";
 import {
   createReferenceTable,
   type DetachedRows,
+  splitAmbiguousRows,
   splitCompleteRows,
   splitDetachedRows,
   splitNarrowerRows,
@@ -58,6 +59,8 @@ function findDetachedRows(blocks: Block[]): Block[] {
       if (continuation) return [{ kind: "detached", ...continuation }];
       const narrowerRows = splitNarrowerRows(table, block.lines);
       const detached = narrowerRows ?? selectData(splitCompleteRows(table, block.lines));
+      const ambiguousRows = detached ? undefined : selectData(splitAmbiguousRows(table, block.lines));
+      if (ambiguousRows) return [{ kind: "detached", ...ambiguousRows }];
       // After narrower rows, a later row may belong either to them or to the table.
       table = narrowerRows ? { ...table, startLines: [] } : createReferenceTable(block.lines);
       return [detached ? { kind: "detached", ...detached } : block];

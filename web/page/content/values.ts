@@ -61,6 +61,12 @@ const STARTS_WITH_NAME_PATTERN = /^(?:\d-)?\p{L}/u;
 /** As in `5% Dextrose` and `6MP`. */
 const NAME_AFTER_NUMBER_PATTERN = /\s\p{Lu}\p{Ll}|^\d\p{Lu}{2}/u;
 const CLAUSE_END_PATTERN = /[.,;!?]["'”’»]?\s/;
+/** As in `2 amp. Atropine` and `500 ml Saline`. */
+const DOSE_BEFORE_NAME_PATTERN = /\p{N}\s?[\p{L}%]*(?:\.\s\p{L}|\s\p{Lu}\p{Ll})/u;
+/** These units need no dot, so a dot after one more likely ends a sentence. */
+const ENDS_WITH_METRIC_UNIT_PATTERN = /\p{N}\s?(?:[mµμk]?[gl]|mcg|%)(?:\/\p{L}+)*$/iu;
+/** The characters that `startsDoseFirstList` reads. It keeps the time linear. */
+const MAX_LIST_LENGTH = 200;
 /** Right-to-left text with no end of a sentence before it. */
 const RTL_CONTINUATION_PATTERN = new RegExp(`^[^\\p{L}\\p{N}.;!?]*[${RTL_RANGES}]`, "u");
 /** The lower limit of a range, with its dash. */
@@ -105,7 +111,8 @@ function listLatinRuns(line: string, values: ValueRange[]): ValueRange[][] {
   let hasName = false;
   for (const value of values) {
     const [gap, text] = [line.slice((latinRun?.at(-1) ?? value).end, value.start), line.slice(value.start, value.end)];
-    if (latinRun && !LATIN_TEXT_END_PATTERN.test(gap) && (hasName || !CLAUSE_END_PATTERN.test(gap))) {
+    const endsGroup = !hasName && CLAUSE_END_PATTERN.test(gap) && !startsDoseFirstList(line, gap, value);
+    if (latinRun && !LATIN_TEXT_END_PATTERN.test(gap) && !endsGroup) {
       latinRun.push(value);
     } else {
       runs.push([value]);
@@ -114,6 +121,14 @@ function listLatinRuns(line: string, values: ValueRange[]): ValueRange[][] {
     hasName ||= startsWithName(line, value) || NAME_AFTER_NUMBER_PATTERN.test(text);
   }
   return runs;
+}
+
+/** Returns whether `gap` is the dot of a unit before the name `value`, as in `1 amp. Adrenaline, 2 amp. Atropine`. */
+function startsDoseFirstList(line: string, gap: string, value: ValueRange): boolean {
+  if (!/^\.\s$/.test(gap) || !startsWithName(line, value)) return false;
+  const [list = ""] = line.slice(value.start, value.start + MAX_LIST_LENGTH).split(LATIN_TEXT_END_PATTERN, 1);
+  const hasMetricUnit = ENDS_WITH_METRIC_UNIT_PATTERN.test(getTextBefore(line, value.start - gap.length));
+  return DOSE_BEFORE_NAME_PATTERN.test(hasMetricUnit ? (/\p{N}\P{N}*$/u.exec(list)?.[0] ?? "") : list);
 }
 
 /**
