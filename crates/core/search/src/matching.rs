@@ -6,7 +6,7 @@ use crate::query::{
     INNER_QUALITY, KNOWN_WORD_FACTOR, MAX_WORD_COUNT, PREFIX_QUALITY, QueryWord, get_correction_quality,
 };
 use crate::text::{MAX_WORD_BYTES, compute_letter_mask, get_edit_limit, is_single_character_word, is_stop_word};
-use crate::token::{Token, is_same_word};
+use crate::token::{Token, find_rh_sign, is_same_word};
 
 /// The quality of a match with another inflection.
 pub(crate) const STEM_QUALITY: f32 = 0.95;
@@ -76,9 +76,20 @@ pub(crate) fn changes_meaning(typed: &[Token], title: &[Token]) -> bool {
         |volume: &str| list_volumes(title).next().is_some() && list_volumes(title).all(|other| other != volume);
     let typed = &typed[..typed.len().min(MAX_COMPARED_TOKEN_COUNT)];
     have_opposite_polarity(typed, title)
+        || changes_blood_group(typed, title)
         || list_volumes(typed).next().is_some_and(changes_volume)
         || typed.windows(2).take(2 * MAX_WORD_COUNT).any(changes_letter)
         || typed.iter().enumerate().take(2 * MAX_WORD_COUNT).any(changes_token)
+}
+
+/// Returns whether `title` has only groups other than A with the Rh sign that follows a possible article in `typed`.
+fn changes_blood_group(typed: &[Token], title: &[Token]) -> bool {
+    let mut article_indexes =
+        (0..typed.len()).filter(|&index| typed[index].text == "a" && !typed[index].is_designation);
+    let Some((sign, _)) = article_indexes.find_map(|index| find_rh_sign(&typed[index + 1..])) else { return false };
+    let groups = title.iter().filter(|token| matches!(&*token.text, "a" | "ab" | "b" | "o"));
+    let mut groups = groups.filter(|group| group.get_sign() == Some(sign)).peekable();
+    groups.peek().is_some() && groups.all(|group| typed.iter().all(|token| token.text != group.text))
 }
 
 /// Returns the millilitres of each concentration: 5 for "10 mg/5 ml", and 1 for "10 mg/ml".
@@ -127,6 +138,9 @@ pub(crate) fn grade_signs(token: &Token, other: &Token) -> Grade {
         _ if other.is_digit_group && token.preceding_number != other.preceding_number => Grade::Approximate,
         _ if token.may_be_decimals != other.may_be_decimals => Grade::Approximate,
         _ if token.is_negative() != other.is_negative() && token.adjacent_sign != Some('-') => Grade::Ambiguous,
+        _ if token.adjacent_sign == Some('+') && token.get_sign().is_none() && other.get_sign() == Some('-') => {
+            Grade::Ambiguous
+        }
         true if token.requires_sign() => Grade::Approximate,
         true => Grade::Partial,
         false => Grade::Whole,

@@ -74,12 +74,13 @@ pub(crate) fn mark_number_separators(text: &str) -> String {
 pub(crate) fn separate_number_lists(text: &str) -> Option<String> {
     const SEPARATORS: [char; 3] = [',', '.', '/'];
     let mut separated: Option<String> = None;
-    for run in text.split(|character: char| !character.is_ascii_digit() && !SEPARATORS.contains(&character)) {
+    for run in text.split(|character: char| !is_digit(character) && !SEPARATORS.contains(&character)) {
         let start = run.as_ptr().addr() - text.as_ptr().addr();
         let run = run.trim_end_matches(SEPARATORS);
         let is_list = |separator: &char| {
-            let numbers =
-                || run.split(*separator).map(|item| parse_digits(item).filter(|_| matches!(item.len(), 1 | 2)));
+            let numbers = || {
+                run.split(*separator).map(|item| parse_digits(item).filter(|_| matches!(item.chars().count(), 1 | 2)))
+            };
             numbers().count() >= 3 && numbers().is_sorted_by(|left, right| left.is_some() && left < right)
         };
         if run.len() >= "0,1,2".len()

@@ -54,7 +54,7 @@ pub(crate) fn fold_phrase(tokens: &[Token]) -> String {
     let mut phrase = String::new();
     for token in tokens {
         phrase.push_str(&stem_word(&token.text));
-        phrase.extend(token.written_sign.into_iter().chain([' ']));
+        phrase.extend(token.written_sign.or(token.get_dose_sign()).into_iter().chain([' ']));
     }
     phrase
 }
@@ -67,7 +67,7 @@ fn list_readings(tokens: &[Token], has_whole_terms: bool) -> Vec<Vec<Reading>> {
         let is_unit = tokens[..index].last().is_some_and(|previous| previous.unit == Some(&token.text));
         let create_reading = |text: &str, token_count: usize| Reading {
             stem: stem_word(text).into(),
-            sign: tokens[index + token_count - 1].written_sign,
+            sign: tokens[index + token_count - 1].written_sign.or(token.get_dose_sign()),
             token_count,
             start_offsets: if is_unit { Vec::new() } else { list_start_offsets(text) },
         };
@@ -244,6 +244,7 @@ impl<'a> PhraseTable<'a> {
                 replaced.extend(
                     token.adjacent_sign.filter(|_| token.is_numeric()).into_iter().flat_map(|sign| [sign, ' ']),
                 );
+                replaced.extend(token.get_dose_sign());
                 replaced.push_str(&token.attach_sign(&text, token.written_sign));
                 replaced.extend(token.unit.filter(|&unit| unit == "%"));
                 (index, has_other_words) = (index + 1, has_other_words || !is_stop_word(&token.text));

@@ -35,7 +35,10 @@ const DEGREE_UNITS: [&str; 7] = ["°", "度", "摄氏", "摄氏度", "攝氏", "
 const SIGNED_UNITS: [&str; 6] = ["c", "celsius", "degree", "degrees", "f", "sd"];
 const SIGNED_SCALES: [&str; 9] = ["score", "t值", "t値", "t评分", "tスコア", "z值", "z値", "z评分", "zスコア"];
 
-/// A dash before a dose in these units is no sign.
+/// A dash before an age or a duration in these units is probably punctuation.
+const TIME_UNITS: [&str; 5] = ["day", "hour", "month", "week", "year"];
+
+/// A dash before a dose in these units contradicts other signs, but matches a dose without one.
 const DOSE_UNITS: [&str; 7] = ["iu", "mcg", "mg", "ug", "μg", "мг", "мкг"];
 
 /// A letter after these is no blood group.
@@ -85,11 +88,11 @@ pub(crate) struct Token {
     pub is_sign_doubtful: bool,
     /// A `+` or `-` before a number or after a word that is probably punctuation: "freezer - 20", "HIV - partner".
     pub adjacent_sign: Option<char>,
-    /// Whether it is a temperature or a score. Unlike a dose or an age, these can be negative.
+    /// Whether it is a temperature, a score, or another number with a minus that is no dose or age.
     pub is_signed_quantity: bool,
     /// Whether it may follow a decimal separator: "0. 5", "2 .5", "2。5", "،5".
     pub may_be_decimals: bool,
-    /// The sign that the next word names: "HER2-negative".
+    /// The sign that the next word names, as in "HER2-negative", or the minus of a dose: "-1 mg".
     pub named_sign: Option<char>,
     /// A sign between spaces after a blood group or a receptor, which may also be a dash: "O - donor".
     pub detached_sign: Option<char>,
@@ -122,6 +125,15 @@ impl Token {
 
     pub fn is_negative(&self) -> bool {
         self.is_sign_leading && self.written_sign == Some('-')
+    }
+
+    fn has_dose_unit(&self) -> bool {
+        self.unit.is_some_and(|unit| DOSE_UNITS.contains(&unit))
+    }
+
+    /// Returns the minus of "-1 mg", which [`split_tokens`] removes from `written_sign`.
+    pub fn get_dose_sign(&self) -> Option<char> {
+        self.named_sign.filter(|&sign| sign == '-' && self.adjacent_sign == Some('-') && self.has_dose_unit())
     }
 
     /// Returns whether `other` is this word with its `adjacent_sign` as a sign.
@@ -225,16 +237,22 @@ pub(crate) fn is_same_word(word: &str, other: &str) -> bool {
 pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
     let mut tokens = split_revision_tokens(text, READER_REVISION);
     resolve_blood_groups(&mut tokens);
-    for token in &mut tokens {
-        if token.is_negative() && token.unit.is_some_and(|unit| DOSE_UNITS.contains(&unit)) {
+    for index in 0..tokens.len() {
+        let [token, following @ ..] = &mut tokens[index..] else { break };
+        if !token.is_negative() {
+            continue;
+        } else if token.has_dose_unit() {
             (token.written_sign, token.is_sign_leading, token.is_sign_doubtful) = (None, false, false);
+            (token.named_sign, token.adjacent_sign) = (Some('-'), Some('-'));
+        } else if matches!(token.unit, None | Some("mmol")) {
+            token.is_signed_quantity |= !following.first().is_some_and(|next| is_one_of(&next.text, &TIME_UNITS));
         }
     }
     tokens
 }
 
 /// Returns the sign of the Rh factor that starts `tokens`, and the tokens after that sign.
-fn find_rh_sign(tokens: &[Token]) -> Option<(char, &[Token])> {
+pub(crate) fn find_rh_sign(tokens: &[Token]) -> Option<(char, &[Token])> {
     tokens.first().filter(|first| RH_WORDS.contains(&&*first.text))?;
     tokens.iter().take(3).enumerate().find_map(|(index, token)| {
         let sign = token.written_sign.filter(|_| !token.is_sign_leading).or(parse_sign_word(&token.text))?;
@@ -244,7 +262,15 @@ fn find_rh_sign(tokens: &[Token]) -> Option<(char, &[Token])> {
 
 /// Corrects the letters that were or were not read as a blood group with a sign, from their context.
 fn resolve_blood_groups(tokens: &mut [Token]) {
-    let has_positive_word = tokens.iter().any(|token| parse_sign_word(&token.text) == Some('+'));
+    // The "positive" of "ER positive" describes no other word. A lowercase "a" can be an article.
+    let has_own_sign = |token: &Token| {
+        [&BLOOD_GROUPS[..], &RECEPTORS, &RH_WORDS].iter().any(|names| names.contains(&&*token.text))
+            && (token.text != "a" || token.capital_count > 0)
+    };
+    let has_positive_word = tokens.iter().enumerate().any(|(index, token)| {
+        parse_sign_word(&token.text) == Some('+')
+            && (token.starts_clause || !tokens[..index].last().is_some_and(has_own_sign))
+    });
     for index in 0..tokens.len() {
         let (preceding, [token, following @ ..]) = tokens.split_at_mut(index) else { break };
         let previous = preceding.last().filter(|_| !token.starts_clause);
@@ -448,7 +474,11 @@ fn mark_possible_signs(tokens: &mut [Token], spans: &[Range<usize>], decomposed:
 fn is_signed_quantity(name: &str, unit: &str) -> bool {
     let unit_word = unit.split(|next: char| !next.is_ascii_alphanumeric()).next().unwrap_or_default();
     let is_scale = |scale: &&str| {
-        name.get(name.len().saturating_sub(scale.len())..).is_some_and(|suffix| suffix.eq_ignore_ascii_case(scale))
+        name.split_at_checked(name.len().saturating_sub(scale.len())).is_some_and(|(prefix, suffix)| {
+            // "Ct值" is not "T值".
+            suffix.eq_ignore_ascii_case(scale)
+                && (scale.is_ascii() || !prefix.ends_with(|last: char| last.is_ascii_alphabetic()))
+        })
     };
     DEGREE_UNITS.iter().any(|degrees| unit.starts_with(degrees))
         || SIGNED_UNITS.iter().any(|other| other.eq_ignore_ascii_case(unit_word))

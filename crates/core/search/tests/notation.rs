@@ -226,8 +226,94 @@ fn keyword_and_synonym_keep_a_minus_sign_after_a_script_without_spaces() {
 fn only_a_spaced_dash_after_a_word_selects_the_negative_title() {
     let titles = ["HIV+ partner advice", "HIV- partner advice"];
     assert_first_hits(&titles, &[("HIV - partner", titles[1], false), ("HIV + partner", titles[0], false)]);
+    assert_first_hits(&titles, &[("HIV-infected partner", titles[0], true)]);
     let titles = ["HIV- partner of a patient", "HIV+ partner"];
     assert_first_hits(&titles, &[("HIV-infected partner", titles[1], true)]);
+}
+
+/// Each case is a term, its exact first hit and a competing title.
+fn assert_first_titles(cases: &[(&str, [&str; 2])]) {
+    for (term, titles) in cases {
+        assert_first_hits(titles, &[(term, titles[0], false)]);
+    }
+}
+
+#[test]
+fn spaced_plus_does_not_select_a_negative_result() {
+    assert_first_titles(&[
+        ("HIV + mother", ["HIV positive mother: risks and advice", "HIV negative mother"]),
+        ("covid + isolation", ["COVID positive: isolation at home", "COVID negative: isolation"]),
+    ]);
+}
+
+#[test]
+fn positive_word_of_another_group_or_receptor_keeps_a_spaced_minus() {
+    assert_first_titles(&[
+        (
+            "Rh - mother with Rh positive baby",
+            ["Rh negative mother with an Rh positive baby: anti-D", "Rh positive mother and baby"],
+        ),
+        (
+            "ER positive HER2 - tumour",
+            ["ER positive, HER2 negative tumour: hormone therapy", "ER positive, HER2 positive tumour"],
+        ),
+        ("Rh - a positive result", ["Rh positive result", "Rh negative: a positive result of the baby"]),
+    ]);
+}
+
+#[test]
+fn possible_article_before_rh_does_not_select_another_group() {
+    assert_first_titles(&[
+        ("Is A Rh negative rare", ["Type A Rh negative: how rare it is among donors", "Type B Rh negative is rare"]),
+        ("a rh negative pregnancy", ["Pregnancy with blood type A Rh negative", "Pregnancy with type O Rh negative"]),
+        ("A Rh negative mother", ["Type A Rh negative mother: antibodies", "Type O Rh negative mother"]),
+        ("a rh negative mother and O- baby", ["Rh negative mother with O- baby", "Type A Rh negative mother"]),
+    ]);
+}
+
+#[test]
+fn minus_of_a_dose_contradicts_a_plus() {
+    assert_first_titles(&[
+        ("warfarin -1 mg", ["Warfarin -1 mg after a high INR", "Warfarin +1 mg"]),
+        ("insulin -2IU", ["Insulin correction -2 IU when glucose is low", "Insulin correction +2 IU"]),
+        ("warfarin +1 mg", ["Warfarin +1 mg after a low INR", "Warfarin -1 mg"]),
+    ]);
+}
+
+#[test]
+fn spaced_minus_selects_a_negative_value_that_is_no_dose_or_age() {
+    assert_first_titles(&[
+        ("T-score - 2.5", ["T-score of -2.5: osteoporosis", "T-score of 2.5"]),
+        ("glasses - 6 diopters", ["Glasses for -6 diopters (myopia)", "Glasses for +6 diopters"]),
+        ("base excess - 5", ["Base excess of -5 mmol/l in sepsis", "Base excess of 5 mmol/l"]),
+        ("ibuprofen dose - 6 years", ["Ibuprofen dose from 6 years", "Ibuprofen dose 3 months -6 years"]),
+        ("paracetamol - 5 ml", ["Paracetamol 5 ml", "Paracetamol and codeine -5 ml"]),
+    ]);
+}
+
+#[test]
+fn hyphen_after_a_name_that_ends_like_a_score_is_no_minus() {
+    assert_first_titles(&[
+        ("Ct值35", ["核酸Ct值-35的意义", "核酸Ct值30 隔离35天"]),
+        ("CAT评分10", ["CAT评分-10分", "CAT评分20分 10个问题"]),
+    ]);
+}
+
+#[test]
+fn number_list_prefers_its_own_order_in_any_digits() {
+    assert_first_titles(&[
+        ("insulin 4/6/8 units", ["Insulin 4/6/8 units with meals", "Insulin 8-6-4 units"]),
+        ("واکسن ۲/۴/۶", ["واکسن 2/4/6 ماهگی", "واکسن 6 سالگی"]),
+    ]);
+}
+
+#[test]
+fn synonym_keeps_the_minus_of_a_dose() {
+    let records = create_titled_records(&["Warfarin -1 mg after a high INR", "Warfarin +1 mg"]);
+    let mut rules = PhraseRules::default();
+    rules.add_synonym(&["coumadin".to_owned()], "warfarin");
+    let results = MemoryIndex::build(&records).with_rules(rules).run_search("coumadin -1 mg");
+    assert_eq!(results.hits[0].key, records[0].key);
 }
 
 #[test]

@@ -122,6 +122,21 @@ fn capital_ve_finds_its_title_and_pin_in_revision_4() {
 }
 
 #[test]
+fn pin_of_revision_3_with_a_negative_dose_matches_after_any_dash() {
+    // The encoding of no synonyms, and of one pin with its phrases, title and key.
+    let pins = vec![((vec!["5- mg taper "], "Emergency"), "key-0")];
+    let old_rules = postcard::from_bytes(&postcard::to_stdvec(&(0u8, pins)).unwrap()).unwrap();
+    let records = create_titled_records(&["Emergency"]);
+    let mut rules = tpir_search::PhraseRules::default();
+    rules.add_pin(&["-5 mg taper".to_owned()], "key-0", Some(&records[0]));
+    assert!(rules == old_rules);
+    let index = MemoryIndex::build_revision(&records, &[], 3).with_rules(old_rules);
+    for term in ["-5 mg taper", "(-5 mg taper)", "\u{2212}5 mg taper", "\u{FF0D}5 mg taper"] {
+        assert_eq!(index.run_search(term).hits.len(), 1, "{term}");
+    }
+}
+
+#[test]
 fn signs_of_revision_5_are_written_only_after_a_rebuild() {
     let mut records = common::create_titled_records(&["Plasma", "Vaccine"]);
     records[0].hints.keywords = vec!["A-VE".to_owned()];
