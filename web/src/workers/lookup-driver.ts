@@ -6,6 +6,7 @@ import type { ClientConfig, Operation } from "../types.js";
 import { ActivityTracker } from "./activity-tracker.js";
 import type { JobOutcome } from "./decoder-queue.js";
 import { Semaphore } from "./semaphore.js";
+import { StartLimiter } from "./start-limiter.js";
 import { limitStorageTime, type StoredState } from "./stored-state.js";
 import { clampTimeout, TIMER_ERROR_MS } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
@@ -38,6 +39,8 @@ export class LookupDriver {
   #reportOutdatedConfig: ((message: string) => void) | undefined;
   readonly #activity: ActivityTracker;
   readonly #operationPermits = new Semaphore(MAX_CONCURRENT_OPERATION_COUNT);
+  /** Absent in Node.js, where `#operationPermits` starts one operation in each turn of the event loop. */
+  readonly #startLimiter = typeof setImmediate === "function" ? undefined : new StartLimiter();
   #isClosed = false;
 
   /** Calls `createStoredState` once `config` has been validated. */
@@ -142,9 +145,9 @@ export class LookupDriver {
       notifyReply?.();
     };
     // Without a permit the deadline has passed, so the first poll refuses the operation.
-    const hasPermit = await this.#operationPermits.acquirePermit(
-      planner.getDeadlineMs() + TIMER_ERROR_MS - performance.now(),
-    );
+    const getTimeoutMs = (): number => planner.getDeadlineMs() + TIMER_ERROR_MS - performance.now();
+    const hasPermit = await this.#operationPermits.acquirePermit(getTimeoutMs());
+    const endStart = await this.#startLimiter?.beginStart(getTimeoutMs());
     try {
       for (;;) {
         const step = planner.poll(performance.now());
@@ -178,6 +181,8 @@ export class LookupDriver {
             if (!outcome) throw new Error("the operation has no result");
             return outcome;
           default:
+            // The next operation's requests must not wait for work that depends on a key.
+            endStart?.();
             outcome = await runDecoderStep(step, planner);
             if (outcome?.isLate && acceptsLateResult) await waitForLateOutput(outcome.output);
         }
@@ -186,6 +191,7 @@ export class LookupDriver {
       // Replies that arrive later still update the session.
       isDone = true;
       planner.free();
+      endStart?.();
       if (hasPermit) this.#operationPermits.releasePermit();
     }
   }
