@@ -34,6 +34,8 @@ const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(3);
 const RECHECK_AGE_DIVISOR: u32 = 64;
 /// A younger lookup that the floor overtakes has met slow operators, and a reservation would make all wait for them.
 const MIN_STARVATION_AGE: Duration = Duration::from_secs(2);
+/// A driver whose thread stalls lengthens the deadline of decoding by up to this, and does not poll meanwhile.
+const MAX_DECODING_DURATION: Duration = Duration::from_secs(2);
 const RETRY_AFTER_RANGE: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug)]
@@ -273,7 +275,8 @@ impl Lookup {
             self.phase = phase;
             match step {
                 Some(Step::WaitUntil(_)) if !self.outbox.is_empty() => {}
-                Some(Step::WaitUntil(time)) => return Step::WaitUntil(time.min(self.deadline)),
+                // A verified result may wait beyond the deadline.
+                Some(Step::WaitUntil(time)) if now < self.deadline => return Step::WaitUntil(time.min(self.deadline)),
                 Some(step) => return step,
                 None => {}
             }
@@ -305,7 +308,7 @@ impl Lookup {
             Phase::Verified(result) => {
                 // A pinned row is no result until its group's other rows have verified.
                 if self.pin.is_none() {
-                    result.queue_entry.renew(now);
+                    result.queue_entry.renew(now + MAX_DECODING_DURATION);
                 }
                 let step = Step::Verified(self.query.get_row(&result.manifest, self.attempt_count));
                 (Phase::Decoding(result), Some(step))

@@ -94,6 +94,30 @@ async fn lookup_that_is_overtaken_while_its_row_is_parsed_is_repeated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn row_with_a_long_decoding_deadline_is_not_overtaken_even_by_a_result_at_its_timeout() {
+    for lookup_timeout in [Duration::from_secs(30), Duration::from_millis(1500)] {
+        for key in ["key-1", "absent"] {
+            let transport = SimulatedTransport::new(respond_honestly);
+            let client = transport.create_client(ClientOptions { lookup_timeout, ..ClientOptions::default() });
+            let mut decoding_lookup = Box::pin(client.get(key));
+            while transport.get_age() < ROUND_TRIP + QUERY_LATENCY + Duration::from_millis(10) {
+                sleep(Duration::from_millis(1)).await;
+                assert!(futures::poll!(&mut decoding_lookup).is_pending());
+            }
+            let min_version = transport.list_query_versions()[0] + 1;
+            let resume_lookup = async {
+                sleep(Duration::from_secs(2)).await;
+                decoding_lookup.await
+            };
+            let (earlier, later) = tokio::join!(resume_lookup, client.get_with_min_version("key-2", min_version));
+            assert_eq!(earlier.unwrap().attempt_count(), 1);
+            assert!(later.unwrap().version() >= min_version);
+            assert_eq!(transport.count_requests(QUERY_PATH), 2 * 5);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn requests_complete_after_success_after_cancellation_and_after_the_client_is_dropped() {
     // The first request to each lookup's first member is slow, so a resend completes the lookup.
     let mut previous_time = Duration::ZERO;

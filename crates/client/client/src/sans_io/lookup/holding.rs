@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Lookup, MIN_STARVATION_AGE, Phase, Step, Transition, VerifiedResult};
+use super::{Lookup, MAX_DECODING_DURATION, MIN_STARVATION_AGE, Phase, Step, Transition, VerifiedResult};
 use crate::sans_io::backlog::BacklogState;
 
 /// A result waits for concurrent lookups at lower versions for this multiple of its own latency.
@@ -36,9 +36,11 @@ impl Hold {
 
 impl Lookup {
     pub(super) fn hold_result(&mut self, mut result: VerifiedResult, mut hold: Hold, now: Duration) -> Transition {
+        // One result that overtook the rows being decoded would make all repeat, and reach their own deadlines.
+        let ordering_deadline = self.deadline.saturating_add(MAX_DECODING_DURATION);
         let poll_time = if self.must_hold_result(&result, &mut hold, now) {
             self.compute_recheck_time(now)
-        } else if !result.queue_entry.release(now) && now < self.deadline {
+        } else if !result.queue_entry.release(now) && now < ordering_deadline {
             self.compute_recheck_time(now).min(now + MAX_RELEASED_RECHECK_INTERVAL)
         } else {
             result.queue_entry.renew(now);
