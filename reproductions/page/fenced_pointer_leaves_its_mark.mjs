@@ -6,7 +6,8 @@
 import { IS_CONTROL, runCheck } from "./support.mjs";
 import { checkOffsets } from "./text_offsets.mjs";
 
-const TABLE = "Drug          Children    Adults\nParacetamol   250 mg      500 mg\nIbuprofen     100 mg      200 mg\n\n";
+const TABLE =
+  "Drug          Children    Adults\nParacetamol   250 mg      500 mg\nIbuprofen     100 mg      200 mg\n\n";
 const SCALE = `0ml--1ml--2ml--3ml--4ml--5ml\n${" ".repeat(20)}^ fill to here`;
 
 await runCheck(() =>
