@@ -21,6 +21,7 @@ TOOLS = {
     "page/browser_reader.mjs",
     "recovery/random_owner_procedures.py",
     "recovery/random_procedures.py",
+    "storage/random_group_changes.py",
     "scale/generate_text_table.py",
 }
 SECTION_PATTERN = re.compile(r"(?<=^## Known issues\n).*?(?=^## )", re.MULTILINE | re.DOTALL)

@@ -3,6 +3,7 @@
 Promises: B5, C13, O7. As in F722, each operator has two replicas, and a TCP proxy without its backend resets the handshakes of
 replica 1. Operators 6 and 7 have also lost replica 0 in that way. Replica 0 of the other five is ready and idle.
 With --three-replicas, all seven operators have one idle replica and two stopped ones.
+With --five-replicas (F913), five operators have one idle replica and four stopped ones, and two have none that runs.
 
 Cause: `RetryPolicy::record_failed_round` allowed two rounds once three operators had reset a handshake at any endpoint.
 With --control, there is no proxy, so the stopped replicas refuse connections. READER names another build for `tpir get`.
@@ -21,7 +22,8 @@ from contextlib import suppress
 from tpir_cluster import TPIR, Cluster, create_records, require_condition, run_scenario
 
 LOOKUP_COUNT = 200
-REPLICA_COUNT, LIVE_OPERATOR_COUNT = (3, 7) if "--three-replicas" in sys.argv else (2, 5)
+REPLICA_COUNT = 5 if "--five-replicas" in sys.argv else 3 if "--three-replicas" in sys.argv else 2
+LIVE_OPERATOR_COUNT = 7 if "--three-replicas" in sys.argv else 5
 MEMORY_LIMIT_BYTES = 2 << 30
 
 
@@ -50,10 +52,12 @@ def check_lookups(is_control: bool) -> tuple[bool, str]:
             )
             errors = Counter(result.stderr.strip().split(";")[0] for result in results if result.returncode != 0)
         require_condition(all(node.is_ready() for node in running_nodes), "a running node is not ready")
-        refusal_count = sum(count for error, count in errors.items() if "overloaded" in error)
+        refusal_count = sum(
+            count for error, count in errors.items() if "overloaded" in error or "fewer than five" in error
+        )
         return (
             refusal_count > 0,
-            f"{refusal_count} of {LOOKUP_COUNT} lookups refused as overloaded: {errors.most_common(2)}",
+            f"{refusal_count} of {LOOKUP_COUNT} lookups refused: {errors.most_common(2)}",
         )
 
 
