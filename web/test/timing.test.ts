@@ -11,9 +11,11 @@ import { RpcChannel } from "../src/rpc.js";
 import type { LookupResult, OperationOptions, SearchResults } from "../src/types.js";
 import { createDecoderHandlers, DecoderService } from "../src/workers/decoder-service.js";
 import { Http2Transport } from "../src/workers/http2-transport.js";
+import { LookupDriver } from "../src/workers/lookup-driver.js";
 import { NetworkService } from "../src/workers/network-service.js";
+import { StoredState } from "../src/workers/stored-state.js";
 import { sleep } from "../src/workers/timers.js";
-import { initSync } from "../wasm/tpir_wasm.js";
+import { initSync, type Session } from "../wasm/tpir_wasm.js";
 import { runProgram, TestCluster } from "./support/cluster.js";
 import { waitUntil } from "./support/server.js";
 
@@ -131,6 +133,44 @@ describe("the client's traffic", () => {
       }
     });
   }
+
+  // Only a poll discards a version whose signing key the records retire.
+  test("chooses no version to persist before a custom store's records have been read", async (context) => {
+    let [blocker, unblockStore] = [Promise.resolve(), (): void => {}];
+    const events: string[] = [];
+    const store = {
+      raiseVersion: async (version: bigint) => version,
+      readRootRecords: async () => {
+        await blocker;
+        events.push("read");
+        return [];
+      },
+    };
+    const createStoredState = (session: Session) => new StoredState(session, store, true, undefined, () => {});
+    const driver = new LookupDriver(config, 120_000, new Http2Transport(), createStoredState, () => {});
+    context.after(() => driver.close());
+    await waitUntil(() => events.length > 0);
+    blocker = new Promise((resolve) => (unblockStore = resolve));
+    await driver.runOperation({
+      acceptsLateResult: false,
+      reportBytes: () => {},
+      startPlanner: (session) => {
+        const planner = session.startLookup(new TextEncoder().encode("binary"), 0n, performance.now());
+        const poll = planner.poll.bind(planner);
+        planner.poll = (nowMs) => {
+          const step = poll(nowMs);
+          if (step.kind !== "send" && step.kind !== "wait") events.push(step.kind);
+          return step;
+        };
+        return planner;
+      },
+      runDecoderStep: async () => {
+        setImmediate(unblockStore);
+        return { isLate: false, output: Promise.resolve() };
+      },
+    });
+    assert.deepEqual(events, ["read", "findRecord", "read", "persistFloor", "return"]);
+  });
 
   test("continues while the decoder is blocked", async (context) => {
     const decoder = new DecoderService();

@@ -129,7 +129,7 @@ export class LookupDriver {
     return limitStorageTime(this.#storedState.loadState(), performance.now() + this.#session.getTimeoutMs());
   }
 
-  /** No result is returned before `refresh` has imported the root records that other clients have stored. */
+  /** No version is persisted or returned before `refresh` has imported the root records of the store's other clients. */
   async #runPlanner<T>(
     { acceptsLateResult, startPlanner, runDecoderStep, reportBytes }: OperationHandle<T>,
     refresh: Promise<void>,
@@ -172,7 +172,6 @@ export class LookupDriver {
               await limitStorageTime(this.#storedState.refreshFloor(), planner.getDeadlineMs());
               break;
             }
-            await refresh;
             await limitStorageTime(this.#storedState.persistFloor(step.version), planner.getDeadlineMs());
             break;
           case "refuse":
@@ -185,6 +184,8 @@ export class LookupDriver {
             endStart?.();
             outcome = await runDecoderStep(step, planner);
             if (outcome?.isLate && acceptsLateResult) await waitForLateOutput(outcome.output);
+            // The next poll discards a version that the imported records retire, before it can be persisted.
+            if (outcome) await refresh;
         }
       }
     } finally {
