@@ -14,8 +14,9 @@ The lock was released by closing a descriptor of which the child had a copy.
 
 ## Fix
 
-The lock is released explicitly, and is taken only when a version is not yet known to be durable. A parent that exited between locking and unlocking still left the lock to its
-child, until the fix of F842.
+The lock is released explicitly, and is taken only when a version is not yet known to be durable. POSIX record locks,
+which a child does not inherit, would not exclude release 0.3.0. If a parent is killed between locking and unlocking, a
+child forked in that moment still holds the lock.
 
 ## Cost
 
@@ -23,4 +24,4 @@ None.
 
 ## Test
 
-`check_release_after_fork` in `crates/client/client/tests/floor_lock.rs`.
+`floor_file::tests::lock_is_released_while_a_copy_of_its_descriptor_is_open`.

@@ -1,12 +1,13 @@
-# F842: a parent that exited after a `fork` left the floor locked
+# F842: a parent that exits after a `fork` leaves the floor locked
+
+The bug is open.
 
 - **Found by:** A model tester.
-- **Symptom:** After about one daemonization in 50, every client of the floor was refused as `floor_storage` until the daemon exited.
+- **Symptom:** After about one daemonization in 50, with a lookup running on another thread, every client of the floor is refused as `floor_storage` until the daemon exits.
 - **Cause:** A child inherits a `flock`, and a parent that has exited cannot unlock it as the fix of F81 does.
-- **Fix:** Processes exclude each other with a POSIX record lock, which no child inherits. That lock does not exclude threads, so each process also takes a `flock` of a file named by its
-  id; a static mutex would miss a second copy of the library. The old file's `flock` is now shared, which still excludes release 0.3.0.
-- **Not chosen:** Closing the descriptor in a `pthread_atfork` handler needs unsafe code in the client.
-- **Limit:** While such a daemon lives, it still blocks programs of 0.3.0, and a process that is given its parent's id. An application that itself opens and closes
-  `<floor_file>.locks/writer` releases the record lock.
-- **Cost:** The directory `<floor_file>.locks`, and two more locks and one listing for each new version.
-- **Test:** `crates/client/client/tests/floor_lock.rs`, and `reproductions/clients/exited_parent_keeps_floor_locked.py`.
+- **Failed attempt:** Processes took a POSIX record lock, which no child inherits, and threads a `flock` of a file named by the process id, both in a new directory.
+  That caused the likelier [F936](F936-root-lookup-blocks-floor-owner.md), and was undone.
+- **Rejected, by reading:** A record lock of the existing `.lock` file needs a shared `flock` of it too, to exclude release 0.3.0. On macOS and over NFS, the two kinds conflict.
+  It also does not exclude a second copy of the library in one process, so the floor could decrease.
+- **Left to try:** Close the descriptor in a `pthread_atfork` handler, which needs unsafe code in the client.
+- **Test:** `reproductions/clients/exited_parent_keeps_floor_locked.py`, an expected failure.

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tpir_table::TableId;
 
-use super::floor_lock::lock_floor;
 use super::storage_queue::CoalescingQueue;
 
 const FORMAT_VERSION: u32 = 1;
@@ -32,6 +31,15 @@ pub(super) struct FloorFile {
     requested_version: Arc<AtomicU64>,
     /// An update yields the stored floor, and when it was read.
     updates: CoalescingQueue<Result<(u64, Instant), String>>,
+}
+
+/// Closing the descriptor would not release the lock while the child of a `fork` has a copy of it.
+struct FileLock(File);
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,13 +133,21 @@ impl FloorFile {
         if version <= stored_version.min(self.durable_version.load(Ordering::Relaxed)) {
             return Ok(stored_version);
         }
-        let _lock = lock_floor(&self.path).map_err(|error| self.format_error(error))?;
+        let _lock = self.acquire_file_lock().map_err(|error| self.format_error(error))?;
         let stored_version = self.read_version()?;
         if version > stored_version {
             self.replace_content(version).map_err(|error| self.format_error(error))?;
         }
         self.durable_version.fetch_max(version.max(stored_version), Ordering::Relaxed);
         Ok(version.max(stored_version))
+    }
+
+    /// The lock is on a separate file, because replacing the floor file changes its inode.
+    fn acquire_file_lock(&self) -> io::Result<FileLock> {
+        self.path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let file = File::create(self.path.with_added_extension("lock"))?;
+        file.lock()?;
+        Ok(FileLock(file))
     }
 
     fn replace_content(&self, version: u64) -> io::Result<()> {
@@ -167,6 +183,15 @@ mod tests {
     fn relative_path_is_resolved_against_the_working_directory_at_creation() {
         let file = FloorFile::new("floor.toml".into(), TableId([1; 16])).unwrap();
         assert_eq!(file.get_path(), std::env::current_dir().unwrap().join("floor.toml"));
+    }
+
+    /// The child of a `fork` holds such a copy of every descriptor.
+    #[test]
+    fn lock_is_released_while_a_copy_of_its_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = FloorFile::new(directory.path().join("floor.toml"), TableId([1; 16])).unwrap();
+        let _copy = file.acquire_file_lock().unwrap().0.try_clone().unwrap();
+        File::open(directory.path().join("floor.toml.lock")).unwrap().try_lock().unwrap();
     }
 
     #[test]

@@ -3,7 +3,6 @@
 mod client;
 mod factory;
 mod floor_file;
-mod floor_lock;
 mod lookup_queue;
 mod pinned_reader;
 mod process_local;
