@@ -17,7 +17,8 @@ USER_ID = 65534
 
 
 def check_behavior() -> tuple[bool, str]:
-    with start_cluster("--synthetic", "100x100") as cluster, tempfile.TemporaryDirectory() as directory:
+    # The TMPDIR of run.py has mode 700, so USER_ID cannot traverse it.
+    with start_cluster("--synthetic", "100x100") as cluster, tempfile.TemporaryDirectory(dir="/tmp") as directory:
         config_path = shutil.copy(cluster.write_client_config("reader"), directory)
         old_program = shutil.copy(os.environ["TPIR_0_3_0"], Path(directory) / "tpir-old")
         new_program = shutil.copy(TPIR, Path(directory) / "tpir-new")
