@@ -16,6 +16,7 @@ STATES = ("open", "unfixable", "fixed")
 # Programs that no other file imports, and that reproduce no single bug.
 TOOLS = {
     "clients/long_lived_clients.py",
+    "faults/random_backlog_faults.py",
     "faults/random_faults.py",
     "faults/random_geometries.py",
     "page/browser_reader.mjs",
