@@ -22,4 +22,5 @@ One more step.
 
 ## Test
 
-`upgrade_keeps_old_history_limit.py`, which now follows that step. It fails without it.
+`upgrade_keeps_old_history_limit.py`, which now follows that step. It fails without it. Since only the instruction
+changed, it passes on earlier builds too, and no test reads the changelog.

@@ -7,12 +7,12 @@ Under release 0.3.0, release-17 imports "5000 mg" and is reverted. The corrected
 --control leaves out the changelog's step.
 """
 
-import json
 import os
 import sys
 
 import local_cluster
 from local_cluster import IS_CONTROL, Cluster, run_scenario
+from upgrade_step import repeat_standing_reverts
 
 CURRENT_PROGRAM = local_cluster.TPIR
 
@@ -20,14 +20,6 @@ CURRENT_PROGRAM = local_cluster.TPIR
 def import_dose(cluster: Cluster, import_id: str, value: str) -> None:
     path = cluster.write_feed([{"key": "dose", "value": value}])
     cluster.run_as_editor("admin", "import", path, "--import-id", import_id)
-
-
-def follow_upgrade_step(cluster: Cluster) -> None:
-    for summary in json.loads(cluster.run_as_editor("admin", "history", "--imports", "--json").stdout)["imports"]:
-        if summary["import_id"].startswith("revert:"):
-            arguments = ["revert", summary["import_id"].removeprefix("revert:")]
-            if json.loads(cluster.run_as_editor("admin", *arguments, "--dry-run", "--json").stdout)["reverted"] == 0:
-                cluster.run_as_editor("admin", *arguments)
 
 
 def revert_later_import() -> tuple[bool, str]:
@@ -47,7 +39,7 @@ def revert_later_import() -> tuple[bool, str]:
         local_cluster.TPIR = CURRENT_PROGRAM
         cluster.start_processes()
         if not IS_CONTROL:
-            follow_upgrade_step(cluster)
+            repeat_standing_reverts(cluster)
         cluster.run_as_editor("admin", "revert", "release-18")
         value = cluster.look_up_value("dose")
     return value != "250 mg", f"a reader gets {value!r}; expected '250 mg', which release-18 replaced"

@@ -1,20 +1,18 @@
 """F862, B9: the changelog's step "Repeat each revert that 0.3.0 ran" removes a corrected import that has the same id.
 
 Under release 0.3.0, release-17 imports "5000 mg" and is reverted. The corrected file is imported as release-17 too, with
-"250 mg" and a new record. After the upgrade, admin follows the step, which repeats a revert only if its dry run
-reverts no record.
+"250 mg" and a new record. After the upgrade, admin follows the corrected step.
 
---undo reverts release-17, undoes that and reverts it again instead. Admin then repeats the two reverts that nobody undid,
-in the order of `tpir history --imports`.
+--undo reverts release-17, undoes that and reverts it again instead.
 --control gives the corrected file another id, or leaves out the undo.
 """
 
-import json
 import os
 import sys
 
 import local_cluster
 from local_cluster import IS_CONTROL, Cluster, run_scenario
+from upgrade_step import repeat_standing_reverts
 
 CURRENT_PROGRAM = local_cluster.TPIR
 HAS_UNDO = "--undo" in sys.argv
@@ -40,12 +38,7 @@ def repeat_reverts() -> tuple[bool, str]:
         cluster.run_command("cluster", "down", "--dir", cluster.directory)
         local_cluster.TPIR = CURRENT_PROGRAM
         cluster.start_processes()
-        for summary in json.loads(cluster.run_as_editor("admin", "history", "--imports", "--json").stdout)["imports"]:
-            if summary["import_id"].startswith("revert:"):
-                arguments = ["revert", summary["import_id"].removeprefix("revert:")]
-                dry_run = cluster.run_as_editor("admin", *arguments, "--dry-run", "--json", check=False)
-                if dry_run.returncode == 0 and json.loads(dry_run.stdout)["reverted"] == 0:
-                    cluster.run_as_editor("admin", *arguments)
+        repeat_standing_reverts(cluster)
         actual = [cluster.look_up_value(key) for key in ("dose", "recall")]
     return actual != expected, f"a reader gets {actual}; expected {expected}, as before the upgrade"
 

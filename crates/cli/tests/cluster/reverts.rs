@@ -494,6 +494,10 @@ fn a_restore_brings_back_no_reverted_addition_that_a_put_has_carried_over() {
     for (key, id) in [("corrected", "bad"), ("kept", "bad"), ("standing", "good")] {
         fixture.write_file("feed.csv", format!("id,text\n{key},5000mg\n"));
         run_editor(&fixture, &format!("import feed.csv --import-id {id}"));
+        // The put then carries over what a revert wrote.
+        fixture.write_file("feed.csv", format!("id,text\n{key},6000mg\n"));
+        run_editor(&fixture, &format!("import feed.csv --import-id {key}"));
+        run_editor(&fixture, &format!("revert {key}"));
         run_pharmacy(&fixture, &format!("put {key} --value 5000mg --title Dosage"));
     }
     run_editor(&fixture, "revert bad");
@@ -652,4 +656,23 @@ fn a_revert_is_partial_only_within_the_prefixes_that_it_ran_with() {
     assert_eq!(list_keys(&run_editor(&fixture, "revert second")["later_edits"]), ["es/dose"]);
     let records = export_records(&fixture);
     assert_eq!(["es/dose", "fr/dose"].map(|key| &records[key]["value"]), ["second", "first"]);
+}
+
+#[test]
+fn an_interrupted_revert_within_prefixes_is_not_partial_after_its_undo() {
+    let fixture = start_fixture();
+    fixture.run_command("editor add es --prefix es/ --output es.toml --config publisher-0/config.toml");
+    let rows = String::from_iter((0..3000).map(|index| format!("es/{index},text\n")));
+    for (feed, id) in [(&*rows, "first"), ("es/dose,first\n", "first"), ("es/dose,second\n", "second")] {
+        fixture.write_file("feed.csv", format!("id,text\n{feed}"));
+        fixture.run_command(&format!("import feed.csv --import-id {id} --config es.toml"));
+    }
+    let client = ApiClient::new(&tpir_files::load_config(&fixture.get_path("es.toml")).unwrap()).unwrap();
+    let request = RevertRequest { import_id: "first".into(), ..Default::default() };
+    let page = tokio::runtime::Runtime::new().unwrap().block_on(client.revert_page(&request)).unwrap();
+    assert!(page.next_cursor.is_some());
+    fixture.run_command("revert revert:first --config es.toml");
+
+    assert_eq!(run_editor(&fixture, "revert second")["later_edits"], serde_json::json!([]));
+    assert_eq!(export_records(&fixture)["es/dose"]["value"], "first");
 }

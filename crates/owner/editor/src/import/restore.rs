@@ -167,8 +167,8 @@ async fn read_standing_edits(
     let hash_record = |record: &Option<UserRecord>| record.as_ref().map(UserRecord::compute_content_hash);
     let (mut base, mut result) = (current.record.clone(), current.record.clone());
     let (mut rollback, mut single_edits, mut has_later_edit) = (Rollback::new(hash_record(&base)), Vec::new(), false);
-    // The single edits from this index on have carried over the value of an older edit.
-    let mut carrying_index = 0;
+    // Of the single edits whose value an older edit wrote first.
+    let mut carrying_indices = Vec::new();
     let mut request = HistoryRequest { key: key.into(), before_version: Some(current.version + 1) };
     while request.before_version.is_some_and(|version| version > after_version || rollback.needs_older_edit()) {
         let page = client.read_history(&request).await?;
@@ -181,13 +181,18 @@ async fn read_standing_edits(
                 base = previous.clone();
             }
             if is_later && status == EditStatus::Standing && origin.import_id.is_none() {
+                carrying_indices.push(single_edits.len());
                 single_edits.push(SingleEdit::new(previous.as_ref(), result.clone()));
             }
-            let changes_value = |record: &Option<UserRecord>| compare_fields(record.as_ref(), result.as_ref())[0];
-            if changes_value(&previous) {
-                let is_reverted = status == EditStatus::Reverted && changes_value(&current.record);
-                single_edits[carrying_index..].iter_mut().for_each(|edit| edit.has_reverted_value = is_reverted);
-                carrying_index = single_edits.len();
+            let has_other_value = |record: &Option<UserRecord>| compare_fields(record.as_ref(), result.as_ref())[0];
+            // A revert only repeats the value of an older edit.
+            if has_other_value(&previous) && !origin.is_revert() {
+                let indices =
+                    carrying_indices.extract_if(.., |&mut index| !has_other_value(&single_edits[index].result));
+                for index in Vec::from_iter(indices) {
+                    single_edits[index].has_reverted_value =
+                        status == EditStatus::Reverted && has_other_value(&current.record);
+                }
             }
             result = previous;
         }

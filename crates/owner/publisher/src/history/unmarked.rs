@@ -22,11 +22,15 @@ struct PartialRevert {
     target: Option<EditOrigin>,
     /// The revert skips the other keys on purpose.
     scope: KeyScope,
+    /// Of the newer reverts that undo this one within their own `scope`.
+    undo_indices: Vec<usize>,
 }
 
 /// Compares a key's history with what it would be if every revert were complete. Takes its edits, newest first.
 #[derive(Default)]
 struct KeyComparison<'a> {
+    /// Those that stand for the key, newest first.
+    reverts: Vec<&'a PartialRevert>,
     recorded: RevertTracker<()>,
     completed: RevertTracker<()>,
     /// The key's edits so far that belong to a revert, whether or not they stand.
@@ -59,14 +63,27 @@ impl PartialRevert {
 }
 
 impl<'a> KeyComparison<'a> {
-    /// Returns whether the edit stands in the recorded history, and in the completed one. `reverts` are newest first.
-    fn add_edit(&mut self, key: &str, origin: &EditOrigin, reverts: &'a [PartialRevert]) -> [bool; 2] {
+    /// `reverts` are newest first.
+    fn new(key: &str, reverts: &'a [PartialRevert]) -> Self {
+        let mut standing_reverts = Vec::<Option<_>>::new();
+        for revert in reverts {
+            let is_undone = revert.undo_indices.iter().any(|&index| standing_reverts[index].is_some());
+            standing_reverts.push((!is_undone && revert.scope.contains_key(key.as_bytes())).then_some(revert));
+        }
+        Self { reverts: standing_reverts.into_iter().flatten().collect(), ..Self::default() }
+    }
+
+    /// Returns whether the edit stands in the recorded history, and in the completed one.
+    fn add_edit(&mut self, origin: &EditOrigin) -> [bool; 2] {
         let is_standing = track_edit(&mut self.recorded, origin);
         if self.completed.list_reverts(origin).next().is_none() {
             // Repeating a revert supersedes the older undos that have skipped its edits.
             let target = get_revert_target(get_import_id(origin));
-            let reverts = reverts.iter().filter(|revert| revert.scope.contains_key(key.as_bytes()));
-            let mut reverts = reverts.take_while(|revert| get_revert_target(get_import_id(&revert.origin)) != target);
+            let mut reverts = self
+                .reverts
+                .iter()
+                .copied()
+                .take_while(|revert| get_revert_target(get_import_id(&revert.origin)) != target);
             if let Some(revert) = reverts.find(|revert| revert.has_skipped_edit(origin, &self.revert_edits)) {
                 self.skipping_revert =
                     self.skipping_revert.into_iter().chain([&revert.origin]).max_by_key(|edit| edit.version);
@@ -89,24 +106,21 @@ impl HistoryReader {
         is_undone: impl Fn(&EditOrigin) -> bool,
         read_record: impl Fn(&[u8]) -> Result<Option<Record>>,
     ) -> Result<BTreeMap<String, EditOrigin>> {
-        let mut reverts = self.list_partial_reverts(&is_undone, read_record)?;
-        reverts.retain(|revert| revert.target.as_ref().is_none_or(|target| !is_undone(target)));
+        let reverts = self.list_partial_reverts(&is_undone, read_record)?;
         if reverts.is_empty() {
             return Ok(BTreeMap::new());
         }
         let is_selected =
             |origin: &EditOrigin| !is_undone(origin) && reverts.iter().any(|revert| revert.selects_edit(origin));
         let keys = self.select_edited_keys(keys, 0, is_selected)?;
-        let mut comparisons = HashMap::<_, _>::from_iter(keys.into_iter().map(|key| (key, KeyComparison::default())));
+        let mut comparisons =
+            HashMap::<_, _>::from_iter(keys.into_iter().map(|key| (key, KeyComparison::new(key, &reverts))));
         let mut unmarked_keys = BTreeMap::new();
         self.visit_older_entries(&Vec::from_iter(comparisons.keys().copied()), u64::MAX, |chunk_id, origin, entry| {
             let is_change = !is_marker(origin, Digest::new(origin.clone(), chunk_id.1, &entry).content_hashes);
             let comparison = comparisons.get_mut(&*entry.key).expect("only `keys` are visited");
-            let [is_standing, would_stand] = if is_undone(origin) && origin.is_revert() {
-                [false; 2]
-            } else {
-                comparison.add_edit(&entry.key, origin, &reverts)
-            };
+            let [is_standing, would_stand] =
+                if is_undone(origin) && origin.is_revert() { [false; 2] } else { comparison.add_edit(origin) };
             comparison.revert_edits.extend(origin.is_revert().then(|| origin.clone()));
             let was_covered = comparison.has_older_change;
             comparison.has_older_change |= origin.version <= after_version && is_change;
@@ -124,7 +138,7 @@ impl HistoryReader {
         Ok(unmarked_keys)
     }
 
-    /// Returns the newest first. Omits the reverts that the caller or a later standing revert undoes.
+    /// Returns the newest first. Omits the reverts that the caller undoes, or a later standing revert for all keys.
     fn list_partial_reverts(
         &self,
         is_undone: impl Fn(&EditOrigin) -> bool,
@@ -143,14 +157,17 @@ impl HistoryReader {
             let parts = self.read_imports(&revert_id)?.into_values().flatten();
             candidates.extend(parts.map(|part| (create_origin(&part), part, target.clone())));
         }
-        candidates.retain(|(origin, ..)| !is_undone(origin));
+        candidates.retain(|(origin, _, target)| !is_undone(origin) && !target.as_ref().is_some_and(&is_undone));
         candidates.sort_by_key(|(origin, ..)| Reverse(origin.version));
         let mut reverts = Vec::<PartialRevert>::new();
         for (origin, part, target) in candidates {
             let is_same_run = |newer: &EditOrigin| newer.editor == origin.editor && newer.import_id == origin.import_id;
-            let is_undone_by = |newer: &PartialRevert| newer.scope.is_unrestricted() && newer.selects_edit(&origin);
-            if !reverts.iter().any(|newer| is_same_run(&newer.origin) || is_undone_by(newer)) {
-                reverts.push(PartialRevert { origin, target, scope: self.read_revert_scope(&part, &read_record)? });
+            let undo_indices = Vec::from_iter((0..reverts.len()).filter(|&index| reverts[index].selects_edit(&origin)));
+            let undoes_all_keys =
+                |&index: &usize| reverts[index].scope.is_unrestricted() && reverts[index].undo_indices.is_empty();
+            if !reverts.iter().any(|newer| is_same_run(&newer.origin)) && !undo_indices.iter().any(undoes_all_keys) {
+                let scope = self.read_revert_scope(&part, &read_record)?;
+                reverts.push(PartialRevert { origin, target, scope, undo_indices });
             }
         }
         Ok(reverts)
