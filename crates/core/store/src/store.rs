@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,6 +23,8 @@ use crate::{Draft, Position, Result, SnapshotExport, SnapshotImport, StagedTable
 const MAX_COMMIT_VERSION_COUNT: usize = 64;
 /// A commit takes no more versions once its changed rows have this size. Bounds its memory, and the wait of other writers.
 const FULL_COMMIT_BYTES: usize = 32 << 20;
+/// Nor after it has been prepared for this long, so that many slow reads do not count as one hung write.
+const FULL_COMMIT_DURATION: Duration = Duration::from_secs(4);
 
 /// One data directory, which holds a table or is empty. Clones refer to the same store.
 #[derive(Clone)]
@@ -203,7 +206,7 @@ impl Store {
 
     /// Like [`Self::append`], but adds a prefix of `successors` to the same commit, so that a backlog needs few fsyncs.
     /// Returns the transition of each appended version. The prefix ends before an invalid version, at a change of
-    /// layout, or at the size limit of a commit.
+    /// layout, or at the size or time limit of a commit.
     ///
     /// Does not validate the change of `record` again if `prepared` was computed from it on the current version.
     pub fn append_batch(
@@ -228,14 +231,15 @@ impl Store {
             // `writer` is not used again in either case.
             let log = view.files().log.begin_write()?;
             let (mut segments, mut transitions) = (view.segments().clone(), Vec::new());
-            let mut next_version = Some((record, transition));
+            let (mut next_version, start_time) = (Some((record, transition)), Instant::now());
             while let Some((record, transition)) = next_version {
                 let entry = write_version(&log, &mut segments, head, record, &transition)?;
                 index_entry(&entry, &segments, &mut writer.entry_sizes);
                 writer.state.commit(&transition);
                 head = &record.manifest;
                 transitions.push(transition);
-                next_version = match successors.get(transitions.len() - 1).filter(|_| !is_commit_full(&transitions)) {
+                let is_full = is_commit_full(&transitions) || start_time.elapsed() >= FULL_COMMIT_DURATION;
+                next_version = match successors.get(transitions.len() - 1).filter(|_| !is_full) {
                     Some(successor) => self
                         .verify_successor(view, &writer.state, &transitions, successor)?
                         .map(|transition| (successor, transition)),
