@@ -55,7 +55,7 @@ pub(crate) fn list_sources(node: &Node, operator: OperatorId) -> Vec<(PeerIdenti
 pub(crate) fn spawn_followers(
     sources: Vec<(PeerIdentity, HttpClient)>,
     replica: Arc<Replica>,
-    group: PublisherGroup,
+    group: Arc<PublisherGroup>,
     metrics: Metrics,
 ) -> JoinSet<()> {
     let drafts = DraftFollower::new(replica.store.clone());
@@ -97,7 +97,7 @@ struct Shared {
     peer_slots: DownloadSlots,
     locks: PullLocks,
     snapshot_demands: parking_lot::Mutex<HashSet<PeerIdentity>>,
-    group: PublisherGroup,
+    group: Arc<PublisherGroup>,
 }
 
 /// First-in, first-out locks that keep tasks from downloading the same data.

@@ -56,6 +56,7 @@ pub async fn run(config: Config) -> Result<()> {
     tracing::info!(version, high_water_mark, "opened the store");
 
     let group = PublisherGroup::open(&mark_path, node.deployment().table_id, node.deployment().publishers.clone())?;
+    let group = Arc::new(group);
     let sources = follower::list_sources(&node, operator);
     let replica = Arc::new(Replica::new(store.clone(), sources.len()));
     let metrics = Metrics::register(&node, replica.clone());
@@ -71,9 +72,10 @@ pub async fn run(config: Config) -> Result<()> {
             })
         }
     });
-    let _followers = follower::spawn_followers(sources, replica.clone(), group, metrics);
+    let _followers = follower::spawn_followers(sources, replica.clone(), group.clone(), metrics);
     tokio::select! {
         result = node.serve(source.build_router().merge(feed::build_router(operator, replica, scan_servers))) => result,
         error = store.wait_for_failure() => Err(error.into()),
+        error = group.wait_for_failure() => Err(error),
     }
 }

@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
 use tpir_protocol::replication::GroupDescription;
 use tpir_protocol::{decode, encode};
 use tpir_replication::{HeadReply, RECEIPT_LIFETIME, run_blocking};
@@ -25,6 +26,8 @@ pub(crate) struct PublisherGroup {
     /// Changes only after the file has.
     membership: parking_lot::Mutex<Membership>,
     write_lock: tokio::sync::Mutex<()>,
+    /// The message of the first failed write.
+    write_error: SetOnce<String>,
 }
 
 /// The replicas that the mirror has seen in the group, by the mirror's addresses for them.
@@ -64,7 +67,13 @@ impl PublisherGroup {
             started_at: Instant::now(),
             membership: membership.unwrap_or_default().into(),
             write_lock: Default::default(),
+            write_error: SetOnce::new(),
         })
+    }
+
+    /// Completes once a write of the file has failed. The mirror must then exit, since it drops the replies that it cannot record.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        anyhow::anyhow!("cannot write {}: {}", self.path.display(), self.write_error.wait().await)
     }
 
     /// Returns whether the publisher at `address`, whose newest reply had `description`, gets receipts.
@@ -90,7 +99,10 @@ impl PublisherGroup {
                 let (path, bytes) = (self.path.clone(), encode(&(self.table_id, &updated)));
                 let write_file =
                     move || tpir_files::replace_file(&path, tpir_files::DEFAULT_MODE, |file| file.write_all(&bytes));
-                run_blocking(write_file).await.map_err(StoreError::Io)?;
+                if let Err(error) = run_blocking(write_file).await {
+                    let _ = self.write_error.set(error.to_string());
+                    return Err(StoreError::Io(error));
+                }
                 *self.membership.lock() = updated;
             }
         }

@@ -128,7 +128,7 @@ impl Cluster {
         }
     }
 
-    fn get_mark_path(&self, name: impl ToString) -> PathBuf {
+    pub fn get_mark_path(&self, name: impl ToString) -> PathBuf {
         self.get_data_directory(name).with_added_extension("high-water-mark")
     }
 

@@ -3,6 +3,7 @@
 mod catch_up;
 mod cluster;
 mod drafts;
+mod failed_writes;
 mod feed;
 mod forgeries;
 mod liars;
