@@ -1,6 +1,6 @@
 """F911, F914: if a replica crashes while another one is being moved, edits stop although two of three run.
 
-Promises R4 and O10. The owner moves replica 2 to a new address, as in the runbook: it restarts first, then the mirrors and replica 0.
+Promises R4 and O10. The owner moves replica 2 without forwarding its old address: it restarts first, then the mirrors and replica 0.
 Replica 1 crashes before its turn. With --control, it crashes just after its restart with the new `publishers`.
 
 F914 has no option. Replica 2 does not join the Raft group, since replica 1 answers it only if it can call back at the old address.
