@@ -1,10 +1,13 @@
-# F885: a spaced minus listed the positive value first
+# F885: a spaced minus lists the positive value first
+
+The bug is open.
 
 - **Found by:** An independent model tester.
-- **Symptom:** `glasses - 6 diopters` listed `+6 diopters` first.
-- **Cause:** Since the fix of F741, the dash selected only the negative values of a short list of units and scales.
-- **Fix:** It selects any number with a written minus, except before a unit such as mg or ml, or an English unit of
-  time.
-- **Cost:** A title with a dash in the form of a minus (`-2 tablets`) is preferred for `- 2 tablets`, as before that
-  fix.
-- **Test:** `crates/core/search/tests/notation.rs`.
+- **Symptom:** `glasses - 6 diopters` lists `+6 diopters` first. Likewise `T-score - 2.5` for `T-score of -2.5`,
+  `base excess - 5`, `RASS - 2` and `conservar - 20 grados`.
+- **Cause:** Since the fix of F741, the dash selects only the negative values of a short list of units and scales. That
+  fix stays: a typed dash is more often punctuation than a minus, and F741 affected doses.
+- **Failed attempt:** The dash selected any number with a written minus, except before a unit such as mg or ml, or an
+  English unit of time. That caused the worse [F972](F972-spaced-dash-selects-dose-decrease.md), and was undone.
+- **Left to try:** Add diopters, base excess and "score of" to the list.
+- **Test:** `reproductions/page/spaced_minus_selects_positive_value.mjs`, an expected failure.

@@ -1,7 +1,7 @@
 // F891, promises S4 and S6.
 //
-// An ascending list of ASCII numbers is split. It then matches its numbers in any order, and no longer matches itself in
-// Arabic or Persian digits. The control's lists do not ascend.
+// An ascending list of ASCII numbers is split. It then matches its numbers in any order. With `--digits`, the script checks
+// instead that it matches itself in Persian digits. The control's lists do not ascend.
 
 import { checkFirstHits, startSearchCluster } from "./search_cases.mjs";
 import { IS_CONTROL, runCheck } from "./support.mjs";
@@ -15,8 +15,8 @@ await runCheck(async () => {
     infants: `واکسن ${MONTHS} ماهگی`,
     school: "واکسن 6 سالگی",
   });
-  return checkFirstHits(cluster, [
-    [`insulin ${DOSES} units`, "insulin"],
-    [`واکسن ${PERSIAN_MONTHS}`, "infants"],
-  ]);
+  const searchCase = process.argv.includes("--digits")
+    ? [`واکسن ${PERSIAN_MONTHS}`, "infants"]
+    : [`insulin ${DOSES} units`, "insulin"];
+  return checkFirstHits(cluster, [searchCase]);
 });

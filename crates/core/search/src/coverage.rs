@@ -16,8 +16,7 @@ pub(crate) struct Coverage {
     /// The record has only a correction, a guessed stem, another sign or another number.
     pub substituted_words: u16,
     /// The stop words of the term that are designations in the title, as "im" is in "Adrenaline IM", and its numbers
-    /// after a dash that are negative values there. It is one more if the title has three adjacent numbers of the term
-    /// in their order.
+    /// after a dash that are negative temperatures or scores there.
     pub designation_count: u8,
     /// Whether the title has some word only joined, split or in one of two readings.
     pub has_joined_word: bool,

@@ -186,11 +186,6 @@ pub(crate) fn rate_candidate(candidate: &Candidate, query: &Query, vocabulary: &
     let has_all_words = is_exact || (!is_opposite && matcher.query_matches.iter().all(has_word) && has_later_words());
     let mut coverage = matcher.measure_coverage();
     coverage.add_polarity(is_opposite);
-    // "4/6/8" is not "8-6-4".
-    let is_title_list = |list: &[Token]| {
-        list.iter().all(Token::is_numeric) && all_title_tokens.windows(3).any(|other| are_equivalent(list, other))
-    };
-    coverage.designation_count += u8::from(query.all_tokens.windows(3).take(2 * MAX_WORD_COUNT).any(is_title_list));
     let is_unit = |text: &str| query.words.iter().any(|word| word.token.unit == Some(text));
     let name_words = matcher.collect_words(|word, _| !word.token.is_numeric() && !is_unit(&word.token.text));
     let has_all_names = name_words != 0 && name_words & !coverage.whole_words == 0;

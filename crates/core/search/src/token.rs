@@ -35,9 +35,6 @@ const DEGREE_UNITS: [&str; 7] = ["°", "度", "摄氏", "摄氏度", "攝氏", "
 const SIGNED_UNITS: [&str; 6] = ["c", "celsius", "degree", "degrees", "f", "sd"];
 const SIGNED_SCALES: [&str; 9] = ["score", "t值", "t値", "t评分", "tスコア", "z值", "z値", "z评分", "zスコア"];
 
-/// A dash before an age or a duration in these units is probably punctuation.
-const TIME_UNITS: [&str; 5] = ["day", "hour", "month", "week", "year"];
-
 /// A dash before a dose in these units contradicts other signs, but matches a dose without one.
 const DOSE_UNITS: [&str; 7] = ["iu", "mcg", "mg", "ug", "μg", "мг", "мкг"];
 
@@ -88,7 +85,7 @@ pub(crate) struct Token {
     pub is_sign_doubtful: bool,
     /// A `+` or `-` before a number or after a word that is probably punctuation: "freezer - 20", "HIV - partner".
     pub adjacent_sign: Option<char>,
-    /// Whether it is a temperature, a score, or another number with a minus that is no dose or age.
+    /// Whether it is a temperature or a score. Unlike a dose or an age, these can be negative.
     pub is_signed_quantity: bool,
     /// Whether it may follow a decimal separator: "0. 5", "2 .5", "2。5", "،5".
     pub may_be_decimals: bool,
@@ -237,15 +234,10 @@ pub(crate) fn is_same_word(word: &str, other: &str) -> bool {
 pub(crate) fn split_tokens(text: &str) -> Vec<Token> {
     let mut tokens = split_revision_tokens(text, READER_REVISION);
     resolve_blood_groups(&mut tokens);
-    for index in 0..tokens.len() {
-        let [token, following @ ..] = &mut tokens[index..] else { break };
-        if !token.is_negative() {
-            continue;
-        } else if token.has_dose_unit() {
+    for token in &mut tokens {
+        if token.is_negative() && token.has_dose_unit() {
             (token.written_sign, token.is_sign_leading, token.is_sign_doubtful) = (None, false, false);
             (token.named_sign, token.adjacent_sign) = (Some('-'), Some('-'));
-        } else if matches!(token.unit, None | Some("mmol")) {
-            token.is_signed_quantity |= !following.first().is_some_and(|next| is_one_of(&next.text, &TIME_UNITS));
         }
     }
     tokens

@@ -281,11 +281,11 @@ fn minus_of_a_dose_contradicts_a_plus() {
 }
 
 #[test]
-fn spaced_minus_selects_a_negative_value_that_is_no_dose_or_age() {
+fn spaced_dash_does_not_select_a_dose_decrease_or_the_end_of_a_range() {
     assert_first_titles(&[
-        ("T-score - 2.5", ["T-score of -2.5: osteoporosis", "T-score of 2.5"]),
-        ("glasses - 6 diopters", ["Glasses for -6 diopters (myopia)", "Glasses for +6 diopters"]),
-        ("base excess - 5", ["Base excess of -5 mmol/l in sepsis", "Base excess of 5 mmol/l"]),
+        ("insulin - 10 units", ["Insulin: 10 units at bedtime", "Insulin correction -10 units after a hypo"]),
+        ("paracetamol - 2 tablets", ["Paracetamol 2 tablets", "Paracetamol and codeine -2 tablets"]),
+        ("ibuprofeno - 6 años", ["Ibuprofeno desde 6 años", "Ibuprofeno 3 meses -6 años"]),
         ("ibuprofen dose - 6 years", ["Ibuprofen dose from 6 years", "Ibuprofen dose 3 months -6 years"]),
         ("paracetamol - 5 ml", ["Paracetamol 5 ml", "Paracetamol and codeine -5 ml"]),
     ]);
@@ -300,10 +300,18 @@ fn hyphen_after_a_name_that_ends_like_a_score_is_no_minus() {
 }
 
 #[test]
-fn number_list_prefers_its_own_order_in_any_digits() {
+fn number_list_matches_in_any_digits() {
+    assert_first_titles(&[("واکسن ۲/۴/۶", ["واکسن 2/4/6 ماهگی", "واکسن 6 سالگی"])]);
+}
+
+#[test]
+fn number_list_does_not_prefer_a_longer_schedule() {
     assert_first_titles(&[
-        ("insulin 4/6/8 units", ["Insulin 4/6/8 units with meals", "Insulin 8-6-4 units"]),
-        ("واکسن ۲/۴/۶", ["واکسن 2/4/6 ماهگی", "واکسن 6 سالگی"]),
+        (
+            "vaccines 2, 4, 6 months",
+            ["Vaccines at 2, 4 and 6 months", "Vaccines for premature babies at 2, 4, 6, 12 months"],
+        ),
+        ("rabies 0,3,7", ["Rabies: days 0, 3 and 7", "Rabies with immunosuppression: days 0, 3, 7, 14 and 28"]),
     ]);
 }
 
