@@ -10,7 +10,7 @@ The developers, by reading.
 
 ## Attempts
 
-`scripts/test-gpu build` works. No GPU could be had to run it, in four tries over 40 minutes, nor in five later ones over an hour.
+`scripts/test-gpu build` works. No GPU could be had to run it, in over fifteen tries on several occasions.
 
 ## Fix
 

@@ -1,0 +1,7 @@
+# F991: a lookup inside the loop over a stream of lookups starves that stream (open)
+
+- **Found by:** An independent model tester. See the [report](../finds/fifteenth-clients.md). Release 0.3.0 fails there too, as in F86.
+- **Symptom:** While edits flow, the inner lookup takes up to 19 s, and the stream's lookups are refused. Spawned tasks take 0.3 s.
+- **Cause:** The stream polls nothing meanwhile, and an overtaken lookup keeps its reservation of the floor for half of its age.
+- **Fix:** Not tried. That growth lets a slow device finish decoding, so a cap needs its own simulations.
+- **Test:** `reproductions/clients/rust_suspended_stream_starves_lookups.py`, as an expected failure.
