@@ -40,6 +40,8 @@ const EXAMPLE_LINES = [
   "תרופות: {1 amp. Adrenaline, 2 amp. Atropine}",
   "خذ {2 tabs. Panadol, 1 tab. Aspirin} يوميا",
   "תרופות: {500 mg. Paracetamol, 400 mg. Ibuprofen}",
+  "المورفين {5 mg}. {Paracetamol 1000 mg Oral}",
+  "الأنسولين {10 units}. {Lantus 20 units. Humalog 5 units}",
   "תרופות {6MP - 50 mg, MTX - 20 mg}",
   "תרופות {Digoxin:  0.25 mg, Atenolol:  50 mg}",
   "الأدوية {Amlodipine - 5 mg/Valsartan - 160 mg}",

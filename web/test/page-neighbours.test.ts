@@ -23,7 +23,6 @@ const WIDE_TABLE = "Drug         Child    Adult    Max\nParacetamol  250 mg   1 
 const AGE_TABLE = "Age          18 years or more  1-3 years\nDose         400 mg            100 mg";
 const DAILY_ROW = "Daily        1200 mg           300 mg";
 const TABBED_TABLE = "Drug\t\tChildren\tAdults\nParacetamol\t250 mg\t\t1000 mg";
-const BAR_TABLE = `| Drug | Dose |\n|---|---|\n| Paracetamol | 250 mg |${NOTE}`;
 /** By key: a source, and the label of its "1200 mg", or the symbols in that line if it must have no label. */
 const LATER_ROWS = {
   "after-narrower-table": [WIDE_TABLE + NOTE + AGE_TABLE + NOTE + DAILY_ROW, "␣␣"],
@@ -40,9 +39,10 @@ const LATER_ROWS = {
   "inside-fence": [`\`\`\`\n${TABBED_TABLE}${NOTE}Aspirin\t\t\t\t1200 mg\n\`\`\``, "⇥⇥⇥⇥"],
   "indented-inside-fence": [`${WIDE_TABLE}${NOTE}\`\`\`\nAdults\n\t\t\t\t1200 mg\n\`\`\``, "⇥⇥⇥⇥"],
   "nested-inside-fence": [`${WIDE_TABLE}${NOTE}\`\`\`\nFever\n\tAdult\n\t\tDaily\n\t\t\t1200 mg\n\`\`\``, ""],
-  "tree-inside-fence": [`${BAR_TABLE}~~~\nFever?\n    Yes -> Adult?\n               Yes -> 1200 mg\n~~~`, ""],
-  "tree-inside-table-fence": [`~~~\n${BAR_TABLE}Fever?\n    Yes -> Adult?\n               Yes -> 1200 mg\n~~~`, ""],
-  "pointer-inside-fence": [`${BAR_TABLE}~~~\n0--400--800--1200--1600\n             ^ 1200 mg\n~~~`, ""],
+  "before-indented-note": [
+    `${TABBED_TABLE}${NOTE}~~~\nAspirin\t\t\t\t1200 mg\n\nNotes:\n    - after meals\n~~~`,
+    "⇥⇥⇥⇥",
+  ],
   "rows-after-narrower-rows": [
     [
       "Drug         Children   Adults\nParacetamol  250 mg     1 g",

@@ -24,8 +24,6 @@ const GAP_PATTERN = /([^\S\n]{2,}|\t)/;
 /** In spaces. Narrower gaps and indentation cannot move a cell into another column. */
 const MIN_GAP_WIDTH = 4;
 const MIN_INDENTATION_WIDTH = 9;
-const INDENTATION_PATTERN = /^[^\S\n]+(?=\S)/gm;
-const OPENING_FENCE_PATTERN = /^\s*(?:```|~~~)/;
 const EXPANDED_TAB = " ".repeat(8);
 
 export function createReferenceTable(lines: string[]): ReferenceTable {
@@ -87,7 +85,7 @@ export function splitAmbiguousRows(table: ReferenceTable, lines: string[]): Deta
 
 /**
  * Draws a symbol in place of each wide gap that follows a table, or a line with such a gap, in `container`. The lines of
- * fenced code align with each other, so there only a table counts, and several levels of indentation are nesting.
+ * fenced code align with each other, so there only a table counts, and indentation that grows in small steps is nesting.
  */
 export function collapseGaps(container: HTMLElement): void {
   let [followsTable, followsRow] = [false, false];
@@ -95,20 +93,18 @@ export function collapseGaps(container: HTMLElement): void {
     followsTable ||= block.closest(".table, .aligned, .tabbed") !== null;
     followsRow ||= followsTable;
     const isCode = block.matches(".code");
-    const code = isCode ? block.textContent : "";
-    const isNested = new Set(code.match(INDENTATION_PATTERN)).size > 1;
-    // An indented fence without a table of its own is a diagram, such as a decision tree or a fraction.
-    const isDiagram = OPENING_FENCE_PATTERN.test(code) && (isNested || /^ {4}/m.test(code));
-    if (isCode && (!followsTable || isDiagram)) continue;
-    let [isLineStart, hasGap] = [true, false];
+    if (isCode && !followsTable) continue;
+    let [isLineStart, hasGap, nestingWidth] = [true, false, 0];
     for (const node of listTextNodes(block)) {
       const fragment = document.createDocumentFragment();
       for (const [index, text] of node.data.split(GAP_PATTERN).entries()) {
         const width = index % 2 === 1 ? text.replaceAll("\t", EXPANDED_TAB).length : 0;
-        const isGap = isLineStart ? !isNested && width >= MIN_INDENTATION_WIDTH : width >= MIN_GAP_WIDTH;
+        const isGap = width >= (isLineStart ? nestingWidth + MIN_INDENTATION_WIDTH : MIN_GAP_WIDTH);
         fragment.append(isGap && followsRow ? createGapSymbol(text) : text);
         hasGap ||= isGap && !isLineStart;
         followsRow ||= hasGap && text.includes("\n");
+        if (/\n./.test(text)) nestingWidth = 0;
+        else if (isCode && isLineStart && width > 0 && !isGap) nestingWidth = width;
         if (text) isLineStart = text.endsWith("\n");
       }
       if (fragment.childElementCount > 0) node.replaceWith(fragment);

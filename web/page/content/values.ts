@@ -63,6 +63,8 @@ const NAME_AFTER_NUMBER_PATTERN = /\s\p{Lu}\p{Ll}|^\d\p{Lu}{2}/u;
 const CLAUSE_END_PATTERN = /[.,;!?]["'”’»]?\s/;
 /** As in `2 amp. Atropine` and `500 ml Saline`. */
 const DOSE_BEFORE_NAME_PATTERN = /\p{N}\s?[\p{L}%]*(?:\.\s\p{L}|\s\p{Lu}\p{Ll})/u;
+/** A dose with an abbreviated dosage form, or after a colon. The dot after any other dose ends a sentence. */
+const ENDS_WITH_FIRST_DOSE_PATTERN = /(?:\p{N}\s?(?:amp|tab|cap)s?|:\s*\p{N}[\p{N}.,٫/-]*\s?[\p{L}%/]*)$/iu;
 /** These units need no dot, so a dot after one more likely ends a sentence. */
 const ENDS_WITH_METRIC_UNIT_PATTERN = /\p{N}\s?(?:[mµμk]?[gl]|mcg|%)(?:\/\p{L}+)*$/iu;
 /** The characters that `startsDoseFirstList` reads. It keeps the time linear. */
@@ -126,8 +128,10 @@ function listLatinRuns(line: string, values: ValueRange[]): ValueRange[][] {
 /** Returns whether `gap` is the dot of a unit before the name `value`, as in `1 amp. Adrenaline, 2 amp. Atropine`. */
 function startsDoseFirstList(line: string, gap: string, value: ValueRange): boolean {
   if (!/^\.\s$/.test(gap) || !startsWithName(line, value)) return false;
+  const textBeforeDot = getTextBefore(line, value.start - gap.length);
+  if (!ENDS_WITH_FIRST_DOSE_PATTERN.test(textBeforeDot)) return false;
   const [list = ""] = line.slice(value.start, value.start + MAX_LIST_LENGTH).split(LATIN_TEXT_END_PATTERN, 1);
-  const hasMetricUnit = ENDS_WITH_METRIC_UNIT_PATTERN.test(getTextBefore(line, value.start - gap.length));
+  const hasMetricUnit = ENDS_WITH_METRIC_UNIT_PATTERN.test(textBeforeDot);
   return DOSE_BEFORE_NAME_PATTERN.test(hasMetricUnit ? (/\p{N}\P{N}*$/u.exec(list)?.[0] ?? "") : list);
 }
 
