@@ -13,15 +13,17 @@ use tpir_protocol::history::{HistoryGap, HistoryRequest};
 use crate::cluster::TestCluster;
 
 const MAX_CONCURRENT_READS: usize = 8;
-const MARKER_KEY: &str = "history-marker";
+const MARKER_KEY_PREFIX: &str = "history-marker/";
 
 /// The content before each edit of one key, by the edit's version.
 type PreviousContents = BTreeMap<u64, Content>;
 
 /// Call it once the cluster has recovered from a loss of history. It makes an edit, from which on the history must be whole.
 pub async fn record_history_loss(cluster: &TestCluster) -> Result<()> {
-    let (config_file, value) = (cluster.layout.directory.join(EDITOR_CONFIG), cluster.log.get_time_us().to_string());
-    let reply = cluster.run_command(&["put", MARKER_KEY, "--value", &value, "--json"], &config_file).await?;
+    // The load may read an earlier marker, and does not record this edit. So each marker has a new key.
+    let key = format!("{MARKER_KEY_PREFIX}{:016x}", rand::random::<u64>());
+    let config_file = cluster.layout.directory.join(EDITOR_CONFIG);
+    let reply = cluster.run_command(&["put", &key, "--value", "marker", "--json"], &config_file).await?;
     let version = serde_json::from_str::<Value>(&reply)?["version"].as_u64();
     *cluster.max_gap_end_version.lock() = version.with_context(|| format!("{reply} has no version"))?;
     Ok(())
