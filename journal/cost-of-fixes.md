@@ -1,6 +1,6 @@
 # What the fixes after 0.3.0 cost
 
-Commits 338c9c1 and d2bde52, alternated three times each on one otherwise idle host with 32 AMD EPYC cores (AVX2 kernel), which
+Commits 338c9c1 and f958d24, alternated three times each on one otherwise idle host with 32 AMD EPYC cores (AVX2 kernel), which
 ran all 17 nodes and the load generator:
 
 ```sh
@@ -9,11 +9,12 @@ scripts/benchmark --synthetic 1000000x1024 -- --rate 1000 --duration 15 -- --rat
 
 | Median (range) | 0.3.0 | With the fixes |
 |---|---|---|
-| p50 at 1,000/s, ms | 107 (106-110) | 117 (116-122) |
-| p99 at 1,000/s, ms | 130 (126-131) | 138 (133-143) |
-| p99 of an edit's acknowledgment at 1,000/s, ms | 42 (39-48) | 54 (49-56) |
-| Lookups/s served of 3,000 offered | 2,983 (2,969-2,992) | 2,802 (2,680-2,899) |
+| p50 at 1,000/s, ms | 110 (110-116) | 118 (117-121) |
+| p99 at 1,000/s, ms | 136 (131-145) | 137 (137-143) |
+| p99 of an edit's acknowledgment at 1,000/s, ms | 59 (41-269) | 49 (44-53) |
+| Lookups/s served of 3,000 offered | 2,994 (2,986-3,018) | 2,769 (2,649-2,847) |
 
+Commit d2bde52 had a p50 of 117 ms against 107, and served 2,802 a second against 2,983.
 An earlier comparison, of 095e1da on a noisier host, had overlapping ranges. With 200,000 records at 200/s, the p50 is 48 and 50 ms.
 
 No answer was wrong. At 3,000/s the host is saturated, and both commits refuse the rest. The load generator has no floor file and

@@ -26,4 +26,5 @@ transfer leadership, which takes about 3 s. A mirror has one more small file.
 ## Test
 
 `impaired_links::a_group_that_replaces_most_replicas_acknowledges_nothing_beside_the_former_one`, the tests of `publisher_group.rs`, and
-the script.
+the script. The first form of that test stopped the remaining replica before an edit. The present one keeps it current, and asserts fewer
+than five receipts instead of no connected mirror; a reviewer found that less strict.

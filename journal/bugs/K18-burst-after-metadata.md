@@ -27,6 +27,11 @@ Refusals after the lie, in runs of the script on eight idle cores:
 | And the younger lookups | 56, 283, 0 |
 | And the retries | 0, 0, 0, 0 |
 
+## What remains
+
+The bug is open again. On eight cores of a half-loaded host, commit f958d24 refused 30, 0, 15 and 0 lookups, and afa598e none in three
+runs. Those counts do not show whether the fixes of F765 or F812 made it worse. No further fix was tried.
+
 ## Cost
 
 A backlog drains more slowly. Where operators always advise over 120 ms, it queries 16 at a time for each 75 ms of the round trip,

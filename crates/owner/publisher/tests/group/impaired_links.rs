@@ -336,7 +336,7 @@ fn a_group_that_replaces_most_replicas_acknowledges_nothing_beside_the_former_on
     }
     wait_until("the new group has formed", || fixture.get_status(follower).is_some_and(|status| status.is_ready));
     fixture.client = create_client(&new_deployment, &fixture.token);
-    fixture.assert_unacknowledged("early", 5);
+    fixture.assert_unacknowledged("early", 10);
     assert!(!fixture.get_status(follower).unwrap().has_receipt_quorum());
 
     removed_indices.into_iter().for_each(|index| fixture.kill_publisher(index));
