@@ -379,3 +379,11 @@ under different faults, which suggests a lack of CPU time. Each passed one run w
 With the campaign's settings on eight cores of a saturated host, seeds 14, 48 and 120 passed once each. Seed 101 **failed** once: 219 lookups that started just after seven
 operators had stopped lying took 5 to 7 s, while the generator ran up to 272 ms late. Two diagnostic runs of the same binary took under 3 s there, and one of the client before the fix 3.6 s.
 A traced run failed there too: see [F812](bugs/F812-slow-answers-after-an-outage.md).
+
+## After the fixes of release 0.3.0's bugs
+
+At afa598e, 60 seeds ran with four cores each, half of what a schedule needs, beside other work. 24 failed on latency, refusals or goodput, and none on
+a wrong, stale, lost or backward result. Seeds 12, 13, 14 and 18 then ran with eight cores each, and only 13 failed (F812).
+
+At f958d24, seeds 57-58, 71-82, 101-137 ran with eight cores each. Seed 101 failed on latency. Seven failed through an
+[error of the harness](bugs/harness-history-marker.md), and passed once that was corrected. The other seeds did not run on that commit.
