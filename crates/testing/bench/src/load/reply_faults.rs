@@ -40,7 +40,10 @@ impl Transport for FaultyTransport {
             }
             let is_corrupted = path == QUERY_PATH && corrupt_operators.contains(&operator);
             Ok(if is_corrupted {
-                TransportReply { body: modify_answer(reply.body, flip_random_bit), ..reply }
+                TransportReply {
+                    body: modify_answer(reply.body, |answer| flip_operator_bit(answer, operator)),
+                    ..reply
+                }
             } else {
                 reply
             })
@@ -62,6 +65,14 @@ pub fn modify_answer(reply: Bytes, modify: impl FnOnce(&mut [u8])) -> Bytes {
     let mut answer = answer.to_vec();
     modify(&mut answer);
     encode(&QueryReply { status, outcome: QueryOutcome::Answer(&answer) }).into()
+}
+
+/// Flips the bit with the index of `operator` in a random byte. Decoding never combines different bits of a byte, so the
+/// errors of several operators cannot cancel.
+fn flip_operator_bit(answer: &mut [u8], operator: OperatorId) {
+    if !answer.is_empty() {
+        answer[rand::random_range(..answer.len())] ^= 1 << operator.index();
+    }
 }
 
 /// Flips one uniformly chosen bit, unless `bytes` is empty.
