@@ -1,18 +1,35 @@
 #!/usr/bin/env python3
-"""Validates and updates bugs.toml, and keeps the README's "Known issues" equal to its entries that are not fixed."""
+"""Validates and updates bugs.toml, and generates docs/known-issues.md from its entries that are not fixed."""
 
 import argparse
+import json
 import re
 import sys
-import textwrap
 import tomllib
-from dataclasses import dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
 TABLE_PATH = ROOT / "bugs.toml"
-README_PATH = ROOT.parent / "README.md"
+KNOWN_ISSUES_PATH = ROOT.parent / "docs/known-issues.md"
 STATES = ("open", "unfixable", "fixed")
+# The values of `harm`, worst first, with their headings in the known issues.
+HARM_HEADINGS = {
+    "leak": "Leaks",
+    "loss": "Lost edits or history",
+    "wrong-answer": "Wrong, stale or misleading answers",
+    "outage": "Lookups or edits stop",
+    "delay": "Delays and passing refusals",
+    "inconvenience": "Inconveniences",
+}
+KNOWN_ISSUES_INTRODUCTION = """\
+# Known issues
+
+The most harmful kind comes first. "No fix" means that none exists within the other [promises](threat-model.md#promises).
+The [table of bugs](../reproductions/) has a test for each issue, or the reason why none exists.
+
+<!-- reproductions/bug_table.py generates this page from reproductions/bugs.toml. -->
+"""
 # Programs that no other file imports, and that reproduce no single bug.
 TOOLS = {
     "clients/long_lived_clients.py",
@@ -25,7 +42,6 @@ TOOLS = {
     "storage/random_group_changes.py",
     "scale/generate_text_table.py",
 }
-SECTION_PATTERN = re.compile(r"(?<=^## Known issues\n).*?(?=^## )", re.MULTILINE | re.DOTALL)
 
 
 @dataclass(frozen=True)
@@ -35,11 +51,13 @@ class Bug:
     id: str
     state: str
     summary: str
+    harm: str = ""
     scripts: list[str] = field(default_factory=list)
     fixed_scripts: list[str] = field(default_factory=list)
     attempts: int = 1
     ci: bool = False
     test: str = ""
+    covered_by: list[str] = field(default_factory=list)
     untestable: str = ""
 
     @property
@@ -55,11 +73,21 @@ def load_bugs() -> list[Bug]:
     return parse_bugs(TABLE_PATH.read_text())
 
 
-def has_test(test: str) -> bool:
-    """Returns whether `test`, of the form `PATH::NAME`, names a file of the repository that contains NAME."""
+def has_test(test: str, allows_ignored: bool = False) -> bool:
+    """Returns whether `test`, of the form `PATH::NAME`, names a test that the file defines.
+
+    CI skips a Rust test with `#[ignore]`, so one counts only with `allows_ignored`.
+    """
     relative_path, _, name = test.partition("::")
     path = ROOT.parent / relative_path
-    return bool(name) and path.is_file() and re.search(rf"\b{re.escape(name)}\b", path.read_text()) is not None
+    if not name or not path.is_file():
+        return False
+    source, name = path.read_text(), re.escape(name)
+    if path.suffix == ".rs":
+        match = re.search(rf"((?:^\s*#\[.*\n)+)\s*(?:async )?fn {name}\(", source, re.MULTILINE)
+        return match is not None and "test" in match[1] and (allows_ignored or "#[ignore" not in match[1])
+    pattern = rf"\b(?:it|test)\(\s*([\"'`]){name}\1" if path.suffix == ".ts" else rf"\b(?:def|fun) {name}\("
+    return re.search(pattern, source) is not None
 
 
 def list_entry_errors(bug: Bug) -> list[str]:
@@ -73,8 +101,11 @@ def list_entry_errors(bug: Bug) -> list[str]:
         errors.append("`ci` requires `scripts` and one attempt")
     if not bug.is_fixed and not (bug.scripts or bug.test or bug.untestable):
         errors.append("a bug that is not fixed requires `scripts`, `test` or `untestable`")
-    if not bug.is_fixed and bug.test and not has_test(bug.test):
+    if bug.harm not in HARM_HEADINGS and (bug.harm or not bug.is_fixed):
+        errors.append(f"harm is {bug.harm!r}; expected one of {tuple(HARM_HEADINGS)}")
+    if bug.test and not has_test(bug.test, allows_ignored=True):
         errors.append(f"test {bug.test} does not exist")
+    errors += [f"test {test} does not exist or is ignored" for test in bug.covered_by if not has_test(test)]
     return [f"{bug.id}: {error}" for error in errors]
 
 
@@ -92,56 +123,75 @@ def list_unlisted_scripts(bugs: list[Bug]) -> list[str]:
 
 
 def render_known_issues(bugs: list[Bug]) -> str:
-    paragraphs = ["The [table of bugs](reproductions/) has a test for each of these, or the reason why none exists."]
-    for state, heading in (("open", "Open:"), ("unfixable", "Shown to have no fix within the other promises:")):
-        summaries = dict.fromkeys(bug.summary for bug in bugs if bug.state == state)
-        wrapper = textwrap.TextWrapper(120, "- ", "  ", break_long_words=False, break_on_hyphens=False)
-        if summaries:
-            paragraphs += [heading, "\n".join(map(wrapper.fill, summaries))]
-    return "\n" + "\n\n".join(paragraphs) + "\n\n"
-
-
-def render_readme(bugs: list[Bug]) -> str:
-    text, section_count = SECTION_PATTERN.subn(lambda _: render_known_issues(bugs), README_PATH.read_text())
-    if section_count != 1:
-        raise ValueError(f'{README_PATH} has {section_count} sections "Known issues"; expected 1')
-    return text
+    """Each bug with a `harm` keeps a comment line once it is fixed, so that Git merges the fixes of adjacent bugs."""
+    lines = [KNOWN_ISSUES_INTRODUCTION]
+    for harm, heading in HARM_HEADINGS.items():
+        lines += [f"## {heading}", ""]
+        for bug in (bug for bug in bugs if bug.harm == harm):
+            if not bug.is_fixed:
+                lines.append(f"- {bug.summary}{' *No fix.*' if bug.state == 'unfixable' else ''}")
+            lines.append(f"  <!-- {bug.id} -->")
+        lines.append("")
+    return "\n".join(lines)
 
 
 def list_errors(bugs: list[Bug]) -> list[str]:
     errors = [error for bug in bugs for error in list_entry_errors(bug)]
     errors += [f"{path} is in no entry of bugs.toml" for path in list_unlisted_scripts(bugs)]
-    if render_readme(bugs) != README_PATH.read_text():
-        errors.append("README.md differs from bugs.toml; run `reproductions/bug_table.py update-readme`")
+    if render_known_issues(bugs) != KNOWN_ISSUES_PATH.read_text():
+        errors.append("docs/known-issues.md differs from bugs.toml; run `reproductions/bug_table.py update-docs`")
     return errors
 
 
-def replace_state(text: str, bug_id: str, state: str) -> str:
-    pattern = rf'^({re.escape(bug_id)} = {{ state = )"\w+"'
-    text, entry_count = re.subn(pattern, rf'\1"{state}"', text, flags=re.MULTILINE)
-    if entry_count != 1:
-        raise ValueError(f"{TABLE_PATH} has {entry_count} entries for {bug_id}; expected 1")
-    return text
+def format_entry(bug: Bug) -> str:
+    """Returns the line of `bug` in bugs.toml, without the fields that have their default values."""
+    defaults = asdict(Bug(bug.id, "", ""))
+    fields = {"state": bug.state, "harm": bug.harm} | asdict(bug)
+    pairs = (
+        f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in fields.items() if value != defaults[key]
+    )
+    return f"{bug.id} = {{ {', '.join(pairs)} }}"
+
+
+def replace_entry(text: str, bug: Bug) -> str:
+    return re.sub(rf"^{re.escape(bug.id)} = .*", lambda _: format_entry(bug), text, flags=re.MULTILINE)
+
+
+def mark_bug(bug: Bug, state: str, covered_by: list[str]) -> Bug:
+    """Tests in `covered_by` replace those scripts of `bug` that have been deleted."""
+    bug = replace(bug, state=state)
+    if bug.is_fixed:
+        bug = replace(bug, scripts=bug.scripts + bug.fixed_scripts, fixed_scripts=[], test="", ci=False)
+    if covered_by:
+        scripts = [script for script in bug.scripts if (ROOT / script.split()[0]).is_file()]
+        bug = replace(bug, covered_by=covered_by, scripts=scripts, attempts=bug.attempts if scripts else 1)
+    return bug
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("check", help="validate the table, and compare the README with it")
-    commands.add_parser("update-readme", help='rewrite the README\'s "Known issues"')
-    mark_parser = commands.add_parser("mark", help="set the state of bugs, and update the README")
+    commands.add_parser("check", help="validate the table, and compare docs/known-issues.md with it")
+    commands.add_parser("update-docs", help="rewrite docs/known-issues.md")
+    mark_parser = commands.add_parser("mark", help="set the state of bugs, and update docs/known-issues.md")
     mark_parser.add_argument("state", choices=STATES)
     mark_parser.add_argument("bug_ids", nargs="+")
+    mark_parser.add_argument(
+        "--covered-by", action="append", default=[], metavar="PATH::NAME", help="a test in CI that covers the fix"
+    )
     options = parser.parse_args()
 
     if options.command == "mark":
         text = TABLE_PATH.read_text()
+        bugs_by_id = {bug.id: bug for bug in parse_bugs(text)}
         for bug_id in options.bug_ids:
-            text = replace_state(text, bug_id, options.state)
+            if bug_id not in bugs_by_id:
+                parser.error(f"{TABLE_PATH} has no entry for {bug_id}")
+            text = replace_entry(text, mark_bug(bugs_by_id[bug_id], options.state, options.covered_by))
         TABLE_PATH.write_text(text)
     bugs = load_bugs()
     if options.command != "check":
-        README_PATH.write_text(render_readme(bugs))
+        KNOWN_ISSUES_PATH.write_text(render_known_issues(bugs))
     errors = list_errors(bugs)
     for error in errors:
         print(f"error: {error}", file=sys.stderr)

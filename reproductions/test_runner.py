@@ -1,5 +1,6 @@
 import contextlib
 import io
+import subprocess
 import tempfile
 import unittest
 from pathlib import Path
@@ -14,7 +15,7 @@ def check_script(source, state, attempts=1):
     with tempfile.TemporaryDirectory() as directory, contextlib.redirect_stdout(io.StringIO()):
         path = Path(directory, "script.py")
         path.write_text(source)
-        (case,) = run.list_cases([Bug("F1", state, "Summary.", [str(path)], attempts=attempts)])
+        (case,) = run.list_cases([Bug("F1", state, "Summary.", scripts=[str(path)], attempts=attempts)])
         return run.check_case(case, run.Job([], run.FIRST_PORT), Path(directory))
 
 
@@ -39,25 +40,71 @@ class RunnerTest(unittest.TestCase):
         self.assertFalse(check_script(source, "fixed", attempts=2))
 
     def test_shared_script_shows_until_every_bug_is_fixed(self):
-        bugs = [Bug("K1", "open", "", ["a.py"], ["b.py"]), Bug("F1", "fixed", "", ["a.py"])]
+        bugs = [Bug("K1", "open", "", "delay", ["a.py"], ["b.py"]), Bug("F1", "fixed", "", "", ["a.py"])]
         self.assertEqual([case.expected_outcome for case in run.list_cases(bugs)], [run.SHOWS, run.PASSES])
 
 
 class TableTest(unittest.TestCase):
     def test_open_bug_needs_a_test_that_exists(self):
         for fields in ({}, {"scripts": ["missing.py"]}, {"test": "README.md::missing_test"}):
-            self.assertEqual(len(bug_table.list_entry_errors(Bug("F1", "open", "Summary.", **fields))), 1)
+            self.assertEqual(len(bug_table.list_entry_errors(Bug("F1", "open", "Summary.", "delay", **fields))), 1)
 
     def test_script_without_an_entry_is_reported(self):
         self.assertIn("page/double_tap_opens_next_hit.mjs", bug_table.list_unlisted_scripts([]))
         self.assertNotIn("page/support.mjs", bug_table.list_unlisted_scripts([]))
 
-    def test_readme_lists_exactly_the_bugs_that_are_not_fixed(self):
-        text = 'F1 = { state = "open", summary = "First.", untestable = "Reason." }\n'
-        with tempfile.NamedTemporaryFile("w") as file, mock.patch("bug_table.README_PATH", Path(file.name)):
-            bug_table.README_PATH.write_text("## Known issues\n## Next\n")
-            bug_table.README_PATH.write_text(bug_table.render_readme(bug_table.parse_bugs(text)))
-            self.assertIn("- First.\n", bug_table.README_PATH.read_text())
+    def test_open_bug_needs_a_known_harm(self):
+        for harm, error_count in (("", 1), ("other", 1), ("leak", 0)):
+            bug = Bug("F1", "open", "Summary.", harm, untestable="Reason.")
+            self.assertEqual(len(bug_table.list_entry_errors(bug)), error_count)
+
+    def test_covering_test_must_be_an_enabled_test_with_that_name(self):
+        sources = {
+            "a.rs": "#[test]\nfn enabled() {}\n\n#[test]\n#[ignore]\nfn disabled() {}\n\nfn helper() {}\n",
+            "a.ts": 'it("enabled", f);\nit.skip("disabled", f);\nit("helper of a test", f);\n',
+        }
+        with tempfile.TemporaryDirectory() as directory:
+            for file_name, source in sources.items():
+                Path(directory, file_name).write_text(source)
+                for name, error_count in (("enabled", 0), ("disabled", 1), ("helper", 1), ("missing", 1)):
+                    bug = Bug("F1", "fixed", "Summary.", covered_by=[f"{directory}/{file_name}::{name}"])
+                    self.assertEqual(len(bug_table.list_entry_errors(bug)), error_count, bug)
+
+    def test_every_entry_is_formatted_without_a_change(self):
+        bugs = bug_table.load_bugs()
+        self.assertEqual(bug_table.parse_bugs("\n".join(map(bug_table.format_entry, bugs))), bugs)
+
+    def test_covering_test_replaces_only_deleted_scripts(self):
+        bug = Bug("F1", "open", "Summary.", "delay", ["deleted.py --flag"], ["run.py"])
+        self.assertEqual(bug_table.mark_bug(bug, "fixed", []).scripts, ["deleted.py --flag", "run.py"])
+        self.assertEqual(bug_table.mark_bug(bug, "fixed", ["a.rs::b"]).scripts, ["run.py"])
+
+
+class KnownIssuesTest(unittest.TestCase):
+    def test_bugs_that_are_not_fixed_are_listed_by_harm(self):
+        bugs = [
+            Bug("F1", "open", "A.", "delay"),
+            Bug("F2", "unfixable", "B.", "loss"),
+            Bug("F3", "fixed", "C.", "leak"),
+        ]
+        items = [line for line in bug_table.render_known_issues(bugs).splitlines() if line.startswith("- ")]
+        self.assertEqual(items, ["- B. *No fix.*", "- A."])
+
+    def test_outdated_page_is_reported(self):
+        with tempfile.NamedTemporaryFile("w") as file, mock.patch("bug_table.KNOWN_ISSUES_PATH", Path(file.name)):
+            Path(file.name).write_text(bug_table.render_known_issues([Bug("F1", "open", "A.", "delay")]))
             for state, is_outdated in (("open", False), ("unfixable", True), ("fixed", True)):
-                errors = bug_table.list_errors(bug_table.parse_bugs(bug_table.replace_state(text, "F1", state)))
-                self.assertEqual(any("README.md differs" in error for error in errors), is_outdated)
+                errors = bug_table.list_errors([Bug("F1", state, "A.", "delay")])
+                self.assertEqual(any("known-issues.md differs" in error for error in errors), is_outdated)
+
+    def test_fixes_of_adjacent_bugs_merge(self):
+        def render_page(*states):
+            bugs = [Bug(f"F{index}", state, f"Summary {index}.", "delay") for index, state in enumerate(states)]
+            return bug_table.render_known_issues(bugs)
+
+        with tempfile.TemporaryDirectory() as directory:
+            versions = {"ours": ("fixed", "open"), "base": ("open", "open"), "theirs": ("open", "fixed")}
+            for name, states in versions.items():
+                Path(directory, name).write_text(render_page(*states))
+            merged = subprocess.check_output(["git", "merge-file", "--stdout", *versions], cwd=directory, text=True)
+        self.assertEqual(merged, render_page("fixed", "fixed"))
