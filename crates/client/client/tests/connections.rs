@@ -42,7 +42,7 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Starts, on another thread, a server behind a relay. It replies to each request with 2 KiB.
+    /// Starts, on another thread, a server behind a relay. It replies to each request with 2 KiB, and with status 429 at `/limited`.
     fn start() -> Self {
         let identity = rcgen::generate_simple_self_signed([ANONYMOUS_SERVER_NAME.to_owned()]).unwrap();
         let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
@@ -77,8 +77,10 @@ async fn serve_connection(mut socket: TcpStream, acceptor: TlsAcceptor, relay: A
     let (mut relay_end, server_end) = tokio::io::duplex(1 << 16);
     tokio::spawn(async move {
         let mut connection = h2::server::handshake(acceptor.accept(server_end).await.ok()?).await.ok()?;
-        while let Some(Ok((_, mut responder))) = connection.accept().await {
-            responder.send_response(http::Response::new(()), false).ok()?.send_data(vec![0; 2048].into(), true).ok()?;
+        while let Some(Ok((request, mut responder))) = connection.accept().await {
+            let status = if request.uri().path() == "/limited" { 429 } else { 200 };
+            let response = http::Response::builder().status(status).header("Retry-After", "7").body(()).unwrap();
+            responder.send_response(response, false).ok()?.send_data(vec![0; 2048].into(), true).ok()?;
         }
         Some(())
     });
@@ -155,10 +157,17 @@ async fn check_reset_handshake_is_told_from_a_closed_port() {
     assert!(matches!(result, Err(NetError::Connect { .. })), "{result:?}");
 }
 
+async fn check_status_429_is_reported_with_its_header() {
+    let Fixture { transport, address, .. } = Fixture::start();
+    let result = transport.post(OperatorId::new(1).unwrap(), &address, "/limited", Bytes::new(), 4096).await;
+    assert!(matches!(&result, Err(NetError::RateLimited { retry_after: Some(header) }) if header == "7"), "{result:?}");
+}
+
 #[test]
 fn each_request_uses_a_connection_that_its_process_and_runtime_can_drive() {
     check_forked_child_opens_its_own_connection();
     check_second_runtime_does_not_wait_for_an_idle_one();
+    create_runtime().block_on(check_status_429_is_reported_with_its_header());
     create_runtime().block_on(check_reset_handshake_is_told_from_a_closed_port());
     create_runtime().block_on(check_request_on_a_dead_connection_fails_while_its_successor_is_busy());
 }

@@ -62,6 +62,13 @@ impl Exchange {
         Ok(())
     }
 
+    /// Records a reply with status 429 and its `Retry-After` header. Call it before `finish`.
+    #[wasm_bindgen(js_name = recordRateLimit)]
+    pub fn record_rate_limit(&self, retry_after: Option<String>, now_ms: f64) -> Result<(), JsError> {
+        self.0.record_rate_limit(retry_after.as_deref(), parse_milliseconds(now_ms)?);
+        Ok(())
+    }
+
     #[wasm_bindgen(js_name = getDeadlineMs)]
     pub fn get_deadline_ms(&self) -> f64 {
         convert_to_milliseconds(self.0.get_deadline())

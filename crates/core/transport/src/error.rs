@@ -25,6 +25,9 @@ pub enum NetError {
     /// The server replied with a status other than 2xx. `message` is its body and is untrusted.
     #[error("server replied {status}: {message:?}")]
     Status { status: StatusCode, message: String },
+    /// Replaces `Status` for status 429 in a reader's transport. `retry_after` is the `Retry-After` header and is untrusted.
+    #[error("server replied 429 Too Many Requests with Retry-After {retry_after:?}")]
+    RateLimited { retry_after: Option<String> },
     #[error("message exceeds the limit of {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
     #[error("invalid request: {0}")]

@@ -330,8 +330,12 @@ impl Shared {
     async fn run_exchange(self: Arc<Self>, mut exchange: Exchange, event_sender: mpsc::UnboundedSender<ExchangeEvent>) {
         self.update_transport();
         let result = self.await_reply(&mut exchange).await;
-        if let Err(NetError::Rejected { .. }) = result {
-            exchange.record_rejection(self.clock_origin.elapsed());
+        match &result {
+            Err(NetError::Rejected { .. }) => exchange.record_rejection(self.clock_origin.elapsed()),
+            Err(NetError::RateLimited { retry_after }) => {
+                exchange.record_rate_limit(retry_after.as_deref(), self.clock_origin.elapsed());
+            }
+            _ => {}
         }
         let Request { operator, endpoint, path, .. } = exchange.get_request();
         let result = result.inspect_err(|error| tracing::debug!(%operator, ?endpoint, path, %error, "request failed"));
@@ -386,7 +390,7 @@ impl Shared {
                 return Err(NetError::Transport(format!("no complete reply within {:?}", sent_at.elapsed())));
             }
         }
-        Err(NetError::Transport("a root document has removed the operator".into()))
+        Err(NetError::Transport("the operator has been removed, or has replied with status 429".into()))
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use http::StatusCode;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::{self, Handle};
 use tokio::time::sleep;
@@ -37,7 +38,7 @@ pub struct TransportReply {
 }
 
 impl TransportReply {
-    /// Sends `request`. Any other status than 2xx is [`NetError::Status`].
+    /// Sends `request`. Status 429 is [`NetError::RateLimited`], and any other than 2xx is [`NetError::Status`].
     pub async fn fetch(
         client: &HttpClient,
         request: http::Request<Bytes>,
@@ -45,7 +46,11 @@ impl TransportReply {
     ) -> Result<Self, NetError> {
         let response = client.send(request).await?;
         let status = response.status();
-        let advice = response.headers().get(ADVICE_HEADER).and_then(|value| value.to_str().ok()).map(str::to_owned);
+        let get_header = |name| Some(response.headers().get(name)?.to_str().ok()?.to_owned());
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(NetError::RateLimited { retry_after: get_header("retry-after") });
+        }
+        let advice = get_header(ADVICE_HEADER);
         let body = read_body(response.into_body(), max_reply_bytes).await;
         if !status.is_success() {
             return Err(NetError::Status {
@@ -60,7 +65,8 @@ impl TransportReply {
 /// Sends requests for a [`crate::Client`], which applies the timeouts.
 pub trait Transport: Send + Sync {
     /// Posts `body` and returns a successful reply. An implementation authenticates the server as
-    /// `operator` before it sends `body`, and fails a reply longer than `max_reply_bytes`.
+    /// `operator` before it sends `body`, and fails a reply longer than `max_reply_bytes`. It reports status 429 as
+    /// [`NetError::RateLimited`].
     fn post<'a>(
         &'a self,
         operator: OperatorId,

@@ -59,6 +59,11 @@ impl Exchange {
         self.session.handle_rejection(&self.request.context, now);
     }
 
+    /// See [`Session::handle_rate_limit`].
+    pub fn record_rate_limit(&self, retry_after: Option<&str>, now: Duration) {
+        self.session.handle_rate_limit(&self.request.context, retry_after, now);
+    }
+
     pub fn get_deadline(&self) -> Duration {
         (self.progress_at + self.request.idle_timeout).min(self.started_at.saturating_add(self.request.timeout))
     }

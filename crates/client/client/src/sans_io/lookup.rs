@@ -290,6 +290,10 @@ impl Lookup {
                 return Ok((next_phase, None));
             }
             self.check_deadline(now)?;
+            // Queries that are under way may have preceded the operators' limits.
+            if !matches!(phase, Phase::AwaitingAnswers { .. }) && !self.compute_rate_limit_delay(now).is_zero() {
+                return Err(RefusalReason::Overloaded);
+            }
             self.outbox.extend(self.session.lock().create_root_requests(&mut self.rng, now));
         }
         Ok(match phase {
@@ -332,7 +336,8 @@ impl Lookup {
             Phase::Refused(reason) => {
                 let reason = self.session.lock().explain_refusal(reason);
                 let is_transient = matches!(reason, RefusalReason::Overloaded | RefusalReason::Unavailable(_));
-                let retry_after = is_transient.then(|| self.rng.random_range(RETRY_AFTER_RANGE));
+                let retry_after =
+                    is_transient.then(|| self.compute_rate_limit_delay(now) + self.rng.random_range(RETRY_AFTER_RANGE));
                 self.finish(Err(Refusal { reason, attempt_count: self.attempt_count, retry_after }))
             }
         })
@@ -340,6 +345,10 @@ impl Lookup {
 
     fn get_age(&self, now: Duration) -> Duration {
         now.saturating_sub(self.started_at)
+    }
+
+    fn compute_rate_limit_delay(&self, now: Duration) -> Duration {
+        self.session.lock().operators.compute_rate_limit_delay(now)
     }
 
     fn compute_recheck_time(&self, now: Duration) -> Duration {

@@ -24,6 +24,7 @@ mod operator_list;
 mod operators;
 mod planner;
 mod preparation;
+mod rate_limit;
 mod replies;
 mod request;
 mod retry;

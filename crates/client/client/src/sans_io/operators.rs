@@ -8,6 +8,7 @@ use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_
 use tpir_protocol::advice::Advice;
 
 use super::endpoints::{EndpointPool, Health, STALL_MARGIN};
+use super::rate_limit::RateLimit;
 use super::request::{Reply, RequestContext, RequestKind};
 use super::sorting::sort_short_slice;
 use super::statuses::MAX_STATUS_AGE;
@@ -50,6 +51,7 @@ struct Activity {
     is_disconnected: bool,
     /// When the operator last reset a connection during its handshake, which is how a server sheds it.
     rejected_at: Option<Duration>,
+    rate_limit: RateLimit,
     advice: Option<(Advice, Duration)>,
     /// When the latest of the requests whose replies carried advice was sent.
     advice_requested_at: Duration,
@@ -110,6 +112,24 @@ impl Operators {
 
     pub(super) fn list_rejecting(&self, since: Duration) -> OperatorSet {
         self.list_disconnected().filter(|operator| self.get_activity(operator).rejected_at >= Some(since))
+    }
+
+    pub(super) fn record_rate_limit(&mut self, operator: OperatorId, retry_after: Option<&str>, now: Duration) {
+        self.get_activity_mut(operator).rate_limit.record_reply(retry_after, now);
+    }
+
+    pub(super) fn is_rate_limited(&self, operator: OperatorId, time: Duration) -> bool {
+        self.get_activity(operator).rate_limit.is_active(time)
+    }
+
+    /// Returns the operators that may receive no share at `now`. They count as down.
+    pub(super) fn list_blocked(&self, now: Duration) -> OperatorSet {
+        self.excluded | OperatorSet::ALL.filter(|operator| self.is_rate_limited(operator, now))
+    }
+
+    /// Returns how long three operators, so one honest one, still accept no request.
+    pub(super) fn compute_rate_limit_delay(&self, now: Duration) -> Duration {
+        select_third_latest(|operator| Some(self.get_activity(operator).rate_limit.get_end_time())).saturating_sub(now)
     }
 
     pub(super) fn record_advice(&mut self, context: &RequestContext, advice: Advice, now: Duration) {
@@ -193,7 +213,7 @@ impl Operators {
             let Activity { failures: (failure_count, failed_at), replied_at, .. } = *self.get_activity(operator);
             failure_count > u32::from(replied_at.is_some()) && since <= failed_at && now < failed_at + MAX_STATUS_AGE
         };
-        self.list_unreachable().filter(has_failed_to_connect) | self.excluded
+        self.list_unreachable().filter(has_failed_to_connect) | self.list_blocked(now)
     }
 
     pub(super) fn get_last_failure_time(&self, operators: OperatorSet) -> Duration {
@@ -209,7 +229,7 @@ impl Operators {
     /// Returns the operators that are not known to be unreachable or silent.
     pub(super) fn list_usable(&self, now: Duration) -> OperatorSet {
         let (progress_time, known) = (self.get_progress_time(), self.list_known());
-        (OperatorSet::ALL - self.excluded).filter(|operator| {
+        (OperatorSet::ALL - self.list_blocked(now)).filter(|operator| {
             let margin = if known.contains(operator) { STALL_MARGIN } else { Duration::ZERO };
             self.operators[operator.index()].endpoints.is_available(now, progress_time.saturating_sub(margin))
         })

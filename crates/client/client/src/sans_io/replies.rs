@@ -19,12 +19,14 @@ impl Session {
     /// or a status other than 200. The event may be dropped if the lookup has ended.
     pub fn handle_reply(&self, context: RequestContext, body: Option<Bytes>, now: Duration) -> Event {
         let mut state = self.lock();
-        state.operators.record_connection(context.operator, body.is_some());
+        let is_rate_limited = body.is_none() && state.operators.is_rate_limited(context.operator, now);
+        state.operators.record_connection(context.operator, body.is_some() || is_rate_limited);
         let parsed = body.and_then(|body| state.process_body(&context, &body));
         let (reply, status) = parsed.unwrap_or((Reply::Failed, None));
         let health = match (&reply, &status) {
             // A proxy may not forward these routes, which says nothing about lookups.
             _ if matches!(context.kind, RequestKind::Root | RequestKind::Report) => None,
+            _ if is_rate_limited => None,
             (Reply::Failed, _) => Some(Health::Failed),
             (_, Some(status)) if status.is_draining => Some(Health::Draining),
             (_, Some(status)) if state.is_left_behind(status, &context.kind, now) => Some(Health::Lagging),
@@ -57,6 +59,12 @@ impl Session {
     /// does. Call it before [`Self::handle_reply`].
     pub fn handle_rejection(&self, context: &RequestContext, now: Duration) {
         self.lock().operators.record_rejection(context.operator, now);
+    }
+
+    /// Records a reply with status 429 and its `Retry-After` header. Call it before [`Self::handle_reply`]. The session then
+    /// starts no request to any endpoint of that operator for 1 to 10 s.
+    pub fn handle_rate_limit(&self, context: &RequestContext, retry_after: Option<&str>, now: Duration) {
+        self.lock().operators.record_rate_limit(context.operator, retry_after, now);
     }
 
     /// Records that part of the reply to a request has arrived. A lookup then waits longer before it repeats requests.

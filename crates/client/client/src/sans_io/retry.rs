@@ -105,7 +105,7 @@ impl RetryPolicy {
         let may_have_returned = down.filter(|operator| {
             let pool = operators.get_endpoint_pool(operator);
             self.failover_count < pool.count_endpoints() && pool.has_untried_endpoint(self.min_failure_time)
-        }) - operators.excluded;
+        }) - operators.list_blocked(now);
         if lacks_quorum(busy, down) && !lacks_quorum(busy, down - may_have_returned) {
             self.failover_count += 1;
             return Decision::Probe(now);

@@ -58,11 +58,13 @@ pub struct Response {
     pub advice: Option<Advice>,
     /// Whether the server resets the connection during its handshake.
     pub is_rejected: bool,
+    /// Present if the status is 429. Holds the `Retry-After` header.
+    pub rate_limit: Option<Option<&'static str>>,
 }
 
 impl Response {
     pub const CONNECTION_REFUSED: Self =
-        Self { delay: Duration::from_millis(1), body: None, advice: None, is_rejected: false };
+        Self { delay: Duration::from_millis(1), body: None, advice: None, is_rejected: false, rate_limit: None };
     pub const REJECTED: Self = Self { is_rejected: true, ..Self::CONNECTION_REFUSED };
     pub const SILENCE: Self = Self { delay: Duration::MAX, ..Self::CONNECTION_REFUSED };
 
@@ -103,7 +105,7 @@ pub enum Reader {
 enum Action {
     Start { key: String, reader: Reader },
     Wake,
-    Deliver(Session, RequestContext, Option<Bytes>, Option<Advice>, bool),
+    Deliver(Session, RequestContext, Response),
 }
 
 struct RunningLookup {
@@ -141,6 +143,8 @@ pub struct Simulation<'a> {
     lookups: BTreeMap<usize, RunningLookup>,
     unfinished_count: usize,
     last_returned_version: u64,
+    /// The operators that have replied with status 429.
+    rate_limited_operators: Vec<OperatorId>,
 }
 
 impl<'a> Simulation<'a> {
@@ -164,6 +168,7 @@ impl<'a> Simulation<'a> {
             lookups: BTreeMap::new(),
             unfinished_count: 0,
             last_returned_version: 0,
+            rate_limited_operators: Vec::new(),
         }
     }
 
@@ -267,12 +272,13 @@ impl<'a> Simulation<'a> {
                         },
                     );
                 }
-                Action::Deliver(session, context, body, advice, is_rejected) => {
+                Action::Deliver(session, context, Response { body, advice, is_rejected, rate_limit, .. }) => {
+                    rate_limit.inspect(|&retry_after| session.handle_rate_limit(&context, retry_after, now));
                     if is_rejected {
                         session.handle_rejection(&context, now);
                     }
                     advice.inspect(|advice| session.handle_advice(&context, &advice.to_string(), now));
-                    let event = session.handle_reply(context, body, now);
+                    let event = session.handle_reply(context, body.map(Bytes::from), now);
                     self.lookups.entry(lookup_id).and_modify(|running| running.lookup.handle_event(event));
                 }
                 Action::Wake if self.lookups.get(&lookup_id).is_some_and(|running| running.wake_at == Some(now)) => {}
@@ -280,7 +286,8 @@ impl<'a> Simulation<'a> {
             }
             let first_request_index = self.requests.len();
             completions.extend(self.poll_lookup(lookup_id));
-            assert_attempts_are_complete(&self.requests[first_request_index..], &self.list_removed_operators());
+            let omitted = [self.list_removed_operators(), self.rate_limited_operators.clone()].concat();
+            assert_attempts_are_complete(&self.requests[first_request_index..], &omitted);
         }
         completions
     }
@@ -363,24 +370,22 @@ impl<'a> Simulation<'a> {
             body,
             new_reader_id,
         };
-        let Response { delay, body, advice, is_rejected } = (self.respond)(&sent);
-        let body = body.filter(|body| delay <= timeout && body.len() <= max_reply_bytes).map(Bytes::from);
-        self.schedule_action(
-            self.now + delay.min(timeout),
-            lookup_id,
-            Action::Deliver(session, context, body, advice, is_rejected),
-        );
+        let mut response = (self.respond)(&sent);
+        let delay = response.delay;
+        response.body.take_if(|body| delay > timeout || body.len() > max_reply_bytes);
+        self.rate_limited_operators.extend(response.rate_limit.map(|_| operator));
+        self.schedule_action(self.now + delay.min(timeout), lookup_id, Action::Deliver(session, context, response));
         self.requests.push(sent);
     }
 }
 
-/// Checks the requests of one poll: a quorum query reaches five operators, and a full query all seven but `removed` ones.
-fn assert_attempts_are_complete(requests: &[SentRequest], removed: &[OperatorId]) {
+/// Checks the requests of one poll: a quorum query reaches five operators, and a full query all seven but `omitted` ones.
+fn assert_attempts_are_complete(requests: &[SentRequest], omitted: &[OperatorId]) {
     let queries: Vec<_> = requests.iter().filter(|request| request.is_query() && !request.is_resend()).collect();
     for attempt in queries.chunk_by(|left, right| left.operator < right.operator) {
         let is_queried = |id| attempt.iter().any(|request| request.operator == id);
         if attempt[0].is_full_query() {
-            assert_eq!(OperatorId::all().find(|id| !removed.contains(id) && !is_queried(*id)), None);
+            assert_eq!(OperatorId::all().find(|id| !omitted.contains(id) && !is_queried(*id)), None);
         } else {
             assert_eq!(attempt.len(), QUORUM_SIZE);
         }

@@ -13,7 +13,7 @@ use crate::operator::{Server, respond_honestly};
 use crate::privacy::assert_key_independence;
 use crate::table::{format_address, get_version_at};
 
-fn create_simulation<'a>(
+pub fn create_simulation<'a>(
     seed: u64,
     replica_count: usize,
     policy: EndpointPolicy,

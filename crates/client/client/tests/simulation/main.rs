@@ -25,6 +25,7 @@ mod preparation;
 mod privacy;
 #[cfg(feature = "native")]
 mod progress;
+mod rate_limits;
 mod recovery;
 mod root;
 #[cfg(feature = "native")]

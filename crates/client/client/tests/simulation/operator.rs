@@ -80,7 +80,7 @@ impl Server {
             REPORT_PATH => (ROUND_TRIP, encode(&())),
             path => panic!("unknown path {path}"),
         };
-        Response { delay, body: Some(body), advice: None, is_rejected: false }
+        Response { delay, body: Some(body), ..Response::CONNECTION_REFUSED }
     }
 }
 

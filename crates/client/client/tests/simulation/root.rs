@@ -86,7 +86,7 @@ impl Owner {
         if request.path == ROOT_PATH {
             let (serial, document_hash) = (self.document.serial, self.document.compute_hash());
             let reply = RootReply { serial, document_hash, update: Some(self.update.clone()) };
-            return Response { delay: ROUND_TRIP, body: Some(encode(&reply)), advice: None, is_rejected: false };
+            return Response { delay: ROUND_TRIP, body: Some(encode(&reply)), ..Response::CONNECTION_REFUSED };
         }
         let signer = ManifestSigner::new(create_key(self.signing_key));
         let sign_again = |signed: &mut SignedManifest| {

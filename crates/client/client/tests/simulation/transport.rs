@@ -91,6 +91,9 @@ impl Transport for SimulatedTransport {
             self.sent_requests.lock().push(request.clone());
             sleep(response.delay).await;
             self.completed_requests.lock().push(request);
+            if let Some(retry_after) = response.rate_limit {
+                return Err(NetError::RateLimited { retry_after: retry_after.map(str::to_owned) });
+            }
             let body = response.body.ok_or(NetError::Transport("connection refused".into()))?.into();
             Ok(TransportReply { body, advice: None })
         })
