@@ -86,9 +86,21 @@ export interface GetOptions extends OperationOptions {
   minVersion?: bigint;
 }
 
+/** How an editor has declared that a value is to be read. */
+export type ValueFormat = "text" | "markdown" | "html" | "json";
+
 /** A verified record, or its verified absence, as of `version`. */
 export type LookupResult =
-  | { status: "found"; version: bigint; title: string | undefined; value: Uint8Array<ArrayBuffer> }
+  | {
+      status: "found";
+      version: bigint;
+      title: string | undefined;
+      value: Uint8Array<ArrayBuffer>;
+      /** Absent unless an editor has declared it. Nothing has checked that `value` is valid in this format. */
+      format?: ValueFormat;
+      /** The BCP 47 tag of the value's language, such as `pt-BR`. Absent unless an editor has declared it. */
+      language?: string;
+    }
   | { status: "not_found"; version: bigint };
 
 export interface SearchHit {

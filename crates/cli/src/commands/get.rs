@@ -18,7 +18,7 @@ pub struct Arguments {
     key: String,
     #[command(flatten)]
     reader: ReaderArguments,
-    /// Print {status, version, value_base64} instead of the raw value.
+    /// Print {status, version, value_base64, title, format, language} instead of the raw value.
     #[arg(long)]
     json: bool,
     /// Wait for this version or a later one, such as the version that `put` printed.
@@ -61,6 +61,8 @@ fn print_json(result: &Result<Outcome, Refusal>) -> io::Result<()> {
             "version": version,
             "value_base64": BASE64_STANDARD.encode(&record.value),
             "title": record.title,
+            "format": record.declaration.format,
+            "language": record.declaration.language,
         }),
         Ok((None, version)) => json!({"status": "not_found", "version": version, "value_base64": null}),
         Err(refusal) => json!({

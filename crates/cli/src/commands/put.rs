@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tpir_editor::{ApiError, create_exact_put};
+use tpir_editor::{ApiError, DeclarationArgs};
+use tpir_protocol::declaration::{DeclarationChanges, Declared};
 use tpir_protocol::edit::{ErrorCode, HintChanges, Operation, Precondition};
-use tpir_table::{MAX_TITLE_BYTES, MAX_VALUE_BYTES, SearchHints, TableError};
+use tpir_table::{Declaration, MAX_TITLE_BYTES, MAX_VALUE_BYTES, SearchHints, TableError, ValueFormat};
 
 use super::history::read_previous_record;
 use crate::editing::OperationArguments;
@@ -18,15 +19,16 @@ pub struct Arguments {
     /// The key of the record.
     #[arg(allow_hyphen_values = true)]
     key: String,
-    /// The file that holds the value, or - for standard input.
+    /// The file that holds the value, or - for standard input. The extensions .txt, .md, .html and .json are the default
+    /// of --value-format. Otherwise an existing record keeps its format.
     #[arg(long, required_unless_present_any = ["value", "as_before"], conflicts_with = "value")]
     file: Option<PathBuf>,
     /// The value itself.
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     value: Option<String>,
-    /// Undo a bad edit: write the value, title, keywords and rank that the record had before its edit in this version.
+    /// Undo a bad edit: write the whole record as it was before its edit in this version.
     #[arg(long, value_name = "VERSION")]
-    #[arg(conflicts_with_all = ["file", "value", "title", "no_title", "keywords", "no_keywords", "rank"])]
+    #[arg(conflicts_with_all = ["file", "value", "title", "no_title", "keywords", "no_keywords", "rank", "value_format", "language"])]
     as_before: Option<u64>,
     /// With --as-before, which of several edits of the key in that version to undo. The oldest is 1.
     #[arg(long, value_name = "NUMBER", requires = "as_before", value_parser = clap::value_parser!(u32).range(1..))]
@@ -46,6 +48,8 @@ pub struct Arguments {
     /// A higher rank comes first among similar search results. A new record has 0, and an existing one keeps its rank.
     #[arg(long, allow_negative_numbers = true)]
     rank: Option<i16>,
+    #[command(flatten)]
+    declaration: DeclarationArgs,
     /// Refuse if the key exists.
     #[arg(long, conflicts_with = "if_content_hash")]
     if_absent: bool,
@@ -62,7 +66,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if let Some(version) = arguments.as_before {
         return arguments.operation.apply_operation_from(async |client| {
             let record = read_previous_record(client, arguments.key, version, arguments.edit_number).await?;
-            Ok(Operation { precondition, allow_wider_rows, ..create_exact_put(record) })
+            Ok(Operation { precondition, allow_wider_rows, ..Operation::put_exact(record) })
         });
     }
     let value = match &arguments.file {
@@ -73,18 +77,34 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     ensure!(title_bytes <= MAX_TITLE_BYTES, TableError::TitleTooLarge(title_bytes));
     let keywords = (arguments.no_keywords || !arguments.keywords.is_empty()).then_some(arguments.keywords);
     let hints = HintChanges { keywords, rank: arguments.rank };
-    hints.apply_to(&SearchHints::default()).validate()?;
+    let format = arguments.file.as_deref().and_then(find_extension_format).map(|format| Declared(Some(format)));
+    let declaration = arguments.declaration.to_changes().with_defaults(DeclarationChanges { format, language: None });
+    hints.apply_to(&SearchHints::default()).validate_with(declaration.apply_to(Declaration::default()))?;
     let operation = match arguments.title {
         None if !arguments.no_title => Operation::put_value(arguments.key, value),
         title => Operation::put(arguments.key, title, value),
     };
-    let operation = Operation { precondition, allow_wider_rows, ..operation.with_hints(hints) };
+    let operation =
+        Operation { precondition, allow_wider_rows, ..operation.with_hints(hints).with_declaration(declaration) };
     arguments.operation.apply_operation(operation).map_err(|error| match error.downcast_ref() {
-        Some(ApiError::Rejected(reply)) if reply.code == ErrorCode::TooLarge => {
+        Some(ApiError::Rejected(reply))
+            if reply.code == ErrorCode::TooLarge && reply.message.starts_with("value has") =>
+        {
             anyhow!("{error:#}; `tpir import --max-value-bytes {value_bytes}` raises it")
         }
         _ => error,
     })
+}
+
+/// Returns the format that the extension of `path` declares.
+pub fn find_extension_format(path: &Path) -> Option<ValueFormat> {
+    match &*path.extension()?.to_str()?.to_ascii_lowercase() {
+        "txt" => Some(ValueFormat::Text),
+        "md" | "markdown" => Some(ValueFormat::Markdown),
+        "html" | "htm" => Some(ValueFormat::Html),
+        "json" => Some(ValueFormat::Json),
+        _ => None,
+    }
 }
 
 fn read_value(path: &Path) -> Result<Vec<u8>> {

@@ -19,6 +19,8 @@ pub use outcome::{OUTDATED_CONFIG_MESSAGE, Outcome, Refusal, RefusalReason};
 pub use sans_io::{EndpointPolicy, FetchedRow, SearchError, Trust};
 pub use tpir_protocol::deployment::ClientConfig;
 pub use tpir_search::{MAX_HIT_COUNT, SearchHit, SearchResults};
-pub use tpir_table::{MAX_KEY_BYTES, MAX_TITLE_BYTES, MatrixId, Record};
+pub use tpir_table::{
+    Declaration, LanguageTag, MAX_KEY_BYTES, MAX_LANGUAGE_BYTES, MAX_TITLE_BYTES, MatrixId, Record, ValueFormat,
+};
 #[cfg(feature = "native")]
 pub use tpir_transport::{NetError, Traffic};

@@ -3,6 +3,7 @@
 use serde::Serialize;
 use serde_bytes::Bytes;
 use tpir_client::sans_io::FetchedRow;
+use tpir_client::{LanguageTag, ValueFormat};
 use wasm_bindgen::prelude::*;
 
 use crate::{Refusal, convert_to_js};
@@ -10,7 +11,14 @@ use crate::{Refusal, convert_to_js};
 #[wasm_bindgen(typescript_custom_section)]
 const DECODED_RECORD_TYPE: &str = r#"
 export type DecodedRecord =
-  | { status: "found"; version: bigint; title: string | undefined; value: Uint8Array<ArrayBuffer> }
+  | {
+      status: "found";
+      version: bigint;
+      title: string | undefined;
+      value: Uint8Array<ArrayBuffer>;
+      format?: "text" | "markdown" | "html" | "json";
+      language?: string;
+    }
   | { status: "not_found"; version: bigint }
   | { status: "refused"; refusal: Refusal };
 "#;
@@ -18,9 +26,21 @@ export type DecodedRecord =
 #[derive(Serialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
 enum DecodedRecord<'a> {
-    Found { version: u64, title: Option<&'a str>, value: &'a Bytes },
-    NotFound { version: u64 },
-    Refused { refusal: Refusal },
+    Found {
+        version: u64,
+        title: Option<&'a str>,
+        value: &'a Bytes,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        format: Option<&'a str>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        language: Option<&'a str>,
+    },
+    NotFound {
+        version: u64,
+    },
+    Refused {
+        refusal: Refusal,
+    },
 }
 
 /// Unpacks the dictionary of `row`, and makes the host compile [`decode_record`]. Nothing here depends on the key.
@@ -35,7 +55,13 @@ pub fn decode_record(row: &[u8]) -> Result<JsValue, JsValue> {
         Ok(outcome) => {
             let version = outcome.version();
             convert_to_js(&outcome.record().map_or(DecodedRecord::NotFound { version }, |record| {
-                DecodedRecord::Found { version, title: record.title.as_deref(), value: Bytes::new(&record.value) }
+                DecodedRecord::Found {
+                    version,
+                    title: record.title.as_deref(),
+                    value: Bytes::new(&record.value),
+                    format: record.declaration.format.map(ValueFormat::as_str),
+                    language: record.declaration.language.as_ref().map(LanguageTag::as_str),
+                }
             }))
         }
         Err(refusal) => convert_to_js(&DecodedRecord::Refused { refusal: refusal.into() }),

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
-use tpir_table::{Record, SearchHints};
+use tpir_table::{Declaration, LanguageTag, Record, SearchHints, ValueFormat};
 
+use crate::declaration::{DeclarationChanges, Declared};
 use crate::scope::KeyScope;
 use crate::strict_json::{Object, deserialize_non_null};
 
@@ -52,6 +53,7 @@ pub fn compute_value_hash(value: &[u8]) -> HexHash {
 }
 
 /// Returns the hash that identifies a record's title, hints and value. Without a title and hints it is `value_hash`.
+/// It omits the [`Declaration`], so that declaring a format is no change to imports, corrections and preconditions.
 pub fn compute_content_hash(title: Option<&str>, hints: &SearchHints, value_hash: HexHash) -> HexHash {
     let extend_hash = |hash: HexHash, bytes: &[u8]| HexHash(blake3::keyed_hash(&hash.0, bytes).into());
     let hash = title.map_or(value_hash, |title| extend_hash(value_hash, title.as_bytes()));
@@ -98,8 +100,10 @@ pub struct Operation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Inserts or replaces the record. If `title` is `None` and `keep_title` is set, a replaced record's title stays.
-    /// The hints that `hints` omits stay too, unless the put removes the title.
-    Put { title: Option<String>, keep_title: bool, hints: HintChanges, value: Vec<u8> },
+    /// The hints that `hints` omits stay too, unless the put removes the title. What `declaration` omits always stays.
+    Put { title: Option<String>, keep_title: bool, hints: HintChanges, declaration: DeclarationChanges, value: Vec<u8> },
+    /// Changes only the declaration of the record, if that exists. With `keep_declared`, it sets only undeclared fields.
+    Declare { declaration: DeclarationChanges, keep_declared: bool },
     /// Removes the record if it exists.
     Delete,
 }
@@ -146,12 +150,20 @@ impl Operation {
 
     /// Replaces the title and the value. A `title` of `None` removes the title and the hints.
     pub fn put(key: impl Into<String>, title: Option<String>, value: Vec<u8>) -> Self {
-        Self::new(key, Action::Put { title, keep_title: false, hints: HintChanges::default(), value })
+        let (hints, declaration) = Default::default();
+        Self::new(key, Action::Put { title, keep_title: false, hints, declaration, value })
     }
 
     /// Replaces only the value. A new record has no title.
     pub fn put_value(key: impl Into<String>, value: Vec<u8>) -> Self {
-        Self::new(key, Action::Put { title: None, keep_title: true, hints: HintChanges::default(), value })
+        let (hints, declaration) = Default::default();
+        Self::new(key, Action::Put { title: None, keep_title: true, hints, declaration, value })
+    }
+
+    /// Inherits nothing from the record that it replaces.
+    pub fn put_exact(UserRecord { key, title, keywords, rank, declaration, value }: UserRecord) -> Self {
+        let hints = HintChanges { keywords: Some(keywords), rank: Some(rank) };
+        Self::put(key, title, value).with_hints(hints).with_declaration(DeclarationChanges::replace_with(declaration))
     }
 
     pub fn delete(key: impl Into<String>) -> Self {
@@ -166,19 +178,29 @@ impl Operation {
         self
     }
 
+    /// Has no effect on a deletion.
+    pub fn with_declaration(mut self, changes: DeclarationChanges) -> Self {
+        if let Action::Put { declaration, .. } | Action::Declare { declaration, .. } = &mut self.action {
+            *declaration = changes;
+        }
+        self
+    }
+
     pub fn with_precondition(self, precondition: Precondition) -> Self {
         Self { precondition: Some(precondition), ..self }
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum OperationKind {
     Put,
+    Declare,
+    #[default]
     Delete,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct WireOperation {
     op: OperationKind,
@@ -191,6 +213,12 @@ struct WireOperation {
     keywords: Option<Vec<String>>,
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     rank: Option<i16>,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    value_format: Option<Declared<ValueFormat>>,
+    #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
+    language: Option<Declared<LanguageTag>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    keep_declared: bool,
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
     value: Option<String>,
     #[serde(default, deserialize_with = "deserialize_non_null", skip_serializing_if = "Option::is_none")]
@@ -217,19 +245,34 @@ impl TryFrom<Object<WireOperation>> for Operation {
         if keep_title && !matches!((&wire.op, &wire.title), (OperationKind::Put, None)) {
             return Err("keep_title requires a put without a title".into());
         }
+        if wire.keep_declared && !matches!(wire.op, OperationKind::Declare) {
+            return Err("keep_declared requires the op declare".into());
+        }
         let hints = HintChanges { keywords: wire.keywords, rank: wire.rank };
+        let declaration = DeclarationChanges { format: wire.value_format, language: wire.language };
+        let (has_hints, has_declaration) = (hints != HintChanges::default(), !declaration.is_empty());
         let action = match (wire.op, wire.title, wire.value, wire.value_base64) {
             (OperationKind::Put, title, Some(text), None) => {
-                Action::Put { title, keep_title, hints, value: text.into_bytes() }
+                Action::Put { title, keep_title, hints, declaration, value: text.into_bytes() }
             }
             (OperationKind::Put, title, None, Some(encoded)) => {
                 let value = BASE64.decode(encoded).map_err(|error| format!("invalid value_base64: {error}"))?;
-                Action::Put { title, keep_title, hints, value }
+                Action::Put { title, keep_title, hints, declaration, value }
             }
             (OperationKind::Put, ..) => return Err("put requires exactly one of value and value_base64".into()),
-            (OperationKind::Delete, None, None, None) if hints == HintChanges::default() => Action::Delete,
+            (OperationKind::Declare, None, None, None) if has_declaration && !has_hints => {
+                Action::Declare { declaration, keep_declared: wire.keep_declared }
+            }
+            (OperationKind::Declare, ..) => {
+                return Err(
+                    "declare requires value_format or language, and takes no title, keywords, rank or value".into()
+                );
+            }
+            (OperationKind::Delete, None, None, None) if !has_declaration && !has_hints => Action::Delete,
             (OperationKind::Delete, ..) => {
-                return Err("delete takes no title, keywords, rank, value or value_base64".into());
+                return Err(
+                    "delete takes no title, keywords, rank, value_format, language, value or value_base64".into()
+                );
             }
         };
         let precondition = match (wire.if_absent, wire.if_present, wire.if_content_hash) {
@@ -252,11 +295,15 @@ impl TryFrom<Object<WireOperation>> for Operation {
 impl From<Operation> for WireOperation {
     fn from(operation: Operation) -> Self {
         let Operation { key, action, precondition, if_unedited_since, allow_wider_rows, defer_index } = operation;
-        let (op, title, keep_title, HintChanges { keywords, rank }, value_base64) = match action {
-            Action::Put { title, keep_title, hints, value } => {
-                (OperationKind::Put, title, keep_title, hints, Some(BASE64.encode(value)))
+        let (fields, declaration) = match action {
+            Action::Put { title, keep_title, hints: HintChanges { keywords, rank }, declaration, value } => {
+                let (op, value_base64) = (OperationKind::Put, Some(BASE64.encode(value)));
+                (Self { op, title, keep_title, keywords, rank, value_base64, ..Self::default() }, declaration)
             }
-            Action::Delete => (OperationKind::Delete, None, false, HintChanges::default(), None),
+            Action::Declare { declaration, keep_declared } => {
+                (Self { op: OperationKind::Declare, keep_declared, ..Self::default() }, declaration)
+            }
+            Action::Delete => (Self { op: OperationKind::Delete, ..Self::default() }, DeclarationChanges::default()),
         };
         let (if_absent, if_present, if_content_hash) = match precondition {
             None => (false, false, None),
@@ -265,20 +312,16 @@ impl From<Operation> for WireOperation {
             Some(Precondition::ContentHash(hash)) => (false, false, Some(hash)),
         };
         Self {
-            op,
             key,
-            title,
-            keep_title,
-            keywords,
-            rank,
-            value: None,
-            value_base64,
+            value_format: declaration.format,
+            language: declaration.language,
             if_absent,
             if_present,
             if_content_hash,
             if_unedited_since,
             allow_wider_rows,
             defer_index,
+            ..fields
         }
     }
 }
@@ -343,14 +386,16 @@ pub struct UserRecord {
     pub keywords: Vec<String>,
     #[serde(default, skip_serializing_if = "is_zero")]
     pub rank: i16,
+    #[serde(flatten)]
+    pub declaration: Declaration,
     #[serde(rename = "value_base64", with = "base64_bytes")]
     pub value: Vec<u8>,
 }
 
 impl UserRecord {
     /// `key` is that of `record`, as text.
-    pub fn new(key: String, Record { title, value, hints: SearchHints { keywords, rank }, .. }: Record) -> Self {
-        Self { key, title, keywords, rank, value }
+    pub fn new(key: String, Record { title, value, hints, declaration, .. }: Record) -> Self {
+        Self { key, title, keywords: hints.keywords, rank: hints.rank, declaration, value }
     }
 
     pub fn compute_content_hash(&self) -> HexHash {
@@ -378,6 +423,8 @@ pub struct KeyEntry {
     pub keywords: Vec<String>,
     #[serde(default, skip_serializing_if = "is_zero")]
     pub rank: i16,
+    #[serde(flatten)]
+    pub declaration: Declaration,
 }
 
 /// Returns what a record counts towards a credential's quota of bytes. It depends on no dictionary or vocabulary, so

@@ -3,6 +3,7 @@
 pub mod advice;
 pub mod browser_url;
 mod codec;
+pub mod declaration;
 pub mod deployment;
 pub mod edit;
 pub mod feed;

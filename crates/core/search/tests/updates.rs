@@ -105,6 +105,7 @@ fn edit_rewrites_only_lists_whose_postings_change() {
 #[test]
 fn largest_records_stay_within_the_value_limit() {
     let create_large_record = |index: usize| Record {
+        declaration: Default::default(),
         key: format!("{index:MAX_KEY_BYTES$}").into(),
         title: Some(format!("common {index:0width$}", width = MAX_TITLE_BYTES - 7)),
         value: vec![0xFF; 5000],

@@ -1,4 +1,7 @@
-use crate::{FORMAT_VERSION, Geometry, MAX_KEY_BYTES, MAX_KEYWORD_BYTES, MAX_TITLE_BYTES, MAX_VALUE_BYTES, TableId};
+use crate::{
+    FORMAT_VERSION, Geometry, MAX_KEY_BYTES, MAX_KEYWORD_BYTES, MAX_LANGUAGE_BYTES, MAX_TITLE_BYTES, MAX_VALUE_BYTES,
+    TableId,
+};
 
 /// A violation of the table's formats or limits. Messages never contain a key or a value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,6 +14,14 @@ pub enum TableError {
     TitleTooLarge(usize),
     #[error("keywords have {0} bytes, counting one more for each; the limit is {MAX_KEYWORD_BYTES}")]
     KeywordsTooLarge(usize),
+    #[error(
+        "keywords have {keyword_bytes} bytes, and the value format and language take {declaration_bytes} more; the limit for both is {MAX_KEYWORD_BYTES}"
+    )]
+    NoRoomForDeclaration { keyword_bytes: usize, declaration_bytes: usize },
+    #[error("expected the value format text, markdown, html or json")]
+    InvalidValueFormat,
+    #[error("expected a BCP 47 language tag of up to {MAX_LANGUAGE_BYTES} characters, such as en, ar or pt-BR")]
+    InvalidLanguageTag,
     #[error("value has {value_bytes} bytes; the table's limit is {max_value_bytes}")]
     ValueTooLarge { value_bytes: usize, max_value_bytes: u32 },
     #[error("max_value_bytes is {0}; the limit is {MAX_VALUE_BYTES}")]

@@ -6,6 +6,7 @@ mod acknowledgment;
 mod blob;
 mod compression;
 mod constant_time;
+mod declaration;
 mod dictionary;
 mod directory;
 mod error;
@@ -29,6 +30,7 @@ mod version;
 
 pub use acknowledgment::Acknowledgment;
 pub use blob::{Blob, MAX_BLOB_BYTES};
+pub use declaration::{Declaration, LanguageTag, MAX_LANGUAGE_BYTES, ValueFormat};
 pub use dictionary::{Dictionary, MAX_DICTIONARY_BYTES};
 pub use directory::{Directory, DirectoryDiff, PackedDirectory};
 pub use ed25519_dalek::SigningKey;

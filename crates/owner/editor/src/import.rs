@@ -24,7 +24,7 @@ use tpir_table::Directory;
 use self::batches::split_into_batches;
 pub use self::corrections::Corrections;
 use self::plan::PendingEdit;
-pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile, create_exact_put};
+pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile};
 pub use self::reservation::check_capacity;
 use self::reservation::{plan_reservation, reserve_capacity};
 pub use self::restore::PreservedEdits;

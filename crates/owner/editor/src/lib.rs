@@ -9,8 +9,10 @@ mod table_file;
 pub use api_client::{ApiClient, ApiError, RecordStream};
 pub use import::{
     ChangedKeys, Corrections, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits, ScannedFile,
-    apply_import, check_capacity, create_exact_put, measure_quota_growth,
+    apply_import, check_capacity, measure_quota_growth,
 };
 pub use indexing::index_deferred_records;
 pub use replacement_file::ReplacementFile;
-pub use table_file::{FileFormat, Quoting, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter};
+pub use table_file::{
+    DeclarationArgs, FileFormat, Quoting, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter,
+};

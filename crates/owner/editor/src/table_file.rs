@@ -2,6 +2,7 @@
 
 mod arguments;
 mod cell_parser;
+mod declaration;
 mod delimited;
 mod fields;
 mod header;
@@ -22,10 +23,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::HintChanges;
 use tpir_table::{MAX_VALUE_BYTES, Record, SearchHints};
 
 pub use self::arguments::{FileFormat, Quoting, TableFileArgs};
+pub use self::declaration::DeclarationArgs;
 use self::delimited::DelimitedDecoder;
 use self::hints::StatedHints;
 use self::json::JsonDecoder;
@@ -66,8 +69,14 @@ struct MessageList {
     omitted_count: u64,
 }
 
+pub(crate) struct TableRow {
+    /// What the row makes of an absent key.
+    pub record: Record,
+    pub declaration_changes: DeclarationChanges,
+}
+
 enum DecodedRow {
-    Record(Record),
+    Record(TableRow),
     Blank,
     RepeatedHeader,
 }
@@ -119,6 +128,14 @@ impl TableFile {
     /// The error lists malformed rows, duplicate keys and oversized fields by line number. Records visited before an
     /// error must be discarded.
     pub fn scan(&self, max_value_bytes: u32, mut visit: impl FnMut(RecordLocation, Record)) -> Result<ScanSummary> {
+        self.scan_rows(max_value_bytes, |location, row| visit(location, row.record))
+    }
+
+    pub(crate) fn scan_rows(
+        &self,
+        max_value_bytes: u32,
+        mut visit: impl FnMut(RecordLocation, TableRow),
+    ) -> Result<ScanSummary> {
         let mut reader = LineReader::new(&self.file, self.data_start);
         let mut keys = KeyIndex::default();
         let (mut errors, mut warnings) = (MessageList::default(), MessageList::default());
@@ -131,13 +148,14 @@ impl TableFile {
             let is_last_row = read_result.is_err() || row.is_empty();
             let result = read_result.and_then(|()| {
                 match self.decoder.decode_row(decode_text(&row)?)? {
-                    DecodedRow::Record(record) => {
+                    DecodedRow::Record(table_row) => {
+                        let record = &table_row.record;
                         largest_value_bytes = record.value.len().max(largest_value_bytes);
                         record.validate(max_value_bytes)?;
                         keys.insert(decode_text(&record.key)?, line_number)?;
                         totals_line_number = is_totals_label(&record.key).then_some(line_number);
                         let checksum = crc32fast::hash(&row);
-                        visit(RecordLocation { offset, byte_count: row.len() as u32, checksum }, record);
+                        visit(RecordLocation { offset, byte_count: row.len() as u32, checksum }, table_row);
                     }
                     DecodedRow::RepeatedHeader => {
                         warnings.push(format!("line {line_number} repeats the header, and is skipped"))
@@ -170,12 +188,16 @@ impl TableFile {
 
     /// Reads a scanned record again. Fails if its text has changed since the scan.
     pub fn read_record(&self, location: RecordLocation) -> Result<Record> {
+        Ok(self.read_row(location)?.record)
+    }
+
+    pub(crate) fn read_row(&self, location: RecordLocation) -> Result<TableRow> {
         let describe_change = || format!("{} changed while it was being read", self.path.display());
         let mut row = vec![0; location.byte_count as usize];
         self.file.read_exact_at(&mut row, location.offset).with_context(describe_change)?;
         ensure!(crc32fast::hash(&row) == location.checksum, describe_change());
-        let DecodedRow::Record(record) = self.decoder.decode_row(decode_text(&row)?)? else { bail!(describe_change()) };
-        Ok(record)
+        let DecodedRow::Record(row) = self.decoder.decode_row(decode_text(&row)?)? else { bail!(describe_change()) };
+        Ok(row)
     }
 
     fn read_header(path: &Path, arguments: &TableFileArgs) -> Result<Self> {

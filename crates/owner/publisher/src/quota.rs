@@ -47,7 +47,7 @@ impl std::ops::Add for Usage {
     }
 }
 
-fn measure_record(Record { key, title, hints, value }: &Record) -> i64 {
+fn measure_record(Record { key, title, hints, value, .. }: &Record) -> i64 {
     compute_quota_bytes(key.len(), title.as_ref().map_or(0, String::len), &hints.keywords, value.len())
 }
 

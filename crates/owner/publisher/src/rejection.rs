@@ -23,6 +23,7 @@ pub fn convert_table_error(error: TableError) -> ErrorReply {
         TableError::ValueTooLarge { .. }
         | TableError::TitleTooLarge(_)
         | TableError::KeywordsTooLarge(_)
+        | TableError::NoRoomForDeclaration { .. }
         | TableError::ValueLimitTooLarge(_) => ErrorReply::new(ErrorCode::TooLarge, error),
         _ => create_invalid_error(error),
     }

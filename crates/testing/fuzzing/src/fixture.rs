@@ -29,7 +29,7 @@ impl Fixture {
     fn new() -> Self {
         let value = b"take one tablet with water, and take one tablet with food".repeat(2);
         let hints = SearchHints { keywords: vec!["pill".into()], rank: 1 };
-        let record = Record { key: b"key".to_vec(), title: Some("title".into()), value, hints };
+        let record = Record { title: Some("title".into()), hints, ..Record::new("key", value) };
         let metadata = MatrixMetadata {
             directory: Directory::new([3; 32], vec![OPEN_SEPARATOR]).unwrap(),
             dictionary: Dictionary::from(Blob::pack(b"take one tablet with water").unwrap()),

@@ -1,6 +1,7 @@
 //! Tests of the table formats through the public API.
 
 mod compression;
+mod declaration;
 mod directory;
 mod fixture;
 mod geometry;

@@ -60,6 +60,7 @@ fn row_hash_ignores_only_trailing_zeros() {
 #[test]
 fn records_past_a_limit_are_refused() {
     let largest = Record {
+        declaration: Default::default(),
         key: vec![b'k'; MAX_KEY_BYTES],
         title: Some("t".repeat(MAX_TITLE_BYTES)),
         value: vec![0; 9],

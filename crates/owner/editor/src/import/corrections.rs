@@ -53,7 +53,7 @@ impl ImportPlan {
                 let is_import = origin.is_some_and(|origin| origin.import_id.is_some());
                 let list = match verdict {
                     // A file with no unchanged row may itself correct that import, so skipping the row is no safer.
-                    Verdict::OutdatedRow if self.counts.unchanged == 0 && is_import => &mut corrections.conflicts,
+                    Verdict::OutdatedRow if self.same_content_count == 0 && is_import => &mut corrections.conflicts,
                     Verdict::OutdatedRow => &mut corrections.outdated_rows,
                     Verdict::Conflict => &mut corrections.conflicts,
                     Verdict::Unknown => &mut corrections.unknown,

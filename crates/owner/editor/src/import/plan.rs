@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail};
 use serde::Serialize;
+use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{
     HexHash, HintChanges, KeyEntry, Operation, UserRecord, compute_content_hash, compute_quota_bytes,
     compute_value_hash,
@@ -12,6 +13,7 @@ use tpir_protocol::history::LaterEdit;
 use tpir_protocol::scope::KeyScope;
 use tpir_table::SearchHints;
 
+use crate::table_file::TableRow;
 use crate::{ApiClient, ApiError, RecordLocation, TableFile};
 
 /// What the history stores for an edit besides the key and the previous value.
@@ -28,6 +30,7 @@ struct ScannedRecord {
     title: Option<Box<str>>,
     /// Those that the row has, until [`ScannedFile::new`] adds those that it clears.
     hint_changes: HintChanges,
+    declaration_changes: DeclarationChanges,
     value_hash: HexHash,
     value_bytes: u32,
     content_bytes: u32,
@@ -56,6 +59,8 @@ pub struct ImportPlan {
     pub(super) puts: Vec<PendingEdit>,
     pub(super) deletions: Vec<PendingEdit>,
     pub(super) unchanged_rows: Vec<PendingEdit>,
+    /// The rows that change at most the declaration of their record.
+    pub(super) same_content_count: u64,
     /// Unchanged rows that are written to show that the file has a correction.
     pub(super) confirmations: Vec<PendingEdit>,
     /// The net growth of the table that `puts` cause, before compression.
@@ -110,11 +115,12 @@ impl ScannedFile {
     /// Validates and hashes every record. `report_progress` receives the offset reached in the file.
     pub fn new(file: &TableFile, max_value_bytes: u32, report_progress: impl Fn(u64)) -> Result<Self> {
         let mut records = HashMap::new();
-        let summary = file.scan(max_value_bytes, |location, record| {
+        let summary = file.scan_rows(max_value_bytes, |location, TableRow { record, declaration_changes }| {
             let scanned_record = ScannedRecord {
                 location,
                 title: record.title.as_deref().map(Box::from),
                 hint_changes: file.get_hint_changes(record.hints),
+                declaration_changes,
                 value_hash: compute_value_hash(&record.value),
                 value_bytes: record.value.len() as u32,
                 content_bytes: (record.key.len() + record.title.as_ref().map_or(0, String::len) + record.value.len())
@@ -145,7 +151,7 @@ impl ImportPlan {
         let mut records = file.records;
         let (mut counts, mut puts, mut deletions) = (ImportCounts::default(), Vec::new(), Vec::new());
         let (mut written_bytes, mut replaced_bytes, mut deleted_bytes) = (0, 0, 0);
-        let mut unchanged_rows = Vec::new();
+        let (mut unchanged_rows, mut same_content_count) = (Vec::new(), 0);
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
             match records.remove_entry(entry.key.as_str()) {
@@ -157,7 +163,11 @@ impl ImportPlan {
                         count if count > 0 && !is_title_kept => count,
                         _ => 2 * u8::from(record.changes_hints(&entry, options)),
                     };
-                    if record.value_hash == entry.value_hash && title_change_count == 0 {
+                    let is_content_unchanged = record.value_hash == entry.value_hash && title_change_count == 0;
+                    same_content_count += u64::from(is_content_unchanged);
+                    if is_content_unchanged
+                        && record.declaration_changes.apply_to(entry.declaration) == entry.declaration
+                    {
                         counts.unchanged += 1;
                         unchanged_rows.push(record.to_edit(key, 0));
                         continue;
@@ -201,6 +211,7 @@ impl ImportPlan {
             puts,
             deletions,
             unchanged_rows,
+            same_content_count,
             confirmations: Vec::new(),
             added_bytes: written_bytes.saturating_sub(replaced_bytes),
         })
@@ -247,22 +258,17 @@ impl PendingEdit {
     pub fn build_operation(&self, file: &TableFile, options: ImportOptions) -> Result<Operation> {
         Ok(match &self.source {
             EditSource::Row(location) => {
-                let record = file.read_record(*location)?;
+                let TableRow { record, declaration_changes } = file.read_row(*location)?;
                 let operation = match record.title {
                     None if !options.delete_missing_titles => Operation::put_value(&*self.key, record.value),
                     title => Operation::put(&*self.key, title, record.value),
                 };
-                operation.with_hints(file.get_hint_changes(record.hints))
+                operation.with_hints(file.get_hint_changes(record.hints)).with_declaration(declaration_changes)
             }
-            EditSource::Record(record) => create_exact_put(UserRecord::clone(record)),
+            EditSource::Record(record) => Operation::put_exact(UserRecord::clone(record)),
             EditSource::Deletion => Operation::delete(&*self.key),
         })
     }
-}
-
-/// Returns a put that inherits nothing from the record that it replaces.
-pub fn create_exact_put(UserRecord { key, title, keywords, rank, value }: UserRecord) -> Operation {
-    Operation::put(key, title, value).with_hints(HintChanges { keywords: Some(keywords), rank: Some(rank) })
 }
 
 impl ImportCounts {

@@ -110,6 +110,7 @@ fn measure_stored_bytes(file: &TableFile, put: &PendingEdit, dictionary: &Dictio
         EditSource::Record(record) => Record {
             title: record.title.clone(),
             hints: SearchHints { keywords: record.keywords.clone(), rank: record.rank },
+            declaration: record.declaration,
             ..Record::new(&*record.key, &*record.value)
         },
         EditSource::Deletion => return Ok(0),

@@ -213,6 +213,7 @@ fn repeat_edit(record: Option<UserRecord>, edit: SingleEdit) -> Option<UserRecor
                 title: title.title.clone(),
                 keywords: keywords.keywords.clone(),
                 rank: rank.rank,
+                declaration: value.declaration,
             })
         }
         (None, Some(_)) if changes.contains(&true) && has_reverted_value => None,

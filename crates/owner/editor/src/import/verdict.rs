@@ -40,7 +40,7 @@ struct FieldChanges<'a> {
 
 impl Row {
     pub fn new(operation: Operation) -> Self {
-        let Action::Put { title, keep_title, hints, value } = operation.action else { return Self::default() };
+        let Action::Put { title, keep_title, hints, value, .. } = operation.action else { return Self::default() };
         let is_omitted = [false, title.is_none(), hints.keywords.is_none(), hints.rank.is_none()];
         let is_inherited = is_omitted.map(|is_omitted| is_omitted && (keep_title || title.is_some()));
         let record =

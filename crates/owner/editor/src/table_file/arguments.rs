@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 use encoding_rs::Encoding;
 
+use super::DeclarationArgs;
 use super::source::has_gzip_extension;
 
 /// Extensions that promise a format which is neither read nor written.
@@ -80,6 +81,14 @@ pub struct TableFileArgs {
     /// Field with an integer; a higher one comes first among similar search results [default: search_rank]
     #[arg(long, value_name = "NAME")]
     pub rank_field: Option<String>,
+    #[command(flatten)]
+    pub declaration: DeclarationArgs,
+    /// Field with each value's format; --value-format applies where it is empty [default: value_format]
+    #[arg(long, value_name = "NAME")]
+    pub value_format_field: Option<String>,
+    /// Field with each value's language tag; --language applies where it is empty [default: value_language]
+    #[arg(long, value_name = "NAME")]
+    pub language_field: Option<String>,
 }
 
 impl FileFormat {

@@ -7,14 +7,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tpir_table::Record;
 
 use super::fields::{Fields, find_field_index, is_same_name, list_names, normalize_name};
 use super::json_array::{enter_array, read_element, remove_whitespace};
 use super::json_wrapper::Wrapper;
 use super::line_reader::LineReader;
 use super::mapping::{FieldMapping, is_default_field, names_value_field};
-use super::{DecodedRow, RowDecoder, StatedHints, TableFileArgs, decode_text};
+use super::{DecodedRow, RowDecoder, StatedHints, TableFileArgs, TableRow, decode_text};
 
 /// The number of objects whose field names select the defaults. Reading all would parse every file twice.
 const SAMPLED_OBJECT_COUNT: usize = 100;
@@ -80,9 +79,17 @@ impl JsonDecoder {
     /// Collects the names of the first objects, and reads on until it has found each field that an option names.
     /// Returns the number of objects read.
     fn sample_names(&mut self, reader: &mut LineReader) -> Result<usize> {
-        let TableFileArgs { title_field, value_fields, keyword_fields, rank_field, .. } = &self.arguments;
-        let mut missing_names =
-            Vec::from_iter(title_field.iter().chain(value_fields).chain(keyword_fields).chain(rank_field));
+        let TableFileArgs {
+            title_field,
+            value_fields,
+            keyword_fields,
+            rank_field,
+            value_format_field,
+            language_field,
+            ..
+        } = &self.arguments;
+        let single_fields = [title_field, rank_field, value_format_field, language_field].into_iter().flatten();
+        let mut missing_names = Vec::from_iter(single_fields.chain(value_fields).chain(keyword_fields));
         let (mut object_count, mut row) = (0, Vec::new());
         while object_count < SAMPLED_OBJECT_COUNT || !missing_names.is_empty() {
             let line_number = reader.position().line_number;
@@ -114,7 +121,7 @@ impl JsonDecoder {
     }
 
     /// A field that the sample lacks may supply a title or a hint, but must not replace a field that `mapping` has selected.
-    fn build_record(&self, object: &Object, mapping: &FieldMapping) -> Result<Record> {
+    fn build_record(&self, object: &Object, mapping: &FieldMapping) -> Result<TableRow> {
         let is_new_default = |name: &&str| !self.names.contains(name) && is_default_field(name);
         let new_names = Vec::from_iter(object.list_names().filter(is_new_default));
         if new_names.is_empty() {

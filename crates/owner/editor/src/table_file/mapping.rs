@@ -8,11 +8,12 @@ use anyhow::{Context, Result, bail};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::Serialize;
-use tpir_table::Record;
+use tpir_table::{Declaration, Record};
 
-use super::TableFileArgs;
+use super::declaration::{DeclarationMapping, FORMAT_FIELD, LANGUAGE_FIELD};
 use super::fields::{Fields, find_by_last_word, find_default_field, is_same_name, list_names, require_field};
 use super::hints::{HintMapping, KEYWORDS_FIELD, RANK_FIELD};
+use super::{TableFileArgs, TableRow};
 
 pub(super) const KEY_FIELD: &str = "key";
 pub(super) const TITLE_FIELD: &str = "title";
@@ -37,6 +38,7 @@ pub(super) struct FieldMapping {
     title_field: Option<String>,
     value_source: ValueSource,
     pub hints: HintMapping,
+    declaration: DeclarationMapping,
 }
 
 #[derive(PartialEq)]
@@ -68,7 +70,9 @@ impl FieldMapping {
             [name] => ValueSource::Field(name.clone()),
             _ => ValueSource::Fields(value_fields),
         };
-        Ok(Self { key_field, title_field, value_source, hints: HintMapping::resolve(names, arguments)? })
+        let (hints, declaration) =
+            (HintMapping::resolve(names, arguments)?, DeclarationMapping::resolve(names, arguments)?);
+        Ok(Self { key_field, title_field, value_source, hints, declaration })
     }
 
     /// Returns true if `other` selects the same value, and the same title if `self` has one.
@@ -76,7 +80,7 @@ impl FieldMapping {
         self.value_source == other.value_source && (self.title_field.is_none() || self.title_field == other.title_field)
     }
 
-    pub fn build_record(&self, fields: &impl Fields) -> Result<Record> {
+    pub fn build_record(&self, fields: &impl Fields) -> Result<TableRow> {
         let key = fields.get_label(&self.key_field)?.filter(|key| !key.is_empty());
         let key = key.with_context(|| format!("key field {:?} is missing or empty", self.key_field))?;
         let title = self.title_field.as_deref().map(|name| fields.get_label(name)).transpose()?.flatten();
@@ -91,18 +95,21 @@ impl FieldMapping {
             // Sorted, so that reordering a file's columns changes no value.
             ValueSource::WholeRow => encode_fields(fields, BTreeSet::from_iter(fields.collect_names()?))?,
         };
-        Ok(Record {
+        let declaration_changes = self.declaration.build_changes(fields)?;
+        let record = Record {
+            declaration: declaration_changes.apply_to(Declaration::default()),
             title: title.map(Cow::into_owned),
             hints: self.hints.build_hints(fields)?,
             ..Record::new(key.into_owned(), value)
-        })
+        };
+        Ok(TableRow { record, declaration_changes })
     }
 }
 
 impl fmt::Display for FieldMapping {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let title = self.title_field.as_ref().map_or("none".to_owned(), |name| format!("{name:?}"));
-        write!(formatter, "key: {:?}; title: {title}; {}value: ", self.key_field, self.hints)?;
+        write!(formatter, "key: {:?}; title: {title}; {}{}value: ", self.key_field, self.hints, self.declaration)?;
         match &self.value_source {
             ValueSource::TextOrBase64 => write!(formatter, "{VALUE_FIELD:?} or {BASE64_FIELD:?}"),
             ValueSource::Field(name) => write!(formatter, "{name:?}"),
@@ -127,12 +134,12 @@ pub(super) fn names_value_field(names: &[&str], arguments: &TableFileArgs) -> bo
     }
 }
 
-/// Returns true if a field called `name` can be the default title, value or hint.
+/// Returns true if a field called `name` can be the default title, value, hint or declaration.
 pub(super) fn is_default_field(name: &str) -> bool {
     DEFAULT_TITLE_FIELDS
         .iter()
         .chain(&DEFAULT_VALUE_FIELDS)
-        .chain(&[KEYWORDS_FIELD, RANK_FIELD])
+        .chain(&[KEYWORDS_FIELD, RANK_FIELD, FORMAT_FIELD, LANGUAGE_FIELD])
         .any(|default| is_same_name(name, default))
         || find_by_last_word(&[name], "name").is_some()
 }

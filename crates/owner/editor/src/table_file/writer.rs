@@ -7,8 +7,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use serde_json::Value;
 use tpir_protocol::edit::UserRecord;
+use tpir_table::{LanguageTag, ValueFormat};
 
 use super::FileFormat;
+use super::declaration::{FORMAT_FIELD, LANGUAGE_FIELD};
 use super::hints::{KEYWORDS_FIELD, RANK_FIELD, format_keywords};
 use super::line_reader::BYTE_ORDER_MARK;
 use super::mapping::{BASE64_FIELD, KEY_FIELD, TITLE_FIELD, VALUE_FIELD, encode_members};
@@ -38,7 +40,8 @@ impl<W: Write> TableFileWriter<W> {
         output.write_all(BYTE_ORDER_MARK)?;
         let mut writer =
             csv::WriterBuilder::new().delimiter(delimiter).quote_style(csv::QuoteStyle::Always).from_writer(output);
-        writer.write_record(FIELD_NAMES.into_iter().chain([ESCAPED_FIELDS_FIELD, KEYWORDS_FIELD, RANK_FIELD]))?;
+        let later_names = [ESCAPED_FIELDS_FIELD, KEYWORDS_FIELD, RANK_FIELD, FORMAT_FIELD, LANGUAGE_FIELD];
+        writer.write_record(FIELD_NAMES.into_iter().chain(later_names))?;
         Ok(Self(Output::Delimited(Box::new(writer))))
     }
 
@@ -49,11 +52,15 @@ impl<W: Write> TableFileWriter<W> {
         let encoded = text.is_none().then(|| BASE64.encode(&record.value));
         let fields =
             FIELD_NAMES.into_iter().zip([Some(record.key.as_str()), record.title.as_deref(), text, encoded.as_deref()]);
+        let format = record.declaration.format.map(ValueFormat::as_str);
+        let language = record.declaration.language.as_ref().map(LanguageTag::as_str);
         match &mut self.0 {
             Output::JsonLines(output) => {
                 let mut members = Vec::from_iter(fields.filter_map(|(name, text)| Some((name, Value::from(text?)))));
                 members.extend((!record.keywords.is_empty()).then(|| (KEYWORDS_FIELD, record.keywords.clone().into())));
                 members.extend((record.rank != 0).then(|| (RANK_FIELD, record.rank.into())));
+                members.extend(format.map(|format| (FORMAT_FIELD, format.into())));
+                members.extend(language.map(|language| (LANGUAGE_FIELD, language.into())));
                 output.write_all(&encode_members(&members)?)?;
                 output.write_all(b"\n")?;
             }
@@ -71,7 +78,8 @@ impl<W: Write> TableFileWriter<W> {
                 }
                 let keywords = escape_text(KEYWORDS_FIELD, format_keywords(&record.keywords).as_deref());
                 let rank = if record.rank == 0 { String::new() } else { record.rank.to_string() };
-                writer.write_record([escaped_fields.join(" "), keywords, rank])?;
+                let (format, language) = (format.unwrap_or_default().into(), escape_text(LANGUAGE_FIELD, language));
+                writer.write_record([escaped_fields.join(" "), keywords, rank, format, language])?;
             }
         }
         Ok(())

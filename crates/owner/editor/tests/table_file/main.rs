@@ -226,9 +226,9 @@ fn written_files_read_back_in_every_format() {
 #[test]
 fn a_spreadsheet_reads_exported_formulas_and_numbers_as_text() {
     let content = export_records(&[create_record("007", Some("Flu"), "=1+1")], FileFormat::Csv);
-    assert_eq!(content.lines().nth(1), Some(r#""'007","Flu","'=1+1","","key value","","""#));
+    assert_eq!(content.lines().nth(1), Some(r#""'007","Flu","'=1+1","","key value","","","","""#));
     let is_escaped = |text: &str| {
-        export_records(&[create_record("a", None, text)], FileFormat::Csv).ends_with(",\"value\",\"\",\"\"\n")
+        export_records(&[create_record("a", None, text)], FileFormat::Csv).ends_with(",\"value\",\"\",\"\",\"\",\"\"\n")
     };
     for text in ["@A1", "\t=1", "\u{FF1D}1+1", ".5", "(5)", "$5", "#N/A", "true", "SEPT2", "May 5, 2027"] {
         assert!(is_escaped(text), "{text}");

@@ -82,14 +82,18 @@ pub fn convert_edits(
     }
     let count_indexed_bytes = |operation: &Operation| match &operation.action {
         Action::Put { title, hints, .. } => title.iter().chain(hints.keywords.iter().flatten()).map(String::len).sum(),
-        Action::Delete => 0,
+        Action::Declare { .. } | Action::Delete => 0,
     };
     let has_long_titles = operations.iter().map(count_indexed_bytes).sum::<usize>() > MAX_INTERACTIVE_TITLE_BYTES;
     let edits = operations.into_iter().map(|operation| {
         let Operation { key, action, precondition, if_unedited_since, allow_wider_rows, defer_index } = operation;
         let action = match action {
-            Action::Put { title, keep_title, hints, value } => {
-                EditAction::Put(Put::new(Record { title, ..Record::new(key, value) }, keep_title, hints))
+            Action::Put { title, keep_title, hints, declaration, value } => {
+                let record = Record { title, ..Record::new(key, value) };
+                EditAction::Put(Put::new(record, keep_title, hints).with_declaration(declaration))
+            }
+            Action::Declare { declaration, keep_declared } => {
+                EditAction::Declare { key: key.into_bytes(), declaration, keep_declared }
             }
             Action::Delete => EditAction::Delete(key.into_bytes()),
         };
@@ -135,7 +139,7 @@ pub fn compress_records(change: &mut Change, view: &View) -> anyhow::Result<()> 
     let Change::Edits(edits) = change else { return Ok(()) };
     edits.par_iter_mut().with_min_len(16).try_for_each(|edit| match &mut edit.action {
         EditAction::Put(put) => put.compress_record(view),
-        EditAction::Delete(_) => Ok(()),
+        EditAction::Declare { .. } | EditAction::Delete(_) => Ok(()),
     })
 }
 

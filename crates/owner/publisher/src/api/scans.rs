@@ -49,7 +49,8 @@ pub async fn list_keys(Extension(caller): Extension<Caller>, request: Request) -
         let content_hash = compute_content_hash(record.title.as_deref(), &record.hints, value_hash);
         let SearchHints { keywords, rank } = record.hints;
         let title_bytes = record.title.map_or(0, |title| title.len() as u64);
-        KeyEntry { key, value_bytes: record.value.len() as u64, value_hash, content_hash, title_bytes, keywords, rank }
+        let (value_bytes, declaration) = (record.value.len() as u64, record.declaration);
+        KeyEntry { key, value_bytes, value_hash, content_hash, title_bytes, keywords, rank, declaration }
     })
     .await
 }

@@ -176,7 +176,7 @@ fn take_skippable_frame<'a>(magic: [u8; 4], frames: &mut &'a [u8]) -> Result<Opt
         .map(Some)
 }
 
-pub(super) fn count_record_bytes(Record { key, title, value, hints }: &Record) -> usize {
+pub(super) fn count_record_bytes(Record { key, title, value, hints, .. }: &Record) -> usize {
     let keyword_bytes: usize = hints.keywords.iter().map(|keyword| keyword.len() + 1).sum();
     key.len() + title.as_ref().map_or(0, String::len) + value.len() + keyword_bytes
 }

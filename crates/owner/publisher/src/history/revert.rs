@@ -6,11 +6,11 @@ use std::ops::ControlFlow;
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tpir_protocol::edit::{
-    ErrorCode, ErrorReply, HexHash, HintChanges, Operation, compute_min_deferred_title_count, compute_record_hash,
+    ErrorCode, ErrorReply, HexHash, Operation, UserRecord, compute_min_deferred_title_count, compute_record_hash,
 };
 use tpir_protocol::history::{EditOrigin, LaterEdit, RevertReply, RevertRequest};
 use tpir_protocol::scope::KeyScope;
-use tpir_table::{Record, SearchHints};
+use tpir_table::Record;
 
 use super::activity::{EntryPage, format_cursor, parse_cursor};
 use super::batch::Entry;
@@ -242,8 +242,5 @@ fn read_key_reverts<'a>(
 }
 
 fn create_operation(key: &str, record: Option<Record>) -> Operation {
-    let Some(Record { title, value, hints: SearchHints { keywords, rank }, .. }) = record else {
-        return Operation::delete(key);
-    };
-    Operation::put(key, title, value).with_hints(HintChanges { keywords: Some(keywords), rank: Some(rank) })
+    record.map_or_else(|| Operation::delete(key), |record| Operation::put_exact(UserRecord::new(key.into(), record)))
 }

@@ -28,7 +28,7 @@ use crate::local_table::{LocalTable, Planners};
 use crate::quota::{Quota, Usage, create_quota_key};
 use crate::raft::Proposal;
 use crate::rejection::{convert_table_error, create_unauthorized_error};
-use crate::session::{Change, ConditionalEdit, EditAction, Outcome, Request, RequestClass, RequestQueue};
+use crate::session::{Change, ConditionalEdit, Outcome, Request, RequestClass, RequestQueue, ResolvedAction};
 use crate::version_plan::{PlanError, PreparedEdits, RecordEdit, RowCache, VersionPlan};
 
 /// The limit on the rows that hold the keys of one request, times the row width. Every node holds a version's rows in
@@ -407,25 +407,24 @@ impl BatchBuilder<'_> {
             .map_err(|error| error.with_operation_index(operation_index))?;
         old_record.iter().try_for_each(|record| replaced_bytes.add_record(record))?;
         let (defer_index, user_key) = (edit.defer_index, String::from_utf8(edit.get_key().to_vec()).ok());
-        let mut inherited_fields = FieldMask::default();
-        let (edit, new_record, content_hash, usage) = match edit.action {
-            EditAction::Put(mut put) => {
-                let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
-                put.inherit_fields(old_record.as_ref());
-                if old_record.as_ref() == Some(&put.record) {
-                    inherited_fields = put.get_inherited_fields();
+        let user_key = user_key.filter(|_| old_record.is_some() || !edit.action.is_declare());
+        let (edit, new_record, content_hash, usage, inherited_fields) =
+            match edit.action.resolve_against(old_record.as_ref()) {
+                ResolvedAction::Put { put, inherited_fields } => {
+                    let convert_error = |error| convert_table_error(error).with_operation_index(operation_index);
+                    put.record.validate(self.plan.max_value_bytes).map_err(convert_error)?;
+                    check_rank(&put.record, old_record.as_ref(), rank_scope)
+                        .map_err(|error| error.with_operation_index(operation_index))?;
+                    let new_record = is_searchable(&put.record).then(|| put.record.clone());
+                    let content_hash = compute_record_hash(&put.record);
+                    let usage = Usage::from_edit(old_record.as_ref(), Some(&put.record));
+                    let stored = put.into_stored_record(self.view).map_err(convert_error)?;
+                    (Edit::Put(stored), new_record, Some(content_hash), usage, inherited_fields)
                 }
-                put.record.validate(self.plan.max_value_bytes).map_err(convert_error)?;
-                check_rank(&put.record, old_record.as_ref(), rank_scope)
-                    .map_err(|error| error.with_operation_index(operation_index))?;
-                let new_record = is_searchable(&put.record).then(|| put.record.clone());
-                let content_hash = compute_record_hash(&put.record);
-                let usage = Usage::from_edit(old_record.as_ref(), Some(&put.record));
-                let stored = put.into_stored_record(self.view).map_err(convert_error)?;
-                (Edit::Put(stored), new_record, Some(content_hash), usage)
-            }
-            EditAction::Delete(key) => (Edit::Delete(key), None, None, Usage::from_edit(old_record.as_ref(), None)),
-        };
+                ResolvedAction::Delete(key) => {
+                    (Edit::Delete(key), None, None, Usage::from_edit(old_record.as_ref(), None), FieldMask::default())
+                }
+            };
         let searchable_record = old_record.as_ref().filter(|record| is_searchable(record)).cloned();
         let entry =
             user_key.map(|key| Entry { key, previous: old_record, content_hash, inherited_fields, revert_scope: None });

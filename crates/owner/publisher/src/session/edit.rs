@@ -1,8 +1,9 @@
 //! One operation of a request, and its compression ahead of the sequencer.
 
 use anyhow::Result;
+use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{HintChanges, Precondition};
-use tpir_protocol::provenance::FieldMask;
+use tpir_protocol::provenance::{FIELD_COUNT, FieldMask};
 use tpir_store::View;
 use tpir_table::{LayoutId, MatrixId, Record, StoredRecord, TableError};
 
@@ -16,8 +17,26 @@ pub struct ConditionalEdit {
     pub defer_index: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "most operations are puts")]
 pub enum EditAction {
     Put(Put),
+    /// See [`tpir_protocol::edit::Action::Declare`].
+    Declare {
+        key: Vec<u8>,
+        declaration: DeclarationChanges,
+        keep_declared: bool,
+    },
+    Delete(Vec<u8>),
+}
+
+/// An [`EditAction`] with the fields that it takes from the record that it replaces.
+#[expect(clippy::large_enum_variant, reason = "it is matched at once")]
+pub enum ResolvedAction {
+    /// See [`tpir_protocol::provenance::EditDigest::inherited_fields`].
+    Put {
+        put: Put,
+        inherited_fields: FieldMask,
+    },
     Delete(Vec<u8>),
 }
 
@@ -26,6 +45,7 @@ pub struct Put {
     /// The record takes its title from the one that it replaces.
     keep_title: bool,
     hint_changes: HintChanges,
+    declaration_changes: DeclarationChanges,
     /// `record`, encoded with the dictionary of a layout.
     encoding: Option<(LayoutId, StoredRecord)>,
 }
@@ -42,7 +62,32 @@ impl ConditionalEdit {
     pub fn get_key(&self) -> &[u8] {
         match &self.action {
             EditAction::Put(put) => &put.record.key,
-            EditAction::Delete(key) => key,
+            EditAction::Declare { key, .. } | EditAction::Delete(key) => key,
+        }
+    }
+}
+
+impl EditAction {
+    pub fn is_declare(&self) -> bool {
+        matches!(self, Self::Declare { .. })
+    }
+
+    pub fn resolve_against(self, old_record: Option<&Record>) -> ResolvedAction {
+        match (self, old_record) {
+            (Self::Put(mut put), _) => {
+                put.inherit_fields(old_record);
+                let is_unchanged = old_record.is_some_and(|old| old.has_same_content(&put.record));
+                let inherited_fields = if is_unchanged { put.get_inherited_fields() } else { FieldMask::default() };
+                ResolvedAction::Put { put, inherited_fields }
+            }
+            (Self::Declare { declaration: changes, keep_declared, .. }, Some(old)) => {
+                let apply = if keep_declared { DeclarationChanges::fill_in } else { DeclarationChanges::apply_to };
+                let record = Record { declaration: apply(changes, old.declaration), ..old.clone() };
+                // Its editor has not seen the record, so it confirms no correction.
+                let inherited_fields = FieldMask::new([true; FIELD_COUNT]);
+                ResolvedAction::Put { put: Put::new(record, false, HintChanges::default()), inherited_fields }
+            }
+            (Self::Declare { key, .. }, None) | (Self::Delete(key), _) => ResolvedAction::Delete(key),
         }
     }
 }
@@ -50,13 +95,19 @@ impl ConditionalEdit {
 impl Put {
     pub fn new(record: Record, keep_title: bool, hint_changes: HintChanges) -> Self {
         let record = Record { hints: hint_changes.apply_to(&record.hints), ..record };
-        Self { record, keep_title, hint_changes, encoding: None }
+        Self { record, keep_title, hint_changes, declaration_changes: DeclarationChanges::default(), encoding: None }
+    }
+
+    pub fn with_declaration(mut self, declaration_changes: DeclarationChanges) -> Self {
+        self.record.declaration = declaration_changes.apply_to(self.record.declaration);
+        Self { declaration_changes, ..self }
     }
 
     /// Encodes the record as the successor of `view` would, so that the sequencer rarely has to. An invalid record is
     /// left for the sequencer to reject. Blocks.
     pub fn compress_record(&mut self, view: &View) -> Result<()> {
-        if self.keep_title {
+        let DeclarationChanges { format, language } = self.declaration_changes;
+        if self.keep_title || format.is_none() || language.is_none() {
             self.inherit_fields(view.read_record(MatrixId::Records, &self.record.key)?.as_ref());
         }
         let encoding = view.get_metadata().records.dictionary.encode_record(&self.record).ok();
@@ -65,19 +116,21 @@ impl Put {
     }
 
     /// Takes the fields that the put keeps from `old_record`, which it replaces.
-    pub fn inherit_fields(&mut self, old_record: Option<&Record>) {
+    fn inherit_fields(&mut self, old_record: Option<&Record>) {
         let absent = Record::default();
-        // A put that removes the title inherits nothing, so that the record leaves the search index.
+        let declaration = self.declaration_changes.apply_to(old_record.unwrap_or(&absent).declaration);
+        // A put that removes the title inherits no hints, so that the record leaves the search index.
         let old_record = old_record.filter(|_| self.keep_title || self.record.title.is_some()).unwrap_or(&absent);
         let title = if self.keep_title { &old_record.title } else { &self.record.title };
         let hints = self.hint_changes.apply_to(&old_record.hints);
-        if (title, &hints) != (&self.record.title, &self.record.hints) {
-            (self.record.title, self.record.hints, self.encoding) = (title.clone(), hints, None);
+        if (title, &hints, declaration) != (&self.record.title, &self.record.hints, self.record.declaration) {
+            (self.record.title, self.record.hints, self.record.declaration) = (title.clone(), hints, declaration);
+            self.encoding = None;
         }
     }
 
     /// Returns the fields that [`Self::inherit_fields`] takes from the replaced record.
-    pub fn get_inherited_fields(&self) -> FieldMask {
+    fn get_inherited_fields(&self) -> FieldMask {
         let is_omitted =
             [false, self.keep_title, self.hint_changes.keywords.is_none(), self.hint_changes.rank.is_none()];
         FieldMask::new(is_omitted.map(|is_omitted| is_omitted && (self.keep_title || self.record.title.is_some())))

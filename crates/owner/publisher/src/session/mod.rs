@@ -6,7 +6,7 @@ mod queue;
 mod relayout_slot;
 mod request;
 
-pub use edit::{ConditionalEdit, EditAction, Put};
+pub use edit::{ConditionalEdit, EditAction, Put, ResolvedAction};
 pub use leadership::{Leadership, Session};
 pub use queue::{Outcome, RequestQueue};
 pub use request::{Change, Request, RequestClass};

@@ -43,7 +43,7 @@ pub(super) async fn submit_edit(
 pub(super) fn get_value(operation: &Operation) -> Option<&[u8]> {
     match &operation.action {
         Action::Put { value, .. } => Some(value),
-        Action::Delete => None,
+        Action::Declare { .. } | Action::Delete => None,
     }
 }
 
