@@ -30,18 +30,8 @@ The [table of bugs](../reproductions/) has a test for each issue, or the reason 
 
 <!-- reproductions/bug_table.py generates this page from reproductions/bugs.toml. -->
 """
-# Programs that no other file imports, and that reproduce no single bug.
-TOOLS = {
-    "clients/long_lived_clients.py",
-    "faults/random_backlog_faults.py",
-    "faults/random_faults.py",
-    "faults/random_geometries.py",
-    "page/browser_reader.mjs",
-    "recovery/random_owner_procedures.py",
-    "recovery/random_procedures.py",
-    "storage/random_group_changes.py",
-    "scale/generate_text_table.py",
-}
+# These directories belong to no single bug.
+SHARED_DIRECTORIES = ("checkers", "fixture")
 
 
 @dataclass(frozen=True)
@@ -58,6 +48,7 @@ class Bug:
     ci: bool = False
     test: str = ""
     covered_by: list[str] = field(default_factory=list)
+    untested: str = ""
     untestable: str = ""
 
     @property
@@ -101,6 +92,8 @@ def list_entry_errors(bug: Bug) -> list[str]:
         errors.append("`ci` requires `scripts` and one attempt")
     if not bug.is_fixed and not (bug.scripts or bug.test or bug.untestable):
         errors.append("a bug that is not fixed requires `scripts`, `test` or `untestable`")
+    if bug.is_fixed and not (bug.scripts or bug.covered_by or bug.untested):
+        errors.append("a fixed bug requires `covered_by`, `scripts` or `untested`")
     if bug.harm not in HARM_HEADINGS and (bug.harm or not bug.is_fixed):
         errors.append(f"harm is {bug.harm!r}; expected one of {tuple(HARM_HEADINGS)}")
     if bug.test and not has_test(bug.test, allows_ignored=True):
@@ -111,14 +104,15 @@ def list_entry_errors(bug: Bug) -> list[str]:
 
 def list_unlisted_scripts(bugs: list[Bug]) -> list[str]:
     """Returns the files that are neither in an entry nor imported by a file of their directory."""
-    listed_paths = TOOLS | {script.split()[0] for bug in bugs for script in bug.scripts + bug.fixed_scripts}
+    listed_paths = {script.split()[0] for bug in bugs for script in bug.scripts + bug.fixed_scripts}
     sources = {path: path.read_text() for pattern in ("*/*.py", "*/*.mjs") for path in sorted(ROOT.glob(pattern))}
 
     def is_imported(path: Path) -> bool:
         pattern = re.compile(rf'(from|import) ("\./)?{path.stem}\b')
         return any(pattern.search(source) for other, source in sources.items() if other.parent == path.parent)
 
-    relative_paths = (str(path.relative_to(ROOT)) for path in sources if not is_imported(path))
+    scripts = (path for path in sources if path.parent.name not in SHARED_DIRECTORIES and not is_imported(path))
+    relative_paths = (str(path.relative_to(ROOT)) for path in scripts)
     return [path for path in relative_paths if path not in listed_paths]
 
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Checks the format, lints and types of reproductions/ and the table of bugs, and runs the open bugs' quick scripts.
-# Usage: reproductions/test.sh [lint | run]. `run` needs web/build.sh to have run, and the binary in TPIR.
+# Checks the format, lints and types of reproductions/ and the table of bugs, and runs CI's scripts and checkers.
+# Usage: reproductions/test.sh [lint | run]. `run` needs the binary in TPIR.
 source "$(dirname "$0")/../bindings/toolchain.sh"
 source web/toolchain.sh
 
@@ -14,9 +14,10 @@ lint_sources() (
   ruff format --no-cache --check
   ruff check --no-cache
   cache_directory=$CARGO_TARGET_DIR/mypy
-  mypy --cache-dir "$cache_directory" --strict bug_table.py run.py
+  mypy --cache-dir "$cache_directory" --strict bug_table.py run.py fixture
   # Directories have modules of the same name.
   for directory in */; do
+    [[ $directory != fixture/ ]] || continue
     ! compgen -G "$directory*.py" >/dev/null || mypy --cache-dir "$cache_directory" "$directory"
   done
   ../web/node_modules/.bin/biome check --error-on-warnings
@@ -29,8 +30,8 @@ mode=${1:-all}
 [[ $mode == run ]] || lint_sources
 [[ $mode != lint ]] || exit 0
 if [[ $mode != run ]]; then
-  web/build.sh
   cargo build
   export TPIR=$CARGO_TARGET_DIR/debug/tpir
 fi
-python reproductions/run.py --ci
+install_missing_commands ip:iproute2 nft:nftables
+python reproductions/run.py --ci --cores-per-job 2

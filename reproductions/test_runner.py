@@ -11,12 +11,16 @@ import run
 from bug_table import Bug
 
 
-def check_script(source, state, attempts=1):
+def run_script(source, state, attempts=1):
     with tempfile.TemporaryDirectory() as directory, contextlib.redirect_stdout(io.StringIO()):
         path = Path(directory, "script.py")
         path.write_text(source)
         (case,) = run.list_cases([Bug("F1", state, "Summary.", scripts=[str(path)], attempts=attempts)])
         return run.check_case(case, run.Job([], run.FIRST_PORT), Path(directory))
+
+
+def check_script(source, state, attempts=1):
+    return run_script(source, state, attempts) == "ok"
 
 
 class RunnerTest(unittest.TestCase):
@@ -32,6 +36,15 @@ class RunnerTest(unittest.TestCase):
         for source in ("exit(2)", "import missing_module"):
             for state in bug_table.STATES:
                 self.assertFalse(check_script(source, state))
+
+    def test_script_that_lacks_a_requirement_is_skipped(self):
+        source = (
+            "from fixture.cluster import Cluster, run_scenario\n"
+            "from fixture.scenario import require_commands\n"
+            "run_scenario(lambda _: require_commands('missing-command'), Cluster())"
+        )
+        for state in bug_table.STATES:
+            self.assertEqual(run_script(source, state), run.SKIPPED)
 
     def test_race_counts_if_any_attempt_shows(self):
         source = "import os\nif os.path.exists(__file__ + '.ran'): print('BUG'); exit(1)\nopen(__file__ + '.ran', 'w').close()"
@@ -50,8 +63,12 @@ class TableTest(unittest.TestCase):
             self.assertEqual(len(bug_table.list_entry_errors(Bug("F1", "open", "Summary.", "delay", **fields))), 1)
 
     def test_script_without_an_entry_is_reported(self):
-        self.assertIn("page/double_tap_opens_next_hit.mjs", bug_table.list_unlisted_scripts([]))
-        self.assertNotIn("page/support.mjs", bug_table.list_unlisted_scripts([]))
+        self.assertIn("editing/restore_reply_exceeds_size_limit.py", bug_table.list_unlisted_scripts([]))
+        self.assertNotIn("editing/upgrade_step.py", bug_table.list_unlisted_scripts([]))
+
+    def test_fixed_bug_needs_a_test_or_the_reason_for_none(self):
+        for fields, error_count in (({}, 1), ({"scripts": ["run.py"]}, 0), ({"untested": "Reason."}, 0)):
+            self.assertEqual(len(bug_table.list_entry_errors(Bug("F1", "fixed", "Summary.", **fields))), error_count)
 
     def test_open_bug_needs_a_known_harm(self):
         for harm, error_count in (("", 1), ("other", 1), ("leak", 0)):

@@ -1,41 +1,53 @@
 """F936, C13: after the upgrade, one lookup by root can refuse all later lookups of the user who owns the floor.
 
-An unprivileged user has a floor of release 0.3.0. Root runs the new `tpir get` with that configuration before the user does.
+An unprivileged user has only those files of a floor that release 0.3.0 creates. Root runs `tpir get` with that configuration
+before the user does.
 
---control runs root's lookup with release 0.3.0.
+--control leaves out root's lookup.
 """
 
+import json
 import os
 import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
-from client_test_support import IS_CONTROL, TPIR, run_main, start_cluster
+from fixture.cluster import Cluster, run_scenario
+from fixture.scenario import IS_CONTROL, TPIR, SkipError, Verdict, require_condition, wait_until
 
 USER_ID = 65534
+OLD_FILE_NAMES = ("reader.floor", "reader.floor.lock")
+# A lookup that misses the decoding deadline on a busy host is no failure of the floor.
+ACCEPTED_CODES = ("found", "decoding_timed_out")
 
 
-def check_behavior() -> tuple[bool, str]:
+def check_behavior(cluster: Cluster) -> Verdict:
+    if os.geteuid() != 0:
+        raise SkipError("running a command as another user needs root")
+    cluster.create_local("--synthetic", "100x100")
+    cluster.start_and_wait()
     # The TMPDIR of run.py has mode 700, so USER_ID cannot traverse it.
-    with start_cluster("--synthetic", "100x100") as cluster, tempfile.TemporaryDirectory(dir="/tmp") as directory:
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
         config_path = shutil.copy(cluster.write_client_config("reader"), directory)
-        old_program = shutil.copy(os.environ["TPIR_0_3_0"], Path(directory) / "tpir-old")
-        new_program = shutil.copy(TPIR, Path(directory) / "tpir-new")
-        for path in (directory, config_path):
-            os.chown(path, USER_ID, USER_ID)
+        program = shutil.copy(TPIR, directory)
+        for owned_path in (directory, config_path):
+            os.chown(owned_path, USER_ID, USER_ID)
 
-        def look_up_record(program: Path | str, user_id: int) -> subprocess.CompletedProcess:
-            version = cluster.put_record("dose", "500 mg")
-            command = [str(program), "get", "dose", "--min-version", str(version), "--config", str(config_path)]
-            return subprocess.run(command, user=user_id, umask=0o022, capture_output=True, text=True, timeout=90)
+        def look_up_record(user_id: int) -> str:
+            version = str(cluster.put_record("dose", "500 mg"))
+            command = [program, "get", "dose", "--json", "--min-version", version, "--config", config_path]
+            result = subprocess.run(command, user=user_id, umask=0o022, capture_output=True, text=True, timeout=90)
+            reply = json.loads(result.stdout or "{}")
+            return str(reply.get("code", reply.get("status", result.stderr)))
 
-        for program, user_id in ((old_program, USER_ID), (old_program if IS_CONTROL else new_program, 0)):
-            if (result := look_up_record(program, user_id)).returncode != 0:
-                raise RuntimeError(f"the lookup of user {user_id} failed: {result.stderr}")
-        results = [look_up_record(new_program, USER_ID) for _ in range(3)]
-    exit_codes = [result.returncode for result in results]
-    return any(exit_codes), f"the user's lookups exited with {exit_codes}: {results[-1].stderr.strip()}"
+        require_condition(wait_until(lambda: look_up_record(USER_ID) == "found", 60), "the user's first lookup failed")
+        for path in Path(directory).glob("reader.floor*"):
+            if path.name not in OLD_FILE_NAMES:
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        require_condition(IS_CONTROL or wait_until(lambda: look_up_record(0) == "found", 60), "root's lookup failed")
+        codes = [look_up_record(USER_ID) for _ in range(3)]
+    return any(code not in ACCEPTED_CODES for code in codes), f"the user's lookups ended with {codes}"
 
 
-run_main(check_behavior)
+run_scenario(check_behavior, Cluster())

@@ -12,7 +12,11 @@ import os
 import subprocess
 import time
 
-from client_test_support import IS_CONTROL, TcpProxy, build_rust_program, generate_edits, run_main, start_cluster
+from fixture.cluster import Cluster, run_scenario
+from fixture.edit_api import generate_edits
+from fixture.network_faults import delay_readers, hide_endpoints
+from fixture.programs import build_rust_program
+from fixture.scenario import IS_CONTROL, Verdict
 
 LOOKUP_COUNT = int(os.environ.get("LOOKUP_COUNT", "5000"))
 ROUND_TRIP_MS = int(os.environ.get("ROUND_TRIP_MS", "200"))
@@ -50,24 +54,28 @@ async fn main() {
 """
 
 
-def check_behavior() -> tuple[bool, str]:
-    with start_cluster("--synthetic", "100x100", advertises_endpoints=False) as cluster:
-        program = os.environ.get("READER_PROGRAM") or build_rust_program("burst", SOURCE, cluster.directory.parent)
-        replacements = TcpProxy(cluster, ROUND_TRIP_MS / 2000).replacements if ROUND_TRIP_MS else {}
-        config_path = cluster.write_client_config("gateway", replacements)
-        other_config_path = cluster.write_client_config("other", replacements) if IS_CONTROL else config_path
-        command = [program, config_path, str(LOOKUP_COUNT), "0"]
-        other_command = [program, other_config_path, str(20 * (CONTENTION_SECONDS + 60)), "20"]
-        with subprocess.Popen(other_command, stdout=subprocess.PIPE, text=True) as other_reader:
-            assert other_reader.stdout
-            other_reader.stdout.readline()
-            with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
-                assert reader.stdout
-                reader.stdout.readline()
-                with generate_edits(cluster, 8) as versions:
-                    time.sleep(CONTENTION_SECONDS)
-                    other_reader.kill()
-                lookups = [json.loads(line) for line in reader.stdout]
+def check_behavior(cluster: Cluster) -> Verdict:
+    cluster.create_local("--synthetic", "100x100")
+    hide_endpoints(cluster)
+    cluster.start_and_wait()
+    program = os.environ.get("READER_PROGRAM") or build_rust_program(
+        "burst", SOURCE, cluster.root_directory / "program"
+    )
+    replacements = delay_readers(cluster, ROUND_TRIP_MS / 1000) if ROUND_TRIP_MS else {}
+    config_path = cluster.write_client_config("gateway", replacements=replacements)
+    other_config_path = cluster.write_client_config("other", replacements=replacements) if IS_CONTROL else config_path
+    command = [program, config_path, str(LOOKUP_COUNT), "0"]
+    other_command = [program, other_config_path, str(20 * (CONTENTION_SECONDS + 60)), "20"]
+    with subprocess.Popen(other_command, stdout=subprocess.PIPE, text=True) as other_reader:
+        assert other_reader.stdout
+        other_reader.stdout.readline()
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+            assert reader.stdout
+            reader.stdout.readline()
+            with generate_edits(cluster, 8) as versions:
+                time.sleep(CONTENTION_SECONDS)
+                other_reader.kill()
+            lookups = [json.loads(line) for line in reader.stdout]
     statuses, end_times = [lookup[1] for lookup in lookups], sorted(lookup[0] for lookup in lookups)
     counts = {status: statuses.count(status) for status in sorted(set(statuses))}
     quiet_times = [1000 * CONTENTION_SECONDS, *(max(end_ms, 1000 * CONTENTION_SECONDS) for end_ms in end_times)]
@@ -76,5 +84,4 @@ def check_behavior() -> tuple[bool, str]:
     return gap_ms > MAX_GAP_MS or "timed_out" in counts, summary
 
 
-if __name__ == "__main__":
-    run_main(check_behavior)
+run_scenario(check_behavior, Cluster())

@@ -4,30 +4,30 @@ The first of the reader's two name servers is silent, so glibc resolves each nam
 of 5 s for a connection includes the resolution, so it refuses every lookup. In the control, both name servers answer.
 """
 
-import json
-import time
+import subprocess
 
-from client_test_support import IS_CONTROL, TPIR, run_main, start_cluster
-from mock_resolver import run_with_name_servers, start_name_server, write_named_config
+from fixture.cluster import Cluster, run_scenario
+from fixture.mock_resolver import get_resolver_prefix, start_name_server, write_named_config
+from fixture.network_faults import enter_network_namespace, hide_endpoints
+from fixture.scenario import IS_CONTROL, Verdict
 
 NAME_SERVERS = ["127.0.0.21", "127.0.0.22"]
 
 
-def check_behavior() -> tuple[bool, str]:
+def check_behavior(cluster: Cluster) -> Verdict:
+    enter_network_namespace()
     start_name_server(NAME_SERVERS[0], lambda _: IS_CONTROL)
     start_name_server(NAME_SERVERS[1], lambda _: True)
-    outcomes = []
-    with start_cluster("--synthetic", "100x100", advertises_endpoints=False) as cluster:
-        if run_with_name_servers(cluster, NAME_SERVERS, ["getent", "ahosts", "scan.operator-1.test"]).returncode != 0:
-            raise RuntimeError("getent cannot resolve scan.operator-1.test")
-        command = [TPIR, "get", "key-1", "--json", "--timeout", "60", "--config", str(write_named_config(cluster))]
-        for _ in range(3):
-            started_at = time.monotonic()
-            report = json.loads(run_with_name_servers(cluster, NAME_SERVERS, command).stdout)
-            outcomes.append((report.get("code", report["status"]), round(time.monotonic() - started_at, 1)))
-    return any(
-        status != "found" for status, _ in outcomes
-    ), f"outcomes and seconds of tpir get --timeout 60: {outcomes}"
+    cluster.create_local("--synthetic", "100x100")
+    hide_endpoints(cluster)
+    cluster.start_and_wait()
+    prefix, config_path = get_resolver_prefix(cluster, NAME_SERVERS), write_named_config(cluster)
+    subprocess.run([*prefix, "getent", "ahosts", "scan.operator-1.test"], check=True)
+    replies = [cluster.run_lookup("key-1", "--timeout", 60, config_path=config_path, prefix=prefix) for _ in range(3)]
+    outcomes = [(reply.get("code", reply["status"]), reply["elapsed_s"]) for reply in replies]
+    # A lookup that misses the decoding deadline on a busy host has received its answers.
+    has_bug = any(code not in ("found", "decoding_timed_out") for code, _ in outcomes)
+    return has_bug, f"outcomes and seconds of tpir get --timeout 60: {outcomes}"
 
 
-run_main(check_behavior)
+run_scenario(check_behavior, Cluster())

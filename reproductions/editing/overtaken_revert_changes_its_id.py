@@ -10,32 +10,36 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import IS_CONTROL, Cluster, run_scenario
+from fixture.cluster import Cluster, run_scenario
+from fixture.scenario import IS_CONTROL, Verdict
 
 
-def undo_overtaken_revert() -> tuple[bool, str]:
-    with Cluster([{"key": "news", "value": "week 1"}]) as cluster, ThreadPoolExecutor() as executor:
-        cluster.add_editor("pharmacy")
-        cluster.add_editor("cms")
+def undo_overtaken_revert(cluster: Cluster) -> Verdict:
+    cluster.create_local("--import", cluster.write_records([{"key": "news", "value": "week 1"}]))
+    cluster.start_and_wait()
+    pharmacy_options, cms_options = (("--config", cluster.add_editor(name)) for name in ("pharmacy", "cms"))
+    with ThreadPoolExecutor() as executor:
         for index in range(40):
             import_id, keys = f"week-{index}", [f"dose-{index}", f"clinic-{index}"]
             rows = [{"key": key, "value": "new"} for key in keys]
-            path = cluster.write_feed(rows[:1])
-            cluster.run_as_editor("pharmacy", "import", cluster.write_feed(rows), "--import-id", import_id)
+            path = cluster.write_records(rows[:1])
+            cluster.run_command("import", cluster.write_records(rows), "--import-id", import_id, *pharmacy_options)
             other_id = f"other-{index}" if IS_CONTROL else import_id
-            future = executor.submit(cluster.run_as_editor, "cms", "import", path, "--import-id", other_id, check=False)
+            future = executor.submit(
+                cluster.run_command, "import", path, "--import-id", other_id, *cms_options, check=False
+            )
             time.sleep(0.001 * (index % 10))
-            result = cluster.run_as_editor("admin", "revert", import_id, "--editor", "pharmacy")
+            result = cluster.run_as_editor("revert", import_id, "--editor", "pharmacy")
             future.result()
             for revert_id in re.findall(r"revert id (\S+)", result.stderr):
-                undo = cluster.run_as_editor("admin", "revert", revert_id, check=False)
+                undo = cluster.run_as_editor("revert", revert_id, check=False)
                 if "several reverts match" in undo.stderr:
                     return True, f"round {index}: {undo.stderr.strip()}"
-            values = [cluster.look_up_value(key) for key in keys]
+            values = [cluster.get_newest_value(key) for key in keys]
             if values != ["new", "new"]:
-                cluster.run_as_editor("admin", "history", keys[0])
+                print(cluster.run_as_editor("history", keys[0]).stdout)
                 return True, f"round {index}: after the undo of {result.stderr.strip()!r}, a reader gets {values}"
     return False, "every undo restored both records"
 
 
-run_scenario(undo_overtaken_revert)
+run_scenario(undo_overtaken_revert, Cluster())

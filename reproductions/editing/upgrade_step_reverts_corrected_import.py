@@ -7,40 +7,31 @@ Under release 0.3.0, release-17 imports "5000 mg" and is reverted. The corrected
 --control gives the corrected file another id, or leaves out the undo.
 """
 
-import os
 import sys
 
-import local_cluster
-from local_cluster import IS_CONTROL, Cluster, run_scenario
-from upgrade_step import repeat_standing_reverts
+from upgrade_step import import_values, repeat_standing_reverts, start_old_cluster, upgrade_cluster
 
-CURRENT_PROGRAM = local_cluster.TPIR
+from fixture.cluster import Cluster, run_scenario
+from fixture.scenario import IS_CONTROL, Verdict
+
 HAS_UNDO = "--undo" in sys.argv
 
 
-def import_rows(cluster: Cluster, import_id: str, values: dict[str, str]) -> None:
-    path = cluster.write_feed({"key": key, "value": value} for key, value in values.items())
-    cluster.run_as_editor("admin", "import", path, "--import-id", import_id)
+def repeat_reverts(cluster: Cluster) -> Verdict:
+    start_old_cluster(cluster)
+    import_values(cluster, "release-17", {"dose": "5000 mg"})
+    cluster.run_as_editor("revert", "release-17")
+    if not HAS_UNDO:
+        import_values(cluster, "release-18" if IS_CONTROL else "release-17", {"dose": "250 mg", "recall": "Lot 7"})
+    elif not IS_CONTROL:
+        cluster.run_as_editor("revert", "revert:release-17")
+        cluster.run_as_editor("revert", "release-17")
+    expected = [cluster.get_newest_value(key) for key in ("dose", "recall")]
 
-
-def repeat_reverts() -> tuple[bool, str]:
-    local_cluster.TPIR = os.environ["TPIR_0_3_0"]
-    with Cluster([{"key": "dose", "value": "500 mg"}]) as cluster:
-        import_rows(cluster, "release-17", {"dose": "5000 mg"})
-        cluster.run_as_editor("admin", "revert", "release-17")
-        if not HAS_UNDO:
-            import_rows(cluster, "release-18" if IS_CONTROL else "release-17", {"dose": "250 mg", "recall": "Lot 7"})
-        elif not IS_CONTROL:
-            cluster.run_as_editor("admin", "revert", "revert:release-17")
-            cluster.run_as_editor("admin", "revert", "release-17")
-        expected = [cluster.look_up_value(key) for key in ("dose", "recall")]
-
-        cluster.run_command("cluster", "down", "--dir", cluster.directory)
-        local_cluster.TPIR = CURRENT_PROGRAM
-        cluster.start_processes()
-        repeat_standing_reverts(cluster)
-        actual = [cluster.look_up_value(key) for key in ("dose", "recall")]
+    upgrade_cluster(cluster)
+    repeat_standing_reverts(cluster)
+    actual = [cluster.get_newest_value(key) for key in ("dose", "recall")]
     return actual != expected, f"a reader gets {actual}; expected {expected}, as before the upgrade"
 
 
-run_scenario(repeat_reverts)
+run_scenario(repeat_reverts, Cluster())

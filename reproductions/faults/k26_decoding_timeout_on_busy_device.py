@@ -12,7 +12,8 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from tpir_cluster import Cluster, import_bindings, run_scenario
+from fixture.cluster import Cluster, run_scenario
+from fixture.scenario import IS_CONTROL, Verdict, import_bindings
 
 DURATION_S = 60
 WORDS = ["".join(random.Random(index).choices("aeioubcdlmnrst", k=9)) for index in range(8000)]
@@ -28,34 +29,32 @@ while time.monotonic() < deadline_s:
 """
 
 
-def check_lookups(is_control):
-    with Cluster(
-        [
-            {"key": f"key-{index}", "value": "A guide.", "title": " ".join(random.sample(WORDS, 8))}
-            for index in range(20_000)
-        ]
-    ) as cluster:
-        tpir = import_bindings(cluster)
-        cluster.start_nodes()
-        if not is_control:
-            cluster.helper_processes.append(
-                subprocess.Popen([sys.executable, "-c", THROTTLE_PROGRAM, str(os.getpid()), str(DURATION_S - 2)])
-            )
-        client, deadline_s = tpir.Client.from_config_file(str(cluster.client_config)), time.monotonic() + DURATION_S
+def check_lookups(cluster: Cluster) -> Verdict:
+    titles = (" ".join(random.sample(WORDS, 8)) for _ in range(20_000))
+    records = ({"key": f"key-{index}", "value": "A guide.", "title": title} for index, title in enumerate(titles))
+    cluster.create_local("--import", cluster.write_records(records), "--scan-threads", 1)
+    tpir = import_bindings(cluster.root_directory / "wheel")
+    cluster.start_and_wait()
+    if not IS_CONTROL:
+        cluster.helper_processes.append(
+            subprocess.Popen([sys.executable, "-c", THROTTLE_PROGRAM, str(os.getpid()), str(DURATION_S - 2)])
+        )
+    config_path = cluster.write_client_config("reader", has_floor=False)
+    client, deadline_s = tpir.Client.from_config_file(str(config_path)), time.monotonic() + DURATION_S
 
-        def run_reader(operation):
-            counts = Counter()
-            while time.monotonic() < deadline_s:
-                try:
-                    client.search(LONG_TERM) if operation == "search" else client.get("key-1")
-                    counts[operation, "answered"] += 1
-                except tpir.RefusalError as refusal:
-                    counts[operation, refusal.code] += 1
-            return counts
+    def run_reader(operation: str) -> Counter[tuple[str, str]]:
+        counts: Counter[tuple[str, str]] = Counter()
+        while time.monotonic() < deadline_s:
+            try:
+                client.search(LONG_TERM) if operation == "search" else client.get("key-1")
+                counts[operation, "answered"] += 1
+            except tpir.RefusalError as refusal:
+                counts[operation, refusal.code] += 1
+        return counts
 
-        with ThreadPoolExecutor(4) as executor:
-            counts = sum(executor.map(run_reader, ("get", "get", "search", "search")), Counter())
-        return any(code == "decoding_timed_out" for _, code in counts), str(dict(counts))
+    with ThreadPoolExecutor(4) as executor:
+        counts: Counter[tuple[str, str]] = sum(executor.map(run_reader, ("get", "get", "search", "search")), Counter())
+    return any(code == "decoding_timed_out" for _, code in counts), str(dict(counts))
 
 
-run_scenario(check_lookups)
+run_scenario(check_lookups, Cluster())

@@ -11,10 +11,11 @@ A command that refuses or lists the key is followed by the old revert again, and
 """
 
 import json
-import os
 import sys
 
-from deployment_fixture import IS_CONTROL, TPIR, Deployment, SetupError, log_message, run_scenario, wait_until
+from fixture.cluster import run_scenario
+from fixture.deployment import Deployment
+from fixture.scenario import IS_CONTROL, TPIR, Verdict, log_message, require_variable
 
 
 def run_as_editor(deployment: Deployment, *arguments: object, config: str = "owner/editor.toml") -> int:
@@ -24,24 +25,17 @@ def run_as_editor(deployment: Deployment, *arguments: object, config: str = "own
 
 
 def upgrade_nodes(deployment: Deployment) -> None:
-    for name in deployment.publishers + deployment.mirrors + deployment.scan_servers:
-        deployment.restart_node(name, binary=TPIR)
+    deployment.terminate_nodes(*deployment.list_nodes())
     deployment.binary = TPIR
+    deployment.start_and_wait()
 
 
-def read_dose(deployment: Deployment) -> str:
-    version = run_as_editor(deployment, "export", "current.jsonl")
-    record = wait_until(lambda: (record := deployment.get_record("dose")) and record[0] >= version and record, 30)
-    if not record:
-        raise SetupError(f"no lookup reached version {version}: {deployment.last_error}")
-    return str(record[1])
-
-
-def run_upgrade(deployment: Deployment) -> tuple[bool, str]:
-    for file_name, dose in (("table.csv", "500 mg"), ("feed.csv", "650 mg")):
-        (deployment.directory / file_name).write_text(f"key,value\ndose,{dose}\nnews,week 1\n")
-    deployment.create_files(("--import", "table.csv"))
-    deployment.start_deployment()
+def run_upgrade(deployment: Deployment) -> Verdict:
+    deployment.binary = require_variable("TPIR_0_3_0")
+    for file_name, value in (("table.csv", "500 mg"), ("feed.csv", "650 mg")):
+        (deployment.directory / file_name).write_text(f"key,value\ndose,{value}\nnews,week 1\n")
+    deployment.create_files(3, "--import", "table.csv")
+    deployment.start_and_wait()
     owner_options = ("--config", "publisher-0/config.toml")
     deployment.run_command("editor", "add", "cms", "--output", "cms.toml", *owner_options)
     export_version = run_as_editor(deployment, "export", "backup.jsonl")
@@ -59,11 +53,11 @@ def run_upgrade(deployment: Deployment) -> tuple[bool, str]:
     arguments = ("revert", "release") if "--revert" in sys.argv else ("import", "backup.jsonl", *options)
     result = deployment.run_command(*arguments, "--config", "owner/editor.toml", check=False)
     log_message(*arguments, "->", result.stdout, result.stderr)
-    if read_dose(deployment) == "650 mg" and '"dose"' in result.stdout + result.stderr:
+    if deployment.get_newest_value("dose") == "650 mg" and '"dose"' in result.stdout + result.stderr:
         run_as_editor(deployment, "revert", "--editor", "cms", "--after-version", export_version)
         run_as_editor(deployment, *arguments)
-    dose = read_dose(deployment)
+    dose = deployment.get_newest_value("dose")
     return dose != "500 mg", f"a reader gets {dose!r}"
 
 
-run_scenario(run_upgrade, binary=os.environ["TPIR_0_3_0"], publisher_count=3)
+run_scenario(run_upgrade, Deployment())

@@ -9,12 +9,12 @@ retry_until_key_is_known waits without limit. The runbook has such a node erased
 """
 
 import shutil
-import signal
 import tempfile
 from pathlib import Path
 
-from deployment_fixture import IS_CONTROL, Deployment, run_scenario, wait_until
-from forgery_recovery_needs_seven_mirrors import KEY_OPTIONS, wait_for_mirrors
+from fixture.cluster import run_scenario
+from fixture.deployment import KEY_OPTIONS, Deployment
+from fixture.scenario import IS_CONTROL, Verdict, wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 60
 
@@ -24,17 +24,19 @@ def create_forgery(deployment: Deployment) -> int:
     genuine_directory = deployment.directory
     with tempfile.TemporaryDirectory() as directory:
         deployment.directory = Path(shutil.copytree(genuine_directory, Path(directory) / "copy"))
+        deployment.editor_config = deployment.directory / "owner/editor.toml"
         try:
             deployment.run_command("owner", "rotate-signing-key", *KEY_OPTIONS)
             for name in deployment.publishers:
                 for file_name in ("deployment.toml", "signing.key"):
                     deployment.copy_file(f"owner/{file_name}", f"{name}/{file_name}")
-            deployment.start_deployment()
+            deployment.start_and_wait()
             version = [deployment.put_record("dose", "500 mg") for _ in range(3)][-1]
-            wait_for_mirrors(deployment, version)
+            deployment.wait_for_mirrors(version)
         finally:
-            deployment.stop_nodes(*deployment.processes, signal_number=signal.SIGKILL)
+            deployment.stop_nodes(*deployment.processes)
             copy_directory, deployment.directory = deployment.directory, genuine_directory
+            deployment.editor_config = genuine_directory / "owner/editor.toml"
         shutil.copytree(copy_directory / "mirror-7", genuine_directory / "forged-mirror")
         shutil.copytree(copy_directory / "owner", genuine_directory / "thief")
     return version
@@ -46,32 +48,32 @@ def erase_if_waiting(deployment: Deployment, name: str) -> None:
 
     wait_until(lambda: is_waiting() or deployment.is_ready(name), RECOVERY_TIMEOUT_SECONDS)
     if is_waiting():
-        deployment.stop_nodes(name)
+        deployment.terminate_nodes(name)
         (deployment.directory / name / "data.high-water-mark").unlink()
-        deployment.erase_disk(name)
+        deployment.replace_disk(name, loses_mark=False)
         deployment.start_nodes(name)
 
 
-def run_recovery(deployment: Deployment) -> tuple[bool, str]:
-    deployment.create_files()
-    deployment.start_deployment()
+def run_recovery(deployment: Deployment) -> Verdict:
+    deployment.create_files(3)
+    deployment.start_and_wait()
     version = deployment.put_record("dose", "5 mg")
-    wait_for_mirrors(deployment, version)
-    deployment.stop_nodes(*deployment.processes, signal_number=signal.SIGKILL)
+    deployment.wait_for_mirrors(version)
+    deployment.stop_nodes(*deployment.processes)
     forged_version = create_forgery(deployment)
-    deployment.start_deployment()
-    wait_for_mirrors(deployment, version + 100)
+    deployment.start_and_wait()
+    deployment.wait_for_mirrors(version + 100)
     deployment.run_command("owner", "publish", "--keys", "thief")
     if not IS_CONTROL:
-        deployment.stop_nodes("mirror-7")
+        deployment.terminate_nodes("mirror-7")
         shutil.rmtree(deployment.directory / "mirror-7")
         (deployment.directory / "forged-mirror").rename(deployment.directory / "mirror-7")
         deployment.start_nodes("mirror-7")
-        wait_for_mirrors(deployment, forged_version)
+        deployment.wait_for_mirrors(forged_version)
 
     deployment.run_command("owner", "rotate-root-key", *KEY_OPTIONS, "--new-root-key", "new-root.key")
     names = list(deployment.processes)
-    deployment.stop_nodes(*names)
+    deployment.terminate_nodes(*names)
     for name in names:
         deployment.copy_file("owner/deployment.toml", f"{name}/deployment.toml")
     for path in deployment.directory.glob("*/*.root"):
@@ -82,7 +84,7 @@ def run_recovery(deployment: Deployment) -> tuple[bool, str]:
 
     def look_up_record() -> tuple[int, str | None] | None:
         deployment.start_nodes(*deployment.list_exited_nodes())
-        return deployment.get_record("dose")
+        return deployment.try_get_record("dose")
 
     record = wait_until(look_up_record, RECOVERY_TIMEOUT_SECONDS, 1)
     ready_count = sum(map(deployment.is_ready, deployment.mirrors))
@@ -90,5 +92,4 @@ def run_recovery(deployment: Deployment) -> tuple[bool, str]:
     return record is None or record[1] != "5 mg", message
 
 
-if __name__ == "__main__":
-    run_scenario(run_recovery, publisher_count=3)
+run_scenario(run_recovery, Deployment())

@@ -6,14 +6,16 @@ otherwise idle host. `--control` runs a second stage of 4 s instead of the long 
 """
 
 import argparse
-import json
 import os
 import subprocess
 from pathlib import Path
 
-from scale_cluster import TPIR, Cluster, SetupError, generate_text_records, run_scenario, run_tpir
+from generate_text_table import generate_records
 
-FIND_PEAK_SCRIPT = Path(__file__).resolve().parents[2] / "scripts/find-peak"
+from fixture.cluster import Cluster, run_scenario
+from fixture.scenario import CHECKOUT, TPIR, SetupError, Verdict, require_variable
+
+FIND_PEAK_SCRIPT = CHECKOUT / "scripts/find-peak"
 LOAD_ARGUMENTS = ["--stall-share", "0.02", "--max-keys", "50000"]
 SHORT_STAGE_SECONDS, LONG_STAGE_SECONDS = 4, 60
 FIRST_RATE = 2000
@@ -32,34 +34,32 @@ def measure_peak_rate(cluster: Cluster) -> int:
     return peak_rate
 
 
-def run_stage(cluster: Cluster, rate: int, duration_seconds: int) -> tuple[bool, str]:
+def run_stage(cluster: Cluster, rate: int, duration_seconds: int) -> Verdict:
     """Returns whether the stage has a refusal or a p99 above `MAX_P99_MS`, and its figures."""
-    configs = ["--config", cluster.client_config, "--editor-config", cluster.editor_config]
-    result = run_tpir("bench", *configs, "--json", "--rate", rate, "--duration", duration_seconds, *LOAD_ARGUMENTS)
-    report = json.loads(result.stdout)
+    report = cluster.run_bench("--rate", rate, "--duration", duration_seconds, *LOAD_ARGUMENTS)
     refused_count, p99_ms = report["refused"], report["p99_ms"]
     figures = f"{duration_seconds} s: p99 {p99_ms:.0f} ms, {refused_count} of {report['lookups']} refused"
     return refused_count > 0 or p99_ms > MAX_P99_MS, figures
 
 
-def compare_stages() -> tuple[bool, str]:
+def compare_stages(cluster: Cluster) -> Verdict:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rate", type=int, help="lookups per second [default: 87%% of the peak over 4 s]")
     parser.add_argument("--record-count", type=int, default=1_000_000)
     parser.add_argument("--control", action="store_true")
     options = parser.parse_args()
-    with Cluster() as cluster:
-        table_path = cluster.write_records("table.jsonl", generate_text_records(options.record_count, 1024))
-        cluster.create_nodes("--import", table_path)
-        table_path.unlink()
-        cluster.start_nodes()
-        rate = options.rate or round(PEAK_SHARE * measure_peak_rate(cluster))
-        misses_target, first_figures = run_stage(cluster, rate, SHORT_STAGE_SECONDS)
-        if misses_target:
-            raise SetupError(f"{rate} lookups a second do not hold for {first_figures}")
-        duration_seconds = SHORT_STAGE_SECONDS if options.control else LONG_STAGE_SECONDS
-        misses_target, second_figures = run_stage(cluster, rate, duration_seconds)
-        return misses_target, f"{rate} lookups a second; {first_figures}; {second_figures}"
+    corpus_path = Path(require_variable("TPIR_TEST_DATA_DIRECTORY")) / "health_text.jsonl.gz"
+    table_path = cluster.write_records(generate_records(corpus_path, options.record_count, 1024, 1))
+    cluster.create_local("--import", table_path)
+    table_path.unlink()
+    cluster.start_and_wait(timeout_seconds=300)
+    rate = options.rate or round(PEAK_SHARE * measure_peak_rate(cluster))
+    misses_target, first_figures = run_stage(cluster, rate, SHORT_STAGE_SECONDS)
+    if misses_target:
+        raise SetupError(f"{rate} lookups a second do not hold for {first_figures}")
+    duration_seconds = SHORT_STAGE_SECONDS if options.control else LONG_STAGE_SECONDS
+    misses_target, second_figures = run_stage(cluster, rate, duration_seconds)
+    return misses_target, f"{rate} lookups a second; {first_figures}; {second_figures}"
 
 
-run_scenario(compare_stages)
+run_scenario(compare_stages, Cluster())

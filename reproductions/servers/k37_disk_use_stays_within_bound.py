@@ -10,7 +10,8 @@ import random
 import time
 from pathlib import Path
 
-from cluster_support import IS_CONTROL, Cluster, run_scenario, run_tpir, start_thread
+from fixture.cluster import Cluster, get_role, run_scenario
+from fixture.scenario import IS_CONTROL, Verdict, start_thread
 
 RECORD_COUNT, VALUE_BYTES, IMPORT_COUNT = 20_000, 4000, 10
 TABLE_MIB = RECORD_COUNT * VALUE_BYTES / 2**20
@@ -33,15 +34,15 @@ def measure_allocated_mib(directory: Path) -> float:
     return block_count / 2048
 
 
-def rewrite_table(cluster: Cluster) -> tuple[bool, str]:
+def rewrite_table(cluster: Cluster) -> Verdict:
     cluster.create_local("--synthetic", f"{RECORD_COUNT}x{VALUE_BYTES}", "--scan-threads", 1)
-    cluster.start_nodes()
+    cluster.start_and_wait(timeout_seconds=90)
     peaks_mib, phase, rng = dict.fromkeys(LIMITS_MIB, 0.0), "imports", random.Random(1)
 
     def record_peaks() -> None:
         while True:
-            for name in cluster.list_nodes(("mirror", "publisher")):
-                size_mib, key = measure_allocated_mib(cluster.directory / name / "data"), (name.split("-")[0], phase)
+            for name in cluster.mirrors + cluster.publishers:
+                size_mib, key = measure_allocated_mib(cluster.get_data_directory(name)), (get_role(name), phase)
                 peaks_mib[key] = max(peaks_mib[key], size_mib)
             time.sleep(0.2)
 
@@ -52,12 +53,12 @@ def rewrite_table(cluster: Cluster) -> tuple[bool, str]:
             for index in rng.sample(range(RECORD_COUNT), RECORD_COUNT // 2):
                 value = base64.b64encode(rng.randbytes(VALUE_BYTES)).decode()
                 print(json.dumps({"key": f"key-{index}", "value_base64": value}), file=file)
-        run_tpir("import", path, "--config", cluster.editor_config, timeout=600)
+        cluster.run_as_editor("import", path, timeout_seconds=600)
     phase = "relayout"
-    run_tpir("table", "relayout", "--config", cluster.editor_config, timeout=600)
+    cluster.run_as_editor("table", "relayout", timeout_seconds=600)
     return any(peaks_mib[key] > limit for key, limit in LIMITS_MIB.items()), "; ".join(
         f"{' in '.join(key)}: {peaks_mib[key]:.0f} of {limit:.0f} MiB" for key, limit in LIMITS_MIB.items()
     )
 
 
-run_scenario(rewrite_table)
+run_scenario(rewrite_table, Cluster())

@@ -9,23 +9,15 @@ covers the wait for forwarded parts, which shedding does not shorten.
 With --pause, the link is normal, and shard 1 stalls for 2 s twice instead (B14). With --control, there is no delay and no stall.
 """
 
-import json
 import os
+import resource
 import signal
 import sys
 import threading
 
-from cluster_support import (
-    BASE_PORT,
-    IS_CONTROL,
-    Cluster,
-    DelayProxy,
-    SetupError,
-    run_scenario,
-    run_tpir,
-    start_thread,
-    wait_until,
-)
+from fixture.cluster import Cluster, run_scenario
+from fixture.network_faults import DelayProxy
+from fixture.scenario import BASE_PORT, IS_CONTROL, SetupError, Verdict, start_thread
 
 LOOKUP_RATE = int(os.environ.get("LOOKUP_RATE", "400"))
 DELAY_SECONDS = float(os.environ.get("DELAY_SECONDS", "0.6"))
@@ -38,34 +30,33 @@ SLOW_NODE = "scan-1-r0-s1"
 
 def pause_repeatedly(cluster: Cluster, is_done: threading.Event) -> None:
     while not is_done.wait(PAUSE_INTERVAL_SECONDS):
-        cluster.processes[SLOW_NODE].send_signal(signal.SIGSTOP)
+        cluster.send_signal(SLOW_NODE, signal.SIGSTOP)
         is_done.wait(PAUSE_SECONDS)
-        cluster.processes[SLOW_NODE].send_signal(signal.SIGCONT)
+        cluster.send_signal(SLOW_NODE, signal.SIGCONT)
 
 
-def run_load(cluster: Cluster) -> tuple[bool, str]:
+def run_load(cluster: Cluster) -> Verdict:
     cluster.create_local("--synthetic", "2000x256", "--shards", 2)
-    cluster.use_default_core_share()
-    proxy = DelayProxy(BASE_PORT + 200, cluster.get_address(SLOW_NODE))
-    setting = f'[scan]\npeer_address = "127.0.0.1:{BASE_PORT + 200}"\n'
-    cluster.edit_config(SLOW_NODE, lambda text: text.replace("[scan]\n", setting))
+    for name in cluster.scan_servers:
+        cluster.replace_setting(name, "core_share", None)
+    proxy = DelayProxy(BASE_PORT + 200, cluster.get_port(SLOW_NODE))
+    path = cluster.get_config_path(SLOW_NODE)
+    path.write_text(path.read_text().replace("[scan]\n", f'[scan]\npeer_address = "{proxy.address}"\n'))
     names = [name for name in cluster.list_nodes() if not name.startswith(("scan-6", "scan-7"))]
+    cluster.start_and_wait(*names, timeout_seconds=90)
     for name in names:
-        cluster.start_node(name, prefix=("prlimit", f"--data={MEMORY_LIMIT_BYTES}"))
-    if not wait_until(lambda: all(map(cluster.is_ready, names)), 90):
-        raise SetupError("the nodes are not ready after 90 s")
+        resource.prlimit(cluster.processes[name].pid, resource.RLIMIT_DATA, (MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES))
     is_done = threading.Event()
     if not IS_CONTROL and "--pause" in sys.argv:
         start_thread(pause_repeatedly, cluster, is_done)
     elif not IS_CONTROL:
-        proxy.delay_seconds = DELAY_SECONDS
-    options = f"--rate {LOOKUP_RATE} --duration 20 --json --warmup 0 --edits-per-hour 0 --max-keys 50"
-    configs = ("--config", cluster.client_config, "--editor-config", cluster.editor_config)
-    report = json.loads(run_tpir("bench", *configs, *options.split()).stdout)
+        proxy.reply_delay_seconds = DELAY_SECONDS
+    options = f"--rate {LOOKUP_RATE} --duration 20 --warmup 0 --edits-per-hour 0 --max-keys 50"
+    report = cluster.run_bench(*options.split())
     is_done.set()
     if report["start_delay"]["p99_ms"] > MAX_START_DELAY_MS:
         raise SetupError(f"the generator lacks CPU time: {report['start_delay']}")
     return report["refused"] > 0, f"refusals among about {20 * LOOKUP_RATE} lookups: {report['refusal_reasons']}"
 
 
-run_scenario(run_load)
+run_scenario(run_load, Cluster())

@@ -12,42 +12,42 @@ compaction, so that an edit meets it first.
 import base64
 import os
 import time
-import uuid
 
-from file_faults import HANG, clear_fault, preload_fault_library, set_fault
-from storage_cluster import Cluster, EditClient, require_condition, run_scenario, wait_until
-
-
-def run_compaction(is_control: bool) -> tuple[bool, str]:
-    with Cluster() as cluster:
-        preload_fault_library(cluster, cluster.publishers)
-        cluster.start_nodes(*cluster.publishers, *cluster.mirrors)
-        cluster.wait_until_ready(*cluster.publishers, *cluster.mirrors)
-        leader = require_condition(wait_until(cluster.find_leader, 10), "there is no leader")
-        set_fault(cluster, leader, "fsync", "rows.partial", 2000)
-        client = EditClient(cluster)
-
-        def edit_until_compaction() -> bool:
-            operations = [
-                {"op": "put", "key": f"key-{index}", "value_base64": base64.b64encode(os.urandom(2000)).decode()}
-                for index in range(1000)
-            ]
-            require_condition(client.apply_operations(operations, uuid.uuid4().hex, 30), client.last_reply)
-            return any(cluster.get_data_directory(leader).glob("table-*/rows.partial"))
-
-        require_condition(wait_until(edit_until_compaction, 90), "no compaction has started")
-        # The log is truncated only once every segment has been rewritten.
-        edit_until_compaction()
-        if is_control:
-            clear_fault(cluster, leader)
-            time.sleep(10)
-        set_fault(cluster, leader, "fsync", "log.redb", HANG)
-        time.sleep(5)
-        version = cluster.put_record("dose", "5 mg", timeout_seconds=60)
-        return version is None, (
-            f"a put returns version {version} within 60 s; {leader} is ready: {cluster.is_ready(leader)}; "
-            f"the leader is {cluster.find_leader()}"
-        )
+from fixture.cluster import Cluster, run_scenario
+from fixture.disk_faults import HANG, clear_fault, preload_library, set_fault
+from fixture.edit_api import EditClient
+from fixture.scenario import IS_CONTROL, Verdict, require_condition, wait_until
 
 
-run_scenario(run_compaction)
+def run_compaction(cluster: Cluster) -> Verdict:
+    cluster.create_local("--synthetic", "2000x500")
+    preload_library(cluster, cluster.publishers)
+    cluster.start_and_wait(*cluster.publishers, *cluster.mirrors)
+    leader = cluster.wait_for_leader()
+    set_fault(cluster, leader, "fsync", "rows.partial", 2000)
+    client = EditClient(cluster)
+
+    def edit_until_compaction() -> bool:
+        operations = [
+            {"op": "put", "key": f"key-{index}", "value_base64": base64.b64encode(os.urandom(2000)).decode()}
+            for index in range(1000)
+        ]
+        require_condition(client.apply_operations(operations, 30), "an edit failed")
+        return any(cluster.get_data_directory(leader).glob("table-*/rows.partial"))
+
+    require_condition(wait_until(edit_until_compaction, 90), "no compaction has started")
+    # The log is truncated only once every segment has been rewritten.
+    edit_until_compaction()
+    if IS_CONTROL:
+        clear_fault(cluster, leader)
+        time.sleep(10)
+    set_fault(cluster, leader, "fsync", "log.redb", HANG)
+    time.sleep(5)
+    version = cluster.try_put_record("dose", "5 mg", timeout_seconds=60)
+    return version is None, (
+        f"a put returns version {version} within 60 s; {leader} is ready: {cluster.is_ready(leader)}; "
+        f"the leader is {cluster.find_leader()}"
+    )
+
+
+run_scenario(run_compaction, Cluster())

@@ -9,13 +9,13 @@ Needs cc. On the leader, reads of the pages of `history.redb` that hold one old 
 that key's history 16 times in sequence, each with a timeout. With --control, it asks 15 times.
 """
 
-import json
 import os
-import signal
-import subprocess
 import time
 
-from storage_cluster import Cluster, EditClient, require_condition, run_scenario, run_tpir, wait_until
+from fixture.cluster import Cluster, run_scenario
+from fixture.disk_faults import get_fault_path, preload_library
+from fixture.edit_api import NO_REPLY, EditClient
+from fixture.scenario import IS_CONTROL, Verdict, require_condition
 
 READ_PERMIT_COUNT = 16
 AUTHOR = "author-on-the-bad-sector"
@@ -47,50 +47,43 @@ ssize_t pread64(int fd, void *buffer, size_t count, off_t offset) {
 
 def evict_history_cache(cluster: Cluster) -> None:
     """Writes more history than its cache of 32 MiB holds."""
-    table_path = cluster.root_directory / "table.jsonl"
     for _ in range(3):
         records = ({"key": f"key-{index}", "value": os.urandom(2000).hex()} for index in range(8000))
-        table_path.write_text("".join(json.dumps(record) + "\n" for record in records))
-        result = run_tpir("import", table_path, "--config", cluster.editor_config, timeout_seconds=120)
-        require_condition(result.returncode == 0, result.stderr)
+        cluster.run_as_editor("import", cluster.write_records(records), timeout_seconds=120)
 
 
-def run_hung_reads(is_control: bool) -> tuple[bool, str]:
-    with Cluster(("--synthetic", "200x4000")) as cluster:
-        library_path, fault_path = cluster.root_directory / "fault.so", cluster.root_directory / "offsets"
-        command = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library_path)]
-        subprocess.run(command, input=FAULT_SOURCE, text=True, check=True)
-        for name in cluster.publishers:
-            cluster.environments[name] = {"LD_PRELOAD": str(library_path), "FAULT_FILE": f"{fault_path}.{name}"}
-        nodes = cluster.publishers + cluster.mirrors[:5]
-        cluster.start_nodes(*nodes)
-        cluster.wait_until_ready(*nodes)
-        require_condition(cluster.put_record("dose", "5 mg", "--author", AUTHOR), "the first put failed")
-        evict_history_cache(cluster)
-        cluster.stop_nodes(*cluster.publishers, signal_number=signal.SIGTERM)
-        cluster.start_nodes(*cluster.publishers)
-        cluster.wait_until_ready(*nodes)
-        cluster.put_records("after-restart", 1)
-        leader = require_condition(wait_until(cluster.find_leader, 10), "there is no leader")
-        content = (cluster.get_data_directory(leader) / "history.redb").read_bytes()
-        offsets = [start for start in range(0, len(content), 4096) if AUTHOR.encode() in content[start : start + 4096]]
-        require_condition(offsets, f"none of the {len(content)} bytes of history.redb holds {AUTHOR!r}")
-        fault_path.with_suffix(f".{leader}").write_text(" ".join(map(str, offsets)))
-        cluster.put_records("before-reads", 3)
+def run_hung_reads(cluster: Cluster) -> Verdict:
+    cluster.create_local("--synthetic", "200x4000")
+    preload_library(cluster, cluster.publishers, FAULT_SOURCE)
+    nodes = cluster.publishers + cluster.mirrors[:5]
+    cluster.start_and_wait(*nodes)
+    cluster.put_record("dose", "5 mg", "--author", AUTHOR)
+    evict_history_cache(cluster)
+    cluster.terminate_nodes(*cluster.publishers)
+    cluster.start_nodes(*cluster.publishers)
+    cluster.wait_until_ready(*nodes)
+    cluster.put_records("after-restart", 1)
+    leader = cluster.wait_for_leader()
+    content = (cluster.get_data_directory(leader) / "history.redb").read_bytes()
+    offsets = [start for start in range(0, len(content), 4096) if AUTHOR.encode() in content[start : start + 4096]]
+    require_condition(offsets, f"none of the {len(content)} bytes of history.redb holds {AUTHOR!r}")
+    get_fault_path(cluster, leader).write_text(" ".join(map(str, offsets)))
+    cluster.put_records("before-reads", 3)
 
-        client = EditClient(cluster, timeout_seconds=1)
-        for _ in range(READ_PERMIT_COUNT - is_control):
-            client.replica_index = cluster.publishers.index(leader)
-            status, text = client.send_request("/v1/history", {"key": "dose"})
-            require_condition(status == 0, f"the read of the history did not time out: {status} {text[:200]}")
-        time.sleep(20)
-        version = cluster.put_record("other", "value", timeout_seconds=40)
-        result = run_tpir("editor", "list", "--config", cluster.get_config_path(leader), timeout_seconds=10)
-        return version is None, (
-            f"{len(offsets)} pages hang on {leader}; a put of another key returns version {version}; the owner's "
-            f"`editor list` exits with {result.returncode}; leader: {cluster.find_leader()}, "
-            f"ready: {cluster.is_ready(leader)}"
-        )
+    client = EditClient(cluster, timeout_seconds=1)
+    for _ in range(READ_PERMIT_COUNT - IS_CONTROL):
+        status, reply = client.send_request(cluster.publishers.index(leader), "/v1/history", {"key": "dose"})
+        require_condition(status == NO_REPLY, f"the read of the history did not time out: {status} {reply}")
+    time.sleep(20)
+    version = cluster.try_put_record("other", "value", timeout_seconds=40)
+    result = cluster.run_command(
+        "editor", "list", "--config", cluster.get_config_path(leader), check=False, timeout_seconds=10
+    )
+    return version is None, (
+        f"{len(offsets)} pages hang on {leader}; a put of another key returns version {version}; the owner's "
+        f"`editor list` exits with {result.returncode}; leader: {cluster.find_leader()}, "
+        f"ready: {cluster.is_ready(leader)}"
+    )
 
 
-run_scenario(run_hung_reads)
+run_scenario(run_hung_reads, Cluster())

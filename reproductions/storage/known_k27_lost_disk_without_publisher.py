@@ -7,31 +7,30 @@ With --control, the mirror keeps its original files.
 """
 
 import shutil
-import signal
 
-from storage_cluster import Cluster, run_scenario, wait_until
-
-
-def run_restart(is_control):
-    with Cluster() as cluster:
-        cluster.start_nodes()
-        cluster.wait_until_ready()
-        version = cluster.put_records("first", 3)
-        wait_until(
-            lambda: all(cluster.read_metric(name, "tpir_mirror_version") == version for name in cluster.mirrors), 10
-        )
-        cluster.stop_nodes(*cluster.publishers, *cluster.mirrors[5:], *cluster.scan_servers[5:])
-        cluster.stop_nodes("mirror-1", signal_number=signal.SIGTERM)
-        if not is_control:
-            original_directory = (cluster.directory / "mirror-1").rename(cluster.root_directory / "original")
-            shutil.copytree(original_directory, cluster.directory / "mirror-1")
-        cluster.start_nodes("mirror-1")
-        is_refused = wait_until(lambda: cluster.look_up_record("first-0", "--timeout", "5").returncode == 3, 45, 2)
-        if is_refused and not wait_until(
-            lambda: cluster.look_up_record("first-0", "--timeout", "5").returncode == 0, 30, 2
-        ):
-            return True, "five honest operators with the newest version run, and lookups were refused for 30 s and more"
-        return False, "lookups succeed"
+from fixture.cluster import Cluster, run_scenario
+from fixture.scenario import IS_CONTROL, Verdict, wait_until
 
 
-run_scenario(run_restart)
+def run_restart(cluster: Cluster) -> Verdict:
+    cluster.create_local("--synthetic", "2000x500")
+    cluster.start_and_wait()
+    version = cluster.put_records("first", 3)
+    cluster.wait_for_mirrors(version)
+    cluster.stop_nodes(*cluster.publishers, *cluster.mirrors[5:], *cluster.scan_servers[5:])
+    cluster.terminate_nodes("mirror-1")
+    if not IS_CONTROL:
+        original_directory = (cluster.directory / "mirror-1").rename(cluster.root_directory / "original")
+        shutil.copytree(original_directory, cluster.directory / "mirror-1")
+    cluster.start_nodes("mirror-1")
+
+    def get_status() -> str:
+        return str(cluster.run_lookup("first-0", "--timeout", 5)["status"])
+
+    is_refused = wait_until(lambda: get_status() == "refused", 45, 2)
+    if is_refused and not wait_until(lambda: get_status() == "found", 30, 2):
+        return True, "five honest operators with the newest version run, and lookups were refused for 30 s and more"
+    return False, "lookups succeed"
+
+
+run_scenario(run_restart, Cluster())
