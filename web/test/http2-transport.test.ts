@@ -7,14 +7,17 @@ import { mkdtemp, rm } from "node:fs/promises";
 import { createSecureServer } from "node:http2";
 import { syncBuiltinESMExports } from "node:module";
 import net, { type AddressInfo, type Server, type Socket } from "node:net";
-import { tmpdir } from "node:os";
+import { networkInterfaces, tmpdir } from "node:os";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { before, describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createServer, type TLSSocket } from "node:tls";
-import { connectSocket, raceConnections } from "../src/workers/dial.js";
+import { connectSocket, parseEndpoint, raceConnections } from "../src/workers/dial.js";
 import { Http2Transport } from "../src/workers/http2-transport.js";
 import { RejectionError } from "../src/workers/transport.js";
 import { type Certificate, createCertificate, waitUntil } from "./support/server.js";
+import { TcpProxy } from "./support/tcp-proxy.js";
 
 const [DATA, HEADERS, PRIORITY, SETTINGS, GOAWAY, WINDOW_UPDATE, ALTSVC, ORIGIN] = [0, 1, 2, 4, 7, 8, 10, 12];
 
@@ -31,19 +34,19 @@ function createFrame(type: number, flags: number, streamId: number, payload: Arr
 const REPLY = Buffer.concat([createFrame(HEADERS, 4, 1, [0x88]), createFrame(DATA, 1, 1, Buffer.from("ok"))]);
 
 /** Returns a function that posts `body` to `server`, and the server's sockets. */
-async function connectTransport(context: TestContext, server: Server) {
+async function connectTransport(context: TestContext, server: Server, host = "127.0.0.1") {
   const [transport, sockets] = [new Http2Transport(), [] as Socket[]];
   server.on("connection", (socket) => sockets.push(socket));
-  await once(server.listen(0, "127.0.0.1"), "listening");
+  await once(server.listen(0, host), "listening");
   context.after(() => {
     transport.close();
     for (const socket of sockets) socket.destroy();
     server.close();
   });
-  const endpoint = `127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const endpoint = `${net.isIPv6(host) ? `[${host}]` : host}:${(server.address() as AddressInfo).port}`;
   const trust = { getCaCertificatePem: () => certificate.cert.toString(), isKeyRevoked: () => false };
   const postBody = async (body = "share", signal = new AbortController().signal): Promise<string> => {
-    const request = { operator: 1, endpoint, path: "/", body: new TextEncoder().encode(body), maxReplyBytes: 100 };
+    const request = { operator: 1, endpoint, path: "/", body: new TextEncoder().encode(body), maxReplyBytes: 16_000 };
     let reply = "";
     for await (const chunk of (await transport.postRequest(request, signal, trust)).chunks) reply += chunk;
     return reply;
@@ -57,6 +60,19 @@ function createFrameServer(respond: (socket: TLSSocket) => void): Server {
     socket.on("error", () => {}).write(createFrame(SETTINGS, 0, 0));
     socket.on("data", (bytes: Buffer) => bytes.includes("share") && respond(socket));
   });
+}
+
+/** Returns a function that posts through a proxy to a server, which replies once `waitForReplyTime` has resolved. */
+async function connectThroughProxy(context: TestContext, waitForReplyTime = async (_body: string) => {}) {
+  const server = createSecureServer(certificate, async (request, response) => {
+    const body = await text(request).catch(() => "");
+    await waitForReplyTime(body);
+    response.end(body === "download" ? Buffer.alloc(16_000, "a") : "ok");
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  const proxy = new TcpProxy((server.address() as AddressInfo).port);
+  return { proxy, ...(await connectTransport(context, proxy.server)) };
 }
 
 describe("the Node.js transport", () => {
@@ -116,6 +132,64 @@ describe("the Node.js transport", () => {
       const reply = (await connectTransport(context, server)).postBody();
       await assert.rejects(reply, (error) => error instanceof RejectionError === isReset);
     }
+  });
+
+  test("reaches an IPv4 or IPv6 address under one authority", async (context) => {
+    const addresses = Object.values(networkInterfaces()).flatMap((entries) => entries ?? []);
+    const hasIpv6 = addresses.some(({ address }) => address === "::1");
+    for (const host of hasIpv6 ? ["::1", "127.0.0.1"] : ["127.0.0.1"]) {
+      const server = createSecureServer(certificate, (request, response) => response.end(request.authority));
+      assert.match(await (await connectTransport(context, server, host)).postBody(), /^tpir\.invalid(:443)?$/);
+    }
+    assert.deepEqual(parseEndpoint("[fe80::1%eth0]:7702"), { host: "fe80::1%eth0", port: 7702 });
+    assert.deepEqual(parseEndpoint("scan.example:443"), { host: "scan.example", port: 443 });
+  });
+
+  // No request of these tests has a timeout.
+  for (const moment of ["between requests", "during a request"]) {
+    test(`replaces a connection that a NAT forgets ${moment}`, { timeout: 60_000 }, async (context) => {
+      const { proxy, postBody, sockets } = await connectThroughProxy(context, async (body) => {
+        if (body === "lost") proxy.forgetFlows();
+      });
+      assert.equal(await postBody(), "ok");
+      if (moment === "between requests") proxy.forgetFlows();
+      await assert.rejects(postBody("lost"));
+      assert.equal(await postBody(), "ok");
+      assert.equal(sockets.length, 2);
+    });
+  }
+
+  test("replaces a forgotten connection after an outage that resets new ones", { timeout: 60_000 }, async (context) => {
+    const { proxy, postBody, sockets } = await connectThroughProxy(context);
+    await postBody();
+    proxy.forgetFlows();
+    proxy.server.once("connection", (socket) => socket.resetAndDestroy());
+    await assert.rejects(postBody());
+    assert.equal(await postBody(), "ok");
+    assert.equal(sockets.length, 3);
+  });
+
+  test("keeps its connection while a reply is withheld or the server is paused", async (context) => {
+    const { proxy, postBody, sockets } = await connectThroughProxy(context, async (body) => {
+      if (body === "withheld") await sleep(1500);
+    });
+    assert.equal(await postBody("withheld"), "ok");
+    proxy.pauseFlows();
+    const connectionCount = sockets.length;
+    const reply = postBody();
+    await waitUntil(() => sockets.length > connectionCount);
+    proxy.resumeFlows();
+    assert.equal(await reply, "ok");
+    await waitUntil(() => sockets.slice(1).every((socket) => socket.destroyed));
+    assert.ok(!sockets[0]?.destroyed);
+  });
+
+  test("keeps its connection during a slow upload or download, although new ones are fast", async (context) => {
+    const { proxy, postBody } = await connectThroughProxy(context);
+    await postBody("");
+    proxy.throttleFlows();
+    assert.equal((await postBody("download")).length, 16_000);
+    assert.equal(await postBody("a".repeat(16_000)), "ok");
   });
 
   test("keeps a slow connection attempt while it tries the next address", async (context) => {

@@ -11,6 +11,13 @@ const FALLBACK_DELAY_MS = 250;
 /** The system's resolver runs on two threads for the whole process, and cannot be cancelled. The client takes one. */
 let lastSystemLookup: Promise<unknown> = Promise.resolve();
 
+/** Splits `host:port`. Unlike `URL`, it accepts an IPv6 address with a zone, as the Rust client does. */
+export function parseEndpoint(endpoint: string): { host: string; port: number } {
+  const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(endpoint) ?? [];
+  if (!host) throw new Error(`endpoint must be host:port, got ${endpoint}`);
+  return { host, port: Number(port) };
+}
+
 /** Connects to a random address of `host`, so that one name spreads new clients over several servers. */
 export async function connectSocket(host: string, port: number, signal: AbortSignal): Promise<Socket> {
   const addresses = isIP(host) ? [host] : await resolveHost(host, signal);

@@ -4,8 +4,9 @@ import { X509Certificate } from "node:crypto";
 import { type ClientHttp2Session, connect, type IncomingHttpHeaders, type IncomingHttpStatusHeader } from "node:http2";
 import { Duplex } from "node:stream";
 import { checkServerIdentity, connect as connectTls, type TLSSocket } from "node:tls";
-import { connectSocket } from "./dial.js";
+import { connectSocket, parseEndpoint } from "./dial.js";
 import { FrameFilter } from "./frame-filter.js";
+import { SilenceMonitor } from "./silence-monitor.js";
 import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, RejectionError, type Trust } from "./transport.js";
 
 /** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-transport` crate. */
@@ -15,6 +16,8 @@ const WINDOW_BYTES = 4 << 20;
 const IDLE_TIMEOUT_MS = 60_000;
 /** What a server may send besides the bodies of replies: for each request, and while there is none. */
 const CONTROL_ALLOWANCE_BYTES = 64 << 10;
+/** The acknowledgment of a ping, as `FrameFilter` charges it. */
+const PING_ALLOWANCE_BYTES = 81;
 
 export class Http2Connection {
   /** The server's, once the handshake has shown it. */
@@ -26,6 +29,8 @@ export class Http2Connection {
   /** No request is queued before the server has authenticated, so a cancelled one is never sent. */
   readonly #pendingSession: Promise<ClientHttp2Session>;
   #session: ClientHttp2Session | undefined;
+  #monitor: SilenceMonitor | undefined;
+  readonly #openProbe: () => Http2Connection;
   #requestCount = 0;
   #isRetired = false;
 
@@ -34,7 +39,10 @@ export class Http2Connection {
     readonly endpoint: string,
     readonly ca: string,
     trust: Trust,
+    /** Opens a further connection to `endpoint`, which later requests may use. */
+    openProbe: () => Http2Connection,
   ) {
+    this.#openProbe = openProbe;
     this.#pendingSession = this.#connect(trust).catch((error: unknown) => {
       this.destroy();
       throw error;
@@ -69,7 +77,12 @@ export class Http2Connection {
       this.#endRequest();
       throw error;
     }
-    stream.once("close", () => this.#endRequest());
+    const endTracking = this.#monitor?.trackRequest(request.body.length);
+    let hasReply = false;
+    stream.once("close", () => {
+      endTracking?.(hasReply);
+      this.#endRequest();
+    });
     const headers = await new Promise<IncomingHttpHeaders & IncomingHttpStatusHeader>((resolve, reject) => {
       stream.on("response", resolve);
       stream.on("error", reject);
@@ -79,6 +92,7 @@ export class Http2Connection {
       stream.end(request.body);
     });
     if (headers[":status"] !== 200) throw new Error(`HTTP status ${headers[":status"]}`);
+    hasReply = true;
     return { advice: headers[ADVICE_HEADER]?.toString(), chunks: stream };
   }
 
@@ -89,10 +103,11 @@ export class Http2Connection {
   }
 
   async #connect(trust: Trust): Promise<ClientHttp2Session> {
-    const url = new URL(`https://${this.endpoint}`);
-    const host = url.hostname.replace(/^\[(.*)\]$/, "$1");
+    const { host, port } = parseEndpoint(this.endpoint);
+    const tcpSocket = await connectSocket(host, port, this.#lifetime.signal);
+    const connectedAtMs = performance.now();
     const socket = connectTls({
-      socket: await connectSocket(host, Number(url.port || 443), this.#lifetime.signal),
+      socket: tcpSocket,
       ca: this.ca,
       servername: SERVER_NAME,
       minVersion: "TLSv1.3",
@@ -120,10 +135,17 @@ export class Http2Connection {
       socket.once("close", () => reject(new Error("the connection closed during its handshake")));
       if (!this.isOpen()) socket.destroy();
     });
-    return this.#startSession(url, socket);
+    const connection = {
+      countReceivedBytes: () => tcpSocket.bytesRead,
+      sendPing: () => this.#sendPing(),
+      probeEndpoint: (signal: AbortSignal) => this.#probeEndpoint(signal),
+      destroy: () => this.destroy(),
+    };
+    this.#monitor = new SilenceMonitor(connection, performance.now() - connectedAtMs);
+    return this.#startSession(socket);
   }
 
-  #startSession(url: URL, socket: TLSSocket): ClientHttp2Session {
+  #startSession(socket: TLSSocket): ClientHttp2Session {
     if (socket.destroyed) throw new Error("the connection closed after its handshake");
     const filteredSocket = new Duplex({
       read() {},
@@ -132,7 +154,8 @@ export class Http2Connection {
       writev: (chunks, callback) =>
         void socket.write(Buffer.concat(chunks.map(({ chunk }) => chunk)), () => callback()),
     });
-    const session = connect(url, {
+    // The URL only sets `:authority`, which Node.js would form from an IPv6 address without its brackets.
+    const session = connect(`https://${SERVER_NAME}`, {
       createConnection: () => filteredSocket,
       settings: { enablePush: false, initialWindowSize: WINDOW_BYTES },
     });
@@ -150,6 +173,29 @@ export class Http2Connection {
       }
     });
     return session;
+  }
+
+  /** Resolves to whether the server has acknowledged the ping. */
+  async #sendPing(): Promise<boolean> {
+    try {
+      const session = await this.#pendingSession;
+      this.#filter.allowanceBytes += PING_ALLOWANCE_BYTES;
+      return await new Promise((resolve) => session.ping((error) => resolve(!error)));
+    } catch {
+      return false;
+    }
+  }
+
+  /** The probe stays open as this connection's successor, unless `signal` aborts while it has no request. */
+  async #probeEndpoint(signal: AbortSignal): Promise<boolean> {
+    const probe = this.#openProbe();
+    const retireProbe = (): void => probe.#retire();
+    signal.addEventListener("abort", retireProbe);
+    try {
+      return await probe.#sendPing();
+    } finally {
+      signal.removeEventListener("abort", retireProbe);
+    }
   }
 
   /** Ends the connection after its open requests. */

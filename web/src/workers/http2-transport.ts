@@ -27,12 +27,19 @@ export class Http2Transport implements Transport {
       const isRevoked = connection.publicKey && trust.isKeyRevoked(connection.publicKey);
       if (isRevoked || connection.ca !== ca) connection.destroy();
     }
+    const existing = this.#connections.find(
+      (connection) =>
+        connection.operator === operator && connection.endpoint === endpoint && connection.acceptsRequests(),
+    );
+    return existing ?? this.#openConnection(operator, endpoint, ca, trust);
+  }
+
+  #openConnection(operator: number, endpoint: string, ca: string, trust: Trust): Http2Connection {
     this.#connections = this.#connections.filter((connection) => connection.isOpen());
-    const candidates = this.#connections.filter((connection) => connection.operator === operator);
-    const existing = candidates.find((connection) => connection.endpoint === endpoint && connection.acceptsRequests());
-    if (existing) return existing;
-    if (candidates.length >= MAX_CONNECTIONS_PER_OPERATOR) candidates[0]?.destroy();
-    const connection = new Http2Connection(operator, endpoint, ca, trust);
+    const others = this.#connections.filter((connection) => connection.operator === operator);
+    if (others.length >= MAX_CONNECTIONS_PER_OPERATOR) others[0]?.destroy();
+    const openProbe = (): Http2Connection => this.#openConnection(operator, endpoint, ca, trust);
+    const connection = new Http2Connection(operator, endpoint, ca, trust, openProbe);
     this.#connections.push(connection);
     return connection;
   }
