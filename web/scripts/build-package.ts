@@ -1,34 +1,36 @@
 // Bundles src/ into lib/. Phones download them, so the workers, which hold the bindings, are minified.
 
-import { mkdir, writeFile } from "node:fs/promises";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { type BuildOptions, build } from "esbuild";
 import { BROWSER_TARGETS } from "./browser-targets.js";
 
-const WORKER_OPTIONS: BuildOptions = { bundle: true, minify: true, target: BROWSER_TARGETS };
+async function bundleWorker(entryPoint: string, options: BuildOptions): Promise<string> {
+  const { outputFiles } = await build({
+    ...options,
+    entryPoints: [entryPoint],
+    bundle: true,
+    minify: true,
+    target: BROWSER_TARGETS,
+    // The bindings use it only to locate the module, which the worker receives compiled.
+    define: { "import.meta.url": "undefined" },
+    write: false,
+  });
+  return outputFiles[0]?.text ?? "";
+}
 
-// The browser entry point imports its worker's source as a string.
-const { outputFiles } = await build({
-  ...WORKER_OPTIONS,
-  entryPoints: ["src/workers/browser-main.ts"],
-  format: "iife",
-  // The bindings use it only to locate the module, which the worker receives compiled.
-  define: { "import.meta.url": "undefined" },
-  write: false,
-});
+/** The entry points import these strings, because an application's bundler would leave separate files behind. */
+async function writeStringModule(name: string, text: string): Promise<void> {
+  await writeFile(`generated/${name}.js`, `export default ${JSON.stringify(text)};\n`);
+  await writeFile(`generated/${name}.d.ts`, "declare const text: string;\nexport default text;\n");
+}
+
 await mkdir("generated", { recursive: true });
-await writeFile("generated/browser-worker-source.js", `export default ${JSON.stringify(outputFiles?.[0]?.text)};\n`);
-await writeFile("generated/browser-worker-source.d.ts", "declare const source: string;\nexport default source;\n");
+await writeStringModule("browser-worker-source", await bundleWorker("src/workers/browser-main.ts", { format: "iife" }));
+await writeStringModule("node-worker-source", await bundleWorker("src/workers/node-main.ts", { platform: "node" }));
+await writeStringModule("module-base64", await readFile("wasm/tpir_wasm_bg.wasm", "base64"));
 
 await build({
-  ...WORKER_OPTIONS,
-  entryPoints: ["src/workers/node-main.ts"],
-  outfile: "lib/node-worker.js",
-  format: "esm",
-  platform: "node",
-});
-
-await build({
-  entryPoints: ["src/browser.ts", "src/node.ts"],
+  entryPoints: ["src/browser.ts", "src/browser-development.ts", "src/node.ts"],
   outdir: "lib",
   bundle: true,
   splitting: true,

@@ -1,9 +1,11 @@
-// The entry point for Node.js.
+// The entry point for Node.js. It reads no file of the package, so it also runs inside an application's bundle.
 
 import { readFile } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
 import { type Transferable, Worker } from "node:worker_threads";
 import { parse } from "smol-toml";
+import MODULE_BASE64 from "../generated/module-base64.js";
+import WORKER_SOURCE from "../generated/node-worker-source.js";
 import { Client } from "./client.js";
 import { DirectoryFloorStore } from "./floor/directory-store.js";
 import type { ClientConfig, ClientOptions } from "./types.js";
@@ -14,7 +16,7 @@ export { type Client, DirectoryFloorStore };
 
 const getWorkerPair = createWorkerPairCache((handleFailure) => {
   // The application's options, such as --input-type and --import, do not apply to the workers.
-  const worker = new Worker(new URL("./node-worker.js", import.meta.url), { execArgv: [] });
+  const worker = new Worker(WORKER_SOURCE, { eval: true, execArgv: [], workerData: WORKER_SOURCE });
   worker.on("error", handleFailure).on("exit", handleFailure).unref();
   return {
     postMessage: (setup, transfer) => worker.postMessage(setup, transfer as unknown as Transferable[]),
@@ -23,7 +25,7 @@ const getWorkerPair = createWorkerPairCache((handleFailure) => {
 });
 
 async function compileModule(): Promise<WebAssembly.Module> {
-  return WebAssembly.compile(await readFile(new URL("../wasm/tpir_wasm_bg.wasm", import.meta.url)));
+  return WebAssembly.compile(Buffer.from(MODULE_BASE64, "base64"));
 }
 
 /** Reads a `client.toml` file. {@link createClient} validates the result. */

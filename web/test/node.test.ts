@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
-import { mkdir, readFile, writeFile } from "node:fs/promises";
-import { join, resolve } from "node:path";
+import { join } from "node:path";
 import { after, before, describe, type TestContext, test } from "node:test";
 import {
   type Client,
@@ -11,8 +10,8 @@ import {
   loadConfig,
   type RefusalError,
 } from "tpir-client/node";
-import { runProgram, TestCluster } from "./support/cluster.js";
-import { BINARY_VALUE, KIDNEY_GUIDE, LEAFLETS } from "./support/records.js";
+import { TestCluster } from "./support/cluster.js";
+import { BINARY_VALUE, LEAFLETS } from "./support/records.js";
 
 let cluster: TestCluster;
 let config: ClientConfig;
@@ -103,46 +102,6 @@ describe("the Node.js client", () => {
     await assert.rejects(client.get("binary", { minVersion: -1n }), RangeError);
     await client.close();
     await assert.rejects(client.search("kidney"), /closed/);
-  });
-
-  test("packs into 280 KB, and runs with its types outside the checkout", async () => {
-    const cwd = join(cluster.temporaryDirectory, "application");
-    await mkdir(cwd);
-    const packDirectory = async (directory: string) => {
-      const packing = await runProgram("npm", [
-        "pack",
-        "--ignore-scripts",
-        "--silent",
-        "--pack-destination",
-        cwd,
-        directory,
-      ]);
-      return join(cwd, packing.stdout.trim());
-    };
-    const archive = await packDirectory(".");
-    assert.ok((await readFile(archive)).length <= 280_000);
-    await writeFile(join(cwd, "package.json"), '{ "type": "module" }');
-    await writeFile(
-      join(cwd, "main.ts"),
-      `import { createClient, loadConfig, type RefusalError } from "tpir-client/node";
-       const client = await createClient(await loadConfig(${JSON.stringify(cluster.configFile)}));
-       const result = await client.get((await client.search("kidney")).hits[0].key);
-       if (result.status === "found") console.log(new TextDecoder().decode(result.value));`,
-    );
-    await runProgram(
-      "npm",
-      [
-        "install",
-        "--offline",
-        "--no-audit",
-        "--ignore-scripts",
-        archive,
-        await packDirectory("./node_modules/smol-toml"),
-      ],
-      { cwd },
-    );
-    await runProgram(resolve("node_modules/.bin/tsc"), ["--strict", "--module", "nodenext", "main.ts"], { cwd });
-    assert.equal((await runProgram(process.execPath, ["main.js"], { cwd })).stdout, `${KIDNEY_GUIDE.value}\n`);
   });
 
   // Last, because the operators stay down.

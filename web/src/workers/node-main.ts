@@ -1,4 +1,5 @@
-// The main module of all workers in Node.js.
+// The main module of all workers in Node.js. `scripts/build-package.ts` bundles it into a string, which is also the
+// `workerData` of the network worker.
 
 import { parentPort } from "node:worker_threads";
 import { openFloorStore } from "../floor/directory-store.js";

@@ -3,7 +3,7 @@
 // Asynchronous file calls queue in libuv's thread pool, behind the application's work on a previous result. Synchronous
 // calls in the network worker would suspend its timeouts while a disk hangs.
 
-import { type Transferable, Worker } from "node:worker_threads";
+import { type Transferable, Worker, workerData } from "node:worker_threads";
 import { type AsynchronousReads, SYNCHRONOUS_READS } from "../floor/directory-store.js";
 import { RpcChannel } from "../rpc.js";
 
@@ -23,7 +23,7 @@ export function connectToStorageWorker(): AsynchronousReads {
   if (reads) return reads;
   const { port1, port2 } = new MessageChannel();
   const setup: StorageWorkerSetup = { role: "storage", port: port2 };
-  new Worker(new URL(import.meta.url)).postMessage(setup, [port2 as unknown as Transferable]);
+  new Worker(workerData, { eval: true }).postMessage(setup, [port2 as unknown as Transferable]);
   const channel = new RpcChannel<typeof SYNCHRONOUS_READS>(port1);
   reads = {
     readVersion: (directories, tableId) => channel.callMethod("readVersion", directories, tableId),
