@@ -1,6 +1,6 @@
 // The browser's transport.
 
-import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, type Transport } from "./transport.js";
+import { createReply, type OperatorReply, type OperatorRequest, type Transport } from "./transport.js";
 
 export class FetchTransport implements Transport {
   readonly usesBrowserUrls = true;
@@ -17,13 +17,13 @@ export class FetchTransport implements Transport {
       cache: "no-store",
       signal,
     });
-    if (response.status !== 200 || !response.body) throw new Error(`HTTP status ${response.status}`);
-    return { advice: response.headers.get(ADVICE_HEADER) ?? undefined, chunks: readChunks(response.body) };
+    return createReply(response.status, (name) => response.headers.get(name) ?? undefined, readChunks(response.body));
   }
 }
 
 /** Safari's streams are not iterable. */
-async function* readChunks(stream: ReadableStream<Uint8Array>): AsyncIterable<Uint8Array> {
+async function* readChunks(stream: ReadableStream<Uint8Array> | null): AsyncIterable<Uint8Array> {
+  if (!stream) throw new Error("the reply has no body");
   const reader = stream.getReader();
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) yield chunk.value;
 }

@@ -7,7 +7,14 @@ import { checkServerIdentity, connect as connectTls, type TLSSocket } from "node
 import { connectSocket, parseEndpoint } from "./dial.js";
 import { FrameFilter } from "./frame-filter.js";
 import { SilenceMonitor } from "./silence-monitor.js";
-import { ADVICE_HEADER, type OperatorReply, type OperatorRequest, RejectionError, type Trust } from "./transport.js";
+import {
+  createReply,
+  type OperatorReply,
+  type OperatorRequest,
+  RateLimitError,
+  RejectionError,
+  type Trust,
+} from "./transport.js";
 
 /** The name in every node's certificate; `ANONYMOUS_SERVER_NAME` in the `tpir-transport` crate. */
 const SERVER_NAME = "tpir.invalid";
@@ -59,8 +66,12 @@ export class Http2Connection {
 
   async postRequest(request: OperatorRequest, signal: AbortSignal): Promise<OperatorReply> {
     this.#requestCount++;
-    // After a timeout the connection may be half open, so later requests use a new one.
-    signal.addEventListener("abort", () => (this.#session ? this.#retire() : this.destroy()));
+    // After a timeout the connection may be half open, so later requests use a new one. After a rate limit, that would
+    // only add a handshake to the server's load.
+    signal.addEventListener("abort", () => {
+      if (!this.#session) this.destroy();
+      else if (!(signal.reason instanceof RateLimitError)) this.#retire();
+    });
     const session = await new Promise<ClientHttp2Session>((resolve, reject) => {
       this.#pendingSession.then(resolve, reject);
       signal.addEventListener("abort", () => reject(signal.reason));
@@ -91,9 +102,8 @@ export class Http2Connection {
       signal.addEventListener("abort", () => reject(signal.reason));
       stream.end(request.body);
     });
-    if (headers[":status"] !== 200) throw new Error(`HTTP status ${headers[":status"]}`);
-    hasReply = true;
-    return { advice: headers[ADVICE_HEADER]?.toString(), chunks: stream };
+    hasReply = headers[":status"] === 200;
+    return createReply(headers[":status"], (name) => headers[name]?.toString(), stream);
   }
 
   destroy(): void {

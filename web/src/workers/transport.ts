@@ -4,10 +4,29 @@ import type { Exchange } from "../../wasm/tpir_wasm.js";
 import { clampTimeout } from "./timers.js";
 
 /** `ADVICE_HEADER` in the `tpir-protocol` crate. */
-export const ADVICE_HEADER = "tpir-advice";
+const ADVICE_HEADER = "tpir-advice";
 
 /** The server reset the connection during its handshake, as an overloaded one does. */
 export class RejectionError extends Error {}
+
+/** The reply has status 429. */
+export class RateLimitError extends Error {
+  /** `retryAfter` is the value of the `Retry-After` header. A browser sees it only if the reply exposes it to CORS. */
+  constructor(readonly retryAfter: string | undefined) {
+    super("HTTP status 429");
+  }
+}
+
+/** Returns the reply if `status` is 200, and otherwise throws. */
+export function createReply(
+  status: number | undefined,
+  getHeader: (name: string) => string | undefined,
+  chunks: AsyncIterable<Uint8Array>,
+): OperatorReply {
+  if (status === 429) throw new RateLimitError(getHeader("retry-after"));
+  if (status !== 200) throw new Error(`HTTP status ${status}`);
+  return { advice: getHeader(ADVICE_HEADER), chunks };
+}
 
 export interface OperatorReply {
   /** The value of {@link ADVICE_HEADER}. */
@@ -71,7 +90,8 @@ export async function sendRequest(
     return body.subarray(0, length);
   } catch (error) {
     if (error instanceof RejectionError) exchange.recordRejection(performance.now());
-    controller.abort();
+    if (error instanceof RateLimitError) exchange.recordRateLimit(error.retryAfter, performance.now());
+    controller.abort(error);
     return undefined;
   } finally {
     clearTimeout(timer);
