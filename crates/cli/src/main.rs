@@ -123,9 +123,7 @@ fn main() -> ExitCode {
         Command::Mirror(_) | Command::Publisher(_) => allocator::set_purge_delay(allocator::NODE_PURGE_DELAY_MS),
         _ => {}
     }
-    let result = run_command(command);
-    tpir_server_runtime::flush_logs();
-    result.unwrap_or_else(|error| {
+    run_command(command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         exit_code::USAGE.into()
     })

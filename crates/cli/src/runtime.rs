@@ -1,8 +1,13 @@
 //! Process-wide resources.
 
+use std::process::ExitCode;
+
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
+use tpir_server_runtime::{flush_logs, install_panic_hook};
+
+use crate::exit_code;
 
 /// A table of this size takes 1 MiB of kernel memory.
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 1 << 17;
@@ -27,6 +32,17 @@ fn block_on_runtime<T>(builder: &mut Builder, future: impl Future<Output = Resul
     // Dropping the runtime would wait for blocking tasks, such as a snapshot transfer. Stores tolerate interruption.
     runtime.shutdown_background();
     result
+}
+
+/// Runs `serve` and reports its error or panic, without waiting more than a second for standard error.
+pub fn run_as_server(serve: impl FnOnce() -> Result<()>) -> ExitCode {
+    install_panic_hook();
+    let (message, code) = match serve() {
+        Ok(()) => (String::new(), ExitCode::SUCCESS),
+        Err(error) => (format!("error: {error:#}\n"), exit_code::USAGE.into()),
+    };
+    flush_logs(&message);
+    code
 }
 
 /// Raises the soft limit on file descriptors to the hard limit. Each connection uses one.

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use tpir_files::load_config;
 
-use crate::runtime::block_on;
+use crate::runtime::{block_on, run_as_server};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,6 +21,5 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let tpir_scan::Config { mut node, .. } = load_config(&arguments.config)?;
     node.listen.set_port(arguments.port);
     (node.metrics_listen, node.plaintext_listen, node.drain_seconds) = (None, None, 0);
-    block_on(tpir_bench::control_server::serve_padding(&node))?;
-    Ok(ExitCode::SUCCESS)
+    Ok(run_as_server(|| block_on(tpir_bench::control_server::serve_padding(&node))))
 }

@@ -36,5 +36,6 @@ mod scan_faults;
 mod search_rules;
 mod slow_disks;
 mod status;
+mod unread_log;
 mod unreadable_sector;
 mod upgrade;

@@ -31,7 +31,7 @@ pub use certificates::has_certificate_expired;
 pub use config::{Limits, LogFormat, NodeConfig};
 pub use delay_meter::DelayMeter;
 pub use load_controller::{GateFraction, LoadController};
-pub use logging::flush_logs;
+pub use logging::{flush_logs, install_panic_hook};
 pub use newest_deployment::fetch_newest_deployment;
 pub use node::Node;
 pub use peer::{PeerIdentity, PeerVerifier};

@@ -60,7 +60,10 @@ pub fn run(config: Config) -> Result<()> {
         (None, None) => (settings.core_count.min(std::thread::available_parallelism()?.get().div_ceil(2) as f64), None),
     };
     let runtime = create_runtime(io_core_count, poll_interval, query_gauge.clone())?;
-    runtime.block_on(serve(config, settings, selection, max_delay, query_gauge))
+    let result = runtime.block_on(serve(config, settings, selection, max_delay, query_gauge));
+    // Dropping the runtime would wait for blocking tasks, such as the resolution of a name.
+    runtime.shutdown_background();
+    result
 }
 
 /// With new readers, handshakes can need as much CPU time as the scan, whose threads yield to these.

@@ -2,6 +2,7 @@
 
 mod authentication;
 mod eviction;
+mod exit;
 mod fixture;
 mod lifecycle;
 mod limits;
