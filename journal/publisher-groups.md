@@ -42,7 +42,7 @@ have left, or every majority includes one that has not, to which the leader tran
 - Replicas may have different addresses for each other, so a new address with the group's size fills a vacancy in the record. A mirror has
   a vacancy only for a replica that has never replied to it in this group.
 - A replica that alone changes its addresses for the others looks like one that has left, and leads only after they have changed theirs.
-- A member that has left is counted only at its recorded address, so mirrors restart last in a move (F911).
+- A member that has left is counted only at its recorded address, so the other replicas [follow a move](wrong-server.md) at once (F911).
 
 ## Rejected
 

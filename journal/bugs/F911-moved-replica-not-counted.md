@@ -1,6 +1,7 @@
 # F911: mirrors that restart first refuse a running majority while a replica moves
 
-Open.
+Fixed: the other replicas [follow the move](../wrong-server.md) and state the new group at once. The test is that of
+[F914](F914-crash-during-move.md).
 
 ## Found by
 
@@ -17,7 +18,7 @@ The mirrors never saw the moved replica leave at its recorded address, so they c
 
 ## Attempts
 
-The runbook now restarts the mirrors last, which avoids the state. Two changes of the [rule](../publisher-groups.md) were examined, and not built:
+The runbook first restarted the mirrors last, which avoided the state. Two changes of the [rule](../publisher-groups.md) were examined, and not built:
 
 - **Count a new address that states a recorded index as that member.** The process at the old address may still run. It and replica 1 would
   pass the read barrier with unexpired receipts while the new group acknowledges edits, which is F764 again.

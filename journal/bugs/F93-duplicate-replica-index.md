@@ -22,7 +22,7 @@ receiver is refused even without the header, which covers leaders of 0.3.0.
 Rejected: a nonce that a replica sends to its own address. It fails behind NAT without hairpinning, and passes for two deployment files
 that list the replicas in different orders. Rejected: a descent check in the mirrors, which only turns the loss into an outage.
 
-Not covered: two live processes behind one address, if a peer's two connections reach one each.
+Two live processes behind one address were [covered later](../wrong-server.md#f93).
 
 ## Cost
 

@@ -35,6 +35,7 @@ mod scan_discovery;
 mod scan_faults;
 mod search_rules;
 mod slow_disks;
+mod stale_names;
 mod status;
 mod unread_log;
 mod unreadable_sector;

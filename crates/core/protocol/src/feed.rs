@@ -13,7 +13,7 @@ use tpir_table::{Hash, MatrixMetadata, MetadataDiff, PLANE_BYTES, PerMatrix, Sig
 pub const LOAD_PATH: &str = "/v1/feed/load";
 /// `POST` [`PollRequest`], answered with [`PollReply`].
 pub const POLL_PATH: &str = "/v1/feed/poll";
-/// Names the table of [`PollRequest::version`], in hexadecimal. Status 400 if the mirror has another.
+/// Names the table of [`PollRequest::version`], in hexadecimal. Status 421 if the mirror has another.
 pub const TABLE_ID_HEADER: &str = "tpir-table-id";
 /// The signed manifest of [`PollRequest::version`], in hexadecimal. Status 400 if the owner has disowned it.
 pub const MANIFEST_HEADER: &str = "tpir-manifest";

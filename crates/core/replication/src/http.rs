@@ -22,6 +22,9 @@ pub enum RouteError {
     Forbidden,
     #[error("invalid request: {0}")]
     InvalidRequest(String),
+    /// The sender must resolve the name again.
+    #[error("the request has reached the wrong node: {0}")]
+    Misdirected(String),
     #[error("this node does not hold the requested draft")]
     UnknownDraft,
     #[error(transparent)]
@@ -39,6 +42,7 @@ impl IntoResponse for RouteError {
         let status = match self {
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::InvalidRequest(_) => StatusCode::BAD_REQUEST,
+            Self::Misdirected(_) => StatusCode::MISDIRECTED_REQUEST,
             Self::UnknownDraft | Self::Store(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, self.to_string()).into_response()

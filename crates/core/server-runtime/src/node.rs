@@ -238,6 +238,11 @@ impl Node {
         }
     }
 
+    /// Unlike a clone of the node, it may be part of the state that the readiness check holds.
+    pub fn get_owner_tls(&self) -> TlsClientConfig {
+        self.0.owner_tls.clone()
+    }
+
     /// Returns a mutual TLS client, with its own connection, for a publisher at `address`.
     pub fn create_owner_client(&self, address: &str) -> HttpClient {
         HttpClient::new(address, &self.0.owner_tls)

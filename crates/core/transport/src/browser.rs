@@ -40,7 +40,7 @@ impl BrowserServer {
 
     /// Returns the verified chain, leaf first. A failure of TLS itself has the kind [`io::ErrorKind::InvalidData`].
     pub async fn fetch_certificate_chain(&self) -> io::Result<Vec<CertificateDer<'static>>> {
-        let socket = connect_any_address(self.socket_addresses.to_vec()).await?;
+        let (socket, _) = connect_any_address(self.socket_addresses.to_vec()).await?;
         let stream = TlsConnector::from(self.tls.config.clone()).connect(self.tls.server_name.clone(), socket).await?;
         Ok(stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec())
     }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use http::{Request, Response, Uri, header};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::connection::{Connection, Link, MAX_HTTP2_FRAME_BYTES, RequestData, run_connection};
 use crate::error::format_error_chain;
@@ -33,6 +33,9 @@ const MAX_ERROR_BODY_BYTES: usize = 16 << 10;
 /// or uses [`HttpClient::with_stall_timeout`].
 /// Dropping a request's future resets its stream; if the stream had not opened, the body is not sent.
 /// A request that may have reached the server is never repeated.
+///
+/// A connection to the wrong server is retired: its open requests complete, and the next one resolves the name again. That
+/// happens after status 421 or 404, and within a second once the name of a connection in use resolves to other addresses.
 #[derive(Clone)]
 pub struct HttpClient {
     shared: Arc<Shared>,
@@ -66,6 +69,7 @@ impl HttpClient {
 
     /// Like [`HttpClient::with_traffic`], for a link on which an upload can delay a ping for longer than its timeout.
     /// After a missed ping, new requests use a new connection, and open ones continue until their callers time out.
+    /// The name is resolved only for a new connection.
     pub fn for_slow_link(address: impl Into<String>, tls: &TlsClientConfig, traffic: Arc<Traffic>) -> Self {
         Self::from_parts(address.into(), None, tls, traffic, true)
     }
@@ -79,6 +83,7 @@ impl HttpClient {
     ) -> Self {
         let shared = Arc::new(Shared {
             link: Arc::new(Link {
+                dialed_address: watch::Sender::new(address.clone()),
                 address,
                 tls: tls.clone(),
                 shared_traffic,
@@ -101,6 +106,19 @@ impl HttpClient {
 
     pub fn address(&self) -> &str {
         &self.shared.link.address
+    }
+
+    /// Makes the next request resolve the name again and open a new connection. Open requests continue.
+    pub fn retire_connection(&self) {
+        if let ConnectionState::Open(connection) = &*self.shared.state.lock() {
+            connection.retire();
+        }
+    }
+
+    /// Makes later connections dial `address`, and fails the open requests. [`HttpClient::address`] does not change.
+    pub fn redirect_connections(&self, address: &str) {
+        self.shared.link.dialed_address.send_replace(address.into());
+        self.retire_connection();
     }
 
     /// Returns the TCP payload bytes that this client's connections have received, unfinished replies included.
@@ -184,10 +202,15 @@ impl HttpClient {
 
     /// Like [`HttpClient::send`], but a status other than 2xx is [`NetError::Status`].
     pub async fn send_checked(&self, request: Request<Bytes>) -> Result<ReplyBody, NetError> {
+        Ok(self.exchange_checked(request).await?.into_body())
+    }
+
+    /// Like [`HttpClient::send_checked`], with the reply's headers.
+    pub async fn exchange_checked(&self, request: Request<Bytes>) -> Result<Response<ReplyBody>, NetError> {
         let response = self.send(request).await?;
         let status = response.status();
         if status.is_success() {
-            return Ok(response.into_body());
+            return Ok(response);
         }
         let body = read_body(response.into_body(), MAX_ERROR_BODY_BYTES).await.unwrap_or_default();
         Err(NetError::Status { status, message: String::from_utf8_lossy(&body).into_owned() })
@@ -249,7 +272,10 @@ impl ConnectionAttempt {
             Err(error) => ConnectionState::Failed {
                 was_reset: (error.downcast_ref::<io::Error>())
                     .is_some_and(|error| matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)),
-                error: NetError::Connect { address: client.link.address.clone(), reason: format_error_chain(&*error) },
+                error: NetError::Connect {
+                    address: client.link.dialed_address.borrow().clone(),
+                    reason: format_error_chain(&*error),
+                },
                 failed_at: Instant::now(),
             },
         };

@@ -1,6 +1,6 @@
 //! One HTTP/2 connection. It uses h2 directly, because hyper's client adds two tasks and three channels to a request.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -12,12 +12,12 @@ use bytes::{Buf, Bytes};
 use futures::future::OptionFuture;
 use h2::client::{Builder, ResponseFuture, SendRequest};
 use h2::{Ping, PingPong, Reason, SendStream};
-use http::{Request, Response};
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use http::{Request, Response, StatusCode};
+use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 
-use crate::dial::{connect_any_address, resolve_address};
+use crate::dial::{connect_any_address, resolve_address, wait_until_name_moves};
 use crate::frame_limiter::{FrameCredit, FrameLimiter};
 use crate::stall::UploadProgress;
 use crate::traffic::{Traffic, count_traffic};
@@ -41,6 +41,8 @@ const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(6);
 /// An upload that delivers less within [`KEEP_ALIVE_TIMEOUT`] does not excuse a missed ping.
 const MIN_MOVED_BYTES: u64 = 32 << 10;
 const STREAM_LIMIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// These show that the connection has reached another server than the intended one. A node of another role lacks the route.
+const WRONG_SERVER_STATUSES: [StatusCode; 2] = [StatusCode::MISDIRECTED_REQUEST, StatusCode::NOT_FOUND];
 
 /// A request's body. h2 drops it, and so releases the permit, when it has been sent or discarded.
 pub(crate) struct RequestData {
@@ -69,7 +71,9 @@ impl Buf for RequestData {
 /// The settings and counters that a client's successive connections share.
 pub(crate) struct Link {
     pub address: String,
-    /// `None` if each connection resolves `address`.
+    /// Equals `address` until [`crate::HttpClient::redirect_connections`] changes it.
+    pub dialed_address: watch::Sender<String>,
+    /// `None` if each connection resolves `dialed_address`.
     pub socket_addresses: Option<Arc<[SocketAddr]>>,
     pub tls: TlsClientConfig,
     /// Given by the client's creator, and possibly shared with other clients.
@@ -92,12 +96,22 @@ struct Activity {
     is_handle_dropped: AtomicBool,
     /// Whether a ping is overdue.
     is_unresponsive: AtomicBool,
+    /// Whether new requests need a new connection, because this one has reached the wrong server.
+    is_retired: AtomicBool,
+    /// Whether a request has started since the name was last resolved.
+    has_new_request: AtomicBool,
     /// The number of [`StreamSlot`]s.
     stream_count: AtomicUsize,
     slot_released: Notify,
     frame_credit: Arc<FrameCredit>,
     /// Notified when the server breaks the protocol in a way that h2 accepts.
     violated: Notify,
+}
+
+impl Activity {
+    fn retire(&self) {
+        self.is_retired.store(true, Ordering::Release);
+    }
 }
 
 /// Counts one request against the server's limit on streams.
@@ -163,7 +177,12 @@ impl Drop for OpenRequest {
 impl Connection {
     pub fn accepts_requests(&mut self) -> bool {
         !self.activity.is_unresponsive.load(Ordering::Acquire)
+            && !self.activity.is_retired.load(Ordering::Acquire)
             && !matches!(self.sender.poll_ready(&mut Context::from_waker(Waker::noop())), Poll::Ready(Err(_)))
+    }
+
+    pub fn retire(&self) {
+        self.activity.retire();
     }
 
     /// Returns a future that sends the request once the server allows another stream, and awaits the reply.
@@ -187,6 +206,9 @@ impl Connection {
                 request.poll_response(&mut response, context).map_err(NetError::from)
             });
             let response = response.await?;
+            if WRONG_SERVER_STATUSES.contains(&response.status()) {
+                slot.0.retire();
+            }
             Ok(response.map(|stream| ReplyBody { stream, slot, timer: None }))
         }
     }
@@ -202,6 +224,7 @@ async fn acquire_stream_slot(
         let increment = |count: usize| (count < max_count).then_some(count + 1);
         if let Ok(count) = activity.stream_count.fetch_update(Ordering::AcqRel, Ordering::Acquire, increment) {
             activity.frame_credit.record_request();
+            activity.has_new_request.store(true, Ordering::Release);
             activity.changed.notify_one();
             // Several slots may have become free on one notification.
             if count + 1 < max_count {
@@ -225,12 +248,22 @@ impl Drop for Connection {
 /// Connects, passes the handle to `on_open` and runs the connection until it closes. Returns an error only if
 /// `on_open` has not been called; a later one fails every open request instead.
 pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)) -> Result<(), BoxError> {
-    let candidates =
-        timeout(RESOLUTION_TIMEOUT, resolve_address(&link.address, link.socket_addresses.as_deref())).await;
+    let mut addresses = link.dialed_address.subscribe();
+    let address = addresses.borrow_and_update().clone();
+    tokio::select! {
+        biased;
+        _ = addresses.changed() => Err("the server's address has changed".into()),
+        result = run_connection_to(&address, link, on_open) => result,
+    }
+}
+
+async fn run_connection_to(address: &str, link: &Link, on_open: impl FnOnce(Connection)) -> Result<(), BoxError> {
+    let candidates = timeout(RESOLUTION_TIMEOUT, resolve_address(address, link.socket_addresses.as_deref())).await;
     let candidates = candidates.map_err(|_| format!("name resolution timed out after {RESOLUTION_TIMEOUT:?}"))??;
     let deadline = Instant::now() + CONNECT_TIMEOUT;
     let describe_timeout = |_| format!("timed out after {CONNECT_TIMEOUT:?}");
-    let stream = timeout_at(deadline, connect_any_address(candidates)).await.map_err(describe_timeout)??;
+    let (stream, peer_address) =
+        timeout_at(deadline, connect_any_address(candidates)).await.map_err(describe_timeout)??;
     let (socket, driver) = BufferedSocket::new(stream)?;
     let run_protocols = pin!(async {
         let socket = count_traffic(count_traffic(socket, link.traffic.clone()), link.shared_traffic.clone());
@@ -256,12 +289,20 @@ pub(crate) async fn run_connection(link: &Link, on_open: impl FnOnce(Connection)
             .await?;
         let ping_pong = connection.ping_pong().expect("this is the first call");
         on_open(Connection { sender, activity: activity.clone() });
+        let follow_name = async {
+            let was_used = || activity.has_new_request.swap(false, Ordering::AcqRel);
+            wait_until_name_moves(address, peer_address, was_used).await;
+            activity.retire();
+            pending().await
+        };
         tokio::select! {
             biased;
             () = activity.violated.notified() => {}
             _ = &mut connection => {}
             Some(()) = OptionFuture::from(revocation.as_ref().map(|(set, key)| set.wait_until_revoked(key))) => {}
             () = wait_until_unusable(ping_pong, &activity, &driver, link.is_slow) => {}
+            // A reader has other endpoints, and must not query its resolver every second.
+            () = follow_name, if !link.is_slow => {}
         }
         Ok(())
     });

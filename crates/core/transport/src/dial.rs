@@ -12,6 +12,7 @@ use rand::seq::SliceRandom;
 use tokio::net::TcpStream;
 
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
+const NAME_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// `socket_addresses` replaces the resolution of `address`.
 pub(crate) async fn resolve_address(
@@ -24,11 +25,27 @@ pub(crate) async fn resolve_address(
     })
 }
 
-/// Connects to a random one of `candidates`, so that one DNS name spreads new clients over several servers.
-pub(crate) async fn connect_any_address(mut candidates: Vec<SocketAddr>) -> io::Result<TcpStream> {
+/// Completes when `address` no longer resolves to `peer_address`. The name is resolved only after an interval in which
+/// `was_used`, and a failure of the resolver changes nothing.
+pub(crate) async fn wait_until_name_moves(address: &str, peer_address: SocketAddr, was_used: impl Fn() -> bool) {
+    if address.parse::<SocketAddr>().is_ok() {
+        return std::future::pending().await;
+    }
+    loop {
+        tokio::time::sleep(NAME_CHECK_INTERVAL).await;
+        if was_used() && resolve_address(address, None).await.is_ok_and(|addresses| !addresses.contains(&peer_address))
+        {
+            return;
+        }
+    }
+}
+
+/// Connects to a random one of `candidates`, so that one DNS name spreads new clients over several servers. Also returns
+/// that candidate.
+pub(crate) async fn connect_any_address(mut candidates: Vec<SocketAddr>) -> io::Result<(TcpStream, SocketAddr)> {
     // The thread-local generator would give every child of a forking server the same order.
     candidates.shuffle(&mut StdRng::try_from_rng(&mut SysRng).map_err(io::Error::other)?);
-    race_connections(candidates, TcpStream::connect).await
+    race_connections(candidates, |address| async move { Ok((TcpStream::connect(address).await?, address)) }).await
 }
 
 /// Returns the first connection to succeed. The next attempt starts on a failure or after [`NEXT_ADDRESS_DELAY`].

@@ -320,6 +320,10 @@ impl ApiClient {
             let reason = match result {
                 Err(ApiError::Rejected(reply)) if reply.code.is_retryable() => {
                     may_be_applied |= is_edit && reply.code == ErrorCode::OutcomeUnknown;
+                    // The status request used another connection, which may have reached another replica.
+                    if reply.code == ErrorCode::NotLeader {
+                        replica.retire_connection();
+                    }
                     reply.message
                 }
                 // The publisher checks the credential before it looks up the idempotency key.

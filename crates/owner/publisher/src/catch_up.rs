@@ -14,6 +14,7 @@ use tpir_transport::HttpClient;
 
 use crate::local_table::LocalTable;
 use crate::raft::LogStore;
+use crate::replica_addresses::ReplicaAddresses;
 
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -31,17 +32,21 @@ pub struct Sources {
 }
 
 impl Sources {
-    pub fn new(node: &Node, replica_index: usize, table: LocalTable) -> Self {
+    pub fn new(node: &Node, addresses: &ReplicaAddresses, replica_index: usize, table: LocalTable) -> Self {
         let deployment = node.deployment();
-        let addresses = deployment.publishers.iter().enumerate().filter(|&(index, _)| index != replica_index);
-        let publishers = addresses.map(|(_, address)| node.create_owner_client(address));
+        let mut publishers = addresses.create_clients();
+        publishers.remove(replica_index);
         let mirrors =
             deployment.operators.iter().map(|peer| node.create_operator_client(peer.id, &peer.mirror_address));
         // `MirrorRotation` limits a mirror that is slow on purpose.
         let create_source = |client: HttpClient| {
             SourceClient::new(client.with_stall_timeout(STALL_TIMEOUT)).with_tolerance(Tolerance::UNLIMITED)
         };
-        Self::with_clients(table, publishers.map(create_source).collect(), mirrors.map(create_source).collect())
+        Self::with_clients(
+            table,
+            publishers.into_iter().map(create_source).collect(),
+            mirrors.map(create_source).collect(),
+        )
     }
 
     pub fn with_clients(table: LocalTable, publishers: Vec<SourceClient>, mirrors: Vec<SourceClient>) -> Self {

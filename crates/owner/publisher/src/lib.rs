@@ -23,6 +23,7 @@ mod recovery_override;
 mod rejection;
 mod relayout;
 mod replica;
+mod replica_addresses;
 mod search_rules;
 mod server;
 mod session;

@@ -19,6 +19,7 @@ use crate::metrics::Metrics;
 use crate::raft::Member;
 use crate::recovery_override::RecoveryOverride;
 use crate::relayout::DraftBuilder;
+use crate::replica_addresses::ReplicaAddresses;
 use crate::session::Leadership;
 
 pub(crate) struct Replica {
@@ -26,6 +27,7 @@ pub(crate) struct Replica {
     root: Arc<RootState>,
     pub has_expired_certificate: Box<dyn Fn() -> bool + Send + Sync>,
     pub table: LocalTable,
+    pub addresses: Arc<ReplicaAddresses>,
     pub sources: Arc<Sources>,
     pub member: Arc<Member>,
     pub leadership: Arc<Leadership>,
@@ -77,8 +79,9 @@ impl Replica {
         let history = history.with_table(node.deployment().table_id, store.get_view().ok().as_ref())?;
         let table = LocalTable::new(store, history);
         table.preload_planners();
-        let sources = Arc::new(Sources::new(node, config.replica_index, table.clone()));
-        let member = Arc::new(Member::open(&config, node, sources.clone(), signer.clone())?);
+        let addresses = Arc::new(ReplicaAddresses::new(node));
+        let sources = Arc::new(Sources::new(node, &addresses, config.replica_index, table.clone()));
+        let member = Arc::new(Member::open(&config, node, addresses.clone(), sources.clone(), signer.clone())?);
         let leadership = Arc::new(Leadership::default());
         let (source_leadership, store) = (leadership.clone(), table.store.clone());
         let source = Source::new(table.store.clone(), move || {
@@ -96,6 +99,7 @@ impl Replica {
             draft_builder: DraftBuilder::default(),
             signer,
             table,
+            addresses,
             sources,
             member,
             leadership,

@@ -9,7 +9,7 @@ use axum::middleware::{map_request_with_state, map_response};
 use axum::response::Response;
 use tpir_migration::ArchivedData;
 use tpir_protocol::encode;
-use tpir_protocol::replication::{GROUP_HEADER, GroupDescription};
+use tpir_protocol::replication::GROUP_HEADER;
 use tpir_server_runtime::Node;
 
 use crate::config::Config;
@@ -33,12 +33,13 @@ pub async fn run(config: Config) -> Result<()> {
     replica.is_table_published.store(find_unpublished_genesis(&replica.table.store).is_none(), Ordering::SeqCst);
     let monitored_replica = replica.clone();
     node.set_readiness_check(move || monitored_replica.check_readiness());
-    let headers = [(GROUP_HEADER, hex::encode(encode(&GroupDescription::new(&node.deployment().publishers))))];
+    let addresses = replica.addresses.clone();
+    let create_headers = move || [(GROUP_HEADER, hex::encode(encode(&addresses.describe_group())))];
     let source_router = replica
         .source
         .build_router()
         .route_layer(map_request_with_state(replica.clone(), hide_unpublished_table))
-        .route_layer(map_response(move |response: Response| std::future::ready((headers.clone(), response))));
+        .route_layer(map_response(move |response: Response| std::future::ready((create_headers(), response))));
     let router = api::build_router(&replica)
         .merge(raft::build_router(&replica.member))
         .merge(history::build_router(&replica.table))

@@ -1,6 +1,9 @@
 use std::net::TcpStream;
 use std::time::Duration;
 
+use axum::extract::Path;
+use axum::http::StatusCode;
+use axum::routing::get;
 use tokio::time::timeout;
 use tpir_fixtures::{fetch_http, wait_until};
 use tpir_server_runtime::Node;
@@ -95,5 +98,26 @@ async fn start_waits_until_a_predecessor_has_closed_its_listeners() {
         assert!(futures::poll!(&mut start).is_pending());
         drop(listener);
         start.await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reply_of_the_wrong_server_retires_the_connection_and_spares_its_open_requests() {
+    let fixture = Fixture::new();
+    let barrier = fixture.barrier.clone();
+    let router = axum::Router::new()
+        .route("/status/{code}", get(async |Path(code): Path<u16>| StatusCode::from_u16(code).unwrap()))
+        .route("/blocked", get(async move || _ = (barrier.wait().await, barrier.wait().await)));
+    fixture.serve_router(router).await;
+    let client = fixture.create_anonymous_client();
+    for (code, stays_connected) in [(200, true), (503, true), (421, false), (404, false)] {
+        let blocked_client = client.clone();
+        let open_request = tokio::spawn(async move { blocked_client.get("/blocked", 0).await });
+        fixture.barrier.wait().await;
+        let _ = client.get(&format!("/status/{code}"), 0).await;
+        assert_eq!(client.is_connected(), stays_connected, "{code}");
+        client.get("/status/200", 0).await.unwrap();
+        fixture.barrier.wait().await;
+        open_request.await.unwrap().unwrap();
     }
 }

@@ -33,7 +33,7 @@ pub(super) async fn serve_poll(
     // The version of another table's scan server would look like one that this mirror has lost.
     let table_id = feed.replica.store.get_verifier().get_root().table_id.to_string();
     if let Some(other_id) = headers.get(TABLE_ID_HEADER).filter(|&value| *value != table_id) {
-        return Err(RouteError::InvalidRequest(format!("the scan server has table {other_id:?}; expected {table_id}")));
+        return Err(RouteError::Misdirected(format!("the scan server has table {other_id:?}; expected {table_id}")));
     }
     let manifest = headers.get(MANIFEST_HEADER).map(|value| hex::decode(value).map(SignedManifest::from)).transpose();
     let manifest = manifest.map_err(|error| RouteError::InvalidRequest(format!("{MANIFEST_HEADER}: {error}")))?;

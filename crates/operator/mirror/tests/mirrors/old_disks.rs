@@ -169,7 +169,10 @@ fn scan_server_of_another_table_is_refused_and_does_not_silence_the_mirror() {
         let client = cluster.deployment.connect_to_node(1, Some(1));
         cluster.runtime.block_on(client.send(builder.body(encode(&request).into()).unwrap())).unwrap().status()
     };
-    assert_eq!((poll_with_table_id(TableId([99; 16])), cluster.fetch_head(1)), (StatusCode::BAD_REQUEST, Some(1)));
+    assert_eq!(
+        (poll_with_table_id(TableId([99; 16])), cluster.fetch_head(1)),
+        (StatusCode::MISDIRECTED_REQUEST, Some(1))
+    );
     let table_id = cluster.deployment.deployment.table_id;
     assert_eq!((poll_with_table_id(table_id), cluster.fetch_head(1)), (StatusCode::OK, None));
 }

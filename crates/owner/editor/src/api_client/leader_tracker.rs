@@ -32,6 +32,8 @@ struct PollState {
     started_at: Option<Instant>,
     last_outcome: Option<String>,
     is_leader: bool,
+    /// The `replica_index` in the newest reply.
+    stated_index: Option<usize>,
 }
 
 impl LeaderTracker {
@@ -94,6 +96,14 @@ impl LeaderTracker {
         let (client, state) = &self.replicas[replica_index];
         let reply = client.get(STATUS_PATH, MAX_STATUS_BYTES).await;
         let status = reply.map(|body| serde_json::from_slice(&body));
+        let stated_index =
+            if let Ok(Ok(ReplicaStatus { replica_index, .. })) = status { Some(replica_index) } else { None };
+        state.lock().stated_index = stated_index;
+        // If two connections have reached one replica, the leader may be the replica that none has reached.
+        let same_replicas = self.replicas.iter().filter(|(_, other)| other.lock().stated_index == stated_index);
+        if stated_index.is_some() && same_replicas.count() > 1 {
+            client.retire_connection();
+        }
         let is_accepted =
             |status: &ReplicaStatus| status.is_leader || self.accepts_export_leader && status.is_export_leader;
         let is_leader = matches!(&status, Ok(Ok(status)) if is_accepted(status));

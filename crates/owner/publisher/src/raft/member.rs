@@ -26,6 +26,7 @@ use super::types::{Entry, LeaderId, LogId, Vote, create_membership};
 use super::vote_bound::PeerLogs;
 use crate::catch_up::{RETRY_DELAY, Sources};
 use crate::config::{Config, RaftSettings};
+use crate::replica_addresses::ReplicaAddresses;
 
 const BOUND_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const ELECTION_CONTROL_INTERVAL: Duration = Duration::from_millis(50);
@@ -58,7 +59,13 @@ pub struct Member {
 
 impl Member {
     /// Blocks while the log is read.
-    pub fn open(config: &Config, node: &Node, sources: Arc<Sources>, signer: ManifestSigner) -> Result<Self> {
+    pub fn open(
+        config: &Config,
+        node: &Node,
+        addresses: Arc<ReplicaAddresses>,
+        sources: Arc<Sources>,
+        signer: ManifestSigner,
+    ) -> Result<Self> {
         let log = LogStore::open(&config.data_directory, node.deployment().table_id)?;
         let replica_count = node.deployment().publishers.len();
         let stored_count = log.get_header().replica_count.unwrap_or(replica_count);
@@ -73,7 +80,7 @@ impl Member {
             data_directory: config.data_directory.clone(),
             origin: LogOrigin::check(&config.data_directory, &timeline.summarize_log().1, &sources.table.store)?,
             log,
-            network: NetworkFactory::new(node, config.replica_index, timeline.clone()),
+            network: NetworkFactory::new(node, addresses, config.replica_index, timeline.clone()),
             timeline,
             signer,
             sources,

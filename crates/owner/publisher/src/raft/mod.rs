@@ -7,6 +7,7 @@ mod log_origin;
 mod log_store;
 mod member;
 mod network;
+mod peer_processes;
 mod routes;
 mod state_machine;
 #[cfg(test)]

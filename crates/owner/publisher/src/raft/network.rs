@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
+use hex::FromHex;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -22,9 +23,10 @@ use tpir_protocol::decode;
 use tpir_server_runtime::Node;
 use tpir_transport::{HttpClient, read_body};
 
-use super::envelope::GroupIdentity;
+use super::envelope::{GroupIdentity, PROCESS_ID_HEADER};
 use super::timeline::Timeline;
 use super::types::{Checkpoint, LeaderId, Snapshot, TypeConfig, Vote};
+use crate::replica_addresses::ReplicaAddresses;
 
 pub const BOUND_PATH: &str = "/v1/raft/floor";
 pub const APPEND_PATH: &str = "/v1/raft/append";
@@ -56,12 +58,15 @@ pub struct Network {
 }
 
 impl NetworkFactory {
-    pub fn new(node: &Node, replica_index: usize, timeline: Timeline) -> Self {
-        let addresses = &node.deployment().publishers;
-        let create_clients = || addresses.iter().map(|address| node.create_owner_client(address)).collect();
-        let identity = Arc::new(GroupIdentity::new(node.deployment().table_id, replica_index, addresses.len()));
-        let failed_append_terms = Arc::new(vec![None; addresses.len()].into());
-        Self { failed_append_terms, identity, timeline, clients: create_clients(), heartbeat_clients: create_clients() }
+    pub fn new(node: &Node, addresses: Arc<ReplicaAddresses>, replica_index: usize, timeline: Timeline) -> Self {
+        let (table_id, replica_count) = (node.deployment().table_id, node.deployment().publishers.len());
+        Self {
+            timeline,
+            clients: addresses.create_clients().into(),
+            heartbeat_clients: addresses.create_clients().into(),
+            failed_append_terms: Arc::new(vec![None; replica_count].into()),
+            identity: Arc::new(GroupIdentity::new(table_id, replica_index, replica_count, addresses)),
+        }
     }
 
     /// By replica index, this replica included.
@@ -95,7 +100,13 @@ impl Network {
         let NetworkFactory { identity, timeline, .. } = &self.factory;
         let request =
             identity.create_envelope(self.target_index, timeline.summarize_log().1).build_request(path, body)?;
-        Ok(read_body(self.client.send_checked(request).await?, MAX_REPLY_BYTES).await?)
+        let previous_id = identity.peer_processes.get_current_id(self.target_index);
+        let (head, body) = self.client.exchange_checked(request).await?.into_parts();
+        let reply = read_body(body, MAX_REPLY_BYTES).await?;
+        if let Some(process_id) = head.headers.get(PROCESS_ID_HEADER).map(FromHex::from_hex).transpose()? {
+            identity.accept_process(self.target_index, previous_id, process_id)?;
+        }
+        Ok(reply)
     }
 
     async fn call<T: DeserializeOwned>(&self, path: &str, request: impl Serialize) -> Result<T, RPCError<TypeConfig>> {

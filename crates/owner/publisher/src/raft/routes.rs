@@ -20,7 +20,7 @@ use tpir_protocol::{decode, encode};
 use tpir_replication::LogSummary;
 use tpir_server_runtime::PeerIdentity;
 
-use super::envelope::{Envelope, PROCESS_ID_PATH, ProcessId};
+use super::envelope::{Envelope, PROCESS_ID_HEADER, PROCESS_ID_PATH};
 use super::member::Member;
 use super::network::{APPEND_PATH, BOUND_PATH, PRE_VOTE_PATH, SNAPSHOT_PATH, TRANSFER_PATH, VOTE_PATH};
 use super::state_machine::Raft;
@@ -33,17 +33,11 @@ const MAX_REQUEST_BYTES: usize = MAX_VERSIONS_REPLY_BYTES + MAX_HISTORY_BATCH_BY
 /// Bounds the memory of a follower that cannot apply entries, for example while it copies the table.
 const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 64;
 
-/// The reply to a replica of release 0.3.0 has no summary.
-#[derive(Serialize)]
-#[serde(untagged)]
-enum BoundReply {
-    WithSummary(VoteBound, LogSummary),
-    WithoutSummary(VoteBound),
-}
-
 pub fn build_router(member: &Arc<Member>) -> Router {
+    let process_id = member.network.identity.process_id;
+    let serve_process_id = async move |Extension(peer)| authorize_peer(peer).map(|()| encode(&process_id));
     Router::new()
-        .route(PROCESS_ID_PATH, create_route(member, handle_process_id))
+        .route(PROCESS_ID_PATH, post(serve_process_id))
         .route(BOUND_PATH, create_route(member, handle_bound))
         .route(APPEND_PATH, create_route(member, handle_append))
         .route(VOTE_PATH, create_route(member, handle_vote))
@@ -52,10 +46,17 @@ pub fn build_router(member: &Arc<Member>) -> Router {
         .route(TRANSFER_PATH, create_route(member, handle_transfer))
 }
 
-/// `handle` also gets the summary of the sender's log, if the request has an [`Envelope`].
+fn authorize_peer(peer: PeerIdentity) -> Result<(), (StatusCode, String)> {
+    match peer {
+        PeerIdentity::Owner => Ok(()),
+        _ => Err((StatusCode::FORBIDDEN, "this route requires a certificate of the owner".into())),
+    }
+}
+
+/// `handle` also gets the summary of the sender's log.
 fn create_route<Request, Reply, F>(
     member: &Arc<Member>,
-    handle: fn(Arc<Member>, Option<LogSummary>, Request) -> F,
+    handle: fn(Arc<Member>, LogSummary, Request) -> F,
 ) -> MethodRouter
 where
     Request: DeserializeOwned + Send + 'static,
@@ -64,21 +65,20 @@ where
 {
     let member = member.clone();
     post(move |Extension(peer): Extension<PeerIdentity>, headers: HeaderMap, body: Body| async move {
-        if peer != PeerIdentity::Owner {
-            return Err((StatusCode::FORBIDDEN, "this route requires a certificate of the owner".into()));
-        }
-        let parse_request = async {
-            let body = tpir_transport::read_body(body, MAX_REQUEST_BYTES).await?;
-            anyhow::Ok((Envelope::from_headers(&headers)?, decode(&body)?))
+        let with_status = |status: StatusCode| move |error: anyhow::Error| (status, format!("{error:#}"));
+        let identity = member.network.identity.clone();
+        authorize_peer(peer)?;
+        let envelope = Envelope::from_headers(&headers).map_err(with_status(StatusCode::BAD_REQUEST))?;
+        identity.verify_target(&envelope).map_err(with_status(StatusCode::MISDIRECTED_REQUEST))?;
+        let parse_request = async { Ok(decode(&tpir_transport::read_body(body, MAX_REQUEST_BYTES).await?)?) };
+        let request = parse_request.await.map_err(with_status(StatusCode::BAD_REQUEST))?;
+        let create_reply = async {
+            identity.verify_sender(&envelope).await?;
+            let reply = handle(member, envelope.sender_log, request).await?;
+            identity.ensure_sender_is_current(&envelope)?;
+            Ok(([(PROCESS_ID_HEADER, hex::encode(identity.process_id))], encode(&reply)))
         };
-        let (envelope, request) = parse_request.await.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
-        let reply = async {
-            if let Some(envelope) = &envelope {
-                member.network.identity.verify_envelope(envelope, member.network.get_heartbeat_clients()).await?;
-            }
-            handle(member, envelope.map(|envelope| envelope.sender_log), request).await
-        };
-        reply.await.map(|reply| encode(&reply)).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))
+        create_reply.await.map_err(with_status(StatusCode::SERVICE_UNAVAILABLE))
     })
 }
 
@@ -94,50 +94,37 @@ fn get_raft_for_election(member: &Member, last_log_id: Option<LogId>) -> Result<
     Ok(raft)
 }
 
-fn get_raft_for_candidate(
-    member: &Member,
-    candidate: Option<LogSummary>,
-    request: &VoteRequest<TypeConfig>,
-) -> Result<Raft> {
+fn get_raft_for_candidate(member: &Member, candidate: LogSummary, request: &VoteRequest<TypeConfig>) -> Result<Raft> {
     let raft = get_raft_for_election(member, request.last_log_id)?;
-    candidate.map_or(Ok(()), |candidate| member.timeline.check_candidate(&candidate))?;
+    member.timeline.check_candidate(&candidate)?;
     Ok(raft)
 }
 
 /// `log_ids` are those that the leader's request names.
 fn get_raft_for_leader(
     member: &Member,
-    leader: Option<LogSummary>,
+    leader: LogSummary,
     vote: Vote,
     log_ids: impl Iterator<Item = LogId>,
 ) -> Result<Raft> {
     let raft = get_running_raft(member)?;
     // Raft would take such a vote for this replica's own, and lead too.
     ensure!(vote.leader_id.node_id != *raft.node_id(), "the leader has this replica's replica_index");
-    leader.map_or(Ok(()), |leader| member.timeline.check_leader(&leader, vote, log_ids))?;
+    member.timeline.check_leader(&leader, vote, log_ids)?;
     Ok(raft)
 }
 
-async fn handle_process_id(member: Arc<Member>, _: Option<LogSummary>, (): ()) -> Result<ProcessId> {
-    Ok(member.network.identity.process_id)
-}
-
 /// Also served before the replica has joined, so that a restart of the whole group proceeds.
-async fn handle_bound(member: Arc<Member>, sender: Option<LogSummary>, replica_count: usize) -> Result<BoundReply> {
-    let expected_count = member.network.clients().len();
-    ensure!(
-        replica_count == expected_count,
-        "the sender's group has {replica_count} replicas; expected {expected_count}"
-    );
+async fn handle_bound(member: Arc<Member>, _: LogSummary, _replica_count: usize) -> Result<(VoteBound, LogSummary)> {
     member.end_unconfirmed_session().await;
     let (vote, summary) = member.timeline.summarize_log();
     let bound = VoteBound { vote, last_log_id: Some(convert_to_log_id(summary.last_entry)), reserved: false };
-    Ok(if sender.is_some() { BoundReply::WithSummary(bound, summary) } else { BoundReply::WithoutSummary(bound) })
+    Ok((bound, summary))
 }
 
 async fn handle_append(
     member: Arc<Member>,
-    leader: Option<LogSummary>,
+    leader: LogSummary,
     request: AppendEntriesRequest<TypeConfig>,
 ) -> Result<StreamAppendResult<TypeConfig>> {
     let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
@@ -153,7 +140,7 @@ async fn handle_append(
 
 async fn handle_vote(
     member: Arc<Member>,
-    candidate: Option<LogSummary>,
+    candidate: LogSummary,
     request: VoteRequest<TypeConfig>,
 ) -> Result<VoteResponse<TypeConfig>> {
     Ok(get_raft_for_candidate(&member, candidate, &request)?.vote(request).await?)
@@ -161,7 +148,7 @@ async fn handle_vote(
 
 async fn handle_pre_vote(
     member: Arc<Member>,
-    candidate: Option<LogSummary>,
+    candidate: LogSummary,
     request: VoteRequest<TypeConfig>,
 ) -> Result<VoteResponse<TypeConfig>> {
     Ok(get_raft_for_candidate(&member, candidate, &request)?.pre_vote(request).await?)
@@ -169,7 +156,7 @@ async fn handle_pre_vote(
 
 async fn handle_snapshot(
     member: Arc<Member>,
-    leader: Option<LogSummary>,
+    leader: LogSummary,
     (vote, checkpoint): (Vote, Checkpoint),
 ) -> Result<SnapshotResponse<TypeConfig>> {
     let raft = get_raft_for_leader(&member, leader, vote, checkpoint.last_applied.into_iter())?;
@@ -178,7 +165,7 @@ async fn handle_snapshot(
 
 async fn handle_transfer(
     member: Arc<Member>,
-    _: Option<LogSummary>,
+    _: LogSummary,
     request: TransferLeaderRequest<TypeConfig>,
 ) -> Result<TransferLeaderResponse<TypeConfig>> {
     member.renew_campaign_deferral();

@@ -9,7 +9,6 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
@@ -32,8 +31,8 @@ pub struct VoteBound {
     pub reserved: bool,
 }
 
-/// The other replicas' replies. One of release 0.3.0 has no summary.
-pub struct PeerLogs(Vec<(VoteBound, Option<LogSummary>)>);
+/// The other replicas' replies.
+pub struct PeerLogs(Vec<(VoteBound, LogSummary)>);
 
 impl PeerLogs {
     /// Waits, without a timeout, until enough of the other replicas have replied, or all of them.
@@ -50,7 +49,7 @@ impl PeerLogs {
 
     /// Returns the one of `own` and the other logs that has committed the highest version.
     pub fn find_newest(&self, own: LogSummary) -> LogSummary {
-        let summaries = self.0.iter().filter_map(|&(_, summary)| summary);
+        let summaries = self.0.iter().map(|&(_, summary)| summary);
         summaries.chain([own]).max_by_key(LogSummary::get_committed_version).unwrap_or(own)
     }
 
@@ -58,7 +57,7 @@ impl PeerLogs {
     pub fn compute_bound(&self, own: LogSummary) -> VoteBound {
         let newest = self.find_newest(own);
         self.0.iter().fold(VoteBound::default(), |merged, (bound, summary)| {
-            let is_obsolete = summary.is_some_and(|summary| summary.is_obsolete(&newest));
+            let is_obsolete = summary.is_obsolete(&newest);
             VoteBound {
                 vote: if bound.vote > merged.vote { bound.vote } else { merged.vote },
                 last_log_id: merged.last_log_id.max(bound.last_log_id.filter(|_| !is_obsolete)),
@@ -73,11 +72,11 @@ fn count_required_replies(replica_count: usize) -> usize {
     replica_count.div_ceil(2).min(replica_count - 1)
 }
 
-async fn query_peer(peer: Network, replica_count: usize) -> (VoteBound, Option<LogSummary>) {
+async fn query_peer(peer: Network, replica_count: usize) -> (VoteBound, LogSummary) {
     let mut attempt_count = 0u64;
     loop {
         attempt_count += 1;
-        match peer.send_request(BOUND_PATH, &replica_count).await.and_then(|reply| decode_reply(&reply)) {
+        match peer.send_request(BOUND_PATH, &replica_count).await.and_then(|reply| Ok(decode(&reply)?)) {
             Ok(reply) => return reply,
             Err(error) if attempt_count.is_multiple_of(ATTEMPTS_PER_WARNING) => {
                 tracing::warn!(replica = peer.get_address(), %error, "waiting for a replica's vote and last log id");
@@ -86,11 +85,6 @@ async fn query_peer(peer: Network, replica_count: usize) -> (VoteBound, Option<L
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
-}
-
-fn decode_reply(reply: &[u8]) -> Result<(VoteBound, Option<LogSummary>)> {
-    let with_summary = decode(reply).map(|(bound, summary)| (bound, Some(summary)));
-    Ok(with_summary.or_else(|_| decode(reply).map(|bound| (bound, None)))?)
 }
 
 #[cfg(test)]

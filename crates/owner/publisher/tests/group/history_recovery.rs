@@ -124,24 +124,6 @@ fn a_gap_that_every_replica_has_delays_no_later_start() {
     assert_eq!(read_history(&fixture, "a").gaps.len(), 1);
 }
 
-/// Has an empty Raft log and no batch. Like release 0.2.0, it knows no other route of the history.
-async fn run_replica_without_archive(config: NodeConfig) -> anyhow::Result<()> {
-    let router = Router::new().route("/v1/raft/floor", post(encode(&(None::<()>, None::<()>, false))));
-    let router = router.route("/v1/raft/history", post(encode(&Vec::<()>::new())));
-    Node::start("publisher", &config).await?.serve(router).await
-}
-
-#[test]
-fn a_replica_without_an_archive_route_keeps_no_other_from_becoming_ready() {
-    let mut fixture = Fixture::start();
-    edit_key(&fixture, "a", 2);
-    (0..3).for_each(|index| fixture.erase_publisher(index));
-    let _old_replica = spawn_node(run_replica_without_archive(fixture.publisher_configs[2].node.clone()));
-    (0..2).for_each(|index| fixture.start_publisher(index));
-    (0..2).for_each(|index| fixture.wait_until_ready(index));
-    assert_eq!(read_history(&fixture, "a").gaps.len(), 1);
-}
-
 #[test]
 fn a_leader_with_a_damaged_history_stops_and_copies_it_at_its_next_start() {
     let mut fixture = Fixture::start();

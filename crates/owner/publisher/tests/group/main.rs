@@ -14,6 +14,7 @@ mod impaired_links;
 mod imports;
 mod index_upgrade;
 mod large_transfers;
+mod moves;
 mod openapi;
 mod preconditions;
 mod recovery;

@@ -1,0 +1,55 @@
+# Connections that reach the wrong server, and replicas that move
+
+## Problem
+
+Two replicas restarted with each other's addresses while their names were stale for 5 s, and edits never resumed. The Raft clients kept
+their connections to the wrong replicas, which refused every request, and a name was resolved only for a new connection. All replicas
+have the owner's certificate, so TLS does not tell them apart. The same held for mirrors and scan servers of one operator.
+
+## The mechanism
+
+`HttpClient` *retires* a connection: its open requests complete, and the next one resolves the name again. These facts retire it:
+
+| Fact | Why it is needed |
+|---|---|
+| The name no longer resolves to the connected address. A connection in use checks once a second. | A mirror that reaches the wrong replica gets valid replies. It also works against a server of 0.3.1. |
+| Status 421 (another replica or table) or 404 (another role) | Behind a proxy, the name never changes. |
+| A new process replies for a replica's index | The replica's other connections carry no target. |
+| An editor gets `not_leader`, or finds one replica at two addresses | Its requests carry no target either. |
+
+Scan servers already connect to each other by address, and resolve names every 2 s. Readers do not repeat the resolution.
+
+| Rejected | Reason |
+|---|---|
+| A target index in every request | The lists of mirrors and editors may be longer, shorter or in another order than the group's. |
+| A maximum age for every connection | Handshakes and slow starts on healthy links, forwarded queries among them, and recovery takes that age. |
+| Retiring after any error status | An overloaded server would get more handshakes. |
+
+Wrong guess: that 421 and the name would be enough between replicas. With proxies, Raft recovered, but a follower's replication client
+stayed on the wrong replica, never saw the leader, and never completed its high-water mark.
+
+Limit: behind a stale *proxy*, a mirror may keep two connections to one replica. The replica that it misses transfers leadership.
+
+## Moves (F911, F914)
+
+Both bugs came from a replica that knew only the old address until its restart, although the owner had already put the new one into its
+deployment file. The replica now reads that file when an unknown process calls. If the call back at the file's new address reaches that
+process, it closes its connections to the old address, uses the new one, and states the new group to the mirrors. A restart has the same effect,
+so neither the vote bound nor the [mirrors' rule](publisher-groups.md) changes. The moved replica needs both others of three to join, so both
+have left the former group by then. Each delays its reply by 2 s, so that the mirrors have seen it leave before it may crash.
+
+| Rejected | Reason |
+|---|---|
+| An address that the sender states | A stale host that boots with its old file would take the index from the real replica. |
+| Switching as soon as the file changes | It cuts the replica off between the edit of the file and its move. |
+| A vote bound without a call back | See [F914](bugs/F914-crash-during-move.md). |
+
+## F93
+
+Connections that follow a name could alternate between two live processes with one index, and each could then form a majority with one other
+replica. Replies therefore name their process, and a replica never counts a process again once another has replaced it. The call back uses a new
+connection, so a refused sender cannot disturb the heartbeats. A reply of 0.3.1 names no process, and is accepted as before.
+
+## Cost
+
+One name resolution a second for each connection in use that has a name. One file read and one handshake for each request of an unknown process.
