@@ -5,17 +5,13 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use axum::Router;
-use axum::routing::post;
 use redb::{Database, TableDefinition};
 use tpir_fixtures::{fetch_http, wait_until};
 use tpir_protocol::edit::Operation;
-use tpir_protocol::encode;
 use tpir_protocol::history::{HistoryReply, HistoryRequest};
-use tpir_server_runtime::{Node, NodeConfig};
 use tpir_table::synthetic::generate_record;
 
-use crate::fixture::{Fixture, spawn_node};
+use crate::fixture::Fixture;
 
 fn read_history(fixture: &Fixture, key: &str) -> HistoryReply {
     fixture.run_request(fixture.client.read_history(&HistoryRequest { key: key.into(), before_version: None })).unwrap()
