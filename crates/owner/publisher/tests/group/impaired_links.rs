@@ -16,7 +16,7 @@ use tpir_protocol::deployment::Deployment;
 use tpir_protocol::edit::Operation;
 use tpir_protocol::encode;
 use tpir_protocol::replication::{HEAD_PATH, HeadReply, Position};
-use tpir_replication::SourceClient;
+use tpir_replication::{LogSummary, SourceClient};
 use tpir_server_runtime::{Node, NodeConfig};
 use tpir_table::synthetic::generate_value;
 use tpir_transport::{HttpClient, TlsClientConfig};
@@ -128,7 +128,7 @@ fn a_distant_replica_stops_copying_under_steady_edits_once_it_can_follow_the_log
 async fn run_source_without_data(config: NodeConfig, position: Position, is_disk_intact: bool) -> anyhow::Result<()> {
     let mut head = HeadReply { position: Some(position), ..HeadReply::default() };
     head.status.is_disk_intact = is_disk_intact;
-    let vote_bound = encode(&(None::<()>, None::<()>, false));
+    let vote_bound = encode(&((None::<()>, None::<()>, false), LogSummary::default()));
     let router = Router::new().route(HEAD_PATH, post(encode(&head))).route("/v1/raft/floor", post(vote_bound));
     Node::start("source", &config).await?.serve(router).await
 }
