@@ -36,9 +36,8 @@ have left, or every majority includes one that has not, to which the leader tran
 
 ## Limits
 
-- A mirror of 0.3.0, or one that has lost its record, counts as one of the two faulty mirrors in this argument.
-- A publisher of 0.3.0 states nothing, and is taken to state the mirror's list. Its group's size is the number of members seen. A new
-  group is thus told from a former one of 0.3.0, but two groups of 0.3.0 are not told apart.
+- A mirror that has lost its record counts as one of the two faulty mirrors in this argument.
+- A publisher of 0.3.0 states nothing, and gets no receipts. Release 0.3.1 took it to state the mirror's list.
 - Replicas may have different addresses for each other, so a new address with the group's size fills a vacancy in the record. A mirror has
   a vacancy only for a replica that has never replied to it in this group.
 - A replica that alone changes its addresses for the others looks like one that has left, and leads only after they have changed theirs.

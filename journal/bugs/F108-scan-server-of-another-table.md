@@ -23,7 +23,7 @@ None.
 
 ## What remains
 
-A scan server of 0.3.0 sends no header. Its mirror must be restarted once that server has stopped.
+Nothing. A scan server of 0.3.0 sends no header, and since 0.4.0 its polls are refused.
 
 ## Test
 

@@ -23,3 +23,5 @@ None.
 ## Test
 
 `history_recovery::a_replica_without_an_archive_route_keeps_no_other_from_becoming_ready`.
+
+The fix and its test were deleted in 0.4.0, whose replicas refuse those older than 0.3.1.

@@ -28,3 +28,5 @@ publishers of this release. Upgrading the publishers first avoids both.
 ## Test
 
 `old_disks::restored_mirrors_do_not_support_a_leader_of_release_0_2_0`.
+
+Since 0.4.0, a mirror ignores every publisher older than 0.3.1, and the test is `old_disks::mirrors_do_not_support_a_leader_that_states_no_group`.

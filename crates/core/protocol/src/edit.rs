@@ -492,25 +492,18 @@ pub struct ReplicaStatus {
     /// `None` while the replica has no table.
     pub version: Option<u64>,
     /// Whether the replica has a table, may be elected, and has a disk that responds.
-    #[serde(default)]
     pub is_ready: bool,
     /// The size of the group.
-    #[serde(default)]
     pub replica_count: usize,
     /// On the Raft leader, itself and the replicas that acknowledge its heartbeats. Otherwise 0.
-    #[serde(default)]
     pub connected_replica_count: usize,
     /// The number of receipts that an edit needs.
-    #[serde(default)]
     pub ack_quorum: usize,
     /// Whether the replica has too little free disk space to accept any edit as the leader.
-    #[serde(default)]
     pub is_disk_full: bool,
-    /// The newest revision of the search index that the replica can maintain, or 0 if it does not report one.
-    #[serde(default)]
+    /// The newest revision of the search index that the replica can maintain.
     pub index_revision: u8,
     /// Whether the replica serves exports only, because it is a new leader that waits for the mirrors.
-    #[serde(default)]
     pub is_export_leader: bool,
 }
 

@@ -11,7 +11,7 @@ use tpir_table::{Hash, MatrixMetadata, MetadataDiff, PLANE_BYTES, PerMatrix, Sig
 /// `POST` [`LoadRequest`], answered with a stream of length-delimited frames from one consistent view: one
 /// [`LoadHeader`], then each matrix's [`LoadChunk`]s in group order. Status 503 without the table or draft.
 pub const LOAD_PATH: &str = "/v1/feed/load";
-/// `POST` [`PollRequest`], answered with [`PollReply`].
+/// `POST` [`PollRequest`] with [`TABLE_ID_HEADER`] and [`MANIFEST_HEADER`], answered with [`PollReply`].
 pub const POLL_PATH: &str = "/v1/feed/poll";
 /// Names the table of [`PollRequest::version`], in hexadecimal. Status 421 if the mirror has another.
 pub const TABLE_ID_HEADER: &str = "tpir-table-id";

@@ -8,7 +8,7 @@ use crate::feed::Shard;
 
 /// `POST` [`Heartbeat`], answered with the receiver's [`Heartbeat`].
 pub const HEARTBEAT_PATH: &str = "/v1/peer/heartbeat";
-/// In a heartbeat reply: the oldest version that the sender answers at. Release 0.3.0 sends no header.
+/// In a heartbeat reply: the oldest version that the sender answers at.
 pub const OLDEST_VERSION_HEADER: &str = "tpir-oldest-version";
 /// In a heartbeat reply: 1 if the sender receives no versions, otherwise 0.
 pub const FEED_STALLED_HEADER: &str = "tpir-feed-stalled";

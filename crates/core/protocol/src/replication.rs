@@ -31,7 +31,7 @@ pub const RECOVERY_PATH: &str = "/v1/replication/recovery";
 pub const ACKNOWLEDGED_VERSION_HEADER: &str = "tpir-acknowledged-version";
 /// Carries [`HeadReply::acknowledgment`], encoded like a message, in hexadecimal.
 pub const ACKNOWLEDGMENT_HEADER: &str = "tpir-acknowledgment";
-/// Is present if [`HeadReply::detects_copies`].
+/// In every [`HeadReply`]. Without it, a mirror of release 0.3.1 that has lost its disk sends no receipt.
 pub const DETECTS_COPIES_HEADER: &str = "tpir-detects-copies";
 /// Carries [`HeadReply::group`], encoded like a message, in hexadecimal.
 pub const GROUP_HEADER: &str = "tpir-publisher-group";
@@ -75,7 +75,7 @@ pub struct HeadRequest {
     pub wait_ms: u32,
     /// Confirming leadership costs a publisher a round trip, so it happens only on request.
     pub needs_status: bool,
-    /// The version of the sender's newest fsynced acknowledgment, or 0. `None` from a node that stores none.
+    /// The version of the sender's newest fsynced acknowledgment, or 0. Without it, `position` is no receipt.
     #[serde(skip)]
     pub acknowledged_version: Option<u64>,
 }
@@ -93,11 +93,7 @@ pub struct HeadReply {
     /// The source's newest one. Unverified.
     #[serde(skip)]
     pub acknowledgment: Option<Acknowledgment>,
-    /// The source counts a copied high-water mark as a lost disk. Release 0.2.0 does not. Release 0.3.0 does, which only
-    /// its `acknowledgment` shows.
-    #[serde(skip)]
-    pub detects_copies: bool,
-    /// A publisher's Raft group. Mirrors and release 0.3.0 send none.
+    /// A publisher's Raft group. Mirrors send none.
     #[serde(skip)]
     pub group: Option<GroupDescription>,
 }
@@ -106,12 +102,14 @@ pub struct HeadReply {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupDescription {
     pub replica_count: usize,
-    addresses_hash: Hash,
+    pub addresses_hash: Hash,
 }
 
 impl GroupDescription {
     pub fn new(addresses: &[String]) -> Self {
-        Self { replica_count: addresses.len(), addresses_hash: blake3::hash(&crate::encode(&addresses)).into() }
+        // Mirrors store the hash, so its input must not follow the wire format.
+        let bytes = crate::StorageFormat(2).encode(addresses);
+        Self { replica_count: addresses.len(), addresses_hash: blake3::hash(&bytes).into() }
     }
 }
 

@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 use tpir_protocol::replication::{
-    ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DETECTS_COPIES_HEADER, DRAFT_PATH, DraftRequest, EVIDENCE_PATH,
-    EncodedVersion, EvidenceReply, GROUP_HEADER, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES,
-    MAX_VERSIONS_REPLY_BYTES, SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
+    ACKNOWLEDGED_VERSION_HEADER, ACKNOWLEDGMENT_HEADER, DRAFT_PATH, DraftRequest, EVIDENCE_PATH, EncodedVersion,
+    EvidenceReply, GROUP_HEADER, HEAD_PATH, HeadRequest, MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES,
+    SNAPSHOT_PATH, VERSIONS_PATH, VersionsRequest,
 };
 use tpir_protocol::{DecodeError, decode, encode};
 use tpir_store::{SnapshotImport, StagedTable, Store, StoreError};
@@ -40,6 +40,8 @@ pub enum PullError {
     TooOld { version: u64, min_version: u64 },
     #[error("the source sent another draft than the requested one")]
     WrongDraft,
+    #[error("the publisher states no group; it must run release 0.3.1 or later")]
+    MissingGroup,
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -223,9 +225,8 @@ impl SourceClient {
         let (headers, body) = timeout(HEAD_TIMEOUT, exchange).await??;
         let acknowledgment =
             headers.get(ACKNOWLEDGMENT_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
-        let detects_copies = acknowledgment.is_some() || headers.contains_key(DETECTS_COPIES_HEADER);
         let group = headers.get(GROUP_HEADER).and_then(|value| decode(&hex::decode(value).ok()?).ok());
-        let reply = HeadReply { acknowledgment, detects_copies, group, ..decode(&body)? };
+        let reply = HeadReply { acknowledgment, group, ..decode(&body)? };
         *self.token.lock() = Some(reply.token);
         Ok(reply)
     }

@@ -36,7 +36,7 @@ impl TokenClock {
 pub(crate) struct Receipt {
     pub position: Position,
     /// See [`tpir_protocol::replication::HeadRequest::acknowledged_version`].
-    pub acknowledged_version: Option<u64>,
+    pub acknowledged_version: u64,
     pub expires_at: Instant,
     /// Whether the source's log contained `position` on arrival. Otherwise the source may merely have been behind.
     pub is_in_log: bool,
@@ -71,7 +71,7 @@ mod tests {
         let (now, position) = (Instant::now(), Position { version: 7, manifest_hash: [1; 32] });
         let mut receipts = Receipts::default();
         let receipt =
-            Receipt { position, acknowledged_version: None, expires_at: now + RECEIPT_LIFETIME, is_in_log: false };
+            Receipt { position, acknowledged_version: 0, expires_at: now + RECEIPT_LIFETIME, is_in_log: false };
         receipts.insert(OperatorId::new(1).unwrap(), receipt);
         assert_eq!(receipts.list_valid(Some(position), now)[0].unwrap().position, position);
         assert!(receipts.list_valid(Some(position), receipt.expires_at)[0].is_none());

@@ -104,11 +104,10 @@ impl Source {
     }
 
     /// Like [`Self::wait_for_receipts`], but those operators must also have stored an acknowledgment that covers
-    /// `version`, if they store any. [`Self::sign_acknowledgments`] must be running.
+    /// `version`. [`Self::sign_acknowledgments`] must be running.
     pub async fn wait_for_acknowledgment(&self, version: u64, quorum: usize) {
-        let covers_version = |receipt: &Receipt| {
-            receipt.position.version >= version && receipt.acknowledged_version.is_none_or(|stored| stored >= version)
-        };
+        let covers_version =
+            |receipt: &Receipt| receipt.position.version >= version && receipt.acknowledged_version >= version;
         self.wait_for_quorum(quorum, covers_version).await;
     }
 
@@ -149,7 +148,10 @@ impl Source {
     }
 
     async fn record_receipt(&self, operator: OperatorId, request: &HeadRequest, expires_at: Instant) {
-        let &HeadRequest { position: Some(position), acknowledged_version, .. } = request else { return };
+        let &HeadRequest { position: Some(position), acknowledged_version: Some(acknowledged_version), .. } = request
+        else {
+            return;
+        };
         let is_in_log = match self.0.store.get_view() {
             Ok(view) if view.get_position().version > position.version => {
                 run_blocking(move || view.contains_position(position)).await.unwrap_or(false)

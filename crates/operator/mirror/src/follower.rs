@@ -79,7 +79,6 @@ pub(crate) fn spawn_followers(
             http,
             versions_tolerance: get_initial_versions_tolerance(source),
             snapshot_demand: None,
-            detects_copies: false,
             group_description: None,
             was_refused: false,
         }
@@ -116,9 +115,7 @@ struct Follower {
     http: HttpClient,
     versions_tolerance: Tolerance,
     snapshot_demand: Option<SnapshotDemand>,
-    /// From the source's previous reply.
-    detects_copies: bool,
-    /// Likewise, if the source is a publisher.
+    /// From the source's previous reply, if it is a publisher.
     group_description: Option<GroupDescription>,
     /// Whether that reply came from outside the mirror's group.
     was_refused: bool,
@@ -159,17 +156,17 @@ impl Follower {
         let store = &replica.store;
         // Read before the group is checked, so that every receipt for a later group covers it.
         let position = store.get_position();
-        // A leader that was restored unawares would take the receipts of restored mirrors for proof that nothing was lost.
         // The receipt's token is void in any other process than the one that sent the previous reply.
-        let may_send_receipt =
-            !self.source.is_publisher() || self.is_in_group() && (self.detects_copies || replica.is_disk_intact());
+        let may_send_receipt = !self.source.is_publisher() || self.is_in_group();
         let position = position.filter(|_| may_send_receipt);
         let mut reply = self.client.poll_head(position, store.get_acknowledged_version(), needs_status).await;
-        self.detects_copies = reply.as_ref().map_or(self.detects_copies, |reply| reply.detects_copies);
-        if let Ok(reply) = &mut reply
+        if let Ok(head) = &mut reply
             && self.source.is_publisher()
         {
-            self.record_group(reply).await?;
+            match head.group {
+                Some(description) => self.record_group(description, head).await?,
+                None => reply = Err(PullError::MissingGroup),
+            }
         }
         record_reply(&replica, context, reply.as_ref().ok()).await?;
         let reply = reply?;
@@ -195,10 +192,11 @@ impl Follower {
 
     /// Records the group of the publisher that sent `reply`. If that is not the mirror's group, removes the reply's claim
     /// to leadership, since its head may lack acknowledged versions.
-    async fn record_group(&mut self, reply: &mut HeadReply) -> Result<(), PullError> {
+    async fn record_group(&mut self, description: GroupDescription, reply: &mut HeadReply) -> Result<(), PullError> {
         let (source, group) = (self.client.address(), &self.shared.group);
         self.group_description = None;
-        self.group_description = Some(group.record_reply(source, reply).await?);
+        group.record_reply(source, description, reply.draft_order.is_some()).await?;
+        self.group_description = Some(description);
         let is_refused = !self.is_in_group();
         if is_refused {
             (reply.status.is_confirmed_leader, reply.draft_order) = (false, None);

@@ -3,19 +3,21 @@
 //! Raft orders the leaders of one group. Two groups do not see each other, and an epoch of one would supersede what the
 //! other has acknowledged. See `journal/publisher-groups.md`.
 
+mod file;
+
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Context;
-use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 use tpir_protocol::replication::GroupDescription;
-use tpir_protocol::{decode, encode};
-use tpir_replication::{HeadReply, RECEIPT_LIFETIME, run_blocking};
+use tpir_replication::{RECEIPT_LIFETIME, run_blocking};
 use tpir_store::StoreError;
 use tpir_table::TableId;
+
+use self::file::{decode_file, encode_file};
 
 /// A [`Membership`] and its file.
 pub(crate) struct PublisherGroup {
@@ -31,17 +33,15 @@ pub(crate) struct PublisherGroup {
 }
 
 /// The replicas that the mirror has seen in the group, by the mirror's addresses for them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Membership {
     replica_count: usize,
-    /// False for a group of release 0.3.0, which may be smaller than the mirror's list.
-    is_count_stated: bool,
     members: BTreeMap<String, Member>,
     /// Those of the previous group, whose remaining replicas must not fill a vacancy.
     former_descriptions: Vec<GroupDescription>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Member {
     /// Differs between members whose deployment files have different addresses for the same replicas.
     description: GroupDescription,
@@ -55,7 +55,7 @@ impl PublisherGroup {
         let path = mark_path.with_added_extension("publishers");
         let stored: Option<(TableId, Membership)> = match std::fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            result => decode(&result.with_context(|| format!("cannot read {}", path.display()))?)
+            result => decode_file(&result.with_context(|| format!("cannot read {}", path.display()))?)
                 .inspect_err(|error| tracing::warn!(path = %path.display(), %error, "ignoring a damaged file"))
                 .ok(),
         };
@@ -83,20 +83,23 @@ impl PublisherGroup {
             || membership.is_dissolved(|address| self.may_hold_receipts(address))
     }
 
-    /// Durably records the group that `reply` from `address` describes, and returns that description.
-    pub async fn record_reply(&self, address: &str, reply: &HeadReply) -> Result<GroupDescription, StoreError> {
-        // Release 0.3.0 describes no group.
-        let description = reply.group.unwrap_or_else(|| GroupDescription::new(&self.listed_addresses));
+    /// Durably records that the publisher at `address` has replied with `description`.
+    pub async fn record_reply(
+        &self,
+        address: &str,
+        description: GroupDescription,
+        is_leader: bool,
+    ) -> Result<(), StoreError> {
         let compute_update = || {
             let current = self.membership.lock();
             let mut updated = current.clone();
-            updated.record_reply(address, description, reply, |address| self.may_hold_receipts(address));
+            updated.record_reply(address, description, is_leader, |address| self.may_hold_receipts(address));
             (updated != *current).then_some(updated)
         };
         if compute_update().is_some() {
             let _guard = self.write_lock.lock().await;
             if let Some(updated) = compute_update() {
-                let (path, bytes) = (self.path.clone(), encode(&(self.table_id, &updated)));
+                let (path, bytes) = (self.path.clone(), encode_file(self.table_id, &updated));
                 let write_file =
                     move || tpir_files::replace_file(&path, tpir_files::DEFAULT_MODE, |file| file.write_all(&bytes));
                 if let Err(error) = run_blocking(write_file).await {
@@ -106,7 +109,7 @@ impl PublisherGroup {
                 *self.membership.lock() = updated;
             }
         }
-        Ok(description)
+        Ok(())
     }
 
     /// A publisher that is no longer listed counts the receipts of the mirror's previous process until they expire.
@@ -134,8 +137,7 @@ impl Membership {
 
     /// Returns whether the members that remain are no majority, or none of them can count this mirror's receipts.
     fn is_dissolved(&self, may_hold_receipts: impl Fn(&str) -> bool) -> bool {
-        let replica_count = if self.is_count_stated { self.replica_count } else { self.members.len() };
-        2 * self.members.values().filter(|member| member.has_left()).count() >= replica_count
+        2 * self.members.values().filter(|member| member.has_left()).count() >= self.replica_count
             || self.members.iter().all(|(address, member)| member.has_left() || !may_hold_receipts(address))
     }
 
@@ -143,20 +145,18 @@ impl Membership {
         &mut self,
         address: &str,
         description: GroupDescription,
-        reply: &HeadReply,
+        is_leader: bool,
         may_hold_receipts: impl Fn(&str) -> bool,
     ) {
         let member = Member { description, new_description: None };
         if self.accepts_publisher(address, description) {
-            self.is_count_stated |= reply.group.is_some();
             self.members.insert(address.into(), member);
             return;
         }
         self.members.entry(address.into()).and_modify(|former| former.new_description = Some(description));
-        let is_leader = reply.draft_order.is_some();
         // Any other publisher may have been removed by an earlier change.
         if (self.members.contains_key(address) || is_leader) && self.is_dissolved(may_hold_receipts) {
-            (self.replica_count, self.is_count_stated) = (description.replica_count, reply.group.is_some());
+            self.replica_count = description.replica_count;
             self.former_descriptions = self.members.values().map(|former| former.description).collect();
             self.members.retain(|_, former| former.new_description == Some(description));
             self.members.values_mut().for_each(|former| *former = member);
@@ -167,8 +167,6 @@ impl Membership {
 
 #[cfg(test)]
 mod tests {
-    use tpir_protocol::replication::DraftOrder;
-
     use super::*;
 
     /// In these tests, each character of a string is one address.
@@ -186,7 +184,7 @@ mod tests {
         async fn start(listed: &str, members: &str) -> Self {
             let directory = tempfile::tempdir().unwrap();
             let fixture = Self { group: Self::open_group(directory.path(), listed), directory };
-            assert!(fixture.poll_replicas(members, Some(members)).await);
+            assert!(fixture.poll_replicas(members, members).await);
             fixture
         }
 
@@ -203,38 +201,32 @@ mod tests {
         }
 
         /// Records a reply from each of `addresses`, of which the first leads. Returns whether all of them get receipts.
-        async fn poll_replicas(&self, addresses: &str, members: Option<&str>) -> bool {
-            let group = members.map(|members| GroupDescription::new(&list_addresses(members)));
-            let mut descriptions = Vec::new();
-            for (index, address) in list_addresses(addresses).into_iter().enumerate() {
-                let draft_order = (index == 0).then_some(DraftOrder::Discard);
-                let reply = HeadReply { group, draft_order, ..HeadReply::default() };
-                descriptions.push((self.group.record_reply(&address, &reply).await.unwrap(), address));
+        async fn poll_replicas(&self, addresses: &str, members: &str) -> bool {
+            let (addresses, description) = (list_addresses(addresses), GroupDescription::new(&list_addresses(members)));
+            for (index, address) in addresses.iter().enumerate() {
+                self.group.record_reply(address, description, index == 0).await.unwrap();
             }
-            descriptions.iter().all(|(description, address)| self.group.accepts_publisher(address, *description))
+            addresses.iter().all(|address| self.group.accepts_publisher(address, description))
         }
     }
 
     #[tokio::test]
     async fn a_group_that_omits_a_majority_waits_until_the_mirror_lists_no_other_member() {
         for (members, stayers) in [("a", "a"), ("ab", "ab"), ("axy", "a"), ("abxyz", "ab"), ("awxyz", "a")] {
-            for former_members in [Some("abcde"), None] {
-                let mut fixture = Fixture::start("abcde", "").await;
-                assert!(fixture.poll_replicas("abcde", former_members).await);
-                for listed in ["abcde", "abcdewxyz"] {
-                    assert!(!fixture.poll_replicas(stayers, Some(members)).await, "{members}");
-                    fixture.restart_mirror(listed);
-                    fixture.expire_receipts();
-                }
-                for address in list_addresses(members) {
-                    assert!(!fixture.poll_replicas(&address, Some(members)).await, "{address} of {members}");
-                }
-                assert!(fixture.poll_replicas("cde", Some("abcde")).await);
-                fixture.restart_mirror(members);
-                assert!(!fixture.poll_replicas(members, Some(members)).await, "the former group still has receipts");
+            let mut fixture = Fixture::start("abcde", "abcde").await;
+            for listed in ["abcde", "abcdewxyz"] {
+                assert!(!fixture.poll_replicas(stayers, members).await, "{members}");
+                fixture.restart_mirror(listed);
                 fixture.expire_receipts();
-                assert!(fixture.poll_replicas(members, Some(members)).await, "{members}");
             }
+            for address in list_addresses(members) {
+                assert!(!fixture.poll_replicas(&address, members).await, "{address} of {members}");
+            }
+            assert!(fixture.poll_replicas("cde", "abcde").await);
+            fixture.restart_mirror(members);
+            assert!(!fixture.poll_replicas(members, members).await, "the former group still has receipts");
+            fixture.expire_receipts();
+            assert!(fixture.poll_replicas(members, members).await, "{members}");
         }
     }
 
@@ -242,7 +234,7 @@ mod tests {
     async fn changes_that_keep_half_of_the_replicas_need_no_restart() {
         let fixture = Fixture::start("abcde", "abcde").await;
         for members in ["abc", "ab", "a", "abc", "abd", "abcde"] {
-            assert!(fixture.poll_replicas(members, Some(members)).await, "{members}");
+            assert!(fixture.poll_replicas(members, members).await, "{members}");
         }
     }
 
@@ -250,8 +242,8 @@ mod tests {
     async fn a_mirror_may_list_replicas_before_they_join() {
         let mut fixture = Fixture::start("a", "a").await;
         fixture.restart_mirror("abc");
-        assert!(fixture.poll_replicas("a", Some("a")).await);
-        assert!(fixture.poll_replicas("abc", Some("abc")).await);
+        assert!(fixture.poll_replicas("a", "a").await);
+        assert!(fixture.poll_replicas("abc", "abc").await);
     }
 
     #[tokio::test]
@@ -259,38 +251,28 @@ mod tests {
         let mut fixture = Fixture::start("abcde", "abcde").await;
         fixture.restart_mirror("a");
         fixture.expire_receipts();
-        assert!(fixture.poll_replicas("a", Some("a")).await);
+        assert!(fixture.poll_replicas("a", "a").await);
         fixture.restart_mirror("abcde");
         fixture.expire_receipts();
-        assert!(!fixture.poll_replicas("b", Some("abcde")).await);
-        assert!(fixture.poll_replicas("a", Some("a")).await);
+        assert!(!fixture.poll_replicas("b", "abcde").await);
+        assert!(fixture.poll_replicas("a", "a").await);
     }
 
     #[tokio::test]
     async fn every_majority_has_a_replica_with_receipts_while_one_replica_moves() {
         let fixture = Fixture::start("abcde", "abcde").await;
-        assert!(!fixture.poll_replicas("ab", Some("abcdx")).await);
-        assert!(fixture.poll_replicas("cd", Some("abcde")).await);
-        assert!(fixture.poll_replicas("cab", Some("abcdx")).await);
-        assert!(!fixture.poll_replicas("d", Some("abcde")).await);
-        assert!(fixture.poll_replicas("dabc", Some("abcdx")).await);
+        assert!(!fixture.poll_replicas("ab", "abcdx").await);
+        assert!(fixture.poll_replicas("cd", "abcde").await);
+        assert!(fixture.poll_replicas("cab", "abcdx").await);
+        assert!(!fixture.poll_replicas("d", "abcde").await);
+        assert!(fixture.poll_replicas("dabc", "abcdx").await);
     }
 
     #[tokio::test]
-    async fn an_upgraded_majority_gets_receipts_from_a_mirror_that_lists_removed_replicas() {
-        let fixture = Fixture::start("abcde", "").await;
-        assert!(fixture.poll_replicas("abc", None).await);
-        assert!(fixture.poll_replicas("ab", Some("abc")).await);
-    }
-
-    #[tokio::test]
-    async fn an_upgrade_or_other_addresses_for_the_same_replicas_cost_no_receipts() {
-        let fixture = Fixture::start("abc", "").await;
-        assert!(fixture.poll_replicas("abc", None).await);
-        assert!(fixture.poll_replicas("a", Some("abc")).await && fixture.poll_replicas("bc", None).await);
+    async fn other_addresses_for_the_same_replicas_cost_no_receipts() {
         let fixture = Fixture::start("abc", "").await;
         for (address, members) in [("a", "auv"), ("b", "wbx"), ("c", "yzc")].repeat(2) {
-            assert!(fixture.poll_replicas(address, Some(members)).await);
+            assert!(fixture.poll_replicas(address, members).await);
         }
     }
 }

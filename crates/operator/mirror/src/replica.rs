@@ -133,9 +133,9 @@ impl Replica {
 
     /// A scan server has its versions from this mirror, so one that is ahead proves that the disk is old.
     /// Returns false, and records nothing, if the owner has disowned the `manifest` of that version.
-    pub fn record_scan_server_version(&self, version: u64, manifest: Option<&SignedManifest>) -> bool {
+    pub fn record_scan_server_version(&self, version: u64, manifest: &SignedManifest) -> bool {
         let (mut catch_up, view) = self.lock_catch_up();
-        if manifest.is_some_and(|manifest| self.store.get_verifier().is_disowned(manifest)) {
+        if self.store.get_verifier().is_disowned(manifest) {
             return false;
         }
         let stored_version = view.map_or(0, |view| view.get_position().version);
@@ -182,11 +182,8 @@ impl Replica {
         if !context.is_counted {
             return;
         }
-        // Otherwise the leader and this mirror may both be copies.
-        let may_confirm = reply.detects_copies
-            || self.store.is_high_water_mark_complete() && !catch_up.claims.is_rolled_back(stored_version);
         match (source.identity, reply.position) {
-            (PeerIdentity::Owner, Some(position)) if reply.status.is_confirmed_leader && may_confirm => {
+            (PeerIdentity::Owner, Some(position)) if reply.status.is_confirmed_leader => {
                 catch_up.claims.record_confirmed_leader(position)
             }
             (PeerIdentity::Operator(operator), Some(position)) if reply.status.is_disk_intact => {

@@ -231,7 +231,7 @@ impl Membership {
         let (head, body) = peer.client.send(request).await?.into_parts();
         ensure!(head.status.is_success(), "the peer replied {}", head.status);
         let heartbeat: Heartbeat = decode(&read_body(body, MAX_HEARTBEAT_BYTES).await?)?;
-        let served = heartbeat.newest_version.map(|newest| ServedVersions::from_headers(newest, &head.headers));
+        let served = heartbeat.newest_version.and_then(|newest| ServedVersions::from_headers(newest, &head.headers));
         Ok(Report { heartbeat, served, received_at: Instant::now() })
     }
 }

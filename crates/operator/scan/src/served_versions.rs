@@ -1,6 +1,6 @@
 //! The versions that a shard answers at. An operator answers only at those that all of its shards do.
 
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::HeaderMap;
 use tpir_protocol::peer::{FEED_STALLED_HEADER, OLDEST_VERSION_HEADER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,14 +29,13 @@ impl ServedVersions {
         headers
     }
 
-    /// An absent header restricts nothing.
-    pub fn from_headers(newest: u64, headers: &HeaderMap) -> Self {
-        let parse_number = |value: &HeaderValue| value.to_str().ok()?.parse::<u64>().ok();
-        let get_number = |name| headers.get(name).and_then(parse_number).unwrap_or(0);
-        Self {
-            oldest: get_number(OLDEST_VERSION_HEADER),
+    /// Returns `None` if a header is absent or invalid.
+    pub fn from_headers(newest: u64, headers: &HeaderMap) -> Option<Self> {
+        let get_number = |name| headers.get(name)?.to_str().ok()?.parse::<u64>().ok();
+        Some(Self {
+            oldest: get_number(OLDEST_VERSION_HEADER)?,
             newest,
-            is_feed_stalled: get_number(FEED_STALLED_HEADER) != 0,
-        }
+            is_feed_stalled: get_number(FEED_STALLED_HEADER)? != 0,
+        })
     }
 }

@@ -123,7 +123,7 @@ impl Probe {
     }
 }
 
-/// Returns `None` for a server of an earlier release, which has no such route.
+/// Returns `None` if the server gives no valid name.
 async fn fetch_device_name(transport: &dyn Transport, operator: OperatorId, address: &str) -> Option<String> {
     let request = transport.post(operator, address, DEVICE_PATH, Bytes::new(), MAX_ADDRESS_BYTES);
     let reply = timeout(HEAD_TIMEOUT, request).await.ok()?.ok()?;

@@ -32,12 +32,14 @@ pub(super) async fn serve_poll(
     feed.validate_request(identity, request.shard)?;
     // The version of another table's scan server would look like one that this mirror has lost.
     let table_id = feed.replica.store.get_verifier().get_root().table_id.to_string();
-    if let Some(other_id) = headers.get(TABLE_ID_HEADER).filter(|&value| *value != table_id) {
+    let get_header = |name| headers.get(name).ok_or_else(|| RouteError::InvalidRequest(format!("{name} is missing")));
+    let other_id = get_header(TABLE_ID_HEADER)?;
+    if *other_id != table_id {
         return Err(RouteError::Misdirected(format!("the scan server has table {other_id:?}; expected {table_id}")));
     }
-    let manifest = headers.get(MANIFEST_HEADER).map(|value| hex::decode(value).map(SignedManifest::from)).transpose();
+    let manifest = hex::decode(get_header(MANIFEST_HEADER)?).map(SignedManifest::from);
     let manifest = manifest.map_err(|error| RouteError::InvalidRequest(format!("{MANIFEST_HEADER}: {error}")))?;
-    if !feed.replica.record_scan_server_version(request.version, manifest.as_ref()) {
+    if !feed.replica.record_scan_server_version(request.version, &manifest) {
         return Err(RouteError::InvalidRequest(format!("the key of version {} is retired", request.version)));
     }
     feed.scan_servers.record_poll(&request, !headers.contains_key(DRAFT_ONLY_HEADER), Instant::now());

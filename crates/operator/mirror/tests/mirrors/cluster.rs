@@ -6,15 +6,19 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 
 use axum::Router;
+use axum::middleware::map_response;
+use axum::response::Response;
 use tokio::runtime::{Builder, Runtime};
 use tpir_fixtures::deployment::{OWNER, TestDeployment};
+use tpir_fixtures::feed::poll_feed;
 use tpir_fixtures::files::{copy_directory, snapshot_directory};
 use tpir_fixtures::slow_link::{RateLimits, run_slow_link};
 use tpir_fixtures::table::{TestTable, open_store, sign_acknowledgment};
 use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_mirror::Config;
-use tpir_protocol::feed::{POLL_PATH, PollReply, PollRequest, Shard};
-use tpir_protocol::{decode, encode};
+use tpir_protocol::encode;
+use tpir_protocol::feed::{PollReply, PollRequest, Shard};
+use tpir_protocol::replication::{GROUP_HEADER, GroupDescription};
 use tpir_replication::{Position, Source, SourceStatus};
 use tpir_server_runtime::Node;
 use tpir_store::Store;
@@ -59,6 +63,17 @@ impl Cluster {
 
     /// Serves `router` with the identity and the address of organisation `index`, replacing its node.
     pub fn start_server(&mut self, index: usize, router: Router) {
+        self.start_unchanged_server(index, if index == OWNER { self.add_group_header(router) } else { router });
+    }
+
+    fn add_group_header(&self, router: Router) -> Router {
+        let description = GroupDescription::new(&self.deployment.deployment.publishers);
+        let headers = [(GROUP_HEADER, hex::encode(encode(&description)))];
+        router.layer(map_response(move |response: Response| std::future::ready((headers.clone(), response))))
+    }
+
+    /// Like [`Self::start_server`], but a publisher states no group.
+    pub fn start_unchanged_server(&mut self, index: usize, router: Router) {
         let config = self.deployment.create_node_config(index);
         self.start_node(index, async move { Node::start("test", &config).await?.serve(router).await });
     }
@@ -74,7 +89,10 @@ impl Cluster {
         let mut node_config = self.deployment.create_node_config(index);
         let upstream = self.deployment.ports.get_address(20 + index as u16);
         let address = std::mem::replace(&mut node_config.listen, upstream);
-        let (config, router) = (Config::new(node_config, self.get_data_directory(index)), self.source.build_router());
+        let (config, router) = (
+            Config::new(node_config, self.get_data_directory(index)),
+            self.add_group_header(self.source.build_router()),
+        );
         self.start_node(index, async move {
             tokio::spawn(run_slow_link(
                 tokio::net::TcpListener::bind(address).await?,
@@ -162,8 +180,7 @@ impl Cluster {
             loaded_draft_hash: None,
         };
         let client = self.deployment.connect_to_node(index, Some(index));
-        let body = self.runtime.block_on(client.post(POLL_PATH, encode(&request).into(), 64 << 20)).ok()?;
-        Some(decode(&body).unwrap())
+        self.runtime.block_on(poll_feed(&client, &request, self.deployment.deployment.table_id)).ok()
     }
 
     /// Names version 0, so that the mirror learns nothing from the request.

@@ -150,9 +150,10 @@ fn scan_server_with_the_draft_follows_a_relayout_even_if_it_lags() {
     for Position { version, manifest_hash } in [last_position, lagging_position] {
         let request = PollRequest { shard, version, manifest_hash, wait_ms: 0, instance_id: 1, loaded_draft_hash };
         let client = cluster.deployment.connect_to_node(OPERATOR, Some(OPERATOR));
-        let reply = cluster.runtime.block_on(client.post(POLL_PATH, encode(&request).into(), 1 << 24)).unwrap();
+        let reply = tpir_fixtures::feed::poll_feed(&client, &request, cluster.deployment.deployment.table_id);
+        let reply = cluster.runtime.block_on(reply).unwrap();
         let mut replica = draft_replica.clone();
-        apply_deltas(decode(&reply).unwrap(), shard, &mut replica);
+        apply_deltas(reply, shard, &mut replica);
         assert!(replica == compute_replica(&cluster.table, shard), "from version {version}");
     }
 }

@@ -1,10 +1,11 @@
 //! Version numbers that the thief of a key has signed.
 
-use axum::http::{Request, StatusCode};
+use axum::http::StatusCode;
+use tpir_fixtures::feed::create_poll_request;
 use tpir_fixtures::table::{get_signing_key, sign_acknowledgment};
 use tpir_protocol::deployment::OperatorDescriptor;
 use tpir_protocol::encode;
-use tpir_protocol::feed::{MANIFEST_HEADER, POLL_PATH, PollRequest, Shard};
+use tpir_protocol::feed::{PollRequest, Shard};
 use tpir_protocol::root::{MAX_ROOT_MESSAGE_BYTES, ROOT_PATH, RootRequest, RootUpdate};
 use tpir_table::{Delegation, Manifest, ManifestSigner, RootDocument, SigningKey};
 
@@ -15,9 +16,9 @@ fn poll_with_newer_version(cluster: &Cluster, signing_key: SigningKey) -> Status
     let manifest = ManifestSigner::new(signing_key).sign(manifest).unwrap();
     let (shard, version, manifest_hash) = (Shard::WHOLE, manifest.version, manifest.hash());
     let request = PollRequest { shard, version, manifest_hash, wait_ms: 0, instance_id: 0, loaded_draft_hash: None };
-    let builder = Request::post(POLL_PATH).header(MANIFEST_HEADER, hex::encode(manifest.signed().as_bytes()));
+    let request = create_poll_request(&request, manifest.table_id, manifest.signed().as_bytes());
     let client = cluster.deployment.connect_to_node(1, Some(1));
-    cluster.runtime.block_on(client.send(builder.body(encode(&request).into()).unwrap())).unwrap().status()
+    cluster.runtime.block_on(client.send(request)).unwrap().status()
 }
 
 /// Sends mirror 1 a root document that retires the signing key at the current version.

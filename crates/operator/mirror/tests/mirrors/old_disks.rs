@@ -4,13 +4,12 @@ use std::time::{Duration, Instant};
 
 use axum::extract::Request;
 use axum::http::StatusCode;
-use axum::middleware::{map_request, map_response};
-use axum::response::Response;
+use axum::middleware::map_request;
 use tpir_fixtures::deployment::OWNER;
+use tpir_fixtures::feed::create_poll_request;
 use tpir_fixtures::wait_until;
-use tpir_protocol::encode;
-use tpir_protocol::feed::{POLL_PATH, PollOutcome, PollRequest, Shard, TABLE_ID_HEADER};
-use tpir_protocol::replication::{DETECTS_COPIES_HEADER, SNAPSHOT_PATH, VERSIONS_PATH};
+use tpir_protocol::feed::{MANIFEST_HEADER, PollOutcome, PollRequest, Shard, TABLE_ID_HEADER};
+use tpir_protocol::replication::{SNAPSHOT_PATH, VERSIONS_PATH};
 use tpir_replication::Position;
 use tpir_table::TableId;
 
@@ -103,20 +102,14 @@ fn mirrors_restored_with_their_marks_count_as_lost_although_nothing_newer_is_rea
 }
 
 #[test]
-fn restored_mirrors_do_not_support_a_leader_of_release_0_2_0() {
+fn mirrors_do_not_support_a_leader_that_states_no_group() {
     let mut cluster = create_stale_quorum(2, Restore::Files);
     let restored_store = tpir_fixtures::table::open_store(&cluster.get_data_directory("backup-1")).unwrap();
     let source = create_source(&restored_store, true);
-    let remove_header = async |mut response: Response| {
-        response.headers_mut().remove(DETECTS_COPIES_HEADER);
-        response
-    };
-    cluster.start_server(OWNER, source.build_router().layer(map_response(remove_header)));
+    cluster.start_unchanged_server(OWNER, source.build_router());
     start_stale_mirrors(&mut cluster);
-    assert!([6, 7].into_iter().all(|index| cluster.wait_for_first_head(index) == 1));
-    assert_no_heads(&cluster, &[1, 2, 3]);
-    assert_eq!(source.get_receipt_versions()[..5], [None; 5]);
-    wait_until("the intact mirrors send receipts", || source.get_receipt_versions()[5..] == [Some(1); 2]);
+    assert_no_heads(&cluster, &STALE_MIRRORS);
+    assert_eq!(source.get_receipt_versions(), [None; 7]);
 
     cluster.start_publisher(true);
     assert!([1, 2, 3].into_iter().all(|index| cluster.wait_for_first_head(index) == 3));
@@ -161,20 +154,21 @@ fn scan_server_with_a_newer_version_silences_its_mirror() {
 #[test]
 fn scan_server_of_another_table_is_refused_and_does_not_silence_the_mirror() {
     let cluster = Cluster::start([1]);
-    let poll_with_table_id = |table_id: TableId| {
+    let table_id = cluster.deployment.deployment.table_id;
+    let send_poll = |table_id: TableId, omitted_header: Option<&str>| {
         let (shard, manifest_hash) = (Shard::WHOLE, [0; 32]);
         let request =
             PollRequest { shard, version: 50, manifest_hash, wait_ms: 0, instance_id: 0, loaded_draft_hash: None };
-        let builder = axum::http::Request::post(POLL_PATH).header(TABLE_ID_HEADER, table_id.to_string());
+        let mut request = create_poll_request(&request, table_id, &[]);
+        omitted_header.into_iter().for_each(|name| drop(request.headers_mut().remove(name)));
         let client = cluster.deployment.connect_to_node(1, Some(1));
-        cluster.runtime.block_on(client.send(builder.body(encode(&request).into()).unwrap())).unwrap().status()
+        (cluster.runtime.block_on(client.send(request)).unwrap().status(), cluster.fetch_head(1))
     };
-    assert_eq!(
-        (poll_with_table_id(TableId([99; 16])), cluster.fetch_head(1)),
-        (StatusCode::MISDIRECTED_REQUEST, Some(1))
-    );
-    let table_id = cluster.deployment.deployment.table_id;
-    assert_eq!((poll_with_table_id(table_id), cluster.fetch_head(1)), (StatusCode::OK, None));
+    assert_eq!(send_poll(TableId([99; 16]), None), (StatusCode::MISDIRECTED_REQUEST, Some(1)));
+    for name in [TABLE_ID_HEADER, MANIFEST_HEADER] {
+        assert_eq!(send_poll(table_id, Some(name)), (StatusCode::BAD_REQUEST, Some(1)), "{name}");
+    }
+    assert_eq!(send_poll(table_id, None), (StatusCode::OK, None));
 }
 
 #[test]

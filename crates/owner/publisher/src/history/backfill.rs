@@ -88,12 +88,12 @@ impl History {
     }
 
     /// Stores those of `batches` that may be of `view`'s timeline, and returns whether there was a new one. Blocks.
-    fn insert_copied_batches(&self, view: &View, batches: &[HistoryBatch], is_verified: bool) -> Result<bool> {
+    fn insert_copied_batches(&self, view: &View, batches: &[HistoryBatch]) -> Result<bool> {
         let mut is_changed = false;
         self.write_verified(view, |writer| {
             for batch in batches {
                 let binding = match check_batch(view, &batch.header, None)? {
-                    Verdict::Confirmed(hash) => is_verified.then(|| BatchBinding::for_copy(batch, hash)),
+                    Verdict::Confirmed(hash) => Some(BatchBinding::for_copy(batch, hash)),
                     Verdict::Unknown => None,
                     Verdict::Contradicted | Verdict::Pending => continue,
                 };
@@ -195,8 +195,7 @@ async fn copy_from_peer(replica: &Replica, peer: &Peer<'_>, gaps: &Gaps) -> Resu
         }
     }
     let outcome = copy_archive(replica, peer, &gaps.unarchived).await?;
-    let is_behind = |request_count: u64| gaps.iterate_ranges().any(|gap| gap.end > request_count);
-    let is_behind = peer.status.is_some_and(|status| is_behind(status.position.request_count));
+    let is_behind = gaps.iterate_ranges().any(|gap| gap.end > peer.status.position.request_count);
     Ok(if outcome == Outcome::Absent && is_behind { Outcome::Unanswered } else { outcome })
 }
 
@@ -207,15 +206,14 @@ async fn copy_batches(replica: &Replica, peer: &Peer<'_>, requests: &Range<u64>)
     let find_predecessor =
         move |history: &History, view: &View| history.begin_read(view)?.tables.find_unproven_predecessor(view, start);
     let Some(predecessor) = run_with_view(replica, find_predecessor).await? else { return Ok(Outcome::Unanswered) };
-    let is_verified = peer.status.is_some();
-    if let Some(predecessor) = predecessor.filter(|_| is_verified) {
+    if let Some(predecessor) = predecessor {
         let Ok(copies) = peer.fetch_batches(&(start - 1..start)).await else { return Ok(Outcome::Unanswered) };
         if copies.first().is_some_and(|copy| *copy != predecessor) {
             let history = replica.table.history.clone();
             spawn_blocking(move || history.withdraw_batch(&predecessor)).await??;
         }
     }
-    let insert = move |history: &History, view: &View| history.insert_copied_batches(view, &batches, is_verified);
+    let insert = move |history: &History, view: &View| history.insert_copied_batches(view, &batches);
     Ok(match run_with_view(replica, insert).await? {
         Some(true) => Outcome::Copied,
         Some(false) => Outcome::Absent,

@@ -98,7 +98,7 @@ async fn agree_on_aged_requests(replica: &Replica) -> Result<Infallible> {
         while select_agreed_count(own_count, &counts, required_peer_count) < own_count
             && let Some(peer) = peers.next().await
         {
-            counts.extend(peer.ok().and_then(|peer| peer.status).map(|status| status.aged_request_count));
+            counts.extend(peer.ok().map(|peer| peer.status.aged_request_count));
         }
         let agreed_count = select_agreed_count(own_count, &counts, required_peer_count);
         replica.table.history.aged_request_count.store(agreed_count, Ordering::SeqCst);

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tpir_protocol::{decode, encode};
 use tpir_server_runtime::PeerIdentity;
 use tpir_store::{Store, View};
-use tpir_transport::{HttpClient, NetError};
+use tpir_transport::HttpClient;
 
 use super::archive::{ArchivePage, ArchiveRequest};
 use super::batch::{HistoryBatch, get_unix_time_ms};
@@ -41,8 +41,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Another replica that has replied, and whose table is not known to be of another timeline, or a quarantined file.
 pub(super) struct Peer<'a> {
     source: Source<'a>,
-    /// `None` for release 0.3.0 or earlier, which verifies none of its batches.
-    pub status: Option<PeerStatus>,
+    pub status: PeerStatus,
 }
 
 enum Source<'a> {
@@ -114,19 +113,14 @@ pub(super) fn query_peers(replica: &Replica) -> impl Stream<Item = Result<Peer<'
 impl<'a> Peer<'a> {
     async fn query(client: &'a HttpClient, table: &LocalTable) -> Result<Self> {
         let position = ChainPosition::from_view(&table.store.get_view()?);
-        let status: PeerStatus = match timeout(STATUS_TIMEOUT, send_request(client, STATUS_PATH, &position)).await? {
-            Err(error) if is_unknown_route(&error) => {
-                return Ok(Self { source: Source::Replica(client), status: None });
-            }
-            result => result?,
-        };
+        let status: PeerStatus = timeout(STATUS_TIMEOUT, send_request(client, STATUS_PATH, &position)).await??;
         let view = table.store.get_view()?;
         ensure!(
             status.descends_from_sender || spawn_blocking(move || status.position.is_ancestor_of(&view)).await??,
             "the table of the replica at {} is not known to share this replica's requests",
             client.address()
         );
-        Ok(Self { source: Source::Replica(client), status: Some(status) })
+        Ok(Self { source: Source::Replica(client), status })
     }
 
     /// Verifies the history at `path` against the table, as a replica that started with that file would.
@@ -139,7 +133,7 @@ impl<'a> Peer<'a> {
             anyhow::Ok((read_status(&history, &view, ChainPosition::from_view(&view))?, history))
         };
         let (status, history) = spawn_blocking(open_history).await??;
-        Ok(Self { source: Source::File(history, &table.store), status: Some(status) })
+        Ok(Self { source: Source::File(history, &table.store), status })
     }
 
     pub async fn fetch_batches(&self, requests: &Range<u64>) -> Result<Vec<HistoryBatch>> {
@@ -149,11 +143,7 @@ impl<'a> Peer<'a> {
     /// The page has no ranges if the replica's archive covers no part of `gaps`.
     pub async fn fetch_archive_page(&self, gaps: &[Range<u64>], after_key: String) -> Result<ArchivePage> {
         let request = ArchiveRequest { missing_requests: gaps.to_vec(), after_key };
-        match self.fetch_reply(ARCHIVE_PATH, read_archive_page, request).await {
-            // Release 0.2.0 has no archive.
-            Err(error) if is_unknown_route(&error) => Ok(ArchivePage::default()),
-            result => result,
-        }
+        self.fetch_reply(ARCHIVE_PATH, read_archive_page, request).await
     }
 
     async fn fetch_reply<Request: Serialize + Send + Sync + 'static, Reply: DeserializeOwned + Send + 'static>(
@@ -170,10 +160,6 @@ impl<'a> Peer<'a> {
             }
         }
     }
-}
-
-fn is_unknown_route(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(NetError::Status { status: StatusCode::NOT_FOUND, .. }))
 }
 
 async fn send_request<Reply: DeserializeOwned>(

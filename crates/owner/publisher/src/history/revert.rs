@@ -192,7 +192,7 @@ pub fn find_added_page(
     }))
 }
 
-/// The cursor of a first run is also valid for a leader of release 0.3.0.
+/// The cursor of a first run has no number.
 fn append_run_number(cursor: String, run_number: u32) -> String {
     if run_number > 1 { format!("{cursor}/{run_number}") } else { cursor }
 }

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tpir_fixtures::feed::poll_feed;
 use tpir_fixtures::{fetch_metric, wait_until};
 use tpir_protocol::edit::Operation;
-use tpir_protocol::feed::{POLL_PATH, PollReply, PollRequest, Shard};
+use tpir_protocol::feed::{PollReply, PollRequest, Shard};
 use tpir_protocol::relayout::{RelayoutJob, RelayoutPhase, RelayoutRequest, RelayoutStatus};
-use tpir_protocol::{decode, encode};
 use tpir_table::synthetic::generate_key;
 use tpir_transport::{HttpClient, Identity, TlsClientConfig};
 
@@ -18,7 +18,7 @@ use crate::fixture::{Fixture, RECORD_COUNT, create_put};
 
 /// Starts one scan server for each operator. Those of the first `loading_count` operators claim to load every draft.
 pub fn start_scan_servers(fixture: &Fixture, loading_count: u8) -> Arc<AtomicU8> {
-    let loading_count = Arc::new(AtomicU8::new(loading_count));
+    let (loading_count, table_id) = (Arc::new(AtomicU8::new(loading_count)), fixture.deployment.table_id);
     for (operator, config) in fixture.deployment.operators.iter().zip(&fixture.mirror_configs) {
         let identity = Identity::load(&config.node.identity).unwrap();
         let tls = TlsClientConfig::new(&operator.ca_certificate_pem, Some(&identity)).unwrap();
@@ -30,8 +30,7 @@ pub fn start_scan_servers(fixture: &Fixture, loading_count: u8) -> Arc<AtomicU8>
                 let request =
                     PollRequest { shard, version: 0, manifest_hash, wait_ms: 0, instance_id: 0, loaded_draft_hash };
                 // With a loaded draft, the reply has the deltas from the start of the log.
-                if let Ok(body) = client.post(POLL_PATH, encode(&request).into(), 1 << 30).await {
-                    let draft_hash = decode::<PollReply>(&body).unwrap().draft_hash;
+                if let Ok(PollReply { draft_hash, .. }) = poll_feed(&client, &request, table_id).await {
                     loaded_draft_hash = draft_hash.filter(|_| id.get() <= loading_count.load(Ordering::SeqCst));
                 }
                 tokio::time::sleep(Duration::from_millis(100)).await;

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use tpir_fixtures::files::copy_directory;
 use tpir_fixtures::wait_until;
+use tpir_protocol::encode;
+use tpir_transport::{HttpClient, TlsClientConfig};
 
 use crate::fixture::Fixture;
 use crate::recovery::{remove_high_water_mark, wait_for_stall};
@@ -150,4 +152,15 @@ fn a_restored_replica_of_five_joins_only_after_all_others_reply() {
         fixture.start_publisher(0);
     }
     fixture.wait_until_all_joined();
+}
+
+#[test]
+fn a_raft_request_without_an_envelope_is_refused() {
+    let fixture = Fixture::start();
+    let (deployment, leader_index) = (&fixture.deployment, fixture.wait_for_leader());
+    let tls = TlsClientConfig::new(&deployment.owner_ca_certificate_pem, Some(&fixture.load_owner_identity())).unwrap();
+    let client = HttpClient::new(&deployment.publishers[leader_index], &tls);
+    let error = fixture.runtime.block_on(client.post("/v1/raft/floor", encode(&3usize).into(), 4096)).unwrap_err();
+    assert!(error.to_string().contains("no tpir-raft-envelope header"), "{error}");
+    fixture.runtime.block_on(client.post("/v1/raft/process-id", encode(&()).into(), 4096)).unwrap();
 }

@@ -8,18 +8,19 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::{HeaderMap, Request};
 use axum::routing::post;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tpir_pir::OperatorId;
 use tpir_protocol::feed::{LOAD_PATH, POLL_PATH, PollOutcome, PollReply, PollRequest};
-use tpir_protocol::replication::MAX_SNAPSHOT_FRAME_BYTES;
+use tpir_protocol::replication::{MAX_SNAPSHOT_FRAME_BYTES, MAX_VERSIONS_REPLY_BYTES};
 use tpir_protocol::{decode, encode};
 use tpir_server_runtime::Node;
-use tpir_transport::{HttpClient, create_frame_body};
+use tpir_transport::{HttpClient, create_frame_body, read_body};
 
 use crate::cluster::quorum_log::{QuorumLog, UNLIMITED_VERSION};
-use crate::proxy::{UpstreamError, forward_request};
+use crate::proxy::UpstreamError;
 
 const POLL_DELAY: Duration = Duration::from_millis(400);
 
@@ -49,10 +50,17 @@ pub async fn serve_delayed_feed(node: &Node, delay: FeedDelay, quorum_log: Arc<Q
     result
 }
 
-async fn handle_poll(State(feed): State<Arc<DelayedFeed>>, request: Bytes) -> Result<Vec<u8>, UpstreamError> {
+async fn handle_poll(
+    State(feed): State<Arc<DelayedFeed>>,
+    headers: HeaderMap,
+    request: Bytes,
+) -> Result<Vec<u8>, UpstreamError> {
     tokio::time::sleep(POLL_DELAY).await;
     let PollRequest { version: held_version, loaded_draft_hash, .. } = decode(&request)?;
-    let mut reply: PollReply = decode(&forward_request(&feed.mirror, POLL_PATH, request).await?)?;
+    let mut request = Request::post(POLL_PATH).body(request)?;
+    *request.headers_mut() = headers;
+    let reply = read_body(feed.mirror[0].send_checked(request).await?, MAX_VERSIONS_REPLY_BYTES).await?;
+    let mut reply: PollReply = decode(&reply)?;
     let FeedDelay::Versions(lag) = feed.delay else { return Ok(encode(&PollReply { draft_hash: None, ..reply })) };
     let mut heads = feed.heads.lock();
     heads.extend(reply.head_version.map(|version| (Instant::now(), version)));

@@ -17,6 +17,7 @@ use tpir_protocol::replication::{
     SourceStatus, VERSIONS_PATH, VersionsReply,
 };
 use tpir_protocol::{decode, encode};
+use tpir_replication::SourceClient;
 use tpir_table::{GENESIS_VERSION, Manifest};
 use tpir_transport::{HttpClient, create_frame_body};
 
@@ -52,11 +53,11 @@ impl Liar {
 
     /// Acknowledges each of `publisher`'s versions as soon as it appears. Never returns.
     pub(super) async fn send_false_receipts(&self, publisher: &HttpClient) {
-        let mut request = HeadRequest { wait_ms: 1000, ..HeadRequest::default() };
+        let (source, mut position) = (SourceClient::new(publisher.clone()), None);
         loop {
-            match fetch_head(std::slice::from_ref(publisher), &request).await {
+            match source.poll_head(position, u64::MAX, false).await {
                 Ok(reply) => {
-                    (request.position, request.token) = (reply.position, Some(reply.token));
+                    position = reply.position;
                     self.record_message();
                 }
                 Err(_) => tokio::time::sleep(RETRY_DELAY).await,
