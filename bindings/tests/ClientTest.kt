@@ -25,6 +25,8 @@ private fun testLookup(): Unit =
     createClient().use { client ->
         val result = client.get("kidney-stones")
         assertEquals("Kidney Stones" to "Drink water. 水を飲む。", result.title to result.value?.decodeToString())
+        assertEquals("markdown" to "en-GB", result.format to result.language)
+        assertEquals(null to null, client.get("asthma").let { it.format to it.language })
         val results = listOf("binary", "empty", "absent").parallelStream().map { client.get(it) }.toList()
         assertEquals(listOf(listOf<Byte>(0, -1, 0), emptyList(), null), results.map { it.value?.toList() })
     }

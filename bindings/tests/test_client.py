@@ -27,6 +27,9 @@ class ClientTest(unittest.TestCase):
         client = self.create_client()
         result = client.get("kidney-stones")
         self.assertEqual((result.title, result.value), ("Kidney Stones", "Drink water. 水を飲む。".encode()))
+        self.assertEqual((result.format, result.language), ("markdown", "en-GB"))
+        result = client.get("asthma")
+        self.assertEqual((result.format, result.language), (None, None))
         with ThreadPoolExecutor() as pool:
             results = pool.map(client.get, ["binary", "empty", "absent"])
         self.assertEqual([result.value for result in results], [b"\x00\xff\x00", b"", None])

@@ -29,6 +29,8 @@ enum Command {
     Put(commands::put::Arguments),
     /// Delete one record.
     Delete(commands::delete::Arguments),
+    /// Declare the value format or the language of all records, or of those with a prefix. Run it again to resume.
+    Declare(commands::declare::Arguments),
     /// Write the differences between a CSV, TSV or JSON Lines file and the table. Run it again to resume.
     Import(commands::import::Arguments),
     /// Write every record of the newest version to a file that `import` reads back.
@@ -88,6 +90,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Web(arguments) => commands::web::run(arguments),
         Command::Put(arguments) => commands::put::run(arguments),
         Command::Delete(arguments) => commands::delete::run(arguments),
+        Command::Declare(arguments) => commands::declare::run(arguments),
         Command::Import(arguments) => commands::import::run(arguments),
         Command::Export(arguments) => commands::export::run(arguments),
         Command::History(arguments) => commands::history::run(arguments),

@@ -154,10 +154,12 @@ async fn print_imports(client: &ApiClient, editor: &EditorArguments) -> Result<(
 fn format_edit(PastEdit { origin, previous, content_hash }: &PastEdit) -> String {
     let action = format_change(ChangeKind::new(previous.is_some(), *content_hash));
     let mut text = format!("{}: {action}", format_origin(origin));
-    if let Some(UserRecord { title, keywords, rank, value, .. }) = previous {
+    if let Some(UserRecord { title, keywords, rank, declaration, value, .. }) = previous {
         text.extend(title.as_ref().map(|title| format!("\n  previous title: {title:?}")));
         text.extend((!keywords.is_empty()).then(|| format!("\n  previous keywords: {keywords:?}")));
         text.extend((*rank != 0).then(|| format!("\n  previous rank: {rank}")));
+        text.extend(declaration.format.map(|format| format!("\n  previous value format: {format}")));
+        text.extend(declaration.language.map(|language| format!("\n  previous language: {language}")));
         text += &match str::from_utf8(value) {
             Ok(value) => format!("\n  previous value: {value:?}"),
             Err(_) => format!("\n  previous value in Base64: {}", BASE64_STANDARD.encode(value)),

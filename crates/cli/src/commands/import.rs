@@ -1,6 +1,7 @@
 //! `tpir import`: brings the table in line with a table file.
 
 mod corrections;
+mod history;
 pub(super) mod indexing;
 
 use std::path::PathBuf;
@@ -8,17 +9,19 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
 use serde_json::json;
 use tpir_editor::{
     ApiClient, ImportCounts, ImportOptions, ImportPlan, ScannedFile, TableFile, TableFileArgs, apply_import,
     check_capacity, measure_quota_growth,
 };
 use tpir_protocol::edit::TableInfo;
-use tpir_protocol::history::{ImportSummary, create_import_id, validate_import_id};
+use tpir_protocol::history::ImportSummary;
 
 use self::corrections::CorrectionArguments;
+pub use self::history::HistoryArguments;
 use self::indexing::{WrittenRecords, index_deferred_titles};
-use crate::editing::{EditorArguments, NoteArguments, Refusal, ScopeArguments, run_editor_task, start_progress};
+use crate::editing::{EditorArguments, Refusal, ScopeArguments, run_editor_task, start_progress};
 
 /// Covers the paced growth of a large table, and the wait behind the import's other paced requests.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -37,9 +40,6 @@ pub struct Arguments {
     /// List the keys that are added, changed and deleted.
     #[arg(long)]
     list_keys: bool,
-    /// The name under which `tpir history --imports` lists the import and `tpir revert` undoes it [default: random]
-    #[arg(long, value_name = "ID")]
-    import_id: Option<String>,
     #[command(flatten)]
     corrections: CorrectionArguments,
     #[command(flatten)]
@@ -60,11 +60,8 @@ pub struct Arguments {
     /// Accept a record so large that it raises the traffic of every lookup by over a quarter and 100 KB.
     #[arg(long)]
     allow_wider_rows: bool,
-    /// Accept an import that fills over half of the history, so that older edits expire from it.
-    #[arg(long)]
-    allow_history_expiry: bool,
     #[command(flatten)]
-    note: NoteArguments,
+    history: HistoryArguments,
     #[command(flatten)]
     editor: EditorArguments,
     #[command(flatten)]
@@ -93,14 +90,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let file = TableFile::open(path, &arguments.table_file)?;
     eprintln!("{}: {}", path.display(), file.describe_mapping());
     run_editor_task(async {
-        let client = arguments.editor.create_client()?.with_note(arguments.note.to_note())?;
-        // An invalid id is reported even if the publisher is unreachable.
-        arguments.import_id.as_deref().map(validate_import_id).transpose().map_err(anyhow::Error::msg)?;
-        let table = client.get_table_info().await?;
-        let import_id = arguments.import_id.clone().unwrap_or_else(|| create_import_id(table.version, rand::random()));
-        let client = client.with_import_id(&import_id)?;
-        let client = client.with_listing_scope(arguments.scope.to_scope()?);
-        let client = if arguments.allow_history_expiry { client.with_history_expiry_allowed() } else { client };
+        let (client, table, import_id) = arguments.history.start_import(&arguments.editor, &arguments.scope).await?;
         let mut plan = plan_import(&client, &file, &table, &arguments).await?;
         let mut details = Details::default();
         let existing_count = plan.counts.count_existing_records();
@@ -129,13 +119,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             let outcome =
                 apply_import(&client, &file, &mut plan, arguments.max_value_bytes, |count| progress.inc(count))
                     .await
-                    .with_context(|| {
-                    format!(
-                        "stopped after {} of {} edits; run the command again with --import-id {import_id} to resume",
-                        progress.position(),
-                        counts.count_edits()
-                    )
-                })?;
+                    .with_context(|| describe_stop(&progress, counts.count_edits(), &import_id))?;
             progress.finish_and_clear();
             details.add_edits("later_edits", "keep", &outcome.concurrent_edits);
             counts = plan.counts;
@@ -155,6 +139,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
         print_summary(&arguments, details, counts, version)
     })
+}
+
+pub fn describe_stop(progress: &ProgressBar, edit_count: u64, import_id: &str) -> String {
+    let written_count = progress.position();
+    format!(
+        "stopped after {written_count} of {edit_count} edits; run the command again with --import-id {import_id} to resume"
+    )
 }
 
 async fn plan_import(
@@ -182,19 +173,8 @@ async fn plan_import(
         overwrite_corrections: arguments.corrections.overwrite_corrections,
     };
     let plan = ImportPlan::new(client, scanned_file, options).await?;
-    if let Some(max_bytes) = table.max_import_history_bytes.filter(|_| !arguments.allow_history_expiry) {
-        let alternative = if table.key_prefixes.is_unrestricted() {
-            "pass --allow-history-expiry"
-        } else {
-            "use a credential without key prefixes"
-        };
-        let message = format!(
-            "the history of the import would have {} bytes, and over {max_bytes} would expire older edits; raise \
-             history.max_bytes, or {alternative}",
-            plan.history_bytes
-        );
-        ensure!(plan.history_bytes <= max_bytes, Refusal(message));
-    }
+    plan.undeclared_markup.list_warnings().for_each(|warning| eprintln!("warning: {warning}"));
+    arguments.history.check_history_bytes(table, plan.history_bytes)?;
     Ok(plan)
 }
 

@@ -3,6 +3,7 @@ pub mod bench;
 pub mod bench_control;
 pub mod check;
 pub mod cluster;
+pub mod declare;
 pub mod delete;
 pub mod editor;
 pub mod export;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use tpir_editor::{TableFile, TableFileArgs};
+use tpir_editor::{TableFile, TableFileArgs, UndeclaredMarkup};
 use tpir_protocol::deployment::EditorConfig;
 use tpir_publisher::{Config, TableOptions, create_table, request_recovery};
 use tpir_table::{MAX_VALUE_BYTES, Manifest, MatrixManifest, synthetic};
@@ -129,10 +129,12 @@ impl TableSource {
         };
         let file = TableFile::open(path, &self.file_options)?;
         eprintln!("{}", file.describe_mapping());
-        let mut locations = Vec::new();
-        let summary =
-            file.scan(self.max_value_bytes.unwrap_or(MAX_VALUE_BYTES), |location, _| locations.push(location))?;
-        summary.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        let (mut locations, mut markup) = (Vec::new(), UndeclaredMarkup::default());
+        let summary = file.scan(self.max_value_bytes.unwrap_or(MAX_VALUE_BYTES), |location, record| {
+            locations.push(location);
+            markup.add_record(&record);
+        })?;
+        summary.warnings.into_iter().chain(markup.list_warnings()).for_each(|warning| eprintln!("warning: {warning}"));
         create_table(config, &options, locations.len(), |index| file.read_record(locations[index]))
     }
 }

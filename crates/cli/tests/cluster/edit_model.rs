@@ -2,6 +2,8 @@
 //!
 //! The model shares no code with the product. It compares no hashes and parses no ids.
 
+mod formats;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -39,12 +41,19 @@ struct Edit {
     omits_title: bool,
     before: Record,
     after: Record,
+    /// The format that the command states.
+    stated_format: Option<&'static str>,
+    /// The format before and after the edit, unless that is a revert.
+    formats: [&'static str; 2],
+    /// Whether the edit is a `declare` operation.
+    is_declaration: bool,
 }
 
 #[derive(Debug, Default)]
 struct KeyModel {
     /// Oldest first.
     log: Vec<Edit>,
+    format: Option<&'static str>,
 }
 
 struct Run<'a> {
@@ -59,6 +68,9 @@ struct Run<'a> {
     step_versions: Vec<u64>,
     version: u64,
     text_count: usize,
+    has_formats: bool,
+    /// That of the running command.
+    stated_format: Option<&'static str>,
     /// What the steps have exercised.
     outcomes: BTreeSet<&'static str>,
 }
@@ -104,7 +116,14 @@ impl Edit {
 
 impl KeyModel {
     fn add_edit(&mut self, origin: &Edit, after: Record) {
-        self.log.push(Edit { before: self.get_record(), after, ..origin.clone() });
+        let old_format = self.get_format();
+        self.format = origin.stated_format.or(self.format).filter(|_| after.is_some());
+        let formats = [old_format, self.get_format()];
+        self.log.push(Edit { before: self.get_record(), after, formats, ..origin.clone() });
+    }
+
+    fn get_format(&self) -> &'static str {
+        self.format.unwrap_or("none")
     }
 
     /// Returns the standing reverts of `edit`.
@@ -163,10 +182,21 @@ impl KeyModel {
                 (Some(old), Some(new)) => {
                     Some([0, 1].map(|index| if edit.changes_field(index) { &new[index] } else { &old[index] }.clone()))
                 }
+                (None, Some(_)) if self.carries_reverted_value(edit) => None,
                 (_, new) => new.clone(),
             };
         }
         record
+    }
+
+    /// Returns whether `edit` only carried over the value of a reverted edit, and the record has another value now.
+    fn carries_reverted_value(&self, edit: &Edit) -> bool {
+        let value = get_field(&edit.after, 0);
+        let is_source = |older: &&Edit| {
+            older.version <= edit.version && older.changes_field(0) && get_field(&older.after, 0) == value
+        };
+        self.log.iter().rfind(is_source).is_some_and(|source| !self.list_reverts(source).is_empty())
+            && get_field(&self.get_record(), 0) != value
     }
 }
 
@@ -183,6 +213,8 @@ impl<'a> Run<'a> {
             step_versions: Vec::new(),
             version: 0,
             text_count: 0,
+            has_formats: false,
+            stated_format: None,
             outcomes: BTreeSet::new(),
         }
     }
@@ -202,10 +234,14 @@ impl<'a> Run<'a> {
         Ok(report)
     }
 
-    fn read_records(&self) -> BTreeMap<String, Record> {
+    fn read_export(&self) -> Vec<Value> {
         let lines = self.fixture.run_command(&format!("export --prefix {} --config editor.toml", self.prefix));
+        serde_json::Deserializer::from_slice(&lines).into_iter().map(Result::unwrap).collect()
+    }
+
+    fn read_records(&self) -> BTreeMap<String, Record> {
         let mut records = BTreeMap::from_iter(self.keys.keys().map(|key| (key.clone(), None)));
-        for line in serde_json::Deserializer::from_slice(&lines).into_iter::<Value>().map(Result::unwrap) {
+        for line in self.read_export() {
             let [key, value, title] = ["key", "value", "title"].map(|name| line[name].as_str().unwrap().to_owned());
             records.insert(key, Some([value, title]));
         }
@@ -221,6 +257,9 @@ impl<'a> Run<'a> {
             omits_title: false,
             before: None,
             after: None,
+            stated_format: self.stated_format,
+            formats: ["none"; 2],
+            is_declaration: false,
         }
     }
 
@@ -240,7 +279,9 @@ impl<'a> Run<'a> {
         let key = format!("{}{}", self.prefix, self.rng.random_range(0..KEY_COUNT));
         let record = self.rng.random_bool(0.8).then(|| self.change_record(&key));
         let command = match &record {
-            Some([value, title]) => format!("put {key} --value {value} --title {title}"),
+            Some([value, title]) => {
+                format!("put {key} --value {value} --title {title} {}", self.choose_format_option())
+            }
             None => format!("delete {key}"),
         };
         self.run_command(editor, &command).unwrap();
@@ -341,7 +382,8 @@ impl<'a> Run<'a> {
         }
         eprint!("{lines}");
         self.fixture.write_file("feed.jsonl", lines);
-        let (result, origin) = self.run_import(editor, &format!("feed.jsonl {option}"));
+        let format_option = self.choose_format_option();
+        let (result, origin) = self.run_import(editor, &format!("feed.jsonl {option} {format_option}"));
         let origin = Edit { omits_title, ..origin };
         let report = match result {
             Ok(report) => report,
@@ -391,6 +433,7 @@ impl<'a> Run<'a> {
                             model.log.iter().filter(|edit| edit.version > correction.version && edit.editor == editor);
                         assert!(
                             edits.any(|edit| edit.is_confirmation()
+                                && !edit.is_declaration
                                 && (index == 0 || !edit.omits_title)
                                 && model.list_reverts(edit).is_empty()),
                             "{key}: {model:?}"
@@ -401,6 +444,8 @@ impl<'a> Run<'a> {
                     }
                 }
                 model.add_edit(&origin, row.clone());
+            } else if row.is_some() && origin.stated_format.is_some_and(|format| format != model.get_format()) {
+                model.add_edit(&origin, old_record);
             }
         }
     }
@@ -408,12 +453,13 @@ impl<'a> Run<'a> {
     fn restore_export(&mut self, editor: &'static str) {
         let Some(&version) = self.export_versions.choose(&mut self.rng) else { return };
         let (result, origin) = self.run_import(editor, &format!("{version}.jsonl --keep-edits-after {version}"));
-        let report = result.unwrap();
+        let (report, formats) = (result.unwrap(), self.check_restored_formats(version));
         for (key, model) in &mut self.keys {
             let record = model.restore_record(version);
             self.outcomes.extend(is_listed(&report, "repeated_edits", key).then_some("repeat"));
-            if record != model.get_record() {
-                model.add_edit(&origin, record);
+            if record != model.get_record() || formats[key] != model.get_format() {
+                let (stated_format, is_declaration) = (Some(formats[key]), is_listed(&report, "later_edits", key));
+                model.add_edit(&Edit { stated_format, is_declaration, ..origin.clone() }, record);
             }
         }
     }
@@ -459,6 +505,7 @@ impl<'a> Run<'a> {
                 self.outcomes.insert(if oldest_edit.is_none() { "undo" } else { "revert" });
             }
         }
+        self.check_reverted_formats();
         if let Some(revert_id) = revert.import_id {
             let mut edits = self.keys.values().flat_map(|model| &model.log);
             assert!(edits.all(|edit| edit.import_id.as_ref() != Some(&revert_id) || edit.target == revert.target));

@@ -5,6 +5,7 @@ mod bad_input;
 mod bench;
 mod certificate_expiry;
 mod corrections;
+mod declarations;
 mod deployment;
 mod device;
 mod edit_model;

@@ -3,7 +3,7 @@
 //! The generated code copies a result on the caller's thread, just before the caller's next request. Each result
 //! therefore travels with padding, so that every copy is the same work. `uniffi.toml` drops the padding afterwards.
 
-use tpir_client::{MAX_HIT_COUNT, MAX_KEY_BYTES, MAX_TITLE_BYTES, Outcome};
+use tpir_client::{MAX_HIT_COUNT, MAX_KEY_BYTES, MAX_LANGUAGE_BYTES, MAX_TITLE_BYTES, Outcome, Record};
 
 /// A verified record, or its verified absence, as of `version`.
 #[derive(uniffi::Record)]
@@ -12,6 +12,12 @@ pub struct LookupResult {
     /// Absent if the version has no record with the key.
     pub value: Option<Vec<u8>>,
     pub title: Option<String>,
+    /// `text`, `markdown`, `html` or `json`, if an editor has declared it. Nothing has checked the value against it.
+    #[uniffi(default = None)]
+    pub format: Option<String>,
+    /// The BCP 47 tag of the value's language, if an editor has declared it.
+    #[uniffi(default = None)]
+    pub language: Option<String>,
 }
 
 /// For the generated code only. `result` and `padding` together have a size that does not depend on the key.
@@ -56,17 +62,28 @@ pub struct SearchResults {
 
 /// Zero bytes would come from pages that the process has not touched yet, which are slower to read.
 const PADDING_CHARACTER: &str = "x";
+const MAX_FORMAT_BYTES: usize = "markdown".len();
 
 impl LookupReply {
     pub(crate) fn from_outcome(outcome: Outcome, max_value_bytes: u32) -> Self {
-        let version = outcome.version();
-        let (value, title) = outcome.into_record().map_or((None, None), |record| (Some(record.value), record.title));
+        Self::from_record(outcome.version(), outcome.into_record(), max_value_bytes)
+    }
+
+    fn from_record(version: u64, record: Option<Record>, max_value_bytes: u32) -> Self {
+        let declaration = record.as_ref().map(|record| record.declaration).unwrap_or_default();
+        let format = declaration.format.map(|format| format.to_string());
+        let language = declaration.language.map(|language| language.to_string());
+        let (value, title) = record.map_or((None, None), |record| (Some(record.value), record.title));
+        let pad_text =
+            |max_bytes, text: &Option<String>| Some(create_padding(max_bytes, text.as_ref().map_or(0, String::len)));
         let padding = LookupResult {
             version,
             value: Some(create_padding(max_value_bytes as usize, value.as_ref().map_or(0, Vec::len)).into_bytes()),
-            title: Some(create_padding(MAX_TITLE_BYTES, title.as_ref().map_or(0, String::len))),
+            title: pad_text(MAX_TITLE_BYTES, &title),
+            format: pad_text(MAX_FORMAT_BYTES, &format),
+            language: pad_text(MAX_LANGUAGE_BYTES, &language),
         };
-        Self(PaddedLookupResult { result: LookupResult { version, value, title }, padding })
+        Self(PaddedLookupResult { result: LookupResult { version, value, title, format, language }, padding })
     }
 }
 
@@ -94,6 +111,18 @@ mod tests {
     use uniffi::Lower;
 
     use super::*;
+
+    #[test]
+    fn found_records_cross_the_interface_with_one_size_whatever_they_declare() {
+        let sizes = [("text", "ar"), ("markdown", "zh-Hant-TW")].map(|(format, language)| {
+            let declaration = tpir_client::Declaration { format: format.parse().ok(), language: language.parse().ok() };
+            let record = Record { declaration, ..Record::new("key", format) };
+            let mut bytes = Vec::new();
+            <LookupReply as Lower<crate::UniFfiTag>>::write(LookupReply::from_record(1, Some(record), 100), &mut bytes);
+            bytes.len()
+        });
+        assert_eq!(sizes[0], sizes[1]);
+    }
 
     #[test]
     fn search_results_cross_the_interface_with_one_size_and_hit_count() {

@@ -14,11 +14,9 @@ pub const UNDECLARED: &str = "none";
 pub struct Declared<T>(pub Option<T>);
 
 /// The fields of a declaration that an edit sets. The others stay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DeclarationChanges {
-    #[serde(rename = "value_format", default, skip_serializing_if = "Option::is_none")]
     pub format: Option<Declared<ValueFormat>>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub language: Option<Declared<LanguageTag>>,
 }
 
@@ -51,6 +49,19 @@ impl DeclarationChanges {
     pub fn fill_in(self, old: Declaration) -> Declaration {
         let new = self.apply_to(old);
         Declaration { format: old.format.or(new.format), language: old.language.or(new.language) }
+    }
+
+    /// Sets the same fields, to what `source` has.
+    pub fn with_content_of(self, source: Declaration) -> Self {
+        let Self { format, language } = Self::replace_with(source);
+        Self { format: self.format.and(format), language: self.language.and(language) }
+    }
+
+    pub fn without_fields_of(self, other: Self) -> Self {
+        Self {
+            format: self.format.filter(|_| other.format.is_none()),
+            language: self.language.filter(|_| other.language.is_none()),
+        }
     }
 
     /// Takes the fields that `self` does not set from `defaults`.

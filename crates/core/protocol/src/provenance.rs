@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
-use tpir_table::Record;
+use tpir_table::{Declaration, Record};
 
 use crate::history::{EditOrigin, HistoryGap, is_reverted_by};
 use crate::standing::EditStatus;
@@ -45,7 +45,7 @@ pub struct EditDigest {
     pub after: FieldHashes,
     #[serde(default)]
     pub status: EditStatus,
-    /// If an import's put changed nothing: the fields that it omitted, and so does not confirm.
+    /// If an import's operation changed at most the declaration: the fields that it omitted, and so does not confirm.
     #[serde(default, skip_serializing_if = "FieldMask::is_empty")]
     pub inherited_fields: FieldMask,
 }
@@ -92,12 +92,21 @@ pub struct KeyProvenance {
     /// With [`EditFilter::All`], the record before its oldest known edit after the request's `after_version`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial: Option<FieldHashes>,
+    /// With [`EditFilter::All`], the record's declaration now, and after a restore of the request's `after_version`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub declarations: Option<RestoredDeclaration>,
     /// The result of [`retain_needed_digests`].
     pub edits: Vec<EditDigest>,
     /// What all but the caller's imports replaced or wrote in any field, including the edits that `edits` omits. Absent
     /// if some of that has expired, beyond [`MAX_CORRECTION_HASH_COUNT`], and unless the filter is the default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub correction_hashes: Option<BTreeSet<FieldHash>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredDeclaration {
+    pub current: Declaration,
+    pub restored: Declaration,
 }
 
 impl FieldMask {

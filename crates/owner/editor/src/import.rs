@@ -4,6 +4,7 @@
 
 mod batches;
 mod corrections;
+mod declaration;
 mod key_history;
 mod plan;
 mod reservation;
@@ -23,6 +24,7 @@ use tpir_table::Directory;
 
 use self::batches::split_into_batches;
 pub use self::corrections::Corrections;
+pub use self::declaration::DeclarationPlan;
 use self::plan::PendingEdit;
 pub use self::plan::{ChangedKeys, ImportCounts, ImportOptions, ImportPlan, ScannedFile};
 pub use self::reservation::check_capacity;
@@ -64,7 +66,8 @@ pub async fn apply_import(
     if let Some(request) = reservation {
         outcome.version = reserve_capacity(client, request, table.row_count).await?;
     }
-    let sender = BatchSender { client, file, options: plan.options, defer_index, base_version: plan.base_version };
+    let sender =
+        BatchSender { client, file: Some(file), options: plan.options, defer_index, base_version: plan.base_version };
     for edits in [&mut plan.puts, &mut plan.deletions] {
         write_edits(&sender, edits, table.record_count + plan.counts.added, &mut outcome, &report_progress).await?;
     }

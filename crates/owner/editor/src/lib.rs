@@ -3,15 +3,17 @@
 mod api_client;
 mod import;
 mod indexing;
+mod markup;
 mod replacement_file;
 mod table_file;
 
 pub use api_client::{ApiClient, ApiError, RecordStream};
 pub use import::{
-    ChangedKeys, Corrections, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits, ScannedFile,
-    apply_import, check_capacity, measure_quota_growth,
+    ChangedKeys, Corrections, DeclarationPlan, ImportCounts, ImportOptions, ImportOutcome, ImportPlan, PreservedEdits,
+    ScannedFile, apply_import, check_capacity, measure_quota_growth,
 };
 pub use indexing::index_deferred_records;
+pub use markup::UndeclaredMarkup;
 pub use replacement_file::ReplacementFile;
 pub use table_file::{
     DeclarationArgs, FileFormat, Quoting, RecordLocation, ScanSummary, TableFile, TableFileArgs, TableFileWriter,

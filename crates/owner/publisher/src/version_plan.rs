@@ -9,7 +9,9 @@ use rayon::prelude::*;
 use tpir_placement::{Edit, PlacementError, Plan, Planner, PreparedRequest, Reservation, RowReader};
 use tpir_search::{IndexEdit, Indexer, RecordChange, Vocabulary, is_searchable, update_index};
 use tpir_store::View;
-use tpir_table::{Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError};
+use tpir_table::{
+    Blob, Dictionary, MatrixId, PerMatrix, Record, RequestRecord, StoredRecord, TableChange, TableError, ValueFormat,
+};
 
 use crate::index::{MANUAL_WIDTH_KEY, create_unindexed_count_record, read_unindexed_count};
 use crate::search_rules::{is_rules_key, read_rules};
@@ -186,7 +188,7 @@ impl<'a> VersionPlan<'a> {
             // Deferring only additions leaves the index incomplete, but never with an entry of a former record.
             if defer_index && old_record.is_none() {
                 deferred_count += u64::from(new_record.is_some());
-            } else if old_record != new_record {
+            } else if !has_same_postings(old_record.as_ref(), new_record.as_ref()) {
                 changes.push((old_record, new_record));
             } else if !defer_index && new_record.is_some() && *has_unindexed_records {
                 // The record may be a deferred one. Inserting a posting again changes nothing.
@@ -305,6 +307,13 @@ impl PreparedEdits {
     pub fn count_index_changes(&self) -> usize {
         count_index_changes(&self.changes)
     }
+}
+
+/// Of a declaration, the search index uses only whether the value is HTML.
+fn has_same_postings(old_record: Option<&Record>, new_record: Option<&Record>) -> bool {
+    let (Some(old), Some(new)) = (old_record, new_record) else { return old_record == new_record };
+    let is_html = |record: &Record| record.declaration.format == Some(ValueFormat::Html);
+    old.has_same_content(new) && is_html(old) == is_html(new)
 }
 
 /// A record with a long title or many keywords counts as several changes, since it is in as many more lists.

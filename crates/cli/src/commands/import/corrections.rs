@@ -40,7 +40,7 @@ impl CorrectionArguments {
         let _progress = start_progress("Reading the history", None);
         if let Some(after_version) = self.keep_edits_after {
             let preserved = plan.preserve_later_edits(client, scope, after_version).await?;
-            if let keys @ [key, ..] = &plan.find_unexported_keys(client, file, after_version, &preserved).await?[..] {
+            if let keys @ [key, ..] = &plan.compare_with_version(client, file, after_version, &preserved).await?[..] {
                 bail!(Refusal(format!(
                     "the file is no export of version {after_version}: {} records, such as {key:?}, differ from it, and \
                      may have corrections that the file lacks. Nothing was written. Pass the version that the export \

@@ -48,7 +48,7 @@ impl ImportPlan {
             corrections.gap = corrections.gap.into_iter().chain(gap).max_by_key(|gap| gap.before_version);
             for record in records {
                 let edit = edits.get(&*record.key).context("the publisher returned a key that was not requested")?;
-                let row = Row::new(edit.build_operation(file, self.options)?);
+                let row = Row::new(edit.build_operation(Some(file), self.options)?);
                 let Some((verdict, origin)) = judge_row(&row, &record, client.get_editor_name(), gap) else { continue };
                 let is_import = origin.is_some_and(|origin| origin.import_id.is_some());
                 let list = match verdict {
@@ -81,7 +81,7 @@ impl ImportPlan {
         while let Some(reply) = replies.try_next().await? {
             for record in reply.records {
                 let &edit = rows.get(&*record.key).context("the publisher returned a key that was not requested")?;
-                let row = Row::new(edit.build_operation(file, self.options)?);
+                let row = Row::new(edit.build_operation(Some(file), self.options)?);
                 if let Some(origin) = find_confirmed_edit(&row, &record, client.get_editor_name()).cloned() {
                     self.confirmations.push(edit.clone());
                     confirmed_edits.push(LaterEdit { key: record.key, origin: Some(origin) });

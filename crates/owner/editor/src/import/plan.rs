@@ -2,17 +2,18 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{
-    HexHash, HintChanges, KeyEntry, Operation, UserRecord, compute_content_hash, compute_quota_bytes,
+    Action, HexHash, HintChanges, KeyEntry, Operation, UserRecord, compute_content_hash, compute_quota_bytes,
     compute_value_hash,
 };
 use tpir_protocol::history::LaterEdit;
 use tpir_protocol::scope::KeyScope;
-use tpir_table::SearchHints;
+use tpir_table::{Declaration, SearchHints, ValueFormat};
 
+use crate::markup::{UndeclaredMarkup, find_markup};
 use crate::table_file::TableRow;
 use crate::{ApiClient, ApiError, RecordLocation, TableFile};
 
@@ -31,6 +32,8 @@ struct ScannedRecord {
     /// Those that the row has, until [`ScannedFile::new`] adds those that it clears.
     hint_changes: HintChanges,
     declaration_changes: DeclarationChanges,
+    /// See [`find_markup`]. `None` if the row sets the format.
+    markup: Option<ValueFormat>,
     value_hash: HexHash,
     value_bytes: u32,
     content_bytes: u32,
@@ -55,6 +58,7 @@ pub struct ImportPlan {
     pub counts: ImportCounts,
     /// An estimate of what the history stores for the edits, before compression.
     pub history_bytes: u64,
+    pub undeclared_markup: UndeclaredMarkup,
     pub(super) options: ImportOptions,
     pub(super) puts: Vec<PendingEdit>,
     pub(super) deletions: Vec<PendingEdit>,
@@ -108,6 +112,13 @@ pub(super) enum EditSource {
     Row(RecordLocation),
     /// A record from the history.
     Record(Box<UserRecord>),
+    /// A row with the declaration that the history gives it.
+    RestoredRow(RecordLocation, Declaration),
+    /// See [`Action::Declare`].
+    Declaration {
+        changes: DeclarationChanges,
+        keep_declared: bool,
+    },
     Deletion,
 }
 
@@ -121,6 +132,7 @@ impl ScannedFile {
                 title: record.title.as_deref().map(Box::from),
                 hint_changes: file.get_hint_changes(record.hints),
                 declaration_changes,
+                markup: declaration_changes.format.is_none().then(|| find_markup(&record.value)).flatten(),
                 value_hash: compute_value_hash(&record.value),
                 value_bytes: record.value.len() as u32,
                 content_bytes: (record.key.len() + record.title.as_ref().map_or(0, String::len) + record.value.len())
@@ -152,10 +164,12 @@ impl ImportPlan {
         let (mut counts, mut puts, mut deletions) = (ImportCounts::default(), Vec::new(), Vec::new());
         let (mut written_bytes, mut replaced_bytes, mut deleted_bytes) = (0, 0, 0);
         let (mut unchanged_rows, mut same_content_count) = (Vec::new(), 0);
+        let mut undeclared_markup = UndeclaredMarkup::default();
         let mut entries = client.list_keys().await?;
         while let Some(entry) = entries.next().await? {
             match records.remove_entry(entry.key.as_str()) {
                 Some((key, record)) => {
+                    undeclared_markup.add_value(&key, record.markup.filter(|_| entry.declaration.format.is_none()));
                     let is_title_kept = record.title.is_none() && has_title(&entry) && !options.delete_missing_titles;
                     counts.kept_titles += u64::from(is_title_kept);
                     counts.kept_hints += u64::from(options.delete_missing_titles && record.keeps_hints(&entry));
@@ -196,17 +210,18 @@ impl ImportPlan {
         }
         for (key, record) in records {
             counts.added += 1;
+            undeclared_markup.add_value(&key, record.markup);
             written_bytes += u64::from(record.content_bytes);
             let added_quota_bytes = record.measure_quota_bytes(&key, None, options);
             let edit = record.to_edit(key, record.count_title_changes(None));
             puts.push(PendingEdit { is_addition: true, added_quota_bytes, ..edit });
         }
-        let entry_bytes: u64 =
-            puts.iter().chain(&deletions).map(|edit| edit.key.len() as u64 + HISTORY_ENTRY_BYTES).sum();
+        let entry_bytes: u64 = puts.iter().chain(&deletions).map(|edit| estimate_history_bytes(&edit.key)).sum();
         Ok(Self {
             history_bytes: entry_bytes + replaced_bytes + deleted_bytes,
             base_version: entries.version,
             counts,
+            undeclared_markup,
             options,
             puts,
             deletions,
@@ -255,17 +270,31 @@ impl ImportPlan {
 }
 
 impl PendingEdit {
-    pub fn build_operation(&self, file: &TableFile, options: ImportOptions) -> Result<Operation> {
-        Ok(match &self.source {
-            EditSource::Row(location) => {
-                let TableRow { record, declaration_changes } = file.read_row(*location)?;
-                let operation = match record.title {
-                    None if !options.delete_missing_titles => Operation::put_value(&*self.key, record.value),
-                    title => Operation::put(&*self.key, title, record.value),
-                };
-                operation.with_hints(file.get_hint_changes(record.hints)).with_declaration(declaration_changes)
+    /// Returns an edit of an existing record that costs nothing.
+    pub fn new(key: Box<str>, source: EditSource) -> Self {
+        Self { key, source, is_addition: false, content_bytes: 0, title_change_count: 0, added_quota_bytes: 0 }
+    }
+
+    /// `file` is needed for a row.
+    pub fn build_operation(&self, file: Option<&TableFile>, options: ImportOptions) -> Result<Operation> {
+        let build_put = |location| {
+            let file = file.context("the edit is a row, but there is no file")?;
+            let TableRow { record, declaration_changes } = file.read_row(location)?;
+            let operation = match record.title {
+                None if !options.delete_missing_titles => Operation::put_value(&*self.key, record.value),
+                title => Operation::put(&*self.key, title, record.value),
+            };
+            anyhow::Ok(operation.with_hints(file.get_hint_changes(record.hints)).with_declaration(declaration_changes))
+        };
+        Ok(match self.source {
+            EditSource::Row(location) => build_put(location)?,
+            EditSource::RestoredRow(location, declaration) => {
+                build_put(location)?.with_declaration(DeclarationChanges::replace_with(declaration))
             }
-            EditSource::Record(record) => Operation::put_exact(UserRecord::clone(record)),
+            EditSource::Record(ref record) => Operation::put_exact(UserRecord::clone(record)),
+            EditSource::Declaration { changes, keep_declared } => {
+                Operation::new(&*self.key, Action::Declare { declaration: changes, keep_declared })
+            }
             EditSource::Deletion => Operation::delete(&*self.key),
         })
     }
@@ -330,15 +359,14 @@ impl ScannedRecord {
     }
 
     fn to_edit(&self, key: Box<str>, title_change_count: u8) -> PendingEdit {
-        PendingEdit {
-            key,
-            source: EditSource::Row(self.location),
-            is_addition: false,
-            content_bytes: self.content_bytes,
-            title_change_count,
-            added_quota_bytes: 0,
-        }
+        let edit = PendingEdit::new(key, EditSource::Row(self.location));
+        PendingEdit { content_bytes: self.content_bytes, title_change_count, ..edit }
     }
+}
+
+/// Returns what the history stores for an edit of `key` besides the previous value.
+pub(super) fn estimate_history_bytes(key: &str) -> u64 {
+    key.len() as u64 + HISTORY_ENTRY_BYTES
 }
 
 fn measure_entry(entry: &KeyEntry) -> i64 {
@@ -349,6 +377,6 @@ fn has_title(entry: &KeyEntry) -> bool {
     compute_content_hash(None, &get_hints(entry), entry.value_hash) != entry.content_hash
 }
 
-fn get_hints(entry: &KeyEntry) -> SearchHints {
+pub(super) fn get_hints(entry: &KeyEntry) -> SearchHints {
     SearchHints { keywords: entry.keywords.clone(), rank: entry.rank }
 }

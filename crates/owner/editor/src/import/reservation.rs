@@ -106,14 +106,14 @@ fn estimate_stored_fraction(file: &TableFile, puts: &[PendingEdit], dictionary: 
 /// Returns the length of the key and the compressed payload.
 fn measure_stored_bytes(file: &TableFile, put: &PendingEdit, dictionary: &Dictionary) -> Result<usize> {
     let record = match &put.source {
-        EditSource::Row(location) => file.read_record(*location)?,
+        EditSource::Row(location) | EditSource::RestoredRow(location, _) => file.read_record(*location)?,
         EditSource::Record(record) => Record {
             title: record.title.clone(),
             hints: SearchHints { keywords: record.keywords.clone(), rank: record.rank },
             declaration: record.declaration,
             ..Record::new(&*record.key, &*record.value)
         },
-        EditSource::Deletion => return Ok(0),
+        EditSource::Declaration { .. } | EditSource::Deletion => return Ok(0),
     };
     let stored = dictionary.encode_record(&record)?;
     Ok(stored.key.len() + stored.payload.len())

@@ -4,14 +4,16 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{MAX_OPERATION_COUNT, ReadReply, UserRecord, compute_quota_bytes};
 use tpir_protocol::history::{
     EditOrigin, HistoryRequest, LaterEdit, LaterEditsRequest, OWNER_NAME, PastEdit, get_revert_target,
     parse_editor_revert_id,
 };
-use tpir_protocol::provenance::{EditFilter, ProvenanceRequest};
+use tpir_protocol::provenance::{EditFilter, ProvenanceRequest, RestoredDeclaration};
 use tpir_protocol::scope::KeyScope;
 use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep};
+use tpir_table::Declaration;
 
 use super::key_history::{
     CONCURRENT_KEY_COUNT, CONCURRENT_PAGE_COUNT, compare_fields, find_later_edits, read_provenance,
@@ -85,36 +87,77 @@ impl ImportPlan {
 
     /// Returns the sorted keys whose row the table did not hold in `version`, which shows that `file` is no
     /// export of that version. The history must have no gap after it. The records of `preserved` are not from the file.
-    pub async fn find_unexported_keys(
-        &self,
+    ///
+    /// Each record that was edited since then also gets the declaration that the publisher finds in its history.
+    pub async fn compare_with_version(
+        &mut self,
         client: &ApiClient,
         file: &TableFile,
         version: u64,
         preserved: &PreservedEdits,
-    ) -> Result<Vec<&str>> {
+    ) -> Result<Vec<String>> {
         let list_rows = || self.list_edits().chain(&self.unchanged_rows);
-        let keys = Vec::from_iter(list_rows().map(|edit| &*edit.key));
+        let kept_keys = HashSet::<&str>::from_iter(preserved.kept.iter().map(|edit| &*edit.key));
+        let keys = Vec::from_iter(list_rows().map(|edit| &*edit.key).chain(kept_keys.iter().copied()));
         let mut unchecked_edits = HashMap::<_, _>::from_iter(list_rows().map(|edit| (&*edit.key, edit)));
         preserved.repeated.iter().for_each(|edit| _ = unchecked_edits.remove(&*edit.key));
         let request = ProvenanceRequest { after_version: version, filter: EditFilter::All, ..Default::default() };
         let mut replies = stream::iter(keys.chunks(MAX_OPERATION_COUNT))
             .flat_map_unordered(CONCURRENT_PAGE_COUNT, |keys| read_provenance(client, keys, request.clone()));
-        let mut unexported_keys = Vec::new();
+        let (mut unexported_keys, mut declarations, mut kept_edits) = (Vec::new(), HashMap::new(), Vec::new());
         while let Some(reply) = replies.try_next().await? {
             for record in reply.records {
-                if let Some(edit) = unchecked_edits.remove(&*record.key)
-                    && let Some(initial) = record.initial
-                    && !Row::new(edit.build_operation(file, self.options)?).matches_record(initial)
-                {
-                    unexported_keys.push(&*edit.key);
+                let mut has_current_content = false;
+                if let Some(edit) = unchecked_edits.remove(&*record.key) {
+                    let row = Row::new(edit.build_operation(Some(file), self.options)?);
+                    has_current_content = row.matches_record(record.current);
+                    if record.initial.is_some_and(|initial| !row.matches_record(initial)) {
+                        unexported_keys.push(record.key.clone());
+                    }
+                }
+                let Some(RestoredDeclaration { current, restored }) = record.declarations else { continue };
+                if !kept_keys.contains(&*record.key) {
+                    declarations.insert(record.key, (restored, has_current_content && current == restored));
+                } else if current != restored {
+                    let changes = DeclarationChanges::replace_with(restored);
+                    kept_edits.push(PendingEdit::new(
+                        record.key.into(),
+                        EditSource::Declaration { changes, keep_declared: false },
+                    ));
                 }
             }
         }
         // The other records are unedited since `version`.
-        unexported_keys
-            .extend(self.list_edits().map(|edit| &*edit.key).filter(|key| unchecked_edits.contains_key(key)));
+        let unedited_keys = self.list_edits().map(|edit| &*edit.key).filter(|key| unchecked_edits.contains_key(key));
+        unexported_keys.extend(unedited_keys.map(String::from));
         unexported_keys.sort_unstable();
+        drop(replies);
+        self.restore_declarations(&declarations);
+        kept_edits.into_iter().for_each(|edit| self.add_edit(edit));
         Ok(unexported_keys)
+    }
+
+    /// `declarations` has the restored declaration of some keys, and whether the record is then what it is now.
+    fn restore_declarations(&mut self, declarations: &HashMap<String, (Declaration, bool)>) {
+        let has_state = |edit: &PendingEdit, is_unchanged| {
+            declarations.get(&*edit.key).is_some_and(|entry| entry.1 == is_unchanged)
+        };
+        let changed_rows = Vec::from_iter(self.unchanged_rows.extract_if(.., |edit| has_state(edit, false)));
+        changed_rows.into_iter().for_each(|edit| self.add_edit(edit));
+        for edit in self.puts.extract_if(.., |edit| has_state(edit, true)) {
+            *self.counts.get_count_mut(&edit) -= 1;
+            self.unchanged_rows.push(edit);
+        }
+        self.counts.unchanged = self.unchanged_rows.len() as u64;
+        for PendingEdit { key, source, .. } in &mut self.puts {
+            match (declarations.get(&**key), &mut *source) {
+                (Some(&(restored, _)), EditSource::Row(location)) => {
+                    *source = EditSource::RestoredRow(*location, restored)
+                }
+                (Some(&(restored, _)), EditSource::Record(record)) => record.declaration = restored,
+                _ => {}
+            }
+        }
     }
 }
 
@@ -241,7 +284,7 @@ async fn plan_repetition(
         (None, None) => return Ok(None),
     };
     let record = single_edits.into_iter().rfold(base, repeat_edit);
-    if record == current.record {
+    if !compare_fields(record.as_ref(), current.record.as_ref()).contains(&true) {
         return Ok(None);
     }
     let is_addition = current.record.is_none();

@@ -18,7 +18,8 @@ const MAX_RETRY_COUNT: usize = 100;
 
 pub(super) struct BatchSender<'a> {
     pub client: &'a ApiClient,
-    pub file: &'a TableFile,
+    /// `None` if no edit is a row.
+    pub file: Option<&'a TableFile>,
     pub options: ImportOptions,
     pub defer_index: bool,
     /// The version that the file was compared with.

@@ -256,7 +256,14 @@ mod tests {
         let correction_hashes = (!has_expired).then(|| corrections.flat_map(EditDigest::list_changed_hashes).collect());
         [edits, retained_edits].map(|edits| {
             let correction_hashes = correction_hashes.clone();
-            let provenance = KeyProvenance { key: "dose".into(), current, initial: None, edits, correction_hashes };
+            let provenance = KeyProvenance {
+                key: "dose".into(),
+                current,
+                initial: None,
+                declarations: None,
+                edits,
+                correction_hashes,
+            };
             judge_row(&row, &provenance, Some("cms"), gap).map(|(verdict, _)| verdict)
         })
     }

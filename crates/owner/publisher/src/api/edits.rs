@@ -18,6 +18,7 @@ use tpir_store::View;
 use tpir_table::{Hash, Record, RequestRecord, validate_key};
 
 use super::authentication::Caller;
+use super::declarations::check_declarations;
 use super::error::ApiResult;
 use super::history::check_past_edits;
 use super::state::run_blocking;
@@ -166,7 +167,9 @@ pub async fn submit_change<T: DeserializeOwned + 'static>(
     };
     // The task outlives a cancelled request.
     let (request, _permit) = run_blocking(move || parse_request().map(|request| (request, permit))).await?;
-    let request = check_past_edits(&caller, request?).await?;
+    let request = request?;
+    check_declarations(&caller, &request).await?;
+    let request = check_past_edits(&caller, request).await?;
     Ok(Json(EditReply { version: submit_request(&caller, request).await?.0 }))
 }
 

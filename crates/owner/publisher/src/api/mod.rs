@@ -1,6 +1,7 @@
 //! The HTTP JSON API for editors. See `docs/edit-api.md`.
 
 mod authentication;
+mod declarations;
 mod edits;
 mod error;
 mod history;

@@ -1,11 +1,13 @@
 //! Deciding what a revert does with one key.
 
+use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{HexHash, compute_record_hash};
 use tpir_protocol::history::EditOrigin;
 use tpir_protocol::standing::{EditStatus, Rollback, RollbackStep, is_marker};
-use tpir_table::Record;
+use tpir_table::{Declaration, Record};
 
 use super::batch::Entry;
+use super::declaration::{DeclarationRollback, EditEffect, get_declaration};
 use super::digest::{Digest, find_source, shorten_hash};
 use super::selection::RevertTarget;
 use super::tables::ChunkId;
@@ -34,11 +36,19 @@ pub(super) struct KeyRevert<'a> {
     /// Of the record before the target's oldest edit that no revert has rolled back.
     previous_hash: Option<Option<HexHash>>,
     oldest_version: u64,
+    current_declaration: Declaration,
+    declaration: DeclarationRollback,
+    /// The newest standing import that changed only the declaration.
+    later_declaration: Option<EditOrigin>,
+    /// What would undo the target's changes of the declaration that a later edit stands on, and that edit.
+    blocked_changes: Option<(DeclarationChanges, Option<EditOrigin>)>,
 }
 
 pub(super) struct KeyPlan {
     /// The record to write, if that differs from the current one.
     pub restored: Option<Option<Record>>,
+    /// The declaration to write, if nothing else differs from the current record.
+    pub declaration: Option<Declaration>,
     /// Whether the target has an edit that no run of this revert follows.
     pub needs_marker: bool,
     /// Present if an edit of the target is not undone.
@@ -46,8 +56,9 @@ pub(super) struct KeyPlan {
 }
 
 impl<'a> KeyRevert<'a> {
-    pub fn new(current_hash: Option<HexHash>, editor: Option<&'a str>) -> Self {
-        Self { editor, rollback: Rollback::new(current_hash), ..Self::default() }
+    pub fn new(current_hash: Option<HexHash>, current_declaration: Declaration, editor: Option<&'a str>) -> Self {
+        let (rollback, declaration) = (Rollback::new(current_hash), DeclarationRollback::new(current_declaration));
+        Self { editor, rollback, current_declaration, declaration, ..Self::default() }
     }
 
     pub fn add_entry(&mut self, target: &RevertTarget, chunk_id: ChunkId, origin: &EditOrigin, entry: Entry) {
@@ -62,7 +73,10 @@ impl<'a> KeyRevert<'a> {
         }
         let is_in_effect = is_selected && !tracker.has_open_revert() && !is_marker(origin, hashes);
         self.oldest_version = origin.version;
+        let is_undone = is_selected || tracker.list_reverts(origin).next().is_some();
         let (status, step) = self.rollback.add_edit(origin, hashes, is_selected);
+        let effect = EditEffect { step, changes_content: hashes[0] != hashes[1], is_undone };
+        self.add_declaration(origin, get_declaration(entry.previous.as_ref()), effect, is_selected);
         match step {
             RollbackStep::Undo => self.restored = Some(entry.previous),
             RollbackStep::StopAtEdit => self.later_edit = Some(Some(origin.clone())),
@@ -81,27 +95,54 @@ impl<'a> KeyRevert<'a> {
         }
     }
 
+    fn add_declaration(&mut self, origin: &EditOrigin, before: Declaration, effect: EditEffect, is_selected: bool) {
+        let is_standing_marker = !effect.is_undone && !effect.changes_content && !origin.is_outside_imports();
+        let undoing = self.declaration.add_edit(origin, before, effect);
+        if is_standing_marker && !undoing.is_empty() {
+            self.later_declaration.get_or_insert_with(|| origin.clone());
+        }
+        let result = self.declaration.get_result();
+        if is_selected && undoing.apply_to(result) != result {
+            let newer_changes = self.blocked_changes.take().map(|(changes, _)| changes).unwrap_or_default();
+            let later_edit = self.later_edit.clone().or_else(|| self.later_declaration.clone().map(Some));
+            self.blocked_changes = later_edit.map(|edit| (undoing.with_defaults(newer_changes), edit));
+        }
+    }
+
     /// Keeps and lists the record if the one to restore comes from a reverted edit that has expired.
     pub fn add_archived_digests(&mut self, digests: &[Digest]) {
         let source = find_source(digests, self.oldest_version, shorten_hash(self.rollback.content_hash));
         if source.is_some_and(|origin| self.rollback.must_undo_edit(origin)) {
             (self.restored, self.later_edit, self.is_incomplete) = (None, Some(None), true);
+            self.declaration = DeclarationRollback::new(self.current_declaration);
         }
     }
 
     /// Keeps and lists the record, since the one to restore may come from an edit that `revert` selects but has not marked.
     pub fn add_partial_revert(&mut self, revert: EditOrigin) {
-        if self.restored.take().is_some() {
+        let declaration = std::mem::replace(&mut self.declaration, DeclarationRollback::new(self.current_declaration));
+        if self.restored.take().is_some() || declaration.get_result() != self.current_declaration {
             (self.later_edit, self.is_incomplete) = (Some(Some(revert)), true);
         }
     }
 
     pub fn finish(&mut self, current_hash: Option<HexHash>) -> KeyPlan {
         let restored = self.restored.take().filter(|_| self.rollback.content_hash != current_hash);
+        let declaration = self.declaration.get_result();
+        let restored = restored.map(|record| record.map(|record| Record { declaration, ..record }));
+        let blocked_changes = self.blocked_changes.take();
+        let blocking_edit =
+            blocked_changes.filter(|(changes, _)| changes.apply_to(declaration) != declaration).map(|(_, edit)| edit);
+        let is_redeclared = restored.is_none() && current_hash.is_some() && declaration != self.current_declaration;
         // Undoing a revert does not bring back an edit that another revert selects too.
         let is_unchanged = restored.is_none() && self.previous_hash.is_some_and(|hash| hash != current_hash);
         let other_revert = self.other_revert.take().filter(|_| is_unchanged).map(Some);
-        let later_edit = self.later_edit.take().filter(|_| self.is_incomplete).or(other_revert);
-        KeyPlan { restored, needs_marker: self.needs_marker, later_edit }
+        let later_edit = self.later_edit.take().filter(|_| self.is_incomplete).or(other_revert).or(blocking_edit);
+        KeyPlan {
+            restored,
+            declaration: is_redeclared.then_some(declaration),
+            needs_marker: self.needs_marker,
+            later_edit,
+        }
     }
 }

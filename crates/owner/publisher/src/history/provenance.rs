@@ -88,6 +88,9 @@ impl HistoryReader {
             digests_by_key.get_mut(&*key).expect("only `keys` are visited").add_stored_digest(digest);
         })?;
 
+        let restored_keys = Vec::from_iter(digests_by_key.keys().copied().filter(|_| filter == EditFilter::All));
+        let declarations = self.find_restored_declarations(&restored_keys, after_version, &read_record)?;
+
         let (mut reply, mut byte_count) = (ProvenanceReply { key_count: 0, records: Vec::new(), gap }, 0);
         while byte_count < PAGE_BYTES
             && let Some(&key) = keys.get(reply.key_count)
@@ -103,7 +106,15 @@ impl HistoryReader {
             byte_count += digests.iter().map(|digest| bound_json_bytes(digest.get_origin())).sum::<usize>();
             let edits = digests.into_iter().map(|digest| digest.edit).collect();
             let initial = (filter == EditFilter::All).then_some(initial);
-            reply.records.push(KeyProvenance { key: key.into(), current, initial, edits, correction_hashes });
+            let declarations = declarations.get(key).copied();
+            reply.records.push(KeyProvenance {
+                key: key.into(),
+                current,
+                initial,
+                declarations,
+                edits,
+                correction_hashes,
+            });
         }
         Ok(reply)
     }

@@ -5,15 +5,18 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{
-    ErrorCode, ErrorReply, HexHash, Operation, UserRecord, compute_min_deferred_title_count, compute_record_hash,
+    Action, ErrorCode, ErrorReply, HexHash, Operation, UserRecord, compute_min_deferred_title_count,
+    compute_record_hash,
 };
 use tpir_protocol::history::{EditOrigin, LaterEdit, RevertReply, RevertRequest};
 use tpir_protocol::scope::KeyScope;
-use tpir_table::Record;
+use tpir_table::{Declaration, Record};
 
 use super::activity::{EntryPage, format_cursor, parse_cursor};
 use super::batch::Entry;
+use super::declaration::get_declaration;
 use super::key_revert::{KeyPlan, KeyRevert};
 use super::reader::HistoryReader;
 use super::selection::RevertTarget;
@@ -110,13 +113,13 @@ pub fn plan_revert_page(
     let defer_index = request.defer_index && has_many_deletions;
 
     let is_in_scope = |entry: &Entry| scope.contains_key(entry.key.as_bytes());
-    let current_hashes = entries.par_iter().filter(|(_, entry)| is_in_scope(entry)).map(|(_, entry)| {
-        let content_hash = read_record(entry.key.as_bytes())?.as_ref().map(compute_record_hash);
-        Ok((&*entry.key, content_hash))
+    let current_records = entries.par_iter().filter(|(_, entry)| is_in_scope(entry)).map(|(_, entry)| {
+        let record = read_record(entry.key.as_bytes())?;
+        Ok((&*entry.key, (record.as_ref().map(compute_record_hash), get_declaration(record.as_ref()))))
     });
-    let current_hashes: HashMap<_, _> = current_hashes.collect::<Result<_>>()?;
-    let (mut reverts, mut operations) = (read_key_reverts(history, &current_hashes, &target, editor)?, Vec::new());
-    let (keys, after_version) = (Vec::from_iter(current_hashes.keys().copied()), target.selection.versions.start - 1);
+    let current_records: HashMap<_, _> = current_records.collect::<Result<_>>()?;
+    let (mut reverts, mut operations) = (read_key_reverts(history, &current_records, &target, editor)?, Vec::new());
+    let (keys, after_version) = (Vec::from_iter(current_records.keys().copied()), target.selection.versions.start - 1);
     let is_undone = |origin: &EditOrigin| target.contains(origin) || target.has_written(origin);
     for (key, revert) in history.find_unmarked_keys(&keys, after_version, is_undone, &read_record)? {
         reverts.get_mut(&*key).expect("only `keys` are returned").add_partial_revert(revert);
@@ -138,13 +141,15 @@ pub fn plan_revert_page(
         if revert.chunk_id != Some(*chunk_id) && retry.is_none() {
             continue;
         }
-        let KeyPlan { restored, needs_marker, later_edit } = revert.finish(current_hashes[&**key]);
-        reply.reverted += u64::from(restored.is_some());
-        reply.unchanged += u64::from(restored.is_none() && later_edit.is_none());
+        let KeyPlan { restored, declaration, needs_marker, later_edit } = revert.finish(current_records[&**key].0);
+        let is_reverted = restored.is_some() || declaration.is_some();
+        reply.reverted += u64::from(is_reverted);
+        reply.unchanged += u64::from(!is_reverted && later_edit.is_none());
         reply.later_edits.extend(later_edit.map(|origin| LaterEdit { key: key.clone(), origin }));
-        let operation = match restored {
-            Some(record) => Operation { defer_index, ..create_operation(key, record) },
-            None if needs_marker => {
+        let operation = match (restored, declaration.map(DeclarationChanges::replace_with)) {
+            (Some(record), _) => Operation { defer_index, ..create_operation(key, record) },
+            (None, Some(declaration)) => Operation::new(key, Action::Declare { declaration, keep_declared: false }),
+            (None, None) if needs_marker => {
                 let record = read_record(key.as_bytes())?;
                 // After a marker, the revert of the caller's own later edit would restore that rank.
                 if !may_restore_rank && revert.max_rank > record.as_ref().map_or(0, |record| record.hints.rank.max(0)) {
@@ -154,7 +159,7 @@ pub fn plan_revert_page(
                 marked_keys.insert(key.clone());
                 create_operation(key, record)
             }
-            None => continue,
+            (None, None) => continue,
         };
         let (allow_wider_rows, if_unedited_since) = (request.allow_wider_rows, Some(history.version));
         operations.push(Operation { allow_wider_rows, if_unedited_since, ..operation });
@@ -214,17 +219,17 @@ fn read_target_page(history: &HistoryReader, target: &RevertTarget, cursor: Chun
     history.read_entry_page(history.list_chunk_ids(range.start.max(cursor)..range.end)?, is_selected)
 }
 
-/// Reads the edits since the start of `target`, and older ones that may be reverted. `current_hashes`
-/// has the content hash of each key.
+/// Reads the edits since the start of `target`, and older ones that may be reverted. `current_records`
+/// has the content hash and the declaration of each key.
 fn read_key_reverts<'a>(
     history: &HistoryReader,
-    current_hashes: &HashMap<&'a str, Option<HexHash>>,
+    current_records: &HashMap<&'a str, (Option<HexHash>, Declaration)>,
     target: &RevertTarget,
     editor: Option<&'a str>,
 ) -> Result<HashMap<&'a str, KeyRevert<'a>>> {
-    let create_revert = |(&key, &content_hash)| (key, KeyRevert::new(content_hash, editor));
-    let mut reverts = HashMap::<_, _>::from_iter(current_hashes.iter().map(create_revert));
-    let keys = Vec::from_iter(current_hashes.keys().copied());
+    let create_revert = |(&key, &(content_hash, declaration))| (key, KeyRevert::new(content_hash, declaration, editor));
+    let mut reverts = HashMap::<_, _>::from_iter(current_records.iter().map(create_revert));
+    let keys = Vec::from_iter(current_records.keys().copied());
     history.visit_entries(&keys, target.selection.versions.start..u64::MAX, |chunk_id, origin, entry| {
         reverts.get_mut(&*entry.key).expect("only `keys` are visited").add_entry(target, chunk_id, origin, entry);
         ControlFlow::Continue(())

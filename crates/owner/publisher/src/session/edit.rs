@@ -5,7 +5,7 @@ use tpir_protocol::declaration::DeclarationChanges;
 use tpir_protocol::edit::{HintChanges, Precondition};
 use tpir_protocol::provenance::{FIELD_COUNT, FieldMask};
 use tpir_store::View;
-use tpir_table::{LayoutId, MatrixId, Record, StoredRecord, TableError};
+use tpir_table::{Declaration, LayoutId, MatrixId, Record, StoredRecord, TableError};
 
 use crate::history::UneditedCondition;
 
@@ -70,6 +70,16 @@ impl ConditionalEdit {
 impl EditAction {
     pub fn is_declare(&self) -> bool {
         matches!(self, Self::Declare { .. })
+    }
+
+    /// Returns whether the action sets a field of the declaration, other than by removing it.
+    pub fn adds_declaration(&self) -> bool {
+        match self {
+            Self::Put(Put { declaration_changes: changes, .. }) | Self::Declare { declaration: changes, .. } => {
+                !changes.apply_to(Declaration::default()).is_empty()
+            }
+            Self::Delete(_) => false,
+        }
     }
 
     pub fn resolve_against(self, old_record: Option<&Record>) -> ResolvedAction {

@@ -1,0 +1,141 @@
+//! Declaring the format and the language of values.
+
+use serde_json::{Value, json};
+
+use crate::fixture::Fixture;
+
+const EDITOR: &str = "--config editor.toml";
+
+fn start_fixture() -> Fixture {
+    let fixture = Fixture::new();
+    fixture
+        .write_file("table.csv", "key,title,value\nen/dose,Dose,> 8 tablets\nen/cold,Cold,Rest\nes/dosis,Dosis,Ocho\n");
+    fixture.start_cluster("--import table.csv");
+    fixture.run_command("editor add cms --output cms.toml --config publisher-0/config.toml");
+    fixture
+}
+
+/// Runs the editing `command`, and asserts the value, the format and the language that a reader of `key` then gets.
+#[track_caller]
+fn assert_result(fixture: &Fixture, command: &str, key: &str, expected: Value) -> Value {
+    let report =
+        fixture.run_json_command(&format!("{command} {}", if command.contains("--config") { "" } else { EDITOR }));
+    let version = report["version"].as_u64().unwrap();
+    let result = fixture.run_json_command(&format!("get {key} --min-version {version} --config client.toml"));
+    let value = String::from_utf8(fixture.get_value(key, version)).unwrap();
+    assert_eq!(json!([value, result["format"], result["language"]]), expected, "{command}");
+    report
+}
+
+#[test]
+fn a_declaration_outlasts_edits_exports_and_a_relayout_and_is_no_search_term() {
+    let fixture = start_fixture();
+    for name in ["guide.MD", "guide.html", "guide.dat"] {
+        fixture.write_file(name, "a");
+    }
+    for (options, expected) in [
+        ("--file guide.MD --language PT-br --title Guide", json!(["a", "markdown", "pt-BR"])),
+        ("--value b --keywords fever", json!(["b", "markdown", "pt-BR"])),
+        ("--file guide.dat --no-keywords", json!(["a", "markdown", "pt-BR"])),
+        ("--file guide.html --language none", json!(["a", "html", null])),
+        ("--file guide.html --value-format none --language ar", json!(["a", null, "ar"])),
+        ("--value c --value-format markdown", json!(["c", "markdown", "ar"])),
+        ("--value c --no-title", json!(["c", "markdown", "ar"])),
+    ] {
+        assert_result(&fixture, &format!("put unlisted {options}"), "unlisted", expected);
+    }
+    let expected = json!(["c", "markdown", "ar"]);
+    let version = assert_result(&fixture, "table relayout", "unlisted", expected.clone())["version"].clone();
+    for term in ["markdown", "unlisted"] {
+        fixture.assert_exit_code(&format!("search {term} --config client.toml"), 1);
+    }
+    for name in ["backup.csv", "backup.jsonl"] {
+        fixture.run_command(&format!("export {name} {EDITOR}"));
+        assert_eq!(fixture.run_json_command(&format!("import {name} {EDITOR}"))["unchanged"], 4);
+        fixture.run_command(&format!("delete unlisted {EDITOR}"));
+        assert_result(&fixture, &format!("import {name} --overwrite-corrections"), "unlisted", expected.clone());
+    }
+    let report = assert_result(&fixture, "put unlisted --file guide.html", "unlisted", json!(["a", "html", "ar"]));
+    assert!(report["version"].as_u64() > version.as_u64());
+    assert_result(&fixture, &format!("put unlisted --as-before {}", report["version"]), "unlisted", expected);
+    fixture.assert_usage_error(&format!("put a --value a --language English {EDITOR}"), "BCP 47");
+    fixture.assert_usage_error(&format!("declare {EDITOR}"), "--value-format");
+}
+
+#[test]
+fn declaring_a_prefix_is_no_correction_and_hinders_no_revert_or_restore() {
+    let fixture = start_fixture();
+    let export_version = fixture.run_json_command(&format!("export before.csv {EDITOR}"))["version"].clone();
+    fixture.write_file("feed.csv", "key,title,value\nen/dose,Dose,> 80 tablets\nen/cold,Cold,Rest\n");
+    fixture.run_command("import feed.csv --import-id typo --config cms.toml");
+    fixture.run_command(&format!("put en/cold --value Rest --value-format text {EDITOR}"));
+
+    let declare = "declare --prefix en/ --value-format markdown --language en --import-id formats";
+    assert_result(&fixture, &format!("{declare} --dry-run"), "en/dose", json!(["> 80 tablets", null, null]));
+    let report = assert_result(&fixture, declare, "en/dose", json!(["> 80 tablets", "markdown", "en"]));
+    assert_eq!((&report["declared"], &report["kept_keys"]), (&json!(2), &json!(["en/cold"])));
+    assert_eq!(assert_result(&fixture, declare, "en/cold", json!(["Rest", "text", "en"]))["declared"], 0);
+    assert_result(&fixture, declare, "es/dosis", json!(["Ocho", null, null]));
+
+    let report = fixture.run_json_command("import feed.csv --config cms.toml");
+    assert_eq!((&report["unchanged"], &report["confirmed_edits"]), (&json!(2), &json!([])));
+    assert_result(&fixture, "revert typo", "en/dose", json!(["> 8 tablets", "markdown", "en"]));
+    fixture.write_file("feed.csv", "key,title,value\nen/dose,Dose,<b>6</b>\n");
+    assert_result(
+        &fixture,
+        "import feed.csv --value-format html --config cms.toml",
+        "en/dose",
+        json!(["<b>6</b>", "html", "en"]),
+    );
+    let restore = format!("import before.csv --keep-edits-after {export_version}");
+    assert_result(&fixture, &restore, "en/dose", json!(["> 8 tablets", "markdown", "en"]));
+    assert_result(&fixture, "import before.csv", "en/dose", json!(["> 8 tablets", "markdown", "en"]));
+
+    let declare = "declare --value-format none --overwrite --import-id removal";
+    assert_result(&fixture, declare, "en/cold", json!(["Rest", null, "en"]));
+    assert_eq!(assert_result(&fixture, "revert removal", "en/cold", json!(["Rest", "text", "en"]))["reverted"], 2);
+    assert_result(&fixture, "revert revert:removal", "en/cold", json!(["Rest", null, "en"]));
+    let report = fixture.run_json_command(&format!("revert formats {EDITOR}"));
+    assert_eq!((&report["reverted"], &report["later_edits"][0]["key"]), (&json!(1), &json!("en/dose")));
+}
+
+#[test]
+fn a_declaration_confirms_no_correction_and_an_import_that_declares_every_row_has_no_conflict() {
+    let fixture = start_fixture();
+    fixture.write_file("fix.csv", "key,value\nen/dose,> 6 tablets\n");
+    fixture.run_command(&format!("import fix.csv {EDITOR}"));
+    fixture.run_command("declare --language en --config cms.toml");
+    fixture.write_file("feed.csv", "key,value\nen/dose,> 7 tablets\n");
+    fixture.assert_exit_code("import feed.csv --config cms.toml", 3);
+    let command = "import table.csv --value-format markdown --config cms.toml";
+    let report = assert_result(&fixture, command, "en/cold", json!(["Rest", "markdown", "en"]));
+    assert_eq!((&report["changed"], &report["later_edits"][0]["key"]), (&json!(2), &json!("en/dose")));
+}
+
+#[test]
+fn full_keywords_and_a_declaration_never_displace_each_other() {
+    let fixture = start_fixture();
+    let keywords = "k".repeat(1023);
+    fixture.run_command(&format!("put en/cold --value Rest --keywords {keywords} {EDITOR}"));
+    let output = fixture.assert_exit_code(&format!("declare --value-format markdown --json {EDITOR}"), 3);
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&report["declared"], &report["skipped_keys"]), (&json!(2), &json!(["en/cold"])));
+    for options in ["en/cold --value-format text".into(), format!("en/dose --keywords {keywords}")] {
+        fixture.assert_usage_error(&format!("put {options} --value a {EDITOR}"), "the limit for both is 1024\n");
+    }
+}
+
+#[test]
+fn an_import_warns_of_markup_only_in_values_that_stay_undeclared() {
+    let fixture = start_fixture();
+    fixture.write_file("feed.csv", "key,value\nen/dose,> 8 tablets\nen/new,<p>New</p>\nen/cold,Rest\n");
+    let count_warnings = |options: &str| {
+        let output = fixture.assert_exit_code(&format!("import feed.csv --dry-run {options} {EDITOR}"), 0);
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        ["\"en/dose\", may be markdown", "\"en/new\", may be html"].map(|text| stderr.matches(text).count())
+    };
+    assert_eq!(count_warnings(""), [1, 1]);
+    assert_eq!(count_warnings("--value-format text"), [0, 0]);
+    fixture.run_command(&format!("declare --value-format markdown {EDITOR}"));
+    assert_eq!(count_warnings(""), [0, 1]);
+}
