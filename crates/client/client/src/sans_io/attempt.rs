@@ -11,7 +11,7 @@ use tpir_protocol::lookup::{QueryKind, QueryRequest};
 use super::metadata_cache::Snapshot;
 use super::operators::Operators;
 use super::request::RequestKind;
-use super::round::{Action, Round, RoundState};
+use super::round::{Action, MAX_RESEND_COUNT, Round, RoundState};
 use super::secret_query::{SecretQuery, Sharing};
 
 /// Which query an attempt sends.
@@ -104,22 +104,28 @@ impl Attempt {
         if !failed.is_empty() && round.list_refusers().is_empty() && (failed & round.list_resent()).is_empty() {
             return Action::Send(failed);
         }
-        let stalls_at = match round.evaluate_progress(operators, None, now) {
+        let stalls_at = match round.evaluate_progress(operators, now) {
             RoundState::OnTime { until } => return Action::WaitUntil(until),
             RoundState::Failed => return Action::End,
             RoundState::Late { stalls_at } => stalls_at,
         };
         let may_answer_resend = |operator| match round.get_member(operator) {
-            Some(member) if member.resend_count > 0 => operators.is_active_since(operator, member.sent_at),
+            Some(member) if round.has_other_endpoint(operator, operators, now) => {
+                member.count_endpoint_changes() < MAX_RESEND_COUNT
+            }
+            _ if !round.can_resend() => false,
+            Some(member) if member.count_resends() > 0 => operators.is_active_since(operator, member.sent_at),
             _ => !operators.seems_paused(operator, now),
         };
-        let has_alternative = (usable - pending).len() >= QUORUM_SIZE;
-        if round.can_resend() && (!has_alternative || pending.iter().all(may_answer_resend)) {
-            Action::Send(pending)
-        } else if has_alternative {
+        // Without a third answer, the link or the load may be the cause, and another quorum would add to it.
+        let has_alternative = round.get_typical_latency().is_some() && (usable - pending).len() >= QUORUM_SIZE;
+        let repeated = round.list_resendable(operators, now);
+        if has_alternative && repeated.filter(may_answer_resend) != pending {
             Action::End
-        } else {
+        } else if repeated.is_empty() {
             Action::WaitUntil(stalls_at)
+        } else {
+            Action::Send(repeated)
         }
     }
 }

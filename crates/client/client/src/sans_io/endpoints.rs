@@ -70,17 +70,17 @@ impl EndpointPool {
     }
 
     /// Chooses the endpoint of a request sent at `now`. Other operators have answered requests sent at
-    /// `progress_time`. Some endpoint is always chosen, and `avoided` only if no other is usable.
+    /// `progress_time`. Some endpoint is always chosen, and one of `avoided` only if no other is usable.
     pub(super) fn choose_endpoint(
         &mut self,
-        avoided: Option<&str>,
+        avoided: &[Arc<str>],
         now: Duration,
         progress_time: Duration,
         rng: &mut StdRng,
     ) -> Arc<str> {
-        let is_serving = |entry: &Entry| entry.is_healthy(Health::Serving, now) && !entry.is_stalled(progress_time);
-        let is_other = |entry: &Entry| avoided != Some(&entry.address);
-        let has_other = self.entries.iter().any(|entry| is_serving(entry) && is_other(entry));
+        let is_serving = |entry: &Entry| entry.is_serving(now, progress_time);
+        let is_other = |entry: &Entry| !avoided.contains(&entry.address);
+        let has_other = self.has_other_endpoint(avoided, now, progress_time);
         let is_usable = |entry: &Entry| is_serving(entry) && (is_other(entry) || !has_other);
         let sticky_index = (self.sticky_endpoint.as_ref())
             .filter(|(_, expires_at)| self.policy != EndpointPolicy::Spread && now < *expires_at)
@@ -102,6 +102,11 @@ impl EndpointPool {
         });
         self.entries[index].waiting_since.get_or_insert(now);
         self.entries[index].address.clone()
+    }
+
+    /// Returns whether [`Self::choose_endpoint`] would choose a serving endpoint that is not in `avoided`.
+    pub(super) fn has_other_endpoint(&self, avoided: &[Arc<str>], now: Duration, progress_time: Duration) -> bool {
+        self.entries.iter().any(|entry| entry.is_serving(now, progress_time) && !avoided.contains(&entry.address))
     }
 
     /// Returns unhealthy endpoints to test with a head request, so that no query is spent on the test.
@@ -208,6 +213,10 @@ impl Entry {
 
     fn is_healthy(&self, worst_health: Health, now: Duration) -> bool {
         self.health <= worst_health || now >= self.health_updated_at + AVOIDANCE_DURATION
+    }
+
+    fn is_serving(&self, now: Duration, progress_time: Duration) -> bool {
+        self.is_healthy(Health::Serving, now) && !self.is_stalled(progress_time)
     }
 
     fn awaits_first_reply(&self) -> bool {

@@ -9,14 +9,8 @@ use rand::rngs::StdRng;
 use tpir_pir::{MAX_FAULT_COUNT, OperatorSet, QUORUM_SIZE};
 
 use super::request::{MIN_IDLE_TIMEOUT, Request};
-use super::round::{Action, MIN_LATE_MARGIN, Purpose, Round, RoundState};
+use super::round::{Action, DEFAULT_HEAD_LATENCY, MIN_LATE_MARGIN, Purpose, Round, RoundState};
 use super::session::SessionState;
-
-/// The latency to expect while fewer than three heads have arrived. Other endpoints are tried after three times this.
-const DEFAULT_HEAD_LATENCY: Duration = Duration::from_millis(800);
-/// After one or two heads, the others are expected within this multiple of their latency, and at least a fifth of the
-/// default. Two fast liars can thereby cause further head requests, but nothing else.
-const EARLY_HEAD_LATENCY_FACTOR: u32 = 5;
 
 impl SessionState {
     /// Starts a round for a lookup of age `lookup_age`, and returns it with its requests. If `members` is `None`, the
@@ -44,12 +38,7 @@ impl SessionState {
         rng: &mut StdRng,
         now: Duration,
     ) -> Vec<Request> {
-        // A first resend that follows three other heads stays on its connection, since one reply may have stalled.
-        let get_avoided_endpoint = |operator| {
-            let member = round.get_member(operator)?;
-            (member.resend_count > 0 || round.get_typical_latency().is_none()).then(|| member.endpoint.clone())
-        };
-        let requests = self.create_head_requests(operators, round.id(), get_avoided_endpoint, rng, now);
+        let requests = self.create_head_requests(operators, round, rng, now);
         requests.iter().for_each(|request| round.add_request(request));
         requests
     }
@@ -63,11 +52,7 @@ impl SessionState {
         if is_probing && !round.list_pending().is_empty() && now < probe_deadline {
             return Action::WaitUntil(probe_deadline);
         }
-        let default_latency = round.get_latest_success_latency().map_or(DEFAULT_HEAD_LATENCY, |latency| {
-            (latency * EARLY_HEAD_LATENCY_FACTOR)
-                .clamp(DEFAULT_HEAD_LATENCY / EARLY_HEAD_LATENCY_FACTOR, DEFAULT_HEAD_LATENCY)
-        });
-        let state = round.evaluate_progress(&self.operators, Some(default_latency), now);
+        let state = round.evaluate_progress(&self.operators, now);
         if successes.len() >= QUORUM_SIZE {
             // A stalled feed would hold the lookup at an old version.
             let undesirable = undesirable | successes.filter(|id| self.statuses.is_feed_stalled(id, now));
@@ -78,10 +63,8 @@ impl SessionState {
                 _ => Action::End,
             };
         }
-        // Without a third head, the link or the client may be what is slow, so only other replicas are worth a request.
         let has_third_head = round.get_typical_latency().is_some();
-        let may_try_replica = |operator| !successes.is_empty() && self.operators.has_several_endpoints(operator);
-        let repeated = round.list_pending().filter(|id| round.can_resend() && (has_third_head || may_try_replica(id)));
+        let repeated = round.list_resendable(&self.operators, now);
         // Operators that shed a connection do so at the same moment, and then the other two would as well.
         let mut failures_end_at = self.operators.get_last_failure_time(round.list_failed()) + MIN_LATE_MARGIN;
         // A new reader tells overload from an outage by whether the remaining connections are closed too.

@@ -78,7 +78,7 @@ impl SessionState {
         });
         let kind = RequestKind::Metadata { matrix, manifest_hash, base: base.map(|base| base.metadata) };
         let round = round.get_or_insert_with(|| Round::new(self.allocate_round_id(), Purpose::Metadata, now));
-        let request = Request::new(self.create_context(source, None, round.id(), kind, rng, now), body.into());
+        let request = Request::new(self.create_context(source, &[], round.id(), kind, rng, now), body.into());
         round.add_request(&request);
         self.matrices[matrix].download.insert(Round::new(round.id(), Purpose::Metadata, now)).add_request(&request);
         Some(request)

@@ -78,10 +78,6 @@ impl Operators {
         &self.operators[operator.index()].endpoints
     }
 
-    pub(super) fn has_several_endpoints(&self, operator: OperatorId) -> bool {
-        self.operators[operator.index()].endpoints.count_endpoints() > 1
-    }
-
     fn get_activity(&self, operator: OperatorId) -> &Activity {
         &self.operators[operator.index()].activity
     }

@@ -47,7 +47,13 @@ impl Session {
             };
             state.matrices[matrix].download.take_if(|download| is_success || is_source(download));
         }
-        Event { operator: context.operator, round_id: context.round_id, received_at: now, reply }
+        Event {
+            operator: context.operator,
+            round_id: context.round_id,
+            sent_at: context.sent_at,
+            received_at: now,
+            reply,
+        }
     }
 
     /// Records the [`tpir_protocol::advice::ADVICE_HEADER`] of a reply. Call it before [`Self::handle_reply`].

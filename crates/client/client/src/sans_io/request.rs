@@ -52,6 +52,7 @@ pub struct RequestContext {
 pub struct Event {
     pub(super) operator: OperatorId,
     pub(super) round_id: u64,
+    pub(super) sent_at: Duration,
     pub(super) received_at: Duration,
     pub(super) reply: Reply,
 }

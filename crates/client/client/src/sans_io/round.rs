@@ -1,10 +1,11 @@
-//! Concurrent requests for heads, metadata or answers, their replies so far, and the one rule for lateness.
+//! Concurrent requests for heads, metadata or answers, their replies so far, and the rules for lateness and resends.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tpir_pir::{MAX_FAULT_COUNT, OPERATOR_COUNT, OperatorId, OperatorSet, QUORUM_SIZE};
 
+use super::backlog::MIN_BACKOFF;
 use super::operators::{MAX_EXCESS_DELAY, Operators};
 use super::request::{Event, MIN_IDLE_TIMEOUT, Reply, Request};
 
@@ -15,7 +16,17 @@ const STALL_LATENCY_FACTOR: u32 = 4;
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a version refusal, the outstanding replies may be those of the liars whose claims selected the version.
 const MIN_STALL_TIMEOUT_AFTER_VERSION_REFUSAL: Duration = Duration::from_millis(100);
-const MAX_RESEND_COUNT: u32 = 2;
+/// Further resends go only to endpoints that the round has not asked, at doubling intervals.
+pub(super) const MAX_RESEND_COUNT: u32 = 2;
+/// The latency to expect before the first head. Other endpoints are tried after three times this.
+pub(super) const DEFAULT_HEAD_LATENCY: Duration = Duration::from_millis(800);
+/// After one or two replies, the next is expected within this multiple of their latency, even on a link that carries one
+/// request at a time.
+const EARLY_LATENCY_FACTOR: u32 = 2;
+/// Replaces [`EARLY_LATENCY_FACTOR`] while an operator is overloaded, since latencies then vary widely.
+const OVERLOADED_EARLY_LATENCY_FACTOR: u32 = 5;
+/// Two fast operators cannot make a round expect its third reply sooner.
+const MIN_EARLY_LATENCY: Duration = Duration::from_millis(160);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -31,15 +42,18 @@ pub(super) struct Round {
     /// The round stalls at the latest when fewer than three operators have sent anything for this long.
     pub(super) idle_timeout: Duration,
     members: [Option<Member>; OPERATOR_COUNT],
-    /// In order of arrival.
+    /// Measured from the start of the round, in order of arrival.
     success_latencies: Vec<Duration>,
+    /// The longest latency of the first three successes, measured from each one's request, which may be a resend.
+    request_latency: Duration,
 }
 
+#[derive(Default)]
 pub(super) struct Member {
-    /// The endpoint of the latest request, and when that was sent.
-    pub(super) endpoint: Arc<str>,
+    /// The endpoint of each request. Never empty.
+    endpoints: Vec<Arc<str>>,
+    /// When the latest request was sent.
     pub(super) sent_at: Duration,
-    pub(super) resend_count: u32,
     outstanding_count: u32,
     /// The first success, or else the last reply once no request is outstanding.
     reply: Option<Reply>,
@@ -62,10 +76,34 @@ pub(super) enum Action {
     End,
 }
 
+impl Member {
+    /// Returns the endpoint of the latest request.
+    pub(super) fn get_endpoint(&self) -> &str {
+        &self.endpoints[self.endpoints.len() - 1]
+    }
+
+    pub(super) fn count_resends(&self) -> u32 {
+        self.endpoints.len() as u32 - 1
+    }
+
+    /// Returns the number of resends that went to another endpoint than the request before.
+    pub(super) fn count_endpoint_changes(&self) -> u32 {
+        self.endpoints.windows(2).filter(|pair| pair[0] != pair[1]).count() as u32
+    }
+}
+
 impl Round {
     pub(super) fn new(id: u64, purpose: Purpose, now: Duration) -> Self {
-        let (members, success_latencies) = Default::default();
-        Self { id, purpose, started_at: now, idle_timeout: MIN_IDLE_TIMEOUT, members, success_latencies }
+        let (members, success_latencies, request_latency) = Default::default();
+        Self {
+            id,
+            purpose,
+            started_at: now,
+            idle_timeout: MIN_IDLE_TIMEOUT,
+            members,
+            success_latencies,
+            request_latency,
+        }
     }
 
     pub(super) fn id(&self) -> u64 {
@@ -78,11 +116,10 @@ impl Round {
 
     /// Records the first request to an operator, or a resend to one that has not succeeded.
     pub(super) fn add_request(&mut self, request: &Request) {
-        let (endpoint, sent_at) = (request.endpoint.clone(), request.context.sent_at);
-        let member = &mut self.members[request.operator.index()];
-        let (resend_count, outstanding_count) =
-            member.as_ref().map_or((0, 1), |member| (member.resend_count + 1, member.outstanding_count + 1));
-        *member = Some(Member { endpoint, sent_at, resend_count, outstanding_count, reply: None });
+        let member = self.members[request.operator.index()].get_or_insert_default();
+        member.endpoints.push(request.endpoint.clone());
+        member.outstanding_count += 1;
+        (member.sent_at, member.reply) = (request.context.sent_at, None);
     }
 
     pub(super) fn handle_event(&mut self, event: Event) {
@@ -91,6 +128,9 @@ impl Round {
         };
         member.outstanding_count -= 1;
         let is_success = matches!(event.reply, Reply::Success(_));
+        if is_success && self.success_latencies.len() <= MAX_FAULT_COUNT {
+            self.request_latency = self.request_latency.max(event.received_at.saturating_sub(event.sent_at));
+        }
         self.success_latencies.extend(is_success.then(|| event.received_at.saturating_sub(self.started_at)));
         member.reply = (is_success || member.outstanding_count == 0).then_some(event.reply);
     }
@@ -115,7 +155,7 @@ impl Round {
     }
 
     pub(super) fn list_resent(&self) -> OperatorSet {
-        self.filter_members(|member| member.resend_count > 0)
+        self.filter_members(|member| member.count_resends() > 0)
     }
 
     pub(super) fn list_pending(&self) -> OperatorSet {
@@ -150,7 +190,44 @@ impl Round {
     }
 
     pub(super) fn can_resend(&self) -> bool {
-        (self.list_pending() & self.filter_members(|member| member.resend_count >= MAX_RESEND_COUNT)).is_empty()
+        self.count_resends() < MAX_RESEND_COUNT
+    }
+
+    /// Returns the most resends that any pending member has received.
+    fn count_resends(&self) -> u32 {
+        let pending = self.members.iter().flatten().filter(|member| member.reply.is_none());
+        pending.map(Member::count_resends).max().unwrap_or(0)
+    }
+
+    /// Returns the pending members that a late round asks again: those with an endpoint that it has not asked, once one
+    /// reply shows that the link works. Only a third reply shows that a member is worth a second request at the same endpoint.
+    pub(super) fn list_resendable(&self, operators: &Operators, now: Duration) -> OperatorSet {
+        if self.can_resend() && self.get_typical_latency().is_some() {
+            return self.list_pending();
+        }
+        let may_fail_over =
+            !self.success_latencies.is_empty() && (self.can_resend() || !self.has_overload(operators, now));
+        self.list_pending().filter(|operator| may_fail_over && self.has_other_endpoint(operator, operators, now))
+    }
+
+    /// Returns whether `operator` has a serving endpoint that the round has not asked.
+    pub(super) fn has_other_endpoint(&self, operator: OperatorId, operators: &Operators, now: Duration) -> bool {
+        let asked = self.list_avoided_endpoints(operator, false);
+        operators.get_endpoint_pool(operator).has_other_endpoint(asked, now, operators.get_progress_time())
+    }
+
+    /// Returns the endpoints at which the round has asked `operator`. If `prefers_connection`, the first resend to a late
+    /// member after a third reply avoids none, since only one reply may have stalled.
+    pub(super) fn list_avoided_endpoints(&self, operator: OperatorId, prefers_connection: bool) -> &[Arc<str>] {
+        let may_have_stalled = |member: &Member| {
+            member.reply.is_none() && member.count_resends() == 0 && self.get_typical_latency().is_some()
+        };
+        let member = self.get_member(operator).filter(|member| !(prefers_connection && may_have_stalled(member)));
+        member.map_or(&[], |member| &member.endpoints)
+    }
+
+    fn has_overload(&self, operators: &Operators, now: Duration) -> bool {
+        !(operators.list_overloaded(now) | operators.list_rejecting(self.started_at)).is_empty()
     }
 
     /// Returns the latency of the third success, which two liars cannot make lower than every honest operator's.
@@ -159,19 +236,27 @@ impl Round {
         self.success_latencies.get(MAX_FAULT_COUNT).copied()
     }
 
-    pub(super) fn get_latest_success_latency(&self) -> Option<Duration> {
-        self.success_latencies.last().copied()
+    /// Returns the time that an outstanding request should take, or `None` if nothing shows how slow the link is.
+    fn estimate_latency(&self, operators: &Operators, now: Duration) -> Option<Duration> {
+        let early_latency = match self.success_latencies.len() {
+            0 => return (self.purpose == Purpose::Heads).then_some(DEFAULT_HEAD_LATENCY),
+            1..=MAX_FAULT_COUNT => self.request_latency,
+            _ => return Some(self.request_latency),
+        };
+        let factor =
+            if self.has_overload(operators, now) { OVERLOADED_EARLY_LATENCY_FACTOR } else { EARLY_LATENCY_FACTOR };
+        Some(if self.purpose == Purpose::Heads {
+            (early_latency * factor).clamp(MIN_EARLY_LATENCY, DEFAULT_HEAD_LATENCY)
+        } else {
+            // The first answers may come from liars, or from operators with a faster device.
+            let advised_latency = operators.estimate_round_trip() + operators.get_advised_delay(now);
+            (early_latency.max(advised_latency) * factor).max(MIN_EARLY_LATENCY)
+        })
     }
 
-    /// `default_latency` is what to expect until there is a third success.
-    pub(super) fn evaluate_progress(
-        &self,
-        operators: &Operators,
-        default_latency: Option<Duration>,
-        now: Duration,
-    ) -> RoundState {
+    pub(super) fn evaluate_progress(&self, operators: &Operators, now: Duration) -> RoundState {
         let stalls_at = self.compute_stall_deadline(operators);
-        let latency = self.get_typical_latency().or(default_latency);
+        let latency = self.estimate_latency(operators, now);
         match latency.map_or(stalls_at, |latency| self.compute_late_time(operators, latency, now)) {
             _ if !self.can_progress() || now >= stalls_at => RoundState::Failed,
             late_at if now < late_at => RoundState::OnTime { until: late_at.min(stalls_at) },
@@ -191,9 +276,12 @@ impl Round {
             Purpose::Answers => operators.estimate_excess_delay(pending, members, now),
             Purpose::Heads | Purpose::Metadata => Duration::ZERO,
         };
-        // What follows the last resend costs a whole round.
-        let latency = (latency + queueing_delay) * if self.can_resend() { 1 } else { 2 };
-        let last_success_at = self.started_at + self.get_latest_success_latency().unwrap_or_default();
+        let latency = match self.count_resends() {
+            ..MAX_RESEND_COUNT => latency + queueing_delay,
+            // What follows costs a whole round or a further connection.
+            count => (latency + queueing_delay).max(MIN_BACKOFF) * 2_u32.saturating_pow(count - 1),
+        };
+        let last_success_at = self.started_at + self.success_latencies.last().copied().unwrap_or_default();
         let active_at = operators.get_backlog_activity_time(members, self.started_at).max(last_success_at);
         active_at.clamp(sent_at + latency, sent_at + latency * STALL_LATENCY_FACTOR) + MIN_LATE_MARGIN.max(latency / 5)
     }

@@ -23,7 +23,7 @@ use super::operator_list::OperatorList;
 use super::operators::Operators;
 use super::request::{Request, RequestContext, RequestKind};
 use super::rival_chains::OperatorChains;
-use super::round::Round;
+use super::round::{Purpose, Round};
 use super::statuses::Statuses;
 
 /// A busy client sends heads this often, to learn of added, drained and recovered endpoints.
@@ -130,7 +130,7 @@ impl SessionState {
     pub(super) fn create_context(
         &mut self,
         operator: OperatorId,
-        avoided_endpoint: Option<&str>,
+        avoided_endpoints: &[Arc<str>],
         round_id: u64,
         kind: RequestKind,
         rng: &mut StdRng,
@@ -139,15 +139,14 @@ impl SessionState {
         self.operators.record_request(operator);
         let progress_time = self.operators.get_progress_time();
         let endpoint =
-            self.operators.get_endpoints(operator).choose_endpoint(avoided_endpoint, now, progress_time, rng);
+            self.operators.get_endpoints(operator).choose_endpoint(avoided_endpoints, now, progress_time, rng);
         RequestContext { operator, endpoint, sent_at: now, round_id, kind, trust_revision: self.trust_revision }
     }
 
     pub(super) fn create_head_requests(
         &mut self,
         operators: OperatorSet,
-        round_id: u64,
-        get_avoided_endpoint: impl Fn(OperatorId) -> Option<Arc<str>>,
+        round: &Round,
         rng: &mut StdRng,
         now: Duration,
     ) -> Vec<Request> {
@@ -156,8 +155,8 @@ impl SessionState {
         let mut operators = Vec::from_iter(operators.iter());
         operators.shuffle(rng);
         let create_request = |id| {
-            let context =
-                self.create_context(id, get_avoided_endpoint(id).as_deref(), round_id, RequestKind::Head, rng, now);
+            let avoided_endpoints = round.list_avoided_endpoints(id, true);
+            let context = self.create_context(id, avoided_endpoints, round.id(), RequestKind::Head, rng, now);
             Request::new(context, self.encode_head_request(id))
         };
         operators.into_iter().map(create_request).collect()
@@ -174,7 +173,7 @@ impl SessionState {
         let (round_id, body) =
             (self.allocate_round_id(), Bytes::from(encode(&Report { suspects: suspects.iter().collect() })));
         let contexts =
-            recipients.iter().map(|id| self.create_context(id, None, round_id, RequestKind::Report, rng, now));
+            recipients.iter().map(|id| self.create_context(id, &[], round_id, RequestKind::Report, rng, now));
         contexts.map(|context| Request::new(context, body.clone())).collect()
     }
 
@@ -189,7 +188,8 @@ impl SessionState {
             return Vec::new();
         }
         let round_id = self.allocate_round_id();
-        let mut requests = self.create_head_requests(OperatorSet::ALL, round_id, |_| None, rng, now);
+        let mut requests =
+            self.create_head_requests(OperatorSet::ALL, &Round::new(round_id, Purpose::Heads, now), rng, now);
         let progress_time = self.operators.get_progress_time();
         for operator in OperatorId::all() {
             for endpoint in self.operators.get_endpoints(operator).choose_probe_targets(progress_time) {
@@ -209,14 +209,19 @@ impl SessionState {
         }
         self.advice_refreshed_at = Some(now);
         let (round_id, operators) = (self.allocate_round_id(), self.operators.list_overloaded(now));
-        self.create_head_requests(operators, round_id, |_| None, rng, now)
+        self.create_head_requests(operators, &Round::new(round_id, Purpose::Heads, now), rng, now)
     }
 
     /// Sets the health of the endpoints at which `round` last asked `operators`.
     pub(super) fn mark_endpoints(&mut self, round: &Round, operators: OperatorSet, health: Health, now: Duration) {
         for operator in operators.iter() {
             let Some(member) = round.get_member(operator) else { continue };
-            self.operators.get_endpoints(operator).record_reply(&member.endpoint, Some(health), member.sent_at, now);
+            self.operators.get_endpoints(operator).record_reply(
+                member.get_endpoint(),
+                Some(health),
+                member.sent_at,
+                now,
+            );
         }
     }
 

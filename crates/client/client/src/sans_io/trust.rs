@@ -130,7 +130,7 @@ impl SessionState {
         let create_request = |operator| {
             let body = encode(&RootRequest { serial: self.operator_list.get_serial(), update: None });
             let round_id = self.allocate_round_id();
-            Request::new(self.create_context(operator, None, round_id, RequestKind::Root, rng, now), body.into())
+            Request::new(self.create_context(operator, &[], round_id, RequestKind::Root, rng, now), body.into())
         };
         operators.iter().map(create_request).collect()
     }

@@ -32,3 +32,4 @@ mod root;
 mod root_storage;
 #[cfg(feature = "native")]
 mod search;
+mod silent_replicas;

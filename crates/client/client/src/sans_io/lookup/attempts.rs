@@ -107,19 +107,16 @@ impl Lookup {
         Phase::AwaitingAnswers { round_id }
     }
 
-    /// Sends each of `members` its share of an attempt. A resend goes to another replica if there is one, except a
-    /// browser's first: its endpoint has just sent a head, and a new connection would make the resend late too.
+    /// Sends each of `members` its share of an attempt. A browser's first resend may keep its connection: its endpoint
+    /// has just sent a head, and a new connection would make the resend late too.
     fn send_queries(&mut self, attempt_index: usize, members: OperatorSet, now: Duration) {
         let (attempt, mut session) = (&mut self.attempts[attempt_index], self.session.lock());
         for member in members.iter() {
-            let is_late = attempt.round.list_pending().contains(member);
-            let keeps_connection = is_late && session.operators.get_endpoints(member).is_for_browser();
-            let previous_endpoint = (attempt.round.get_member(member))
-                .filter(|member| member.resend_count > 0 || !keeps_connection)
-                .map(|member| &*member.endpoint);
+            let is_for_browser = session.operators.get_endpoints(member).is_for_browser();
+            let avoided_endpoints = attempt.round.list_avoided_endpoints(member, is_for_browser);
             let (kind, body) = attempt.encode_request(member, self.retry_policy.priority);
             let context =
-                session.create_context(member, previous_endpoint, attempt.round.id(), kind, &mut self.rng, now);
+                session.create_context(member, avoided_endpoints, attempt.round.id(), kind, &mut self.rng, now);
             let request = Request::new(context, body.into());
             attempt.round.idle_timeout = request.idle_timeout;
             attempt.round.add_request(&request);

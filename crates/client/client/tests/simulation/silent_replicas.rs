@@ -1,0 +1,130 @@
+//! One replica of every operator drops all packets.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use tpir_client::EndpointPolicy;
+use tpir_protocol::advice::Advice;
+use tpir_protocol::lookup::HEAD_PATH;
+
+use crate::driver::{Reader, Response, START_TIME, SentRequest, Simulation};
+use crate::failover::create_simulation;
+use crate::operator::{QUERY_LATENCY, respond_honestly};
+use crate::privacy::assert_key_independence;
+use crate::table::format_address;
+
+/// Three replicas of two shards.
+const ENDPOINT_COUNT: usize = 6;
+const SILENT_ENDPOINT_COUNT: usize = 2;
+const MAX_EXTRA_LATENCY: Duration = Duration::from_millis(500);
+const POLICIES: [EndpointPolicy; 3] = [EndpointPolicy::Sticky, EndpointPolicy::Spread, EndpointPolicy::Browser];
+
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    policy: EndpointPolicy,
+    /// This many operators refuse every connection.
+    down_count: usize,
+    /// From this time, the first replica of each operator is silent.
+    silence_time: Duration,
+}
+
+impl Scenario {
+    fn create_simulation(self, seed: u64) -> Simulation<'static> {
+        create_simulation(seed, ENDPOINT_COUNT, self.policy, move |request| {
+            let is_at = |index| request.endpoint.ends_with(&format_address(request.operator, index));
+            if request.operator.index() < self.down_count {
+                Response::CONNECTION_REFUSED
+            } else if request.time >= self.silence_time && (0..SILENT_ENDPOINT_COUNT).any(is_at) {
+                Response::SILENCE
+            } else {
+                respond_honestly(request)
+            }
+        })
+    }
+
+    /// Returns the p99 latency of the last of `lookup_count` consecutive lookups, over 600 clients.
+    fn measure_p99(self, lookup_count: usize) -> Duration {
+        let measure_latency = |seed| {
+            let mut simulation = self.create_simulation(seed);
+            let completions = (0..lookup_count).map(|index| {
+                simulation.now = simulation.now.max(START_TIME + Duration::from_secs(index as u64));
+                simulation.run_lookup("key-1")
+            });
+            let completion = Vec::from_iter(completions).pop().unwrap();
+            assert!(completion.result.is_ok() && !simulation.has_repeated_share(), "{self:?}, {seed}: {completion:?}");
+            completion.latency
+        };
+        let mut latencies = Vec::from_iter((0..600).map(measure_latency));
+        latencies.sort_unstable();
+        let p99 = latencies[latencies.len() * 99 / 100 - 1];
+        println!("{self:?}, lookup {lookup_count}: p99 {p99:?}, maximum {:?}", latencies[latencies.len() - 1]);
+        p99
+    }
+}
+
+/// The replicas fall silent just before a client's last lookup.
+fn assert_short_tail(lookup_count: usize) {
+    let silence_time = START_TIME + Duration::from_secs(lookup_count as u64 - 1);
+    let scenarios =
+        POLICIES.into_iter().flat_map(|policy| [0, 2].map(|down_count| Scenario { policy, down_count, silence_time }));
+    let misses = Vec::from_iter(scenarios.filter(|&scenario| {
+        let control = Scenario { silence_time: Duration::MAX, ..scenario };
+        scenario.measure_p99(lookup_count) > control.measure_p99(lookup_count) + MAX_EXTRA_LATENCY
+    }));
+    assert!(misses.is_empty(), "{misses:?}");
+}
+
+#[test]
+fn new_reader_leaves_silent_replicas_within_half_a_second() {
+    assert_short_tail(1);
+}
+
+#[test]
+fn connected_reader_leaves_silent_replicas_within_half_a_second() {
+    assert_short_tail(2);
+}
+
+#[test]
+fn silent_replicas_are_left_in_the_same_way_for_every_key() {
+    for (seed, policy) in (0..12).zip(POLICIES.into_iter().cycle()) {
+        let scenario = Scenario { policy, down_count: 2, silence_time: START_TIME + Duration::from_millis(200) };
+        assert_key_independence(|| scenario.create_simulation(seed), Reader::Same, 10);
+    }
+}
+
+/// Operators 1 and 2 answer at once. The others take `delay` for a query and say so.
+fn respond_with_two_fast_operators(delay: Duration, request: &SentRequest) -> Response {
+    let delay = if request.operator.index() < 2 { Duration::ZERO } else { delay };
+    let response = Response { advice: Some(Advice { delay, ..Advice::default() }), ..respond_honestly(request) };
+    if request.is_query() { response.with_delay(delay + Duration::from_millis(1)) } else { response }
+}
+
+#[test]
+fn two_fast_operators_cause_no_resend_to_slow_ones() {
+    for delay in [QUERY_LATENCY, Duration::from_millis(300), Duration::from_secs(2)] {
+        for seed in 0..20 {
+            let respond = |request: &SentRequest| respond_with_two_fast_operators(delay, request);
+            let mut simulation = create_simulation(seed, ENDPOINT_COUNT, EndpointPolicy::Sticky, respond);
+            assert!(simulation.run_lookup("key-1").result.is_ok());
+            assert_eq!(simulation.requests.iter().filter(|request| request.is_query()).count(), 5, "{delay:?}, {seed}");
+        }
+    }
+}
+
+#[test]
+fn reader_asks_no_further_endpoints_of_a_late_operator_while_others_are_overloaded() {
+    for seed in 0..20 {
+        let mut simulation = create_simulation(seed, 50, EndpointPolicy::Sticky, |request| {
+            let advice = Some(Advice { min_priority: 1, ..Advice::default() });
+            let response = Response { advice, ..respond_honestly(request) };
+            let is_late = request.operator.index() < 3 && request.path == HEAD_PATH;
+            if is_late { response.with_delay(Duration::from_millis(900)) } else { response }
+        });
+        assert!(simulation.run_lookup("key-1").result.is_ok());
+        for operator_index in 0..3 {
+            let requests = simulation.requests.iter().filter(|request| request.operator.index() == operator_index);
+            let endpoints = HashSet::<_>::from_iter(requests.map(|request| &request.endpoint));
+            assert!(endpoints.len() <= 3, "seed {seed}: {endpoints:?}");
+        }
+    }
+}
