@@ -2,10 +2,10 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { mkdir, symlink } from "node:fs/promises";
+import { mkdir, readFile, symlink } from "node:fs/promises";
 import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
-import { after, before, describe, test } from "node:test";
+import { after, before, describe, type TestContext, test } from "node:test";
 import { MessagePort, type Worker } from "node:worker_threads";
 import { type ClientConfig, createClient, DirectoryFloorStore, type LookupResult, loadConfig } from "tpir-client/node";
 import { IndexedDbFloorStore } from "../src/floor/indexeddb-store.js";
@@ -13,10 +13,16 @@ import { ReservationChannel } from "../src/floor/reservation-channel.js";
 import { ResultReceiver, sendResult } from "../src/result-channel.js";
 import { ActivityTracker } from "../src/workers/activity-tracker.js";
 import { DecoderQueue } from "../src/workers/decoder-queue.js";
+import { Http2Transport } from "../src/workers/http2-transport.js";
+import { LookupDriver } from "../src/workers/lookup-driver.js";
 import { Semaphore } from "../src/workers/semaphore.js";
 import { StallMonitor } from "../src/workers/stall-monitor.js";
+import { StartLimiter } from "../src/workers/start-limiter.js";
+import { StoredState } from "../src/workers/stored-state.js";
 import { sleep, spinUntil } from "../src/workers/timers.js";
+import { initSync, type Session } from "../wasm/tpir_wasm.js";
 import { TestCluster } from "./support/cluster.js";
+import { waitUntil } from "./support/server.js";
 
 const ACCEPTS_LATE_RESULT = { acceptsLateResult: true };
 const workers: Worker[] = [];
@@ -24,6 +30,32 @@ process.on("worker", (worker) => workers.push(worker));
 
 let cluster: TestCluster;
 let config: ClientConfig;
+
+/** Runs a lookup with a browser's `StartLimiter`. The lookup cannot verify until `unblockLookup` has been called. */
+async function assertStartEndsBefore(
+  context: TestContext,
+  minVersion: bigint,
+  transport: Http2Transport,
+  unblockLookup: () => unknown,
+) {
+  initSync({ module: await readFile("wasm/tpir_wasm_bg.wasm") });
+  const endStart = context.mock.fn();
+  context.mock.method(StartLimiter.prototype, "beginStart", async () => endStart);
+  const createStoredState = (session: Session) => new StoredState(session, null, false, undefined, () => {});
+  // The driver limits starts only on a platform without `setImmediate`.
+  const { setImmediate } = globalThis;
+  Object.assign(globalThis, { setImmediate: undefined });
+  const driver = new LookupDriver(config, 120_000, transport, createStoredState, () => {});
+  Object.assign(globalThis, { setImmediate });
+  context.after(() => driver.close());
+  const lookup = driver.runOperation({
+    acceptsLateResult: false,
+    reportBytes: () => {},
+    startPlanner: (session) => session.startLookup(Buffer.from("awaited"), minVersion, performance.now()),
+    runDecoderStep: async () => ({ isLate: false, output: Promise.resolve() }),
+  });
+  await Promise.all([lookup, waitUntil(() => endStart.mock.callCount() > 0).finally(unblockLookup)]);
+}
 
 describe("the Node.js client's workers", () => {
   before(async () => {
@@ -53,6 +85,25 @@ describe("the Node.js client's workers", () => {
     context.mock.timers.tick(500);
     await Promise.all([...operations, runOperation("new")]);
     assert.deepEqual(names, ["running", "new", "old"]);
+  });
+
+  test("end a browser's start of a lookup that waits for a version", async (context) => {
+    const minVersion = (await cluster.putRecord("awaited", "Awaited", "old")) + 1n;
+    await assertStartEndsBefore(context, minVersion, new Http2Transport(), () =>
+      cluster.putRecord("awaited", "Awaited", "new"),
+    );
+  });
+
+  test("end a browser's start of a lookup that waits for slow operators", async (context) => {
+    const transport = new Http2Transport();
+    const postRequest = transport.postRequest.bind(transport);
+    let resumeOperators = (): void => {};
+    const resumption = new Promise<void>((resolve) => (resumeOperators = resolve));
+    transport.postRequest = async (request, ...parameters) => {
+      if (request.operator <= 3) await resumption;
+      return postRequest(request, ...parameters);
+    };
+    await assertStartEndsBefore(context, 0n, transport, resumeOperators);
   });
 
   test("refuse a key with a lone surrogate", async (context) => {

@@ -6,7 +6,7 @@ import type { ClientConfig, Operation } from "../types.js";
 import { ActivityTracker } from "./activity-tracker.js";
 import type { JobOutcome } from "./decoder-queue.js";
 import { Semaphore } from "./semaphore.js";
-import { StartLimiter } from "./start-limiter.js";
+import { START_REPLY_COUNT, StartLimiter } from "./start-limiter.js";
 import { limitStorageTime, type StoredState } from "./stored-state.js";
 import { clampTimeout, TIMER_ERROR_MS } from "./timers.js";
 import { sendRequest, type Transport } from "./transport.js";
@@ -139,9 +139,11 @@ export class LookupDriver {
     let outcome: JobOutcome<T> | undefined;
     let notifyReply: (() => void) | undefined;
     let isDone = false;
+    let replyCount = 0;
     const handleEvent = (event: ExchangeEvent): void => {
       if (isDone) event.free();
       else planner.handleEvent(event);
+      if (++replyCount === START_REPLY_COUNT) endStart?.();
       notifyReply?.();
     };
     // Without a permit the deadline has passed, so the first poll refuses the operation.

@@ -3,7 +3,12 @@
 import { Semaphore } from "./semaphore.js";
 
 export const MAX_STARTING_COUNT = 32;
-/** An operation that waits for a version or for an operator delays the others by at most this long. */
+/**
+ * A start ends once this many of its requests have passed the browser's queue. Starts thereby follow the speed of that
+ * queue, and not that of a version or of two slow operators, for which the operation may then wait.
+ */
+export const START_REPLY_COUNT = 3;
+/** An operation that gets fewer replies delays the others by at most this long. */
 export const MAX_START_DURATION_MS = 1000;
 
 export class StartLimiter {
